@@ -1,0 +1,224 @@
+//! Shows that the simulator catches bugs. The test copies the sources, plants every bug in the copy
+//! behind a condition on the variable `PLANTED_BUG`, builds it once, and runs it once per bug.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// The schedules within which every bug must be caught.
+const SCHEDULE_COUNT: u32 = 4000;
+
+struct PlantedBug {
+    name: &'static str,
+    /// Relative to the source directory of the protocol crate.
+    file: &'static str,
+    /// Occurs exactly once in `file`.
+    original: &'static str,
+    /// `ORIGINAL` stands for `original`, and `PLANTED` is true if this bug is selected.
+    replacement: &'static str,
+    /// A part of the message of the expected violation.
+    violation: &'static str,
+}
+
+const BUGS: &[PlantedBug] = &[
+    PlantedBug {
+        name: "old parity is freed when the next epoch opens",
+        file: "node/participant/mod.rs",
+        original: "live_epochs.contains(&Some(epoch))",
+        replacement: "ORIGINAL && !(PLANTED && index >= stripe.worker_count && live_epochs[1] > Some(epoch))",
+        violation: "P1: host",
+    },
+    PlantedBug {
+        name: "an epoch is committed without the last stripe",
+        file: "coordinator/epochs.rs",
+        original: ".map(|stripe| stripe.get_holders().map(get_acknowledgement).collect())",
+        replacement: ".take((state.stripes.len() - usize::from(PLANTED)).max(1)) ORIGINAL",
+        violation: "is saved without shard",
+    },
+    PlantedBug {
+        name: "an epoch is committed without the parity nodes' acknowledgements",
+        file: "coordinator/epochs.rs",
+        original: "stripe.get_holders().map(get_acknowledgement)",
+        replacement: "stripe.get_holders().take(if PLANTED { stripe.worker_count as usize } else { 256 }).map(get_acknowledgement)",
+        violation: "is saved without shard",
+    },
+    PlantedBug {
+        name: "the coordinator skips the generation check of reports",
+        file: "coordinator/recovery.rs",
+        original: "ranks.generation == state.generation",
+        replacement: "ORIGINAL || PLANTED",
+        violation: "P2: the job stopped",
+    },
+    PlantedBug {
+        name: "the coordinator skips the epoch check of acknowledgements",
+        file: "coordinator/epochs.rs",
+        original: "(*reported_epoch == epoch).then_some(progress)",
+        replacement: "(*reported_epoch == epoch || PLANTED && matches!(progress, EpochProgress::Acknowledged(_))).then_some(progress)",
+        violation: "is saved without shard",
+    },
+    PlantedBug {
+        name: "the result of an earlier rebuild completes the current one",
+        file: "coordinator/recovery.rs",
+        original: "*reported_id == id",
+        replacement: "ORIGINAL || PLANTED",
+        violation: "P1: host",
+    },
+    PlantedBug {
+        name: "a worker is replaced without a new generation",
+        file: "state/apply.rs",
+        original: "self.generation.0 += 1;",
+        replacement: "self.generation.0 += u64::from(!PLANTED);",
+        violation: "P4: a worker changed",
+    },
+    PlantedBug {
+        name: "a node skips the generation check of a rank's failure",
+        file: "node/participant/ranks.rs",
+        original: "ranks.generation == generation",
+        replacement: "(ORIGINAL || PLANTED)",
+        violation: "P2: the job stopped",
+    },
+    PlantedBug {
+        name: "a promoted parity node drops its parity before the rebuild",
+        file: "state/stripe.rs",
+        original: "worker.intact_since.is_some() || slot.intact_since.is_none()",
+        replacement: "ORIGINAL || PLANTED && self.repair.is_some()",
+        violation: "out of range",
+    },
+    PlantedBug {
+        name: "a spare frees the result of a speculation that is then adopted",
+        file: "node/participant/mod.rs",
+        original: "stripe.get_transfer_node(index)",
+        replacement: "ORIGINAL.filter(|_| !PLANTED)",
+        violation: "P1: host",
+    },
+    PlantedBug {
+        name: "the cut is the call limit of one worker",
+        file: "coordinator/epochs.rs",
+        original: "latest_call.max(call)",
+        replacement: "if PLANTED { call } else { ORIGINAL }",
+        violation: "a rank has passed the cut",
+    },
+    PlantedBug {
+        name: "an error exit fails the job without a probe",
+        file: "coordinator/recovery.rs",
+        original: "failure.kind != RankFailureKind::Killed",
+        replacement: "ORIGINAL && !PLANTED",
+        violation: "P2: the job stopped",
+    },
+    PlantedBug {
+        name: "the job succeeds before its output is published",
+        file: "coordinator/recovery.rs",
+        original: "report.published == state.get_saved_epoch()",
+        replacement: "ORIGINAL || PLANTED",
+        violation: "incomplete output",
+    },
+    PlantedBug {
+        name: "a message in flight at the cut is ignored",
+        file: "coordinator/epochs.rs",
+        original: "sum.wrapping_add(ack.message_hash)",
+        replacement: "if PLANTED { 0 } else { ORIGINAL }",
+        violation: "with a message in flight",
+    },
+    PlantedBug {
+        name: "redundancy is restored before the voter is replaced",
+        file: "state/mod.rs",
+        original: "stripe != 0 ||",
+        replacement: "PLANTED || ORIGINAL",
+        violation: "P2: the job stopped",
+    },
+    PlantedBug {
+        name: "a node counts its own pause as the silence of others",
+        file: "node/mod.rs",
+        original: ".min(longest_step)",
+        replacement: ".min(if PLANTED { Duration::MAX } else { longest_step })",
+        violation: "P2: the job stopped",
+    },
+    PlantedBug {
+        name: "broken links are never reported",
+        file: "node/links.rs",
+        original: ".filter(is_silent)",
+        replacement: "ORIGINAL.filter(|_| !PLANTED)",
+        violation: "the job does not end",
+    },
+];
+
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let target = destination.join(entry.file_name());
+        match entry.path().is_dir() {
+            true => copy_directory(&entry.path(), &target),
+            false => fs::write(target, fs::read(entry.path()).unwrap()).unwrap(),
+        }
+    }
+}
+
+fn plant_bug(source_directory: &Path, bug: &PlantedBug) {
+    let path = source_directory.join(bug.file);
+    let source = fs::read_to_string(&path).unwrap();
+    let count = source.matches(bug.original).count();
+    assert_eq!(count, 1, "{:?} must occur once in {}; update this test", bug.original, bug.file);
+    let condition = format!("(*crate::PLANTED_BUG == {:?})", bug.name);
+    let replacement =
+        bug.replacement.replace("ORIGINAL", bug.original).replace("PLANTED", &condition);
+    fs::write(path, source.replace(bug.original, &replacement)).unwrap();
+}
+
+/// Returns the path of a simulator whose protocol contains all of `BUGS`.
+fn build_mutated_simulator() -> PathBuf {
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
+    let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("planted-bugs");
+    if root.join("crates").exists() {
+        fs::remove_dir_all(root.join("crates")).unwrap();
+    }
+    for name in ["core/coding", "core/protocol", "dev/simulator", "core/types"] {
+        copy_directory(&repository.join("crates").join(name), &root.join("crates").join(name));
+    }
+    for name in ["Cargo.toml", "Cargo.lock"] {
+        fs::copy(repository.join(name), root.join(name)).unwrap();
+    }
+    let source_directory = root.join("crates/core/protocol/src");
+    BUGS.iter().for_each(|bug| plant_bug(&source_directory, bug));
+    let library = fs::read_to_string(source_directory.join("lib.rs")).unwrap()
+        + "static PLANTED_BUG: std::sync::LazyLock<String> = \
+           std::sync::LazyLock::new(|| std::env::var(\"PLANTED_BUG\").unwrap());";
+    fs::write(source_directory.join("lib.rs"), library).unwrap();
+
+    let output = Command::new(env!("CARGO"))
+        .args(["build", "--release", "--offline", "--package", "respare-simulator"])
+        .args(["--target-dir", "target"])
+        .envs([("CARGO_PROFILE_RELEASE_OPT_LEVEL", "1"), ("CARGO_PROFILE_RELEASE_DEBUG", "false")])
+        .current_dir(&root)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    root.join("target/release/respare-simulator")
+}
+
+/// Returns the violations of the 100 schedules from `first_seed`, with the bug `name`.
+fn collect_violations(simulator: &Path, name: &str, first_seed: u32) -> Vec<String> {
+    let output = Command::new(simulator)
+        .args(["--first-seed", &first_seed.to_string(), "--count", "100"])
+        .env("PLANTED_BUG", name)
+        .output()
+        .unwrap();
+    let stdout = String::from_utf8(output.stdout).unwrap();
+    assert!(stdout.contains("100 schedules"), "the simulator did not finish: {:?}", output.status);
+    stdout.lines().filter(|line| line.starts_with("seed ")).map(str::to_owned).collect()
+}
+
+#[test]
+fn every_planted_bug_is_caught() {
+    let simulator = build_mutated_simulator();
+    assert_eq!(collect_violations(&simulator, "none", 1), [""; 0]);
+    let is_missed = |bug: &&PlantedBug| {
+        let first_seeds = (1..SCHEDULE_COUNT).step_by(100);
+        let mut violations =
+            first_seeds.flat_map(|seed| collect_violations(&simulator, bug.name, seed));
+        let violation = violations.find(|violation| violation.contains(bug.violation));
+        println!("{}: {violation:?}", bug.name);
+        violation.is_none()
+    };
+    let missed = Vec::from_iter(BUGS.iter().filter(is_missed).map(|bug| bug.name));
+    assert_eq!(missed, [""; 0]);
+}

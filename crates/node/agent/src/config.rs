@@ -1,0 +1,77 @@
+//! The settings of an agent.
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use respare_net::Secret;
+use respare_process_manager::MpiSettings;
+use respare_protocol::{Fingerprint, JobConfig};
+use respare_staging::StdoutUpdate;
+use respare_supervisor::RankConfigurator;
+use respare_types::event::EventRecord;
+use respare_types::{JobId, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Receives what an agent has to tell the user. Calls come from several threads, and return only
+/// when the data would survive the death of the agent.
+pub trait Reporter: Send + Sync {
+    fn report_event(&self, record: EventRecord);
+    fn report_stdout(&self, update: StdoutUpdate);
+    /// The job has claimed the output directory.
+    fn report_claim(&self, _job: JobId) {}
+}
+
+#[derive(Clone)]
+pub struct AgentConfig {
+    pub job: JobConfig,
+    pub fingerprint: Fingerprint,
+    pub secret: Secret,
+    /// The address on which other nodes reach this one.
+    pub address: SocketAddr,
+    pub seeds: Vec<SocketAddr>,
+    /// Further addresses at which the job may be running.
+    pub known_addresses: Vec<SocketAddr>,
+    /// `None` lets the coordinator number the node.
+    pub node: Option<NodeId>,
+    pub failure_domain: Option<String>,
+    pub program: OsString,
+    pub arguments: Vec<OsString>,
+    pub mpi: MpiSettings,
+    pub step_timeout: Option<Duration>,
+    /// An absolute path.
+    pub output_directory: PathBuf,
+    /// Whether the job may add to the output of a job that has ended.
+    pub allow_continuation: bool,
+    /// The directory whose content ranks see in their staged working directory. With `None` they
+    /// run in the agent's own, and what they write by relative path is not staged.
+    pub launch_directory: Option<PathBuf>,
+    /// Absolute paths of directories in which ranks may write without staging.
+    pub unprotected_directories: Vec<PathBuf>,
+    /// A directory on tmpfs for restart files and MPI segments.
+    pub ram_directory: PathBuf,
+    pub scrub_interval: Duration,
+    pub max_encoding_rate: Option<NonZeroU64>,
+    pub resources: HostResources,
+    pub configure_rank: Option<RankConfigurator>,
+    pub reporter: Arc<dyn Reporter>,
+}
+
+/// This node's share of its host.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HostResources {
+    /// The memory that the live state and the snapshots of this node may occupy together.
+    pub memory_budget_bytes: u64,
+    /// The host's CPUs divided by its nodes.
+    pub cpu_share: f64,
+    /// Whether the host runs more ranks than it has CPUs.
+    pub is_oversubscribed: bool,
+    pub copy_thread_count: usize,
+    pub transfer_thread_count: usize,
+    pub socket_buffer_bytes: usize,
+    /// The soft limit on open files that the user had set, which ranks get.
+    pub open_file_limit: Option<u64>,
+}

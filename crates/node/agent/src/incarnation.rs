@@ -1,0 +1,343 @@
+//! The event loop of one incarnation: feeds the state machine and executes its actions.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use respare_net::frame::{read_frame, write_frame};
+use respare_net::{Accepted, Dialer, Endpoint, Service};
+use respare_protocol::state::Phase;
+use respare_protocol::{Action, Input, JobState, Node, NodeConfig, Request, Termination};
+use respare_shard::Shard;
+use respare_supervisor::Supervisor;
+use respare_types::event::{Event, EventRecord, Outcome};
+use respare_types::interval::compute_background_cost;
+use respare_types::{JobId, NodeId};
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::AgentConfig;
+use crate::addresses::write_addresses;
+use crate::admin::{AdminRequest, AdminResponse};
+use crate::components::Components;
+use crate::control::{ControlNetwork, Destination};
+use crate::ending::finish_output;
+use crate::event_queue::EventQueue;
+use crate::scrub::Scrubber;
+use crate::signals::{list_termination_signals, watch_signals};
+
+/// The inputs handled between two polls of the state machine.
+const MAX_BATCH_SIZE: usize = 4096;
+/// The time that the last messages of a fenced leader get to leave.
+const FLUSH_DELAY: Duration = Duration::from_millis(5);
+
+pub(crate) enum Exit {
+    Terminated(Termination),
+    Interrupted(i32),
+}
+
+pub(crate) enum Received {
+    Input(Input<Arc<Shard>>),
+    Connection(Accepted),
+    Supervisor(io::Result<Supervisor>),
+    DamagedShard(Arc<Shard>),
+    Admin(AdminRequest, oneshot::Sender<AdminResponse>),
+    Interrupt(i32),
+}
+
+/// The event loop's queue. Its producers are bounded: each runs on the loop's thread, or answers
+/// one command.
+#[derive(Clone)]
+pub(crate) struct Inbox(mpsc::UnboundedSender<Received>);
+
+impl Inbox {
+    /// Drops `received` if the incarnation has ended.
+    pub fn deliver_input(&self, received: Received) {
+        let _ = self.0.send(received);
+    }
+}
+
+/// What an agent remembers across incarnations.
+pub(crate) struct History {
+    node: Option<NodeId>,
+    job: Option<JobId>,
+    known_addresses: Vec<SocketAddr>,
+    /// An ended job whose output directory this voter must finish if the leader does not.
+    pub supervised_job: Option<JobId>,
+}
+
+impl History {
+    pub fn new(config: &AgentConfig) -> Self {
+        Self {
+            node: config.node,
+            job: None,
+            known_addresses: config.known_addresses.clone(),
+            supervised_job: None,
+        }
+    }
+}
+
+struct EventLoop<'a> {
+    config: &'a AgentConfig,
+    history: &'a mut History,
+    dialer: Dialer,
+    inbox: Inbox,
+    node: Node<Arc<Shard>>,
+    started_at: Instant,
+    control: ControlNetwork,
+    components: Components<'a>,
+    events: EventQueue,
+    scrubber: Scrubber,
+    observed_index: u64,
+    recorded_addresses: Vec<SocketAddr>,
+}
+
+pub(crate) async fn run_incarnation(
+    config: &AgentConfig,
+    endpoint: Endpoint,
+    history: &mut History,
+) -> io::Result<Exit> {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let (inbox, dialer) = (Inbox(sender), endpoint.get_dialer());
+    let connection_inbox = inbox.clone();
+    tokio::spawn(
+        endpoint
+            .serve(move |accepted| connection_inbox.deliver_input(Received::Connection(accepted))),
+    );
+    forward_signals(inbox.clone())?;
+
+    let directory_check = respare_staging::check_output_directory(
+        &config.output_directory,
+        config.allow_continuation,
+    );
+    let node = Node::new(NodeConfig {
+        job: config.job.clone(),
+        fingerprint: config.fingerprint,
+        peer: dialer.get_local_peer(),
+        node: history.node,
+        domain: config.failure_domain.clone(),
+        seeds: config.seeds.clone(),
+        known_addresses: history.known_addresses.clone(),
+        previous_job: history.job,
+        founding_error: directory_check.err().map(|error| error.to_string()),
+        cpu_cost_factor: compute_background_cost(
+            Duration::from_secs(1),
+            config.resources.cpu_share,
+        )
+        .as_secs_f64(),
+    });
+    let mut event_loop = EventLoop {
+        config,
+        history,
+        node,
+        started_at: Instant::now(),
+        control: ControlNetwork::new(dialer.clone(), inbox.clone(), config.job.failure_timeout),
+        components: Components::spawn(config, dialer.clone(), inbox.clone())?,
+        events: EventQueue::spawn(Arc::clone(&config.reporter))?,
+        scrubber: Scrubber::new(config.scrub_interval),
+        observed_index: 0,
+        recorded_addresses: Vec::new(),
+        dialer,
+        inbox,
+    };
+    let mut batch = Vec::new();
+    loop {
+        let termination = event_loop.execute_actions()?;
+        // Messages leave only when this task yields.
+        event_loop.events.flush_events();
+        if let Some(termination) = termination {
+            event_loop.leave_job(&termination).await;
+            return Ok(Exit::Terminated(termination));
+        }
+        // Timing out is the regular way to reach the next poll.
+        let _ = timeout(
+            event_loop.node.get_poll_interval(),
+            receiver.recv_many(&mut batch, MAX_BATCH_SIZE),
+        )
+        .await;
+        for received in batch.drain(..) {
+            if let Some(exit) = event_loop.handle_received(received)? {
+                return Ok(exit);
+            }
+        }
+    }
+}
+
+/// SIGUSR1 asks the program to stop; the termination signals end this agent.
+fn forward_signals(inbox: Inbox) -> io::Result<()> {
+    watch_signals(list_termination_signals().chain([libc::SIGUSR1]), move |number| {
+        inbox.deliver_input(match number {
+            libc::SIGUSR1 => Received::Input(Input::Request(Request::Stop)),
+            _ => Received::Interrupt(number),
+        })
+    })
+}
+
+async fn serve_admin(stream: std::net::TcpStream, inbox: Inbox) -> io::Result<()> {
+    let mut stream = TcpStream::from_std(stream)?;
+    let (sender, response) = oneshot::channel();
+    inbox.deliver_input(Received::Admin(read_frame(&mut stream).await?, sender));
+    write_frame(&mut stream, &response.await.map_err(io::Error::other)?).await
+}
+
+impl EventLoop<'_> {
+    fn handle_received(&mut self, received: Received) -> io::Result<Option<Exit>> {
+        let mut input = None;
+        match received {
+            Received::Input(received) => input = Some(received),
+            Received::Connection(accepted) => match accepted.service {
+                Service::Control => self.control.accept_connection(accepted)?,
+                Service::Transfer => self.components.transfer_engine.accept(accepted),
+                Service::Rank { .. } | Service::Worker { .. } => {
+                    self.components.accept_worker_connection(accepted)
+                }
+                Service::Admin => {
+                    let deadline = self.config.job.unrecoverable_timeout;
+                    tokio::spawn(timeout(
+                        deadline,
+                        serve_admin(accepted.stream, self.inbox.clone()),
+                    ));
+                }
+            },
+            Received::Supervisor(supervisor) => self.components.install_supervisor(supervisor?),
+            Received::DamagedShard(damaged) => {
+                let held =
+                    self.node.get_saved_shards().find(|(.., shard)| Arc::ptr_eq(shard, &damaged));
+                input =
+                    held.map(|(epoch, shard_index, _)| Input::ShardCorrupt { epoch, shard_index });
+            }
+            Received::Admin(request, responder) => {
+                let state = self.node.get_state();
+                input = match request {
+                    AdminRequest::Status => None,
+                    AdminRequest::Stop => Some(Input::Request(Request::Stop)),
+                    AdminRequest::Drain(node) => {
+                        let member = state.and_then(|state| state.find_node(node));
+                        member.map(|member| Input::Request(Request::Drain(member.peer.incarnation)))
+                    }
+                };
+                // The operator's command may have timed out.
+                let _ = responder
+                    .send(AdminResponse { state: state.cloned(), leader: self.node.get_leader() });
+            }
+            Received::Interrupt(signal) => return Ok(Some(Exit::Interrupted(signal))),
+        }
+        input
+            .into_iter()
+            .for_each(|input| self.node.handle_input(self.started_at.elapsed(), input));
+        Ok(None)
+    }
+
+    fn execute_actions(&mut self) -> io::Result<Option<Termination>> {
+        let actions = self.node.poll_actions(self.started_at.elapsed());
+        self.observe_state();
+        for action in actions {
+            match action {
+                Action::Send { peer, message } => {
+                    self.control.send_message(Destination::Peer(peer), message)?
+                }
+                Action::SendToAddress { address, message } => {
+                    self.control.send_message(Destination::Address(address), message)?
+                }
+                Action::ClaimOutput(job) => self.claim_output(job),
+                Action::Rank(command) => {
+                    let state = self.node.get_state().expect("only a member commands ranks");
+                    self.components.send_rank_command(state, command)?;
+                }
+                Action::Transfer(command) => self.components.transfer_engine.send(command),
+                Action::Emit { event, sequence } => {
+                    self.events.push_event(EventRecord::create_now(event, sequence))
+                }
+                Action::Terminate(termination) => return Ok(Some(termination)),
+            }
+        }
+        self.scrubber.poll_shards(&self.node, &self.inbox);
+        Ok(None)
+    }
+
+    /// Follows the job state in what the state machine leaves to the agent.
+    fn observe_state(&mut self) {
+        let Some(state) = self.node.get_state().filter(|state| state.index != self.observed_index)
+        else {
+            return;
+        };
+        self.observed_index = state.index;
+        self.dialer.set_job(state.job);
+        self.components.reserve_buffers(state);
+        if !state.is_established() {
+            return;
+        }
+        let voter_addresses: Vec<_> = state.get_voter_peers().map(|voter| voter.address).collect();
+        if self.node.is_leader()
+            && state.phase == Phase::Running
+            && self.recorded_addresses != voter_addresses
+        {
+            self.recorded_addresses.clone_from(&voter_addresses);
+            let (directory, addresses) =
+                (self.config.output_directory.clone(), voter_addresses.clone());
+            spawn_blocking(move || {
+                write_addresses(&directory, &addresses).inspect_err(|error| {
+                    tracing::warn!("cannot record the job's addresses: {error}")
+                })
+            });
+        }
+        (self.history.job, self.history.known_addresses) = (Some(state.job), voter_addresses);
+        if self.history.node.is_none()
+            && let Some(member) = state.members.get(&self.dialer.get_local_peer().incarnation)
+        {
+            self.history.node = Some(member.node);
+            let event = Event::NodeStarted {
+                node: member.node,
+                pid: std::process::id(),
+                address: self.config.address,
+            };
+            self.events.push_event(EventRecord::create_now(event, None));
+        }
+    }
+
+    fn claim_output(&self, job: JobId) {
+        let AgentConfig { output_directory, allow_continuation, reporter, .. } =
+            self.config.clone();
+        let inbox = self.inbox.clone();
+        spawn_blocking(move || {
+            let result =
+                respare_staging::claim_output_directory(&output_directory, job, allow_continuation);
+            let result =
+                result.inspect(|_| reporter.report_claim(job)).map_err(|error| error.to_string());
+            inbox.deliver_input(Received::Input(Input::OutputClaimed(result)));
+        });
+    }
+
+    async fn leave_job(&mut self, termination: &Termination) {
+        let &Termination::Ended { ref outcome, is_leader } = termination else {
+            if *termination == Termination::Fenced {
+                tracing::warn!("this node was fenced; it rejoins as a spare");
+            }
+            return sleep(FLUSH_DELAY).await;
+        };
+        self.components.stop_ranks(*outcome == Outcome::Succeeded);
+        let Some(state) = self.node.get_state().filter(|state| state.is_established()) else {
+            return sleep(FLUSH_DELAY).await;
+        };
+        if is_leader {
+            self.wait_for_voters(state).await;
+        }
+        let (job, own) = (state.job, self.dialer.get_local_peer().incarnation);
+        if is_leader || state.output_token.is_none() {
+            finish_output(self.config, job, outcome);
+        } else if state.voters.contains(&own) {
+            self.history.supervised_job = Some(job);
+        }
+    }
+
+    /// Lets the other voters stop publishing before the staging directory is removed.
+    async fn wait_for_voters(&self, state: &JobState) {
+        let voters = state.get_voter_peers().filter(|&voter| voter != self.dialer.get_local_peer());
+        // A voter that is paused or cut off never closes its connection.
+        let _ =
+            timeout(self.config.job.failure_timeout, self.control.wait_until_closed(voters)).await;
+    }
+}

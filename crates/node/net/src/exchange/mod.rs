@@ -1,0 +1,141 @@
+//! A keyed allgather among the worker agents of one generation.
+//!
+//! Workers form a tree by worker index. Contributions travel to the root and the result travels
+//! back, so a worker has at most `ARITY + 1` connections and 1,024 workers need three levels.
+//! Connections belong to one generation and are opened by the first allgather.
+
+mod link;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::{Accepted, Dialer, Service};
+pub use bytes::Bytes;
+use respare_types::{Generation, Peer};
+use tokio::net::TcpStream;
+use tokio::sync::{OnceCell, SetOnce};
+
+use self::link::{Contributions, Link};
+
+/// The maximum number of children of a worker.
+const ARITY: u32 = 16;
+
+/// The connection to a neighbor in the tree has failed. Only a new generation repairs it.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the connection to worker {worker_index} failed: {reason}")]
+pub struct ExchangeError {
+    pub worker_index: u32,
+    pub reason: String,
+}
+
+/// One worker's handle to the exchange. Dropping the last clone closes its connections.
+#[derive(Clone)]
+pub struct Exchange(Arc<Tree>);
+
+struct Tree {
+    dialer: Dialer,
+    generation: Generation,
+    worker_index: u32,
+    workers: Vec<Peer>,
+    parent: OnceCell<Link>,
+    children: Vec<SetOnce<Link>>,
+}
+
+fn get_child_indexes(worker_index: u32, worker_count: usize) -> Range<u32> {
+    let clamp = |index: u32| index.min(worker_count as u32);
+    clamp(worker_index * ARITY + 1)..clamp((worker_index + 1) * ARITY + 1)
+}
+
+fn get_parent_index(worker_index: u32) -> Option<u32> {
+    Some(worker_index.checked_sub(1)? / ARITY)
+}
+
+impl Exchange {
+    /// Creates the handle of `workers[worker_index]`. It performs no I/O.
+    pub fn new(
+        dialer: Dialer,
+        generation: Generation,
+        worker_index: u32,
+        workers: Vec<Peer>,
+    ) -> Self {
+        let children =
+            get_child_indexes(worker_index, workers.len()).map(|_| SetOnce::new()).collect();
+        let parent = OnceCell::new();
+        Self(Arc::new(Tree { dialer, generation, worker_index, workers, parent, children }))
+    }
+
+    pub fn get_generation(&self) -> Generation {
+        self.0.generation
+    }
+
+    pub fn get_worker_index(&self) -> u32 {
+        self.0.worker_index
+    }
+
+    pub fn get_workers(&self) -> &[Peer] {
+        &self.0.workers
+    }
+
+    /// Returns the indexes of the workers to which this worker connects.
+    pub fn get_neighbor_indexes(&self) -> Vec<u32> {
+        let children = get_child_indexes(self.0.worker_index, self.0.workers.len());
+        get_parent_index(self.0.worker_index).into_iter().chain(children).collect()
+    }
+
+    /// Takes a `Service::Worker` connection, within a tokio runtime. A connection is dropped
+    /// unless it is the first one from a child in this generation.
+    pub fn accept(&self, accepted: Accepted) {
+        let tree = &*self.0;
+        let Service::Worker { generation, source_worker_index } = accepted.service else { return };
+        let child_indexes = get_child_indexes(tree.worker_index, tree.workers.len());
+        if generation == tree.generation
+            && child_indexes.contains(&source_worker_index)
+            && tree.workers[source_worker_index as usize].incarnation == accepted.peer.incarnation
+            && let Ok(stream) = TcpStream::from_std(accepted.stream)
+        {
+            let child = &tree.children[(source_worker_index - child_indexes.start) as usize];
+            let _ = child.set(Link::new(source_worker_index, stream));
+        }
+    }
+
+    /// Returns the `data` of every worker, by worker index, once all have called this with `key`.
+    ///
+    /// A key is used once per generation. Calls with different keys may overlap, start in any order
+    /// and be cancelled. The call waits for a late worker without a timeout.
+    pub async fn allgather(&self, key: &str, data: Vec<u8>) -> Result<Vec<Bytes>, ExchangeError> {
+        let tree = &*self.0;
+        // Connect first, so that the handshake overlaps the wait for the children.
+        let parent = match get_parent_index(tree.worker_index) {
+            Some(index) => Some(tree.parent.get_or_try_init(|| tree.connect(index)).await?),
+            None => None,
+        };
+        let mut contributions: Contributions = vec![(tree.worker_index, data.into())];
+        for child in &tree.children {
+            contributions.extend(child.wait().await.receive(key).await?);
+        }
+        match parent {
+            Some(parent) => {
+                parent.send(parent.encode_message(key, &contributions)?);
+                contributions = parent.receive(key).await?;
+            }
+            None => contributions.sort_unstable_by_key(|(worker_index, _)| *worker_index),
+        }
+        let children: Vec<&Link> = tree.children.iter().filter_map(SetOnce::get).collect();
+        if let Some(first_child) = children.first() {
+            let frame = first_child.encode_message(key, &contributions)?;
+            children.iter().for_each(|child| child.send(frame.clone()));
+        }
+        Ok(contributions.into_iter().map(|(_, data)| data).collect())
+    }
+}
+
+impl Tree {
+    async fn connect(&self, worker_index: u32) -> Result<Link, ExchangeError> {
+        let service =
+            Service::Worker { generation: self.generation, source_worker_index: self.worker_index };
+        match self.dialer.connect_with_retries(self.workers[worker_index as usize], service).await {
+            Ok(stream) => Ok(Link::new(worker_index, stream)),
+            Err(error) => Err(ExchangeError { worker_index, reason: error.to_string() }),
+        }
+    }
+}

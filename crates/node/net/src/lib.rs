@@ -1,0 +1,36 @@
+//! Authenticated TCP connections between agents. One listening port serves every component.
+
+mod endpoint;
+pub mod exchange;
+pub mod frame;
+mod handshake;
+
+use respare_types::{Generation, Peer, Rank};
+use serde::{Deserialize, Serialize};
+
+pub use endpoint::{Dialer, Endpoint, bind_listener};
+pub use handshake::{ConnectError, PROTOCOL_VERSION, Secret};
+
+/// The component that a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    /// Messages between node state machines.
+    Control,
+    /// Requests of an operator's command.
+    Admin,
+    /// The data plane.
+    Transfer,
+    /// A channel of the built-in communicator.
+    Rank { generation: Generation, source: Rank, destination: Rank },
+    /// An exchange between the supervisors of two workers.
+    Worker { generation: Generation, source_worker_index: u32 },
+}
+
+/// An incoming connection that has passed the handshake.
+#[derive(Debug)]
+pub struct Accepted {
+    pub peer: Peer,
+    pub service: Service,
+    /// In nonblocking mode, with `TCP_NODELAY` set.
+    pub stream: std::net::TcpStream,
+}

@@ -1,0 +1,165 @@
+//! Keeps ranks of earlier generations from delivering MPI messages to this generation.
+//!
+//! A rank that returns from a pause or a partition still knows the TCP addresses of its old peers,
+//! and a new rank can listen on the same port. MPI does not promise that a transport checks who
+//! connects. Two rules leave no old rank that can connect:
+//!
+//! 1. No rank starts before every worker has killed the old ranks on its host, including those of
+//!    fenced agents.
+//! 2. The listening sockets of ranks drop connection requests from all other hosts.
+
+mod filter;
+mod processes;
+
+use std::collections::{BTreeSet, HashSet};
+use std::fs::{self, DirEntry};
+use std::io;
+use std::net::IpAddr;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use respare_net::exchange::Exchange;
+use respare_types::{Generation, Incarnation, JobId};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, geteuid};
+use socket2::{SockAddr, Socket};
+
+use crate::cleanup::remove_session_directory;
+
+/// Bounds the wait for a killed rank that is stuck in the kernel. It cannot send any more.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the name of the session directory of this worker.
+pub(crate) fn format_directory_name(job: JobId, exchange: &Exchange) -> String {
+    format!("mpi-{job}-{}-{}", get_local_incarnation(exchange), exchange.get_generation())
+}
+
+fn get_local_incarnation(exchange: &Exchange) -> Incarnation {
+    exchange.get_workers()[exchange.get_worker_index() as usize].incarnation
+}
+
+fn parse_directory_name(name: &str, prefix: &str) -> Option<(Incarnation, Generation)> {
+    let (incarnation, generation) = name.strip_prefix(prefix)?.split_once('-')?;
+    let incarnation = Incarnation(u64::from_str_radix(incarnation, 16).ok()?);
+    Some((incarnation, Generation(generation.parse().ok()?)))
+}
+
+/// Returns the entries of `ram_directory` and of this user's directories beside it, which belong to
+/// the other agents on the host.
+fn list_host_entries(ram_directory: &Path) -> impl Iterator<Item = DirEntry> {
+    let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
+    list_entries(ram_directory.parent().unwrap_or(ram_directory))
+        .filter(|entry| entry.metadata().is_ok_and(|metadata| metadata.uid() == geteuid().as_raw()))
+        .flat_map(move |entry| list_entries(&entry.path()))
+}
+
+/// Kills the old ranks on this host and removes their files, and returns their pidfds. Other workers
+/// do that for their own ranks, which may still have to copy their state.
+fn remove_old_ranks(job: JobId, ram_directory: &Path, exchange: &Exchange) -> Vec<OwnedFd> {
+    let mut handles = Vec::new();
+    let mut other_workers: HashSet<_> =
+        exchange.get_workers().iter().map(|peer| peer.incarnation).collect();
+    other_workers.remove(&get_local_incarnation(exchange));
+    let prefix = format!("mpi-{job}-");
+    for entry in list_host_entries(ram_directory) {
+        if let Some((incarnation, generation)) =
+            parse_directory_name(&entry.file_name().to_string_lossy(), &prefix)
+            && generation < exchange.get_generation()
+            && !other_workers.contains(&incarnation)
+        {
+            handles.extend(processes::kill_recorded_processes(&entry.path()));
+            remove_session_directory(&entry.path());
+        }
+    }
+    handles
+}
+
+pub(crate) struct Fence {
+    /// The addresses of the hosts of this generation. `None` if all nodes use the loopback network.
+    host_addresses: Option<BTreeSet<IpAddr>>,
+    /// The socket cookies of the listeners that have a filter.
+    filtered_listeners: Mutex<HashSet<u64>>,
+    rank_pids: Mutex<Vec<Pid>>,
+}
+
+impl Fence {
+    /// Applies rule 1 and waits until all workers have applied it.
+    pub async fn create_for_job(
+        job: JobId,
+        ram_directory: &Path,
+        exchange: &Exchange,
+    ) -> io::Result<Self> {
+        // New ranks need the memory, ports and device contexts of the old ones.
+        let exits = processes::wait_for_exits(remove_old_ranks(job, ram_directory, exchange));
+        tokio::time::timeout(EXIT_TIMEOUT, exits).await.unwrap_or(Ok(()))?;
+        let is_local = exchange.get_workers().iter().all(|peer| peer.address.ip().is_loopback());
+        let interfaces = if is_local { Vec::new() } else { if_addrs::get_if_addrs()? };
+        let addresses: Vec<IpAddr> = interfaces.iter().map(|interface| interface.ip()).collect();
+        let data = postcard::to_stdvec(&addresses).map_err(io::Error::other)?;
+        let mut host_addresses = BTreeSet::new();
+        for data in exchange.allgather("mpi-start", data).await.map_err(io::Error::other)? {
+            let addresses: Vec<IpAddr> = postcard::from_bytes(&data).map_err(io::Error::other)?;
+            host_addresses.extend(addresses);
+        }
+        let host_addresses = (!is_local).then_some(host_addresses);
+        Ok(Self {
+            host_addresses,
+            filtered_listeners: Mutex::default(),
+            rank_pids: Mutex::default(),
+        })
+    }
+
+    pub fn add_rank_process(&self, pid: u32) {
+        self.rank_pids.lock().unwrap().extend(Pid::from_raw(pid as i32));
+    }
+
+    pub fn list_rank_processes(&self) -> Vec<Pid> {
+        processes::add_descendants(self.rank_pids.lock().unwrap().clone())
+    }
+
+    /// Records the local ranks in `directory` for rule 1 and applies rule 2 to their listeners.
+    /// Returns whether another host has connected to one of them before that.
+    ///
+    /// `is_before_exchange` says that peers cannot know the address of a new listener yet.
+    pub fn guard_ranks(&self, directory: &Path, is_before_exchange: bool) -> io::Result<bool> {
+        let pids = self.list_rank_processes();
+        processes::record_processes(directory, &pids)?;
+        let Some(host_addresses) = &self.host_addresses else { return Ok(false) };
+        let program = filter::build_filter(host_addresses);
+        let mut has_foreign_connection = false;
+        for pid in pids {
+            let mut listener_ports = HashSet::new();
+            processes::visit_tcp_sockets(pid, |socket| {
+                if socket.is_listener()? {
+                    listener_ports.insert(get_local_port(socket)?);
+                    if self.filtered_listeners.lock().unwrap().insert(socket.cookie()?) {
+                        socket.attach_filter(&program)?;
+                        has_foreign_connection |=
+                            is_before_exchange && has_pending_connection(socket)?;
+                    }
+                }
+                Ok(())
+            })?;
+            // A second pass, because a thread of the rank can accept during the first.
+            processes::visit_tcp_sockets(pid, |socket| {
+                if let Some(peer) = socket.peer_addr().ok().as_ref().and_then(SockAddr::as_socket) {
+                    has_foreign_connection |= listener_ports.contains(&get_local_port(socket)?)
+                        && !host_addresses.contains(&peer.ip().to_canonical());
+                }
+                Ok(())
+            })?;
+        }
+        Ok(has_foreign_connection)
+    }
+}
+
+fn get_local_port(socket: &Socket) -> io::Result<Option<u16>> {
+    Ok(socket.local_addr()?.as_socket().map(|address| address.port()))
+}
+
+fn has_pending_connection(listener: &Socket) -> io::Result<bool> {
+    Ok(poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default()))? > 0)
+}

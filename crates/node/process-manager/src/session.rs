@@ -1,0 +1,89 @@
+//! The state that the tasks of a process manager share.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use respare_net::exchange::{Bytes, Exchange};
+use respare_types::ranks::{RankFailure, RankFailureKind};
+use respare_types::{Layout, Rank};
+
+use crate::fence::Fence;
+
+pub(crate) struct Session {
+    pub layout: Layout,
+    pub is_oversubscribed: bool,
+    pub exchange: Exchange,
+    pub directory: PathBuf,
+    /// The PMI key-value space or PMIx namespace. It differs between jobs and generations.
+    pub namespace: String,
+    pub fence: Fence,
+    pub connected_ranks: Mutex<BTreeSet<u32>>,
+    pub on_failure: Box<dyn Fn(RankFailure) + Send + Sync>,
+}
+
+impl Session {
+    pub fn get_local_ranks(&self) -> Range<u32> {
+        self.layout.get_worker_ranks(self.exchange.get_worker_index())
+    }
+
+    pub fn record_connection(&self, rank: Rank) {
+        self.connected_ranks.lock().unwrap().insert(rank.0);
+    }
+
+    pub fn report_error(&self, rank: Rank, description: String) {
+        (self.on_failure)(RankFailure { rank, kind: RankFailureKind::Errored, description });
+    }
+
+    pub fn report_abort(&self, rank: Rank, error_code: i32, message: &str) {
+        // Open MPI 4 and MPICH 5 send a placeholder, and print their message on stderr.
+        let detail = match message.trim() {
+            "" | "N/A" | "abort" => String::new(),
+            message => format!(": {message}"),
+        };
+        self.report_error(rank, format!("called MPI_Abort with error code {error_code}{detail}"));
+    }
+
+    pub fn create_crash(&self, description: String) -> RankFailure {
+        let rank = Rank(self.get_local_ranks().start);
+        RankFailure { rank, kind: RankFailureKind::Crashed, description }
+    }
+
+    /// Reports a failure of the process manager itself, which a new generation can repair.
+    pub fn report_crash(&self, description: String) {
+        (self.on_failure)(self.create_crash(description));
+    }
+
+    /// Fences the local ranks. Fails if a rank of an earlier generation may have reached them.
+    pub fn guard_ranks(&self, is_before_exchange: bool) -> Result<(), String> {
+        match self.fence.guard_ranks(&self.directory, is_before_exchange) {
+            Ok(false) => Ok(()),
+            Ok(true) => Err("received a connection from outside its generation".to_owned()),
+            Err(error) => {
+                tracing::warn!(
+                    "cannot fence the MPI sockets of the ranks against old ranks: {error}"
+                );
+                Ok(())
+            }
+        }
+    }
+
+    /// Runs the barrier with index `barrier_index` across all nodes and returns their `data`. After
+    /// a failure it reports the failure and never returns.
+    pub async fn run_barrier(&self, barrier_index: u64, data: Vec<u8>) -> Vec<Bytes> {
+        let result = async {
+            self.guard_ranks(true)?;
+            let key = format!("mpi-barrier-{barrier_index}");
+            let result = self.exchange.allgather(&key, data).await;
+            result.map_err(|error| format!("cannot complete an MPI barrier: {error}"))
+        };
+        match result.await {
+            Ok(contributions) => contributions,
+            Err(description) => {
+                self.report_crash(description);
+                std::future::pending().await
+            }
+        }
+    }
+}

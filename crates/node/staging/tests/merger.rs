@@ -1,0 +1,80 @@
+//! Merged stdout does not depend on epochs, repeats or the order in which nodes deliver it.
+
+use proptest::prelude::*;
+use respare_staging::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
+use respare_types::{Rank, Step};
+
+const WORKER_COUNT: u32 = 3;
+const STEP_COUNT: u64 = 6;
+
+fn format_line(step: u64, rank: u32) -> Vec<u8> {
+    // Some ranks are silent in some steps.
+    if (step + u64::from(rank)).is_multiple_of(3) {
+        Vec::new()
+    } else {
+        format!("{step}:{rank}\0").into()
+    }
+}
+
+/// Returns the updates of a worker with one rank, with an epoch at each step in `cut_mask`.
+fn create_updates(rank: u32, cut_mask: u8) -> Vec<StdoutUpdate> {
+    let (mut updates, mut chunks, mut offset, mut preceding_bytes) = (Vec::new(), Vec::new(), 0, 0);
+    for step in 0..=STEP_COUNT {
+        let position =
+            if step == STEP_COUNT { StdoutPosition::End } else { StdoutPosition::Step(Step(step)) };
+        if step == STEP_COUNT || cut_mask >> step & 1 == 1 {
+            let chunks = std::mem::take(&mut chunks);
+            updates.push(StdoutUpdate {
+                worker_index: rank,
+                preceding_bytes,
+                chunks,
+                watermark: position,
+            });
+            preceding_bytes = offset;
+        }
+        let bytes = format_line(step, rank);
+        if !bytes.is_empty() {
+            offset += bytes.len() as u64;
+            chunks.push(StdoutChunk {
+                rank: Rank(rank),
+                offset: offset - bytes.len() as u64,
+                position,
+                bytes,
+            });
+        }
+    }
+    updates
+}
+
+fn generate_deliveries() -> impl Strategy<Value = Vec<StdoutUpdate>> {
+    any::<u8>().prop_flat_map(|cut_mask| {
+        let updates =
+            (0..2 * WORKER_COUNT).flat_map(|copy| create_updates(copy % WORKER_COUNT, cut_mask));
+        Just(updates.collect::<Vec<_>>()).prop_shuffle()
+    })
+}
+
+proptest! {
+    #[test]
+    fn output_is_always_a_prefix_in_step_then_rank_order(updates in generate_deliveries()) {
+        let expected: Vec<u8> = (0..STEP_COUNT)
+            .flat_map(|step| (0..WORKER_COUNT).flat_map(move |rank| format_line(step, rank)))
+            .collect();
+        let (mut merger, mut printed) = (StdoutMerger::new(WORKER_COUNT), Vec::new());
+        for update in updates {
+            merger.add_update(update, &mut printed).unwrap();
+            prop_assert!(expected.starts_with(&printed));
+        }
+        prop_assert!(merger.is_complete());
+        prop_assert_eq!(printed, expected);
+    }
+}
+
+#[test]
+fn saved_steps_are_printed_before_the_job_ends() {
+    let (mut merger, mut printed) = (StdoutMerger::new(WORKER_COUNT), Vec::new());
+    for rank in 0..WORKER_COUNT {
+        merger.add_update(create_updates(rank, 0b10).remove(0), &mut printed).unwrap();
+    }
+    assert_eq!(printed, [format_line(0, 1), format_line(0, 2)].concat());
+}

@@ -1,0 +1,124 @@
+//! The memory budget, and the buffers that are set aside for the ranks' next snapshots.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+
+use bytesize::ByteSize;
+use respare_rank_ipc::BufferDescription;
+use respare_shard::{AllocationError, Buffer};
+use respare_types::Rank;
+use respare_types::ranks::CheckpointMode;
+
+use crate::event_loop::Input;
+use crate::generation::Worker;
+
+pub(crate) enum NextBuffer {
+    Absent,
+    /// A helper thread allocates it, or has failed to.
+    Allocating,
+    Ready(Buffer),
+}
+
+/// Returns what a rank needs to map `buffer`.
+pub(crate) fn share_buffer(buffer: &Buffer) -> io::Result<(BufferDescription, OwnedFd)> {
+    let description = BufferDescription { id: buffer.get_id(), length: buffer.len() };
+    Ok((description, buffer.as_fd().try_clone_to_owned()?))
+}
+
+impl Worker {
+    /// Returns the memory that the live state and the shards need in `mode`.
+    fn compute_required_bytes(&self, mode: CheckpointMode) -> u64 {
+        let region_copy_count = mode.get_copy_count() as usize;
+        // Restart files are a copy from the start, of a live state that is about as large.
+        let ranks = self.ranks.iter();
+        ranks
+            .map(|rank| region_copy_count * rank.size.total_bytes + 3 * rank.restart_file_bytes)
+            .sum::<usize>() as u64
+    }
+
+    pub(crate) fn is_within_budget(&self, mode: CheckpointMode) -> bool {
+        self.compute_required_bytes(mode) <= self.context.config.memory_budget_bytes
+    }
+
+    pub(crate) fn report_exceeded_budget(&self, mode: CheckpointMode) {
+        let advice = match self.is_within_budget(CheckpointMode::Blocking) {
+            true => "use --checkpoint-mode blocking or auto",
+            false => "lower --ranks-per-node or the size of the state",
+        };
+        self.context.emit_misconfiguration(format!(
+            "not enough memory: the state of its {} ranks and its checkpoints need {} in {mode} \
+             mode, but {} are available; {advice}",
+            self.ranks.len(),
+            ByteSize(self.compute_required_bytes(mode)),
+            ByteSize(self.context.config.memory_budget_bytes),
+        ));
+    }
+
+    /// Moves the first touch of new buffers out of the next stall, if memory allows.
+    pub(crate) fn prepare_buffers_for_next_epoch(&mut self) {
+        let mode = match self.checkpoints.has_saved_shard {
+            true => CheckpointMode::Background,
+            false => CheckpointMode::Blocking,
+        };
+        let expected_mode = self.checkpoints.latest_mode.or(self.context.config.checkpoint_mode);
+        if self.is_within_budget(mode)
+            && (mode == CheckpointMode::Blocking || expected_mode != Some(CheckpointMode::Blocking))
+        {
+            (0..self.ranks.len()).for_each(|index| self.prepare_buffer(index));
+        }
+    }
+
+    /// Sets aside a buffer for the current size of the rank, at once or through `store_buffer`.
+    fn prepare_buffer(&mut self, index: usize) {
+        let rank = &mut self.ranks[index];
+        let (number, length) = (rank.rank, rank.size.total_bytes);
+        match &rank.next_buffer {
+            NextBuffer::Allocating => return,
+            NextBuffer::Ready(buffer) if buffer.is_fitting(length) => return,
+            // The pool resizes the buffer that this returns to it.
+            _ => rank.next_buffer = NextBuffer::Allocating,
+        }
+        let pool = self.context.pool.clone();
+        match pool.try_acquire(length, number) {
+            Some(buffer) => rank.next_buffer = NextBuffer::Ready(buffer),
+            None => self.context.run_blocking(move || {
+                Input::BufferAcquired(number, pool.acquire(length, Some(number)))
+            }),
+        }
+    }
+
+    /// Returns a buffer for the current size of the rank. After `None`, an input follows.
+    pub(crate) fn take_buffer(&mut self, index: usize) -> Option<Buffer> {
+        self.prepare_buffer(index);
+        let next_buffer = &mut self.ranks[index].next_buffer;
+        match std::mem::replace(next_buffer, NextBuffer::Absent) {
+            NextBuffer::Ready(buffer) => Some(buffer),
+            other => {
+                *next_buffer = other;
+                None
+            }
+        }
+    }
+
+    pub(crate) fn store_buffer(&mut self, rank: Rank, result: Result<Buffer, AllocationError>) {
+        let index = self.find_index(rank).expect("the local ranks never change");
+        match result {
+            Ok(buffer) => self.ranks[index].next_buffer = NextBuffer::Ready(buffer),
+            Err(error) => self.context.emit_misconfiguration(format!(
+                "not enough memory for the snapshot of rank {rank}: {error}; lower \
+                 --ranks-per-node, or use --checkpoint-mode blocking"
+            )),
+        }
+    }
+
+    /// Frees the buffers that no shard uses, so that memory stays flat. Call it when every rank has
+    /// its buffer for an epoch, or needs none.
+    pub(crate) fn free_unused_buffers(&mut self) {
+        for rank in &mut self.ranks {
+            if let NextBuffer::Ready(_) = rank.next_buffer {
+                rank.next_buffer = NextBuffer::Absent;
+            }
+        }
+        self.context.pool.trim(0);
+    }
+}

@@ -1,0 +1,79 @@
+//! Ends an epoch that the log has saved.
+
+use respare_shard::{Part, PartLabel};
+use respare_types::Epoch;
+use respare_types::ranks::{CheckpointMode, RankEvent};
+
+use super::{CutProgress, Phase};
+use crate::generation::Worker;
+use crate::rank::Stage;
+
+impl Worker {
+    pub(crate) fn commit_snapshot(&mut self, epoch: Epoch, is_stop_requested: bool) {
+        let Some(open) = self.checkpoints.find_open_epoch(epoch) else { return };
+        let Phase::Ready(shard) = &open.phase else { return };
+        if open.mode == CheckpointMode::Blocking {
+            let record = shard.find_part(&PartLabel::Output).expect("a shard has a record").clone();
+            open.phase = Phase::Committing { is_stop_requested, is_lost: false, record };
+            open.ranks.iter_mut().for_each(|cut| cut.progress = CutProgress::AwaitingBuffer);
+            return;
+        }
+        let (shard, is_final) = (shard.clone(), open.ranks.is_empty());
+        if let Some(control) = self.ranks[0].get_control() {
+            let last_call = control.get_next_call().saturating_sub(1);
+            self.checkpoints
+                .slowdown
+                .record_commit(respare_rank_ipc::MonotonicTime::now(), last_call);
+        }
+        self.close_epoch(is_stop_requested);
+        self.context.emit_event(RankEvent::SnapshotCommitted { epoch, shard });
+        // After later epochs, the buffers of the superseded shard are the next ones.
+        if !std::mem::replace(&mut self.checkpoints.has_saved_shard, true) && !is_final {
+            self.prepare_buffers_for_next_epoch();
+        }
+    }
+
+    /// Replaces a snapshot in live memory by its copy.
+    pub(super) fn finish_commit_copy(&mut self, index: usize, copy: Part) {
+        let open = self.get_open_epoch();
+        let Phase::Committing { is_stop_requested, ref mut is_lost, .. } = open.phase else {
+            return;
+        };
+        let cut = &mut open.ranks[index];
+        // Another thread of the program has changed a region since parity was computed.
+        *is_lost |= cut.snapshot.as_ref().map(Part::get_manifest) != Some(copy.get_manifest());
+        cut.snapshot = Some(copy);
+        cut.progress = CutProgress::Waiting;
+        self.release_rank(index, is_stop_requested);
+    }
+
+    pub(super) fn advance_commit(&mut self) {
+        let (mut is_finished, mut has_lost_rank) = (true, false);
+        for index in 0..self.ranks.len() {
+            let has_failed = self.ranks[index].stage == Stage::Failed;
+            match self.get_open_epoch().ranks[index].progress {
+                CutProgress::Released => {}
+                _ if has_failed => has_lost_rank = true,
+                CutProgress::AwaitingBuffer => {
+                    self.request_copy(index, true);
+                    is_finished = false;
+                }
+                _ => is_finished = false,
+            }
+        }
+        if !is_finished {
+            return;
+        }
+        let open = self.checkpoints.open.take().expect("an epoch is open");
+        let Phase::Committing { is_lost, record, .. } = &open.phase else { return };
+        let epoch = open.epoch;
+        self.checkpoints.has_saved_shard = true;
+        self.free_unused_buffers();
+        self.context.emit_event(match *is_lost || has_lost_rank {
+            true => RankEvent::ShardLost { epoch },
+            false => {
+                RankEvent::SnapshotCommitted { epoch, shard: open.build_shard(record.clone()) }
+            }
+        });
+    }
+}

@@ -1,0 +1,192 @@
+//! The local part of an epoch: the choice of the cut, the snapshots, and the commit.
+
+mod commit;
+mod cut;
+mod slowdown;
+mod snapshot;
+
+use std::time::Duration;
+
+use respare_rank_ipc::{MonotonicTime, NO_LIMIT};
+use respare_shard::Part;
+use respare_types::ranks::{CheckpointMode, GenerationPlan, MessageCount};
+use respare_types::{Epoch, Step};
+use tempfile::TempDir;
+
+use crate::SharedShard;
+use crate::generation::Worker;
+
+/// The assumed time from `CallLimit` to `TakeSnapshot` until it has been measured.
+const INITIAL_DECISION_DELAY: Duration = Duration::from_millis(2);
+
+/// The checkpoints of one generation.
+pub(crate) struct Checkpoints {
+    open: Option<OpenEpoch>,
+    /// An epoch whose `HoldRanks` waits for the ranks' initialization or for the end of `open`.
+    queued_epoch: Option<Epoch>,
+    is_holding_first_call: bool,
+    /// The latest time from `CallLimit` to `TakeSnapshot`.
+    decision_delay: Duration,
+    slowdown: slowdown::SlowdownMeter,
+    pub latest_mode: Option<CheckpointMode>,
+    pub has_saved_shard: bool,
+}
+
+impl Checkpoints {
+    pub fn new(plan: &GenerationPlan) -> Self {
+        Self {
+            open: None,
+            queued_epoch: None,
+            is_holding_first_call: plan.hold_first_call,
+            decision_delay: INITIAL_DECISION_DELAY,
+            slowdown: Default::default(),
+            latest_mode: None,
+            has_saved_shard: plan.resume.is_some(),
+        }
+    }
+
+    fn find_open_epoch(&mut self, epoch: Epoch) -> Option<&mut OpenEpoch> {
+        self.open.as_mut().filter(|open| open.epoch == epoch)
+    }
+}
+
+struct OpenEpoch {
+    epoch: Epoch,
+    phase: Phase,
+    /// Time that a rank was held before this does not count as stall.
+    opened_at: MonotonicTime,
+    /// What `CallLimit` has reported.
+    background_fits: bool,
+    /// The cut, known from `Phase::Agreeing` on.
+    call: u64,
+    mode: CheckpointMode,
+    /// Whether ranks wait for the log's decision.
+    must_wait: bool,
+    /// The first rank at the cut, and its step.
+    first_step: Option<(usize, Step)>,
+    first_copy_at: Option<MonotonicTime>,
+    message_counts: Vec<MessageCount>,
+    /// By index of the local rank; empty in the final epoch.
+    ranks: Vec<RankCut>,
+}
+
+impl OpenEpoch {
+    fn new(epoch: Epoch, phase: Phase, rank_count: usize) -> Self {
+        Self {
+            epoch,
+            phase,
+            opened_at: MonotonicTime::now(),
+            background_fits: true,
+            call: 0,
+            mode: CheckpointMode::Background,
+            must_wait: false,
+            first_step: None,
+            first_copy_at: None,
+            message_counts: Vec::new(),
+            ranks: (0..rank_count).map(|_| RankCut::default()).collect(),
+        }
+    }
+}
+
+enum Phase {
+    /// `CallLimit` is reported.
+    Holding,
+    /// Restart files only: the workers find out whether all of them have received the cut.
+    Agreeing {
+        is_abandoned: bool,
+    },
+    Snapshotting,
+    /// Restart files only: the epoch will not be saved, but every rank still writes its files.
+    Draining,
+    Sealing,
+    /// `SnapshotReady` is reported.
+    Ready(SharedShard),
+    /// Blocking mode only: the ranks copy their live state.
+    Committing {
+        is_stop_requested: bool,
+        is_lost: bool,
+        record: Part,
+    },
+}
+
+/// One rank's way through an epoch.
+#[derive(Default)]
+struct RankCut {
+    progress: CutProgress,
+    snapshot: Option<Part>,
+    /// `None` while they are checksummed.
+    restart_files: Option<Vec<Part>>,
+    /// The stall so far, without the time since `held_since`.
+    stall: Duration,
+    held_since: Option<MonotonicTime>,
+}
+
+#[derive(Default)]
+enum CutProgress {
+    #[default]
+    Approaching,
+    WritingFiles(TempDir),
+    AwaitingBuffer,
+    /// The rank copies or checksums its regions.
+    Busy,
+    /// The rank waits for the log's decision.
+    Waiting,
+    /// The rank has left the call.
+    Released,
+}
+
+impl Worker {
+    pub(crate) fn advance_epoch(&mut self) {
+        match self.checkpoints.open.as_ref().map(|open| &open.phase) {
+            Some(Phase::Snapshotting) => self.advance_snapshots(),
+            Some(Phase::Committing { .. }) => self.advance_commit(),
+            _ => {}
+        }
+        if let Some(OpenEpoch { phase: Phase::Draining, .. }) = self.checkpoints.open {
+            self.advance_draining();
+        }
+        if self.checkpoints.open.is_none()
+            && self.has_reported_computing
+            && let Some(epoch) = self.checkpoints.queued_epoch.take()
+        {
+            self.open_epoch(epoch);
+        }
+    }
+
+    pub(crate) fn is_committing(&self) -> bool {
+        matches!(self.checkpoints.open, Some(OpenEpoch { phase: Phase::Committing { .. }, .. }))
+    }
+
+    /// Returns whether ranks of other nodes can be held at their limits.
+    pub(crate) fn is_choosing_cut(&self) -> bool {
+        let open = self.checkpoints.open.as_ref();
+        open.is_some_and(|open| matches!(open.phase, Phase::Holding | Phase::Agreeing { .. }))
+    }
+
+    /// Returns whether the rank is in the runtime's part of the cut.
+    pub(crate) fn is_held_by_epoch(&self, index: usize) -> bool {
+        let cut = self.checkpoints.open.as_ref().and_then(|open| open.ranks.get(index));
+        cut.is_some_and(|cut| {
+            matches!(
+                cut.progress,
+                CutProgress::AwaitingBuffer | CutProgress::Busy | CutProgress::Waiting
+            )
+        })
+    }
+
+    /// Returns the limit of a rank that has nothing more to do for the open epoch.
+    fn get_limit_after_cut(&self) -> u64 {
+        match &self.checkpoints.open {
+            Some(open) if self.context.config.is_single_stepping => open.call + 1,
+            _ => NO_LIMIT,
+        }
+    }
+
+    fn get_open_epoch(&mut self) -> &mut OpenEpoch {
+        self.checkpoints.open.as_mut().expect("an epoch is open")
+    }
+
+    fn uses_restart_files(&self) -> bool {
+        self.ranks.iter().any(|rank| rank.uses_restart_files == Some(true))
+    }
+}

@@ -1,0 +1,287 @@
+//! Takes each rank's snapshot at the cut, and assembles the shard.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use respare_rank_ipc::{LiveSnapshot, MonotonicTime, SupervisorMessage};
+use respare_shard::{LiveMemory, Part, PartLabel, Shard};
+use respare_types::ranks::{CheckpointMode, RankEvent, RankFailureKind, SnapshotSummary};
+use respare_types::{Epoch, Rank, Step};
+
+use super::{CutProgress, OpenEpoch, Phase, RankCut};
+use crate::buffers::share_buffer;
+use crate::event_loop::TaskResult;
+use crate::generation::Worker;
+use crate::restart_files;
+
+impl Worker {
+    pub(super) fn advance_snapshots(&mut self) {
+        for index in 0..self.ranks.len() {
+            if let CutProgress::Approaching = self.get_open_epoch().ranks[index].progress {
+                self.admit_rank(index);
+            }
+            let open = self.get_open_epoch();
+            if !matches!(open.phase, Phase::Snapshotting) {
+                return;
+            }
+            if let CutProgress::AwaitingBuffer = open.ranks[index].progress {
+                self.request_snapshot(index);
+            }
+        }
+        let open = self.get_open_epoch();
+        let is_complete = |cut: &RankCut| cut.snapshot.is_some() && cut.restart_files.is_some();
+        if matches!(open.phase, Phase::Snapshotting) && open.ranks.iter().all(is_complete) {
+            open.phase = Phase::Sealing;
+            let epoch = open.epoch;
+            self.context.output.borrow().seal(epoch, false);
+        }
+    }
+
+    /// Starts the rank's part of the epoch if it waits at the cut.
+    pub(super) fn admit_rank(&mut self, index: usize) {
+        let number = self.ranks[index].rank;
+        if self.ranks[index].is_finalized() {
+            return self.refuse_snapshot(format!("rank {number} finalized before the cut"));
+        }
+        let Some(arrival) = self.ranks[index].arrival.take() else { return };
+        let limit = self.get_limit_after_cut();
+        self.ranks[index].set_limit(limit);
+        let open = self.get_open_epoch();
+        assert_eq!(arrival.call, open.call, "rank {number} has passed the cut");
+        open.message_counts.extend(arrival.message_counts);
+        open.ranks[index].held_since = Some(arrival.arrived_at.max(open.opened_at));
+        open.ranks[index].progress = CutProgress::AwaitingBuffer;
+        let (first_index, first_step) = *open.first_step.get_or_insert((index, arrival.step));
+        if arrival.step != first_step {
+            let description = format!(
+                "is at step {} in its checkpoint call {}, but rank {} is at step {first_step}; \
+                 every rank must make the same checkpoint calls with the same steps",
+                arrival.step, arrival.call, self.ranks[first_index].rank
+            );
+            self.fail_at_cut(index, description);
+        } else if arrival.uses_restart_files {
+            self.request_restart_files(index);
+        } else {
+            self.get_open_epoch().ranks[index].restart_files = Some(Vec::new());
+        }
+    }
+
+    /// Leaves the rank in its call, so that the epoch cannot complete.
+    fn fail_at_cut(&mut self, index: usize, description: String) {
+        self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
+        self.fail_rank(index, RankFailureKind::Errored, description);
+    }
+
+    fn request_restart_files(&mut self, index: usize) {
+        self.get_open_epoch().ranks[index].progress =
+            match restart_files::create_directory(&self.context.ram_directory) {
+                Ok(directory) => {
+                    let path = directory.path().to_owned();
+                    self.ranks[index]
+                        .send(&SupervisorMessage::WriteRestartFiles { directory: path }, None);
+                    CutProgress::WritingFiles(directory)
+                }
+                Err(error) => {
+                    self.context.emit_misconfiguration(error);
+                    CutProgress::Busy
+                }
+            };
+    }
+
+    pub(crate) fn collect_restart_files(&mut self, index: usize, is_valid: bool) {
+        let rank = self.ranks[index].rank;
+        let open = self.get_open_epoch();
+        let (epoch, progress) = (open.epoch, &mut open.ranks[index].progress);
+        let CutProgress::WritingFiles(directory) =
+            std::mem::replace(progress, CutProgress::AwaitingBuffer)
+        else {
+            unreachable!("rank {rank} was not asked for restart files");
+        };
+        if let Phase::Draining = open.phase {
+            return;
+        }
+        if !is_valid {
+            return self.refuse_snapshot(format!("rank {rank} declared its restart files invalid"));
+        }
+        match restart_files::take_files(rank, directory) {
+            Ok(files) => self.spawn_blocking_task(move || {
+                let parts = files.into_iter().map(|(label, file)| Part::from_file(label, file));
+                TaskResult::RestartFilesChecksummed(epoch, rank, parts.collect())
+            }),
+            Err(description) => self.fail_at_cut(index, description),
+        }
+    }
+
+    pub(crate) fn store_restart_files(
+        &mut self,
+        epoch: Epoch,
+        rank: Rank,
+        result: io::Result<Vec<Part>>,
+    ) {
+        let index = self.find_index(rank).expect("the rank is local");
+        match (self.checkpoints.find_open_epoch(epoch), result) {
+            (Some(open @ OpenEpoch { phase: Phase::Snapshotting, .. }), Ok(parts)) => {
+                let lengths = parts.iter().map(|part| part.get_manifest().length);
+                self.ranks[index].restart_file_bytes = lengths.sum();
+                open.ranks[index].restart_files = Some(parts);
+            }
+            (Some(OpenEpoch { phase: Phase::Snapshotting, .. }), Err(error)) => {
+                self.refuse_snapshot(format!(
+                    "cannot read the restart files of rank {rank}: {error}"
+                ));
+            }
+            _ => {}
+        }
+    }
+
+    fn request_snapshot(&mut self, index: usize) {
+        let OpenEpoch { epoch, mode, must_wait, background_fits, .. } = *self.get_open_epoch();
+        if !self.is_within_budget(mode) {
+            if background_fits && mode == CheckpointMode::Background {
+                return self.refuse_snapshot("the state has outgrown background mode".into());
+            }
+            self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
+            return self.report_exceeded_budget(mode);
+        }
+        match mode {
+            CheckpointMode::Background => self.request_copy(index, must_wait),
+            CheckpointMode::Blocking => {
+                self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
+                self.ranks[index].send(&SupervisorMessage::DescribeSnapshot { epoch }, None);
+            }
+        }
+    }
+
+    /// Lends a buffer to a rank in `CutProgress::AwaitingBuffer`, if one is ready.
+    pub(super) fn request_copy(&mut self, index: usize, must_wait: bool) {
+        let Some(buffer) = self.take_buffer(index) else { return };
+        let epoch = self.get_open_epoch().epoch;
+        self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
+        let rank = &mut self.ranks[index];
+        match share_buffer(&buffer) {
+            Ok((description, file)) => {
+                let thread_count = self.context.config.copy_thread_count;
+                let message = SupervisorMessage::CopySnapshot {
+                    epoch,
+                    buffer: description,
+                    must_wait,
+                    thread_count,
+                };
+                rank.send(&message, Some(file));
+                rank.process.as_mut().expect("the rank runs").lent_buffer = Some(buffer);
+            }
+            Err(error) => {
+                self.context.emit_misconfiguration(format!("cannot share a buffer: {error}"))
+            }
+        }
+    }
+
+    pub(crate) fn finish_copy(
+        &mut self,
+        index: usize,
+        checksums: Vec<u64>,
+        time: Range<MonotonicTime>,
+    ) {
+        let rank = &mut self.ranks[index];
+        let buffer = rank.process.as_mut().and_then(|process| process.lent_buffer.take());
+        let buffer = buffer.expect("the rank was asked for a copy");
+        let label = PartLabel::Snapshot(rank.rank);
+        let snapshot = Part::from_buffer(label, buffer, rank.size.total_bytes, checksums);
+        if self.is_committing() {
+            return self.finish_commit_copy(index, snapshot);
+        }
+        self.store_snapshot(index, snapshot, time.start);
+        let open = self.get_open_epoch();
+        if !open.must_wait {
+            let cut = &mut open.ranks[index];
+            cut.progress = CutProgress::Released;
+            cut.stall += time.end.duration_since(cut.held_since.take().unwrap_or(time.start));
+            let (epoch, stall, copy_time) =
+                (open.epoch.0, cut.stall, time.end.duration_since(time.start));
+            tracing::debug!(rank = self.ranks[index].rank.0, epoch, ?stall, ?copy_time, "copied");
+        }
+    }
+
+    pub(crate) fn store_live_snapshot(&mut self, index: usize, snapshot: LiveSnapshot) {
+        let LiveSnapshot { header, ranges, checksums, started_at } = snapshot;
+        let rank = &self.ranks[index];
+        let pid = rank.process.as_ref().expect("the rank runs").get_rank_pid();
+        let memory = LiveMemory::new(pid, header, ranges);
+        let part = Part::from_live_memory(PartLabel::Snapshot(rank.rank), memory, checksums);
+        // Otherwise every epoch would fail in its transfer, with no hint at the cause.
+        let last_byte = part.get_manifest().length - 1..part.get_manifest().length;
+        if let Err(respare_shard::ReadError::Io { source, .. }) =
+            part.read_range(last_byte, &mut Vec::new())
+            && source.kind() == io::ErrorKind::PermissionDenied
+        {
+            return self.context.emit_misconfiguration(format!(
+                "blocking mode cannot read the memory of rank {}: {source}; allow \
+                 process_vm_readv (kernel.yama.ptrace_scope, seccomp), or use --checkpoint-mode \
+                 background",
+                rank.rank
+            ));
+        }
+        self.store_snapshot(index, part, started_at);
+    }
+
+    fn store_snapshot(&mut self, index: usize, snapshot: Part, started_at: MonotonicTime) {
+        let open = self.get_open_epoch();
+        open.first_copy_at =
+            Some(open.first_copy_at.map_or(started_at, |first| first.min(started_at)));
+        open.ranks[index].snapshot = Some(snapshot);
+        open.ranks[index].progress = CutProgress::Waiting;
+    }
+
+    pub(crate) fn report_snapshot(
+        &mut self,
+        epoch: Epoch,
+        output_stall: std::time::Duration,
+        record: Vec<u8>,
+    ) {
+        let is_sealed =
+            |open: &&mut OpenEpoch| open.epoch == epoch && matches!(open.phase, Phase::Sealing);
+        let Some(open) = self.checkpoints.open.as_mut().filter(is_sealed) else { return };
+        let first_copy_at = open.first_copy_at.unwrap_or(open.opened_at);
+        let shard = open.build_shard(Part::from_bytes(PartLabel::Output, record));
+        let now = MonotonicTime::now();
+        let stalls = open
+            .ranks
+            .iter()
+            .map(|cut| cut.stall + now.duration_since(cut.held_since.unwrap_or(now)));
+        let ranks = self.ranks.iter().take(open.ranks.len());
+        let part_lengths = open.iterate_state_parts().map(|part| part.get_manifest().length);
+        let summary = SnapshotSummary {
+            step: shard.get_step(),
+            manifest_digest: shard.get_digest(),
+            state_bytes: ranks
+                .map(|rank| (rank.size.region_bytes + rank.restart_file_bytes) as u64)
+                .sum(),
+            max_part_bytes: part_lengths.max().unwrap_or(0) as u64,
+            stall: stalls.max().unwrap_or_default() + output_stall,
+            age: now.duration_since(first_copy_at),
+            previous_slowdown: self.checkpoints.slowdown.record_cut(first_copy_at, open.call),
+        };
+        let message_counts = std::mem::take(&mut open.message_counts);
+        open.phase = Phase::Ready(Arc::clone(&shard));
+        // After the event, the buffers of the superseded shard can be idle, and must stay.
+        if open.mode == CheckpointMode::Background {
+            self.free_unused_buffers();
+        }
+        self.context.emit_event(RankEvent::SnapshotReady { epoch, shard, summary, message_counts });
+    }
+}
+
+impl OpenEpoch {
+    /// Returns the snapshots, then the restart files.
+    fn iterate_state_parts(&self) -> impl Iterator<Item = &Part> {
+        let snapshots = self.ranks.iter().flat_map(|cut| &cut.snapshot);
+        snapshots.chain(self.ranks.iter().flat_map(|cut| cut.restart_files.iter().flatten()))
+    }
+
+    /// Returns the shard of the ranks' state and the output `record`.
+    pub(super) fn build_shard(&self, record: Part) -> Arc<Shard> {
+        let parts = self.iterate_state_parts().cloned().chain([record]).collect();
+        Arc::new(Shard::new(self.first_step.map_or(Step(0), |(_, step)| step), parts))
+    }
+}

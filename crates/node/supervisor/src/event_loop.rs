@@ -1,0 +1,281 @@
+//! The supervisor's inputs and the loop that dispatches them.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::process::ExitStatus;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use respare_net::{Accepted, Dialer, Service};
+use respare_process_manager::ProcessManager;
+use respare_rank_ipc::{Greeting, RankIdentity, RankMessage};
+use respare_shard::{AllocationError, Buffer, BufferPool, Part, ReadError};
+use respare_staging::{OutputEvent, OutputService};
+use respare_types::event::Outcome;
+use respare_types::ranks::{GenerationPlan, RankCommand, RankEvent, RankFailure};
+use respare_types::{Epoch, Generation, Rank};
+use tempfile::TempDir;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::connection::NewConnection;
+use crate::descendants::kill_descendants;
+use crate::generation::Worker;
+use crate::rank::RankProcess;
+use crate::{SharedShard, SupervisorConfig};
+
+/// The most connections that are held for generations that this node has not started.
+const MAX_EARLY_CONNECTION_COUNT: usize = 1 << 16;
+/// Bounds the wait for killed ranks, which can be stuck in the kernel.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) enum Input {
+    Command(RankCommand<SharedShard>),
+    Accepted(Accepted),
+    ShutDown {
+        succeeded: bool,
+    },
+    Tick,
+    Output(OutputEvent),
+    Greeted(Greeting, NewConnection),
+    Process(RankIdentity, ProcessInput),
+    BufferAcquired(Rank, Result<Buffer, AllocationError>),
+    /// It is dropped if the generation has ended.
+    Task(Generation, TaskResult),
+}
+
+pub(crate) enum ProcessInput {
+    Message(RankMessage),
+    Disconnected,
+    Exited(ExitStatus),
+}
+
+/// The result of a task of one generation.
+pub(crate) enum TaskResult {
+    ProcessManagerStarted(Result<Box<ProcessManager>, RankFailure>),
+    Failed(RankFailure),
+    ChannelDialed {
+        source: Rank,
+        destination: Rank,
+        result: Result<OwnedFd, String>,
+    },
+    /// The ranks of all nodes have finished their initialization.
+    JobComputing,
+    RestartFilesCopied(Rank, Result<TempDir, ReadError>),
+    RestartFilesChecksummed(Epoch, Rank, io::Result<Vec<Part>>),
+    CutAgreed {
+        epoch: Epoch,
+        is_unanimous: bool,
+    },
+    /// The task has no result.
+    Finished,
+}
+
+/// The queue is bounded by its producers: each has one request per rank or one command per decision.
+#[derive(Clone)]
+pub(crate) struct InputSender(pub UnboundedSender<Input>);
+
+impl InputSender {
+    /// Drops `input` if the loop has ended.
+    pub fn send(&self, input: Input) {
+        let _ = self.0.send(input);
+    }
+}
+
+/// What stays the same for the life of a supervisor.
+pub(crate) struct Context {
+    pub config: SupervisorConfig,
+    pub pool: BufferPool,
+
+    pub output: RefCell<OutputService>,
+    pub dialer: Dialer,
+    pub socket_name: String,
+    /// This node's subdirectory of `config.ram_directory`, created on demand.
+    pub ram_directory: PathBuf,
+    pub inputs: InputSender,
+    pub on_event: Arc<dyn Fn(RankEvent<SharedShard>) + Send + Sync>,
+}
+
+impl Context {
+    pub fn emit_event(&self, event: RankEvent<SharedShard>) {
+        (self.on_event)(event);
+    }
+
+    pub fn emit_misconfiguration(&self, problem: impl std::fmt::Display) {
+        let message = format!("node {}: {problem}", self.config.node);
+        self.emit_event(RankEvent::Fatal(Outcome::Misconfigured(message)));
+    }
+
+    /// Runs `operation` on a helper thread, and passes its result to the loop.
+    pub fn run_blocking(&self, operation: impl FnOnce() -> Input + Send + 'static) {
+        let inputs = self.inputs.clone();
+        tokio::task::spawn_blocking(move || inputs.send(operation()));
+    }
+}
+
+struct EventLoop {
+    context: Rc<Context>,
+    /// `None` before the first generation.
+    worker: Option<Worker>,
+    commands: VecDeque<RankCommand<SharedShard>>,
+    early_connections: VecDeque<Accepted>,
+    /// Killed processes. They keep what they were lent until they are gone.
+    dying_processes: Vec<RankProcess>,
+}
+
+pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiver<Input>) {
+    let mut ticks = interval(crate::watchdog::get_tick_interval(&context.config));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut event_loop = EventLoop {
+        context: Rc::new(context),
+        worker: None,
+        commands: VecDeque::new(),
+        early_connections: VecDeque::new(),
+        dying_processes: Vec::new(),
+    };
+    loop {
+        let input = tokio::select! {
+            input = inputs.recv() => input.expect("the context holds a sender"),
+            _ = ticks.tick() => Input::Tick,
+        };
+        if let Input::ShutDown { succeeded } = input {
+            return event_loop.shut_down(inputs, succeeded).await;
+        }
+        event_loop.handle_input(input);
+        if inputs.is_empty() {
+            event_loop.advance_state();
+        }
+    }
+}
+
+impl EventLoop {
+    fn handle_input(&mut self, input: Input) {
+        match (input, &mut self.worker) {
+            (Input::Command(command), _) => {
+                self.commands.push_back(command);
+                self.advance_state();
+            }
+            (Input::Accepted(accepted), _) => self.route_connection(accepted),
+            (Input::Process(identity, input), worker) => {
+                let mut dying = self.dying_processes.iter_mut();
+                if let Some(process) = dying.find(|process| process.identity == identity) {
+                    process.record_end(&input);
+                    self.dying_processes.retain(|process| !process.is_gone());
+                } else if let Some(worker) = worker {
+                    worker.handle_process_input(identity, input);
+                }
+            }
+            (Input::Output(OutputEvent::Published { epoch }), _) => {
+                self.context.emit_event(RankEvent::Published { epoch })
+            }
+            (Input::Output(OutputEvent::Fatal(outcome)), _) => {
+                self.context.emit_event(RankEvent::Fatal(outcome))
+            }
+            (Input::Output(event), Some(worker)) => worker.handle_output_event(event),
+            (Input::Tick, Some(worker)) => worker.check_ranks(),
+            (Input::Greeted(greeting, connection), Some(worker)) => {
+                worker.handle_greeting(greeting, connection);
+            }
+            (Input::BufferAcquired(rank, result), Some(worker)) => {
+                worker.store_buffer(rank, result)
+            }
+            (Input::Task(generation, result), Some(worker))
+                if generation == worker.plan.generation =>
+            {
+                worker.handle_task_result(result);
+            }
+            _ => {}
+        }
+    }
+
+    fn advance_state(&mut self) {
+        loop {
+            // Old processes free their memory while new ones are launched.
+            self.kill_replaced_processes();
+            if let Some(worker) = &mut self.worker {
+                worker.advance_state();
+            }
+            self.kill_replaced_processes();
+            // In blocking mode live memory is the saved shard until the copy after a commit ends.
+            if self.worker.as_ref().is_some_and(Worker::is_committing) {
+                return;
+            }
+            match (self.commands.pop_front(), &mut self.worker) {
+                (None, _) => return,
+                (Some(RankCommand::StartGeneration(plan)), _) => self.start_generation(plan),
+                // A node that takes over after the final epoch publishes without a generation.
+                (Some(RankCommand::Publish { epoch, worker_index, shard, .. }), _) => {
+                    self.context.publish_output(epoch, worker_index, &shard)
+                }
+                (Some(command), Some(worker)) => worker.execute_command(command),
+                (Some(command), None) => tracing::warn!("no generation has started: {command:?}"),
+            }
+        }
+    }
+
+    fn start_generation(&mut self, plan: GenerationPlan) {
+        self.worker = Some(Worker::start(Rc::clone(&self.context), plan, self.worker.take()));
+        for accepted in std::mem::take(&mut self.early_connections) {
+            self.route_connection(accepted);
+        }
+    }
+
+    fn route_connection(&mut self, accepted: Accepted) {
+        let (Service::Rank { generation, .. } | Service::Worker { generation, .. }) =
+            accepted.service
+        else {
+            return;
+        };
+        match &mut self.worker {
+            Some(worker) if worker.plan.generation == generation => worker.accept(accepted),
+            Some(worker) if worker.plan.generation > generation => {}
+            _ => {
+                self.early_connections.truncate(MAX_EARLY_CONNECTION_COUNT - 1);
+                self.early_connections.push_front(accepted);
+            }
+        }
+    }
+
+    fn kill_replaced_processes(&mut self) {
+        let Some(worker) = &mut self.worker else { return };
+        let mut processes = std::mem::take(&mut worker.replaced_processes);
+        if !processes.is_empty() {
+            processes.iter_mut().for_each(RankProcess::kill);
+            let identities = processes.iter().map(|process| process.identity).collect();
+            let socket_name = self.context.socket_name.clone();
+            tokio::task::spawn_blocking(move || kill_descendants(&socket_name, identities));
+            self.dying_processes.extend(processes.into_iter().filter(|process| !process.is_gone()));
+        }
+    }
+
+    async fn shut_down(mut self, mut inputs: UnboundedReceiver<Input>, succeeded: bool) {
+        if let Some(worker) = &mut self.worker {
+            worker.replace_all_processes();
+        }
+        self.kill_replaced_processes();
+        let stderr_tasks = self.worker.take().map(Worker::into_stderr_tasks);
+        let wait_for_processes = async {
+            while !self.dying_processes.is_empty()
+                && let Some(input) = inputs.recv().await
+            {
+                if let Input::Process(..) = input {
+                    self.handle_input(input);
+                }
+            }
+        };
+        let _ = timeout(SHUTDOWN_TIMEOUT, wait_for_processes).await;
+        // The last lines of a failed rank hold its error message. A process that left the process
+        // group can keep the pipe open.
+        if let Some(tasks) = stderr_tasks {
+            let _ = timeout(Duration::from_secs(1), tasks.join_all()).await;
+        }
+        self.dying_processes.clear();
+        let context = Rc::into_inner(self.context).expect("the worker has been dropped");
+        let _ = std::fs::remove_dir_all(&context.ram_directory);
+        context.output.into_inner().shut_down(succeeded);
+    }
+}

@@ -1,0 +1,78 @@
+//! Classifies the end of a rank's process.
+
+use std::ffi::CStr;
+use std::os::unix::process::ExitStatusExt;
+
+use respare_rank_ipc::ControlBlock;
+use respare_types::ranks::RankFailureKind;
+
+use crate::event_loop::ProcessInput;
+use crate::generation::Worker;
+use crate::rank::Stage;
+
+/// A shell exits with this status if SIGKILL ended its command.
+const SHELL_STATUS_AFTER_SIGKILL: i32 = 128 + libc::SIGKILL;
+
+impl Worker {
+    pub(crate) fn handle_process_end(&mut self, index: usize, input: &ProcessInput) {
+        let process = self.ranks[index].process.as_mut().expect("the input is from this process");
+        process.record_end(input);
+        let is_wrapped = process.get_rank_pid() != process.pid;
+        let is_exiting = process.get_control().is_some_and(ControlBlock::is_exiting);
+        match process.exit_status {
+            // The socket can still hold `Finalizing`, so an exit waits for its end.
+            Some(status) if status.signal().is_some() || !process.is_connected() => {
+                process.kill();
+                self.classify_exit(index);
+            }
+            Some(_) => process.kill(),
+            // A wrapper can hide the status of the rank, or run on for a long time.
+            None if is_wrapped && !is_exiting => self.report_signal_behind_wrapper(index),
+            None => {}
+        }
+    }
+
+    /// Draws the conclusion from the exit status of the launched process.
+    pub(crate) fn classify_exit(&mut self, index: usize) {
+        let rank = &mut self.ranks[index];
+        let process = rank.process.as_ref().expect("the rank has a process");
+        let status = process.exit_status.expect("the process has exited");
+        let is_wrapped = process.get_rank_pid() != process.pid;
+        let is_exiting = process.get_control().is_some_and(ControlBlock::is_exiting);
+        let (kind, description) = match (status.code(), status.signal()) {
+            _ if rank.stage == Stage::Exited => return,
+            (_, Some(libc::SIGKILL)) => (RankFailureKind::Killed, "was killed by SIGKILL".into()),
+            (_, Some(signal)) => (RankFailureKind::Crashed, describe_signal(signal)),
+            (Some(SHELL_STATUS_AFTER_SIGKILL), _) if !is_exiting => {
+                (RankFailureKind::Killed, "was killed by SIGKILL inside its wrapper".into())
+            }
+            _ if is_wrapped && !is_exiting && !process.is_connected() => {
+                return self.report_signal_behind_wrapper(index);
+            }
+            (Some(0), _) if rank.stage == Stage::Finalized => return rank.stage = Stage::Exited,
+            (Some(0), _) if process.session.is_none() => {
+                let description = "exited without initializing respare; the program must call \
+                                   respare_init and respare_finalize, or respare::run";
+                (RankFailureKind::Errored, description.into())
+            }
+            (Some(0), _) => {
+                (RankFailureKind::Errored, "exited with status 0 without finalizing respare".into())
+            }
+            (code, _) => {
+                (RankFailureKind::Errored, format!("exited with status {}", code.unwrap_or(-1)))
+            }
+        };
+        self.fail_rank(index, kind, description);
+    }
+
+    fn report_signal_behind_wrapper(&mut self, index: usize) {
+        let description = "ended inside its wrapper without calling exit, probably by a signal";
+        self.fail_rank(index, RankFailureKind::Crashed, description.into());
+    }
+}
+
+fn describe_signal(signal: i32) -> String {
+    // SAFETY: `strsignal` returns a terminated string that is valid until this thread's next call.
+    let name = unsafe { CStr::from_ptr(libc::strsignal(signal)) }.to_string_lossy();
+    format!("was terminated by signal {signal} ({name})")
+}

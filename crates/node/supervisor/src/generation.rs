@@ -1,0 +1,379 @@
+//! One generation of a worker: its start, its ranks' messages and its end.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use respare_net::exchange::Exchange;
+use respare_process_manager::{ProcessManager, ProcessManagerConfig};
+use respare_rank_ipc::{ControlBlock, Greeting, LINK_VERSION, RankIdentity, RankMessage};
+use respare_types::Rank;
+use respare_types::ranks::{GenerationPlan, RankCommand, RankEvent, RankFailure, RankFailureKind};
+use tokio::task::JoinSet;
+
+use crate::SharedShard;
+use crate::connection::NewConnection;
+use crate::epoch::Checkpoints;
+use crate::event_loop::{Context, Input, ProcessInput, TaskResult};
+use crate::rank::{LocalRank, RankProcess, Stage};
+use crate::watchdog::Watchdog;
+
+/// The state of this node in one generation.
+pub(crate) struct Worker {
+    pub context: Rc<Context>,
+    pub plan: GenerationPlan,
+    pub ranks: Vec<LocalRank>,
+    pub exchange: Exchange,
+    pub checkpoints: Checkpoints,
+    pub watchdog: Watchdog,
+    /// The shard to restore from, until every rank has done so.
+    pub saved_shard: Option<SharedShard>,
+    /// The workers with which local ranks have or want a channel.
+    pub peer_worker_indexes: BTreeSet<u32>,
+    /// The processes for the event loop to kill.
+    pub replaced_processes: Vec<RankProcess>,
+    pub tasks: JoinSet<()>,
+    pub stderr_tasks: JoinSet<()>,
+    /// `None` without MPI, and while it starts.
+    pub process_manager: Option<Rc<RefCell<ProcessManager>>>,
+    /// False while the process manager starts, and after a launch has failed.
+    pub can_launch: bool,
+    pub has_reported_computing: bool,
+    has_reported_finalizing: bool,
+    has_reported_exit: bool,
+}
+
+impl Worker {
+    /// Rolls the processes of `previous` back in place where that is possible.
+    pub fn start(context: Rc<Context>, plan: GenerationPlan, previous: Option<Self>) -> Self {
+        let ranks = context.config.layout.get_worker_ranks(plan.worker_index);
+        tracing::debug!(?ranks, "starting generation {}", plan.generation);
+        context.output.borrow_mut().start_generation(&plan, ranks.clone());
+        let (dialer, workers) = (context.dialer.clone(), plan.workers.clone());
+        let mut worker = Self {
+            ranks: ranks.map(|rank| LocalRank::new(Rank(rank), &plan)).collect(),
+            exchange: Exchange::new(dialer, plan.generation, plan.worker_index, workers),
+            checkpoints: Checkpoints::new(&plan),
+            watchdog: Watchdog::new(),
+            saved_shard: None,
+            peer_worker_indexes: BTreeSet::new(),
+            replaced_processes: Vec::new(),
+            tasks: JoinSet::new(),
+            stderr_tasks: JoinSet::new(),
+            process_manager: None,
+            can_launch: !context.config.mpi.is_enabled(),
+            has_reported_computing: false,
+            has_reported_finalizing: false,
+            has_reported_exit: false,
+            context,
+            plan,
+        };
+        if let Some(previous) = previous {
+            worker.inherit_ranks(previous);
+        }
+        if !worker.can_launch {
+            worker.start_process_manager();
+        }
+        worker
+    }
+
+    fn inherit_ranks(&mut self, previous: Self) {
+        assert_eq!(previous.plan.worker_index, self.plan.worker_index, "the worker index changed");
+        self.stderr_tasks = previous.stderr_tasks;
+        self.replaced_processes = previous.replaced_processes;
+        self.watchdog.is_stalled = previous.watchdog.is_stalled;
+        // A start from the beginning repeats the initialization, which can write output.
+        let can_keep_processes = self.plan.resume.is_some()
+            && !self.context.config.mpi.is_enabled()
+            && !self.context.config.is_single_stepping;
+        for (rank, old_rank) in self.ranks.iter_mut().zip(previous.ranks) {
+            let is_running = matches!(
+                old_rank.stage,
+                Stage::RollingBack | Stage::Initializing | Stage::Computing
+            );
+            rank.next_buffer = old_rank.next_buffer;
+            let Some(process) = old_rank.process else { continue };
+            let session = process.session.as_ref();
+            let is_capable = session.is_some_and(|session| session.can_roll_back_in_place);
+            if can_keep_processes && is_running && is_capable {
+                process.start_generation(&self.plan);
+                rank.stage = Stage::RollingBack;
+                rank.process = Some(process);
+            } else {
+                self.replaced_processes.push(process);
+            }
+        }
+    }
+
+    fn start_process_manager(&mut self) {
+        let config = ProcessManagerConfig {
+            settings: self.context.config.mpi.clone(),
+            layout: self.context.config.layout,
+            job: self.context.config.job,
+            is_oversubscribed: self.context.config.is_oversubscribed,
+            ram_directory: self.context.config.ram_directory.clone(),
+        };
+        let (inputs, generation) = (self.context.inputs.clone(), self.plan.generation);
+        let on_failure =
+            move |failure| inputs.send(Input::Task(generation, TaskResult::Failed(failure)));
+        let exchange = self.exchange.clone();
+        self.spawn_task(async move {
+            let result = ProcessManager::start(config, exchange, on_failure).await;
+            TaskResult::ProcessManagerStarted(result.map(Box::new))
+        });
+    }
+
+    /// Runs `task` until the generation ends, and passes its result to `handle_task_result`.
+    pub fn spawn_task(&mut self, task: impl Future<Output = TaskResult> + Send + 'static) {
+        let (inputs, generation) = (self.context.inputs.clone(), self.plan.generation);
+        self.tasks.spawn(async move { inputs.send(Input::Task(generation, task.await)) });
+    }
+
+    /// Like `spawn_task`, on a helper thread.
+    pub fn spawn_blocking_task(&self, operation: impl FnOnce() -> TaskResult + Send + 'static) {
+        let generation = self.plan.generation;
+        self.context.run_blocking(move || Input::Task(generation, operation()));
+    }
+
+    /// Returns the position of `rank` in `ranks`, if it is local.
+    pub fn find_index(&self, rank: Rank) -> Option<usize> {
+        let index = rank.0.checked_sub(self.ranks[0].rank.0)? as usize;
+        (index < self.ranks.len()).then_some(index)
+    }
+
+    fn find_process_index(&self, identity: RankIdentity) -> Option<usize> {
+        let index = self.find_index(identity.rank)?;
+        (self.ranks[index].process.as_ref()?.identity == identity).then_some(index)
+    }
+
+    pub fn execute_command(&mut self, command: RankCommand<SharedShard>) {
+        match command {
+            RankCommand::StartGeneration(_) | RankCommand::Publish { .. } => {
+                unreachable!("the event loop starts generations and publishes")
+            }
+            RankCommand::Restore { generation, shard } => {
+                if generation == self.plan.generation {
+                    self.saved_shard = Some(shard);
+                }
+            }
+            RankCommand::HoldRanks { epoch } => self.hold_ranks(epoch),
+            RankCommand::TakeSnapshot { epoch, cut } => self.take_snapshot(epoch, cut),
+            RankCommand::CommitSnapshot { epoch, stop_requested } => {
+                self.commit_snapshot(epoch, stop_requested);
+            }
+            RankCommand::DiscardSnapshot { epoch } => {
+                self.context.output.borrow().discard(epoch);
+                self.discard_snapshot(epoch);
+            }
+        }
+    }
+
+    pub fn handle_task_result(&mut self, result: TaskResult) {
+        match result {
+            TaskResult::ProcessManagerStarted(Ok(manager)) => {
+                self.process_manager = Some(Rc::new(RefCell::new(*manager)));
+                self.can_launch = true;
+            }
+            TaskResult::ProcessManagerStarted(Err(failure)) | TaskResult::Failed(failure) => {
+                // After `MPI_Abort` a rank can end by a signal, which must not cause a rollback.
+                if failure.kind == RankFailureKind::Errored
+                    && let Some(index) = self.find_index(failure.rank)
+                    && self.ranks[index].stage != Stage::RollingBack
+                {
+                    self.ranks[index].stage = Stage::Failed;
+                }
+                self.emit_failure(failure);
+            }
+            TaskResult::ChannelDialed { source, destination, result } => {
+                self.finish_dialing(source, destination, result);
+            }
+            TaskResult::JobComputing => self.watchdog.is_job_computing = true,
+            TaskResult::RestartFilesCopied(rank, result) => self.finish_copying_files(rank, result),
+            TaskResult::RestartFilesChecksummed(epoch, rank, result) => {
+                self.store_restart_files(epoch, rank, result);
+            }
+            TaskResult::CutAgreed { epoch, is_unanimous } => {
+                self.finish_agreement(epoch, is_unanimous)
+            }
+            TaskResult::Finished => {}
+        }
+    }
+
+    pub fn handle_greeting(&mut self, greeting: Greeting, connection: NewConnection) {
+        let (Greeting::Join { identity, .. } | Greeting::Abort { identity, .. }) = greeting;
+        let Some(index) = self.find_process_index(identity) else { return };
+        let process = self.ranks[index].process.as_mut().expect("the rank has this process");
+        let description = match greeting {
+            Greeting::Abort { exit_status, message, .. } => {
+                format!("aborted with status {exit_status}: {message}")
+            }
+            Greeting::Join { version, .. } if version != LINK_VERSION => format!(
+                "uses version {version} of the rank interface, but the agent uses version \
+                 {LINK_VERSION}; build the program against this installation of respare"
+            ),
+            Greeting::Join { .. } if process.session.is_some() => {
+                "initialized respare twice; only one process of a rank may do so, once".to_owned()
+            }
+            Greeting::Join { can_roll_back_in_place, .. } => {
+                match process.open_session(&self.context, connection, can_roll_back_in_place) {
+                    Ok(()) => return process.start_generation(&self.plan),
+                    Err(error) => format!("cannot join its agent: {error}"),
+                }
+            }
+        };
+        self.fail_rank(index, RankFailureKind::Errored, description);
+    }
+
+    pub fn handle_process_input(&mut self, identity: RankIdentity, input: ProcessInput) {
+        let Some(index) = self.find_process_index(identity) else { return };
+        match input {
+            ProcessInput::Message(message) => self.handle_message(index, message),
+            end => self.handle_process_end(index, &end),
+        }
+    }
+
+    fn handle_message(&mut self, index: usize, message: RankMessage) {
+        let rank = &mut self.ranks[index];
+        let process = rank.process.as_mut().expect("the sender is the rank's process");
+        match (rank.stage, message) {
+            (Stage::Launching | Stage::RollingBack, RankMessage::GenerationStarted(generation))
+                if generation == self.plan.generation =>
+            {
+                tracing::debug!(rank = rank.rank.0, "generation {generation} started");
+                process.generation.set(generation);
+                (process.lent_buffer, process.lent_snapshot) = (None, None);
+                rank.stage = Stage::Initializing;
+                for (message, socket) in std::mem::take(&mut rank.pending_channels) {
+                    rank.send(&message, Some(socket));
+                }
+            }
+            (Stage::Launching | Stage::RollingBack | Stage::Exited | Stage::Failed, _)
+            | (_, RankMessage::GenerationStarted(_)) => {}
+            (_, RankMessage::RestoreFailed) => self.reject_lent_snapshot(index),
+            (_, RankMessage::RequestChannel { peer }) => self.open_channel(index, peer),
+            (_, RankMessage::ChannelBroken { description }) => {
+                rank.activity.record_broken_channel(description);
+            }
+            (_, RankMessage::ArrivedAtLimit(arrival)) => {
+                tracing::debug!(rank = rank.rank.0, "arrived at call {}", arrival.call);
+                rank.stage = Stage::Computing;
+                rank.uses_restart_files = Some(arrival.uses_restart_files);
+                rank.size = arrival.size;
+                rank.arrival = Some(arrival);
+                rank.finish_restore();
+                self.set_rank_limit(index, self.ranks[index].get_limit());
+            }
+            (_, RankMessage::RestartFilesWritten { is_valid, size }) => {
+                rank.size = size;
+                self.collect_restart_files(index, is_valid);
+            }
+            (_, RankMessage::SnapshotCopied { checksums, started_at, finished_at }) => {
+                self.finish_copy(index, checksums, started_at..finished_at);
+            }
+            (_, RankMessage::SnapshotDescribed(snapshot)) => {
+                self.store_live_snapshot(index, snapshot)
+            }
+            (_, RankMessage::Finalizing) => {
+                rank.final_call_count = rank.get_control().map_or(0, ControlBlock::get_next_call);
+                rank.stage = Stage::Finalized;
+                rank.finish_restore();
+                if !std::mem::replace(&mut self.has_reported_finalizing, true) {
+                    self.context
+                        .emit_event(RankEvent::Finalizing { generation: self.plan.generation });
+                }
+            }
+        }
+    }
+
+    /// Does whatever the current state allows.
+    pub fn advance_state(&mut self) {
+        self.launch_missing_processes();
+        self.offer_saved_snapshots();
+        if !self.has_reported_computing && self.ranks.iter().all(LocalRank::is_initialized) {
+            self.report_computing();
+        }
+        self.advance_epoch();
+        if !self.has_reported_exit && self.ranks.iter().all(|rank| rank.stage == Stage::Exited) {
+            self.has_reported_exit = true;
+            // Background processes of the ranks could still write output.
+            self.replace_all_processes();
+            self.context.emit_event(RankEvent::Exited { generation: self.plan.generation });
+        }
+    }
+
+    fn report_computing(&mut self) {
+        self.has_reported_computing = true;
+        let manager = self.process_manager.as_ref();
+        let world = manager.map(|manager| manager.borrow().verify_world());
+        if let Some(Err(failure)) = world {
+            self.ranks.iter_mut().for_each(|rank| rank.stage = Stage::Failed);
+            return self.emit_failure(failure);
+        }
+        self.context.emit_event(RankEvent::Computing { generation: self.plan.generation });
+        self.wait_for_job_computing();
+        if self.plan.resume.is_some() || self.plan.hold_first_call {
+            self.prepare_buffers_for_next_epoch();
+        }
+    }
+
+    /// Learns when all ranks of the job compute, and checks that they agree on restart files.
+    fn wait_for_job_computing(&mut self) {
+        let mut sessions =
+            self.ranks.iter().flat_map(|rank| rank.process.as_ref()?.session.as_ref());
+        let is_safe_interface = sessions.all(|session| session.can_roll_back_in_place);
+        if is_safe_interface && self.context.config.step_timeout.is_none() {
+            return;
+        }
+        let usages: BTreeSet<_> =
+            self.ranks.iter().flat_map(|rank| rank.uses_restart_files).collect();
+        let (exchange, rank) = (self.exchange.clone(), self.ranks[0].rank);
+        self.spawn_task(async move {
+            let data = usages.into_iter().map(u8::from).collect();
+            let usages = exchange.allgather("computing", data).await.unwrap_or_default().concat();
+            if usages.contains(&0) && usages.contains(&1) {
+                let description = "runs in a job where only some ranks call begin_checkpoint; \
+                                   call it on every rank, even one that writes no restart file";
+                let kind = RankFailureKind::Errored;
+                return TaskResult::Failed(RankFailure {
+                    rank,
+                    kind,
+                    description: description.into(),
+                });
+            }
+            TaskResult::JobComputing
+        });
+    }
+
+    pub fn emit_failure(&self, failure: RankFailure) {
+        self.context
+            .emit_event(RankEvent::RankFailed { generation: self.plan.generation, failure });
+    }
+
+    /// Reports the first failure of a rank. A rank that has not rolled back yet fails because of
+    /// the previous generation, so it is relaunched instead.
+    pub fn fail_rank(&mut self, index: usize, kind: RankFailureKind, description: String) {
+        let rank = &mut self.ranks[index];
+        match rank.stage {
+            Stage::Failed => {}
+            Stage::RollingBack => {
+                tracing::debug!("relaunching rank {}, which {description}", rank.rank);
+                rank.stage = Stage::Launching;
+                rank.activity = Default::default();
+                self.replaced_processes.extend(rank.process.take());
+            }
+            _ => {
+                rank.stage = Stage::Failed;
+                let rank = rank.rank;
+                self.emit_failure(RankFailure { rank, kind, description });
+            }
+        }
+    }
+
+    pub fn replace_all_processes(&mut self) {
+        self.replaced_processes.extend(self.ranks.iter_mut().flat_map(|rank| rank.process.take()));
+    }
+
+    pub fn into_stderr_tasks(self) -> JoinSet<()> {
+        self.stderr_tasks
+    }
+}

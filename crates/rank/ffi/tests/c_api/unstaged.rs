@@ -1,0 +1,112 @@
+//! A job whose output a restore would falsify ends with an error that names the remedy.
+
+use std::path::Path;
+use std::{env, fs};
+
+use anyhow::Result;
+use respare_driver::{JobCommand, get_binary};
+use tempfile::TempDir;
+
+use crate::support::{TIMEOUT, Workspace, check_failure, get_repository_path, run_command};
+
+/// Returns a directory that is neither staged nor temporary.
+fn create_outside_directory() -> Result<TempDir> {
+    let target = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    let is_temporary = target.starts_with("/tmp") || target.starts_with(env::temp_dir());
+    let home = env::home_dir().filter(|_| is_temporary);
+    Ok(tempfile::tempdir_in(home.as_deref().unwrap_or(target))?)
+}
+
+fn create_action_job(workspace: &Workspace) -> Result<JobCommand> {
+    workspace.create_job(workspace.compile_program("cc", "output_actions.c")?, 1)
+}
+
+fn add_action(command: &JobCommand, action: &str, path: &Path) -> JobCommand {
+    command.clone().with_arguments([action.as_ref(), path.as_os_str()])
+}
+
+#[test]
+fn write_outside_staging_is_refused_unless_declared() -> Result<()> {
+    let (workspace, outside) = (Workspace::create()?, create_outside_directory()?);
+    let (command, path) = (create_action_job(&workspace)?, outside.path().join("result"));
+    let remedy = format!("--unprotected-directory {}", outside.path().canonicalize()?.display());
+    check_failure(&add_action(&command, "replace", &path).run(TIMEOUT)?, 2, &remedy)?;
+    assert!(!path.exists());
+    fs::write(&path, "input\n")?;
+    for action in ["append", "replace", "hold", "extend", "remove", "rename"] {
+        check_failure(&add_action(&command, action, &path).run(TIMEOUT)?, 2, &remedy)?;
+        assert_eq!(fs::read_to_string(&path)?, "input\n", "{action}");
+    }
+    add_action(&command, "read-as-fortran", &path).run(TIMEOUT)?.check_success()?;
+    check_failure(&add_action(&command, "update", &path).run(TIMEOUT)?, 2, &remedy)?;
+
+    let command = command.with_option("--unprotected-directory", outside.path().display());
+    add_action(&command, "hold", &path).run(TIMEOUT)?.check_success()?;
+    assert_eq!(fs::read_to_string(&path)?, "line\n".repeat(20));
+    Ok(())
+}
+
+#[test]
+fn temporary_directory_holds_scratch_files_but_no_results() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let command = create_action_job(&workspace)?;
+    for action in ["append", "hold", "extend"] {
+        let result = add_action(&command, action, &workspace.get_path(action)).run(TIMEOUT)?;
+        check_failure(&result, 2, "keeps content across checkpoint calls in the temporary file")?;
+    }
+    for action in ["replace", "update", "read-as-fortran", "rename", "remove"] {
+        add_action(&command, action, &workspace.get_path("scratch"))
+            .run(TIMEOUT)?
+            .check_success()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn path_in_output_directory_never_changes_an_input() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let output = workspace.get_path("output");
+    let command =
+        create_action_job(&workspace)?.with_option("--output-directory", output.display());
+    fs::write(workspace.get_path("launch/log"), "input\n")?;
+    let result = add_action(&command, "append", &output.join("log")).run(TIMEOUT)?;
+    check_failure(&result, 2, "the same file as the input")
+}
+
+#[test]
+fn only_stdout_through_a_pipeline_is_refused() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let program = workspace.compile_program("cc", "output_append.c")?;
+    let run_script = |redirection| {
+        let script = format!("{} result 0 {redirection}", program.display());
+        workspace.create_job("sh", 1)?.with_arguments(["-c", &script]).run(TIMEOUT)
+    };
+    for redirection in ["", "> log", "> /dev/null"] {
+        run_script(redirection)?.check_success()?;
+    }
+    check_failure(&run_script("| tee log")?, 2, "remove the pipe")
+}
+
+#[test]
+fn static_program_is_refused_unless_staging_is_off() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let program = workspace.get_path("static");
+    run_command(
+        std::process::Command::new("cc")
+            .args(["-static", "-I"])
+            .args(
+                ["include", "crates/rank/ffi/tests/programs/output_append.c"]
+                    .map(get_repository_path),
+            )
+            .arg(get_binary("librespare.a"))
+            .args(["-lm", "-o"])
+            .arg(&program),
+    )?;
+    let command = workspace.create_job(program, 1)?.with_arguments(["result", "0"]);
+    check_failure(&command.run(TIMEOUT)?, 2, "link it dynamically")?;
+    assert!(!workspace.get_path("launch/relative").exists());
+    let result = command.with_flag("--no-stage-relative-paths").run(TIMEOUT)?;
+    result.check_success()?;
+    assert_eq!(fs::read_to_string(result.output_directory.join("result"))?, "line\n");
+    Ok(())
+}

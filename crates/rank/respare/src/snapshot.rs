@@ -1,0 +1,192 @@
+//! The copies between a snapshot and a rank's regions.
+
+use std::collections::VecDeque;
+use std::iter::once;
+use std::marker::PhantomData;
+use std::os::fd::OwnedFd;
+use std::{slice, thread};
+
+use respare_coding::{ChecksumMismatch, SegmentHasher, gather_in_parallel, scatter_verified};
+use respare_rank_ipc::{
+    BufferDescription, LiveSnapshot, MonotonicTime, RegionTable, SnapshotSize, SnapshotSource,
+    encode_header,
+};
+use respare_shard::Mapping;
+
+use crate::{Error, Result};
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const MIN_BYTES_PER_COPY_THREAD: usize = 16 << 20;
+/// The saved buffer, the next one, and one that was used in an exchange with another rank.
+const MAX_MAPPING_COUNT: usize = 3;
+
+/// Named memory that is valid, and not accessed otherwise, during `'a`. Regions can overlap, so at
+/// most one is borrowed as a mutable slice at a time.
+#[derive(Clone, Copy)]
+pub(crate) struct RegionView<'a> {
+    name: &'a str,
+    address: *mut u8,
+    size: usize,
+    memory: PhantomData<&'a mut [u8]>,
+}
+
+impl<'a> RegionView<'a> {
+    pub fn from_slice(name: &'a str, bytes: &'a mut [u8]) -> Self {
+        Self { name, address: bytes.as_mut_ptr(), size: bytes.len(), memory: PhantomData }
+    }
+
+    /// # Safety
+    /// During `'a`, the `size` bytes at `address` are valid and no other thread accesses them.
+    pub unsafe fn from_raw_parts(name: &'a str, address: *mut u8, size: usize) -> Self {
+        let address = if size == 0 { std::ptr::dangling_mut() } else { address };
+        Self { name, address, size, memory: PhantomData }
+    }
+
+    fn get_bytes(&self) -> &'a [u8] {
+        // SAFETY: the constructors guarantee validity; no mutable slice exists outside `scatter_regions`.
+        unsafe { slice::from_raw_parts(self.address, self.size) }
+    }
+
+    /// Asks for huge pages where they fit, which are faster to allocate and to copy.
+    pub fn request_huge_pages(&self) {
+        self.advise_pages(HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);
+    }
+
+    /// Allocates the pages. That is several times faster than one fault per page in a restore.
+    pub fn populate_pages(&self) {
+        self.advise_pages(rustix::param::page_size(), libc::MADV_POPULATE_WRITE);
+    }
+
+    /// Applies `advice` to the whole pages of `page_bytes` inside the region.
+    fn advise_pages(&self, page_bytes: usize, advice: libc::c_int) {
+        let start = self.address.addr().next_multiple_of(page_bytes);
+        let end = (self.address.addr() + self.size) / page_bytes * page_bytes;
+        if start < end {
+            let address = self.address.with_addr(start).cast();
+            // SAFETY: the range lies inside the region, and the advice changes none of its bytes.
+            // It affects only speed, so a refusal is not an error.
+            unsafe { libc::madvise(address, end - start, advice) };
+        }
+    }
+}
+
+/// The regions of a rank at one checkpoint call.
+pub(crate) struct LiveState<'a> {
+    header: Vec<u8>,
+    regions: Vec<RegionView<'a>>,
+}
+
+impl<'a> LiveState<'a> {
+    pub fn new(regions: Vec<RegionView<'a>>, inputs: &[u8]) -> Self {
+        let table: Vec<_> = regions.iter().map(|region| (region.name, region.size)).collect();
+        Self { header: encode_header(&table, inputs), regions }
+    }
+
+    pub fn get_size(&self) -> SnapshotSize {
+        let region_bytes = self.regions.iter().map(|region| region.size).sum();
+        SnapshotSize { total_bytes: self.header.len() + region_bytes, region_bytes }
+    }
+
+    fn get_pieces(&self) -> impl Iterator<Item = &[u8]> {
+        once(&self.header[..]).chain(self.regions.iter().map(RegionView::get_bytes))
+    }
+
+    /// Writes the snapshot to `buffer` and returns its checksums.
+    pub fn gather_regions(&self, buffer: &mut [u8], max_thread_count: usize) -> Vec<u64> {
+        let thread_count = match max_thread_count.min(buffer.len() / MIN_BYTES_PER_COPY_THREAD) {
+            0 | 1 => 1,
+            // New threads inherit the CPU binding of this one.
+            count => count.min(thread::available_parallelism().map_or(1, usize::from)),
+        };
+        gather_in_parallel(self.get_pieces(), buffer, thread_count)
+    }
+
+    pub fn describe_live_memory(&self) -> LiveSnapshot {
+        let started_at = MonotonicTime::now();
+        let mut hasher = SegmentHasher::default();
+        self.get_pieces().for_each(|piece| hasher.update(piece));
+        let ranges = self.regions.iter().map(|region| {
+            let start = region.address.expose_provenance();
+            start..start + region.size
+        });
+        let (header, ranges) = (self.header.clone(), ranges.collect());
+        LiveSnapshot { header, ranges, checksums: hasher.finish(), started_at }
+    }
+}
+
+/// Returns `regions` in the saved order, after checking their names and sizes.
+pub(crate) fn match_regions<'a>(
+    table: &RegionTable,
+    regions: &[RegionView<'a>],
+) -> Result<Vec<RegionView<'a>>> {
+    let mut ordered = vec![None; table.entries.len()];
+    for region in regions {
+        let RegionView { name, size, .. } = *region;
+        let Some(index) = table.find_index(name) else {
+            return Err(Error::Mismatch(format!(
+                "region {name:?} is protected, but the epoch being resumed does not have it; \
+                 protect it only if it has a saved size"
+            )));
+        };
+        let saved_size = table.entries[index].1;
+        if size != saved_size {
+            return Err(Error::Mismatch(format!(
+                "region {name:?} has {size} bytes, but was saved with {saved_size} bytes; \
+                 give it the saved size before the restore"
+            )));
+        }
+        ordered[index] = Some(*region);
+    }
+    let regions = ordered.into_iter().zip(&table.entries).map(|(region, (name, size))| {
+        region.ok_or_else(|| {
+            Error::Mismatch(format!(
+                "region {name:?} was saved with {size} bytes, but is not protected; protect \
+                 it before the restore"
+            ))
+        })
+    });
+    regions.collect()
+}
+
+/// Fills `regions`, which are in the saved order, and verifies every byte of `snapshot`.
+pub(crate) fn scatter_regions(
+    table: &RegionTable,
+    snapshot: &[u8],
+    checksums: &[u64],
+    regions: &[RegionView<'_>],
+) -> std::result::Result<(), ChecksumMismatch> {
+    let mut header = vec![0; table.header_bytes];
+    // SAFETY: the regions are valid, and each slice is dropped before the next is created.
+    let slices = regions
+        .iter()
+        .map(|region| unsafe { slice::from_raw_parts_mut(region.address, region.size) });
+    scatter_verified(snapshot, checksums, once(&mut header[..]).chain(slices))
+}
+
+/// The most recently used buffers, which stay mapped because filling page tables is slow.
+#[derive(Default)]
+pub(crate) struct MappingCache {
+    entries: VecDeque<(BufferDescription, Mapping)>,
+}
+
+impl MappingCache {
+    /// Returns the bytes of `buffer`, which the supervisor has lent to this rank.
+    pub fn map_buffer(&mut self, buffer: BufferDescription, file: &OwnedFd) -> Result<&mut [u8]> {
+        let index = self.entries.iter().position(|(cached, _)| cached.id == buffer.id);
+        let cached = index.and_then(|index| self.entries.remove(index));
+        let mapping = match cached.filter(|(cached, _)| *cached == buffer) {
+            Some((_, mapping)) => mapping,
+            // SAFETY: the supervisor neither resizes nor reuses a buffer before the rank returns
+            // it, and the slice does not outlive the caller's use of the loan.
+            None => unsafe { Mapping::new(file, buffer.length) }
+                .map_err(Error::wrap_io("map a snapshot buffer"))?,
+        };
+        self.entries.truncate(MAX_MAPPING_COUNT - 1);
+        self.entries.push_front((buffer, mapping));
+        Ok(&mut self.entries[0].1)
+    }
+
+    pub fn map_snapshot(&mut self, source: &SnapshotSource, file: &OwnedFd) -> Result<&[u8]> {
+        Ok(&self.map_buffer(source.buffer, file)?[..source.snapshot_bytes])
+    }
+}

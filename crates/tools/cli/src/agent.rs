@@ -1,0 +1,365 @@
+//! `respare agent`: one node of a multi-host job.
+
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use respare_agent::admin::AdminRequest;
+use respare_agent::{AgentExit, Reporter, addresses};
+use respare_net::Secret;
+use respare_staging::{OutputError, StdoutUpdate, get_staged_logs_path, has_job_succeeded};
+use respare_types::event::{Event, EventRecord, Outcome};
+use respare_types::{JobId, NodeId, Rank};
+use rustix::thread::{CpuSet, sched_setaffinity};
+
+use crate::binding::{Binding, adopt_allocated_cpus, plan_binding};
+use crate::domains::DomainOptions;
+use crate::events::EventWriter;
+use crate::host::{HostLoad, divide_host, get_host_name};
+use crate::monitor::JobLocation;
+use crate::network::{ListenOptions, resolve_address};
+use crate::options::{JobOptions, NodeSettings};
+use crate::slurm::rendezvous::Rendezvous;
+use crate::slurm::{self, SlurmStep, lifetime};
+use crate::values::parse_duration_or_zero;
+
+const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct AgentArguments {
+    /// The addresses of some agents of the job; the same list on every host. Not needed under srun.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "secret_file")]
+    seeds: Vec<String>,
+    /// Join the job that runs in --output-directory as a spare, with the addresses and the secret
+    /// that it recorded there.
+    #[arg(long, conflicts_with = "seeds")]
+    join: bool,
+    /// A file with the job's secret; the same content on every host. Not needed under srun.
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+    #[command(flatten)]
+    listen: ListenOptions,
+    #[command(flatten)]
+    domain: DomainOptions,
+    /// How ranks are bound to CPUs.
+    #[arg(long, value_name = "MODE", default_value = "auto", ignore_case = true)]
+    bind: Binding,
+    /// Under Slurm, ask the program to stop this long before the time limit; `0s` never does
+    /// [default: a tenth of the time limit, at most 30 minutes].
+    #[arg(long, value_name = "D", value_parser = parse_duration_or_zero)]
+    stop_margin: Option<Duration>,
+    /// Under Slurm, every node of the job starts its agent with an srun of its own.
+    #[arg(long)]
+    step_per_node: bool,
+    #[command(flatten)]
+    job: JobOptions,
+}
+
+/// How this agent reaches its job, and how the job reaches it.
+struct Contact {
+    secret: Vec<u8>,
+    seeds: Vec<SocketAddr>,
+    listener: TcpListener,
+    address: SocketAddr,
+    /// The step whose agents start the job, if they met through the output directory.
+    founding_step: Option<SlurmStep>,
+}
+
+/// Writes this node's events to the log, and the published stdout of its ranks to stdout.
+struct DirectReporter {
+    events: Mutex<EventWriter>,
+    output_directory: PathBuf,
+    founding_step: Option<SlurmStep>,
+    generated_secret: Option<Vec<u8>>,
+    job: OnceLock<JobId>,
+    node: OnceLock<NodeId>,
+    /// Only the coordinator reports the end of the job.
+    has_reported_end: AtomicBool,
+}
+
+impl DirectReporter {
+    /// Records why this agent stops without a decision of the coordinator. It cannot know whether
+    /// the job continues, so it reports only on its own node.
+    fn report_own_stop(&self, outcome: &Outcome) {
+        if let Some(&node) = self.node.get() {
+            self.report_event(EventRecord::create_now(outcome.to_agent_event(node), None));
+        }
+        let logs = self.job.get().map(|&job| get_staged_logs_path(&self.output_directory, job));
+        if let Some(logs) = logs.filter(|logs| logs.exists()) {
+            crate::print_diagnostic(&format!(
+                "the ranks' unpublished stdout is in {}",
+                logs.display()
+            ));
+        }
+    }
+}
+
+impl Reporter for DirectReporter {
+    fn report_event(&self, record: EventRecord) {
+        if let Event::NodeStarted { node, .. } = record.event {
+            let _ = self.node.set(node);
+        }
+        self.has_reported_end
+            .fetch_or(matches!(record.event, Event::JobFinished { .. }), Ordering::Relaxed);
+        self.events.lock().expect("no writer panics").write_event(&record);
+    }
+
+    fn report_stdout(&self, update: StdoutUpdate) {
+        let mut stdout = std::io::stdout().lock();
+        // The same bytes are in `stdout/rank-N.log`, so a closed stdout loses nothing.
+        let _ = update
+            .chunks
+            .iter()
+            .try_for_each(|chunk| stdout.write_all(&chunk.bytes))
+            .and_then(|()| stdout.flush());
+    }
+
+    fn report_claim(&self, job: JobId) {
+        let _ = self.job.set(job);
+        let directory = &self.output_directory;
+        if let Some(step) = &self.founding_step {
+            warn_on_error(lifetime::record_owner(directory, job, step));
+        }
+        if let Some(secret) = &self.generated_secret {
+            warn_on_error(crate::write_private_file(&crate::get_secret_path(directory), secret));
+        }
+    }
+}
+
+fn warn_on_error(result: anyhow::Result<()>) {
+    result.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+}
+
+pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
+    let options = &arguments.job;
+    let layout = options.get_layout();
+    let program = options.validate()?;
+    let step = SlurmStep::from_environment(arguments.step_per_node)?;
+    let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
+    let failure_domain = arguments.domain.find_label(&host_name)?;
+    let owns_cpus = step.as_ref().map(|step| adopt_allocated_cpus(step.cpu_count)).transpose()?;
+    let load = HostLoad { rank_count: layout.ranks_per_node, member_count: 1, spare_count: 0 };
+    let resources = divide_host(options, &load)?;
+    if let Some(step) = step
+        .as_ref()
+        .filter(|step| step.task_index == 0 && (!step.is_one_per_node || step.step_id == 0))
+    {
+        warn_about_step(step.clone(), resources.is_oversubscribed);
+    }
+
+    let Contact { secret, seeds, listener, address, founding_step } =
+        arguments.make_contact(step.as_ref())?;
+    // Agents on loopback share their host.
+    let owns_cpus = owns_cpus.unwrap_or(!address.ip().is_loopback());
+    let rank_cpus = plan_binding(arguments.bind, layout.ranks_per_node as usize, owns_cpus)?;
+    if let Some(step) = step.filter(|_| arguments.stop_margin != Some(Duration::ZERO)) {
+        let watcher = lifetime::TimeLimitWatcher {
+            slurm_job_id: step.job_id,
+            margin: arguments.stop_margin,
+            leaves_if_spare: arguments.join,
+            secret: Secret::from_bytes(&secret),
+            address,
+        };
+        std::thread::spawn(|| warn_on_error(watcher.watch_time_limit()));
+    }
+
+    let reporter = Arc::new(DirectReporter {
+        events: Mutex::new(EventWriter::open(options.events.as_deref())?),
+        output_directory: options.output_directory.clone(),
+        generated_secret: (founding_step.is_some() && arguments.secret_file.is_none())
+            .then(|| secret.clone()),
+        founding_step: founding_step.clone(),
+        job: OnceLock::new(),
+        node: OnceLock::new(),
+        has_reported_end: AtomicBool::new(false),
+    });
+    let ram_directory = options.create_ram_directory()?;
+    // Spares serve as the voters that stripe 0 is too small to supply.
+    let node_count =
+        layout.get_member_count() + layout.spare_count.max(layout.get_extra_voter_count());
+    let settings = NodeSettings {
+        secret,
+        address,
+        seeds,
+        // The file exists only if a job has run in this directory. A new step is never that job.
+        known_addresses: addresses::read_addresses(&options.output_directory)
+            .ok()
+            .filter(|_| founding_step.is_none())
+            .unwrap_or_default(),
+        node: None,
+        failure_domain,
+        expected_node_count: founding_step.map_or(node_count, |step| step.task_count),
+        ram_directory: ram_directory.path().to_owned(),
+        resources,
+        program,
+    };
+    let mut config = options.create_agent_config(settings, reporter.clone())?;
+    config.configure_rank =
+        Some(Arc::new(move |rank, command| configure_rank(rank, &rank_cpus, command)));
+    let cleanup = crate::run::Cleanup::spawn(ram_directory)?;
+    let exit = respare_agent::run_agent(&config, &listener)?;
+    drop(cleanup);
+    Ok(match exit {
+        AgentExit::JobEnded(outcome) => {
+            let exit_code = crate::report_outcome(&outcome);
+            if let Some(&job) =
+                reporter.job.get().filter(|_| reporter.has_reported_end.load(Ordering::Relaxed))
+            {
+                warn_on_error(lifetime::release_orphaned_allocation(
+                    &options.output_directory,
+                    job,
+                ));
+            }
+            exit_code
+        }
+        AgentExit::GaveUp(_)
+            if reporter
+                .job
+                .get()
+                .is_some_and(|&job| has_job_succeeded(&options.output_directory, job)) =>
+        {
+            crate::print_diagnostic("the job has succeeded without this node");
+            ExitCode::SUCCESS
+        }
+        AgentExit::GaveUp(outcome) => {
+            reporter.report_own_stop(&outcome);
+            crate::report_outcome(&outcome)
+        }
+        AgentExit::Drained => {
+            crate::print_diagnostic("this node is drained");
+            ExitCode::SUCCESS
+        }
+        AgentExit::Interrupted(signal) => {
+            reporter.report_own_stop(&Outcome::describe_interruption(signal));
+            crate::get_signal_exit_code(signal)
+        }
+    })
+}
+
+/// Prints what is wrong with the options of `sbatch` and `srun`, without delaying the start.
+fn warn_about_step(step: SlurmStep, is_oversubscribed: bool) {
+    let print_warning = |warning: &str| crate::print_diagnostic(&format!("WARNING: {warning}"));
+    if is_oversubscribed {
+        print_warning(
+            "this agent may use fewer CPUs than --ranks-per-node; pass --exclusive to sbatch and \
+             --cpu-bind=none to srun",
+        );
+    }
+    std::thread::spawn(move || {
+        let warnings = slurm::failure_options::list_warnings(&step);
+        warn_on_error(
+            warnings.map(|warnings| warnings.iter().for_each(|warning| print_warning(warning))),
+        );
+    });
+}
+
+fn configure_rank(rank: Rank, rank_cpus: &[CpuSet], command: &mut Command) {
+    for name in slurm::list_step_variables() {
+        command.env_remove(name);
+    }
+    let cpus = (rank.0 as usize).checked_rem(rank_cpus.len()).map(|index| rank_cpus[index]);
+    let prepare_child = move || {
+        crate::ignore_stop_signal();
+        Ok(cpus.map_or(Ok(()), |cpus| sched_setaffinity(None, &cpus))?)
+    };
+    // SAFETY: the closure makes two async-signal-safe calls and does not allocate.
+    unsafe { command.pre_exec(prepare_child) };
+}
+
+impl AgentArguments {
+    fn make_contact(&self, step: Option<&SlurmStep>) -> anyhow::Result<Contact> {
+        let directory = &self.job.output_directory;
+        if self.join {
+            let seeds = self.wait_for_running_job()?;
+            let secret = read_secret(
+                self.secret_file.as_ref().unwrap_or(&crate::get_secret_path(directory)),
+            )?;
+            let (listener, address) = self.listen.bind_listener(0, || Ok(seeds.clone()))?;
+            return Ok(Contact { secret, seeds, listener, address, founding_step: None });
+        }
+        let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
+        // An unfinished job may be the one that this agent is meant to join.
+        match respare_staging::check_output_directory(directory, self.job.allow_continuation) {
+            Ok(()) | Err(OutputError::UnfinishedJob { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let Some(secret) = secret.clone().filter(|_| !self.seeds.is_empty()) else {
+            let step = step.context(
+                "this agent cannot find its job; start it with srun, or pass --seeds and --secret-file, or --join",
+            )?;
+            return self.meet_agents(step, secret);
+        };
+        let seeds = self.seeds.iter().filter(|seed| !seed.trim().is_empty());
+        let seeds: Vec<SocketAddr> =
+            seeds.map(|seed| resolve_address("--seeds", seed, None)).collect::<Result<_, _>>()?;
+        let first_seed = seeds.first().context("--seeds is empty; give at least one HOST:PORT")?;
+        let (listener, address) =
+            self.listen.bind_listener(first_seed.port(), || Ok(seeds.clone()))?;
+        Ok(Contact { secret, seeds, listener, address, founding_step: None })
+    }
+
+    /// Meets the other agents of `step`.
+    fn meet_agents(&self, step: &SlurmStep, secret: Option<Vec<u8>>) -> anyhow::Result<Contact> {
+        let (directory, layout) = (&self.job.output_directory, self.job.get_layout());
+        let agent_count = step.count_agents()?;
+        let required_count = layout.get_member_count() + layout.get_extra_voter_count();
+        ensure!(
+            agent_count >= required_count,
+            "srun started {agent_count} agents, and this layout needs {required_count} before any spare; ask for \
+             more --nodes (`respare plan` says how many), or pass --join to add spares to a running job"
+        );
+        if self.job.allow_continuation {
+            lifetime::release_abandoned_output(directory, step)?;
+        }
+        let (listener, address) = self.listen.bind_listener(0, || {
+            let name = step
+                .query_node_address()
+                .context("cannot find this node's address; pass --interface")?;
+            // The route lookup needs a port, and sends nothing to it.
+            Ok(vec![resolve_address("Slurm's NodeAddr", &name, Some(1))?])
+        })?;
+        let rendezvous = Rendezvous::open(directory, step, agent_count)?;
+        let secret = secret.map_or_else(|| rendezvous.agree_on_secret(), Ok)?;
+        let seeds = rendezvous.agree_on_seeds(address, self.job.unrecoverable_timeout)?;
+        Ok(Contact {
+            secret,
+            seeds,
+            listener,
+            address,
+            founding_step: Some(SlurmStep { task_count: agent_count, ..step.clone() }),
+        })
+    }
+
+    /// Returns the addresses of the voters, once one of them answers.
+    fn wait_for_running_job(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        let directory = &self.job.output_directory;
+        let location = JobLocation::new(directory.clone(), self.secret_file.clone());
+        let deadline = Instant::now() + self.job.unrecoverable_timeout;
+        while let Err(error) = location.send_request(AdminRequest::Status) {
+            if Instant::now() >= deadline {
+                return Err(
+                    error.context("--join found no running job within --unrecoverable-timeout")
+                );
+            }
+            std::thread::sleep(JOIN_POLL_INTERVAL);
+        }
+        Ok(addresses::read_addresses(directory)?)
+    }
+}
+
+pub fn read_secret(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let secret = std::fs::read(path)
+        .with_context(|| format!("cannot read the secret file {}", path.display()))?;
+    ensure!(
+        !secret.trim_ascii().is_empty(),
+        "the secret file {} is empty; fill it with `head -c 32 /dev/urandom | base64`",
+        path.display()
+    );
+    Ok(secret)
+}

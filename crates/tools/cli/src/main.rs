@@ -1,0 +1,167 @@
+//! The `respare` command.
+
+mod agent;
+mod binding;
+mod demo;
+mod domains;
+mod events;
+mod host;
+mod monitor;
+mod network;
+mod options;
+mod plan;
+mod report;
+mod run;
+mod slurm;
+mod table;
+mod values;
+mod verify;
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::{CommandFactory, Parser};
+use respare_types::event::Outcome;
+use tracing_subscriber::EnvFilter;
+
+/// Runs parallel jobs that survive node crashes, from erasure-coded memory and spare nodes.
+#[derive(Parser)]
+#[command(name = "respare", version)]
+enum Command {
+    /// Run the ocean model, kill nodes, and compare its output with an unprotected run.
+    Demo(demo::DemoArguments),
+    /// Start a whole cluster on this host and run the job.
+    Run(run::RunArguments),
+    /// Run one node of a multi-host job. Use the same command on every host.
+    Agent(agent::AgentArguments),
+    /// Check that a program gives the same results when it is restored from checkpoints.
+    Verify(verify::VerifyArguments),
+    /// Size a job before it runs: nodes, spares, memory, goodput and risk.
+    Plan(plan::PlanArguments),
+    /// Show the state of a running job.
+    Status(monitor::StatusArguments),
+    /// Print or serve the Prometheus metrics of a running job.
+    Metrics(monitor::MetricsArguments),
+    /// Move a node's work to a spare, with no lost work, so that the node can be serviced.
+    Drain(monitor::DrainArguments),
+    /// Ask the program of a running job to write its own restart and stop.
+    Stop(monitor::JobLocation),
+    /// Turn an event log into one HTML page.
+    Report(report::ReportArguments),
+    /// Print the completion script for a shell.
+    Completions { shell: clap_complete::Shell },
+    #[command(hide = true, name = run::LOCAL_AGENT_SUBCOMMAND)]
+    LocalAgent,
+    #[command(hide = true, name = run::CLEANUP_SUBCOMMAND)]
+    Cleanup { ram_directory: std::path::PathBuf },
+    #[command(hide = true, name = respare_process_manager::PMIX_SERVER_SUBCOMMAND)]
+    PmixServer,
+    #[command(hide = true, name = respare_process_manager::LAUNCHER_PROXY_SUBCOMMAND)]
+    MpiProxy { namespace: String, ranks_per_node: u32 },
+}
+
+fn main() -> ExitCode {
+    let filter = EnvFilter::try_from_env("RESPARE_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(false)
+        // Reporting a failed write panics if stderr is a terminal that has hung up.
+        .log_internal_errors(false)
+        .init();
+    let command = Command::parse();
+    if matches!(command, Command::Cleanup { .. } | Command::PmixServer | Command::MpiProxy { .. }) {
+        ignore_stop_signal();
+    }
+    let result = match command {
+        Command::Demo(arguments) => Ok(demo::run_demo(&arguments)),
+        Command::Run(arguments) => run::run_job(arguments),
+        Command::Agent(arguments) => agent::run_node(arguments),
+        Command::Verify(arguments) => verify::verify_program(&arguments),
+        Command::Plan(arguments) => plan::print_plan(&arguments),
+        Command::Status(arguments) => monitor::print_status(&arguments),
+        Command::Metrics(arguments) => monitor::serve_metrics(&arguments),
+        Command::Drain(arguments) => monitor::drain_node(&arguments),
+        Command::Stop(location) => monitor::request_stop(&location),
+        Command::Report(arguments) => report::write_report(&arguments),
+        Command::Completions { shell } => {
+            clap_complete::generate(
+                shell,
+                &mut Command::command(),
+                "respare",
+                &mut std::io::stdout(),
+            );
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::LocalAgent => run::run_local_agent(),
+        Command::Cleanup { ram_directory } => run::clean_up_after_launcher(&ram_directory),
+        Command::PmixServer => respare_process_manager::run_pmix_server(),
+        Command::MpiProxy { namespace, ranks_per_node } => {
+            respare_process_manager::run_launcher_proxy(&namespace, ranks_per_node)
+                .map(|()| ExitCode::SUCCESS)
+                .map_err(Into::into)
+        }
+    };
+    result.unwrap_or_else(|error| report_outcome(&Outcome::Misconfigured(format!("{error:#}"))))
+}
+
+/// Prints one line of diagnostics. It is dropped if nobody reads stderr.
+fn print_diagnostic(message: &str) {
+    let _ = std::io::stderr().write_all(format!("respare: {message}\n").as_bytes());
+}
+
+/// Prints the result of a command. If the reader has gone, the exit status is that of SIGPIPE.
+fn print_result(text: &str) -> anyhow::Result<ExitCode> {
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {
+            Ok(get_signal_exit_code(rustix::process::Signal::PIPE.as_raw()))
+        }
+        result => Ok(result.map(|()| ExitCode::SUCCESS)?),
+    }
+}
+
+/// Returns where a job that generates its own secret keeps it.
+fn get_secret_path(output_directory: &std::path::Path) -> std::path::PathBuf {
+    output_directory.join(".respare/secret")
+}
+
+/// Atomically replaces `path` with a file that only its owner can read, unless it has this `content`.
+fn write_private_file(path: &std::path::Path, content: &[u8]) -> anyhow::Result<()> {
+    let write_file = || -> std::io::Result<()> {
+        if !std::fs::read(path).is_ok_and(|existing| existing == content) {
+            let directory = path.parent().expect("the path has a parent");
+            let mut file = tempfile::NamedTempFile::new_in(directory)?;
+            file.write_all(content)?;
+            file.persist(path)?;
+        }
+        Ok(())
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// SIGUSR1 is meant for the agent, but Slurm can send it to every process of a step.
+fn ignore_stop_signal() {
+    ignore_signal(libc::SIGUSR1);
+}
+
+fn ignore_signal(number: i32) {
+    // SAFETY: `SIG_IGN` installs no handler, and the call is async-signal-safe.
+    unsafe { libc::signal(number, libc::SIG_IGN) };
+}
+
+/// Prints why a job did not succeed, and returns its exit status.
+fn report_outcome(outcome: &Outcome) -> ExitCode {
+    match outcome {
+        Outcome::Succeeded => {}
+        Outcome::Failed(message) => print_diagnostic(&format!("the job failed: {message}")),
+        Outcome::Misconfigured(message) => print_diagnostic(&format!("error: {message}")),
+        Outcome::Unrecoverable(message) => print_diagnostic(message),
+    }
+    ExitCode::from(outcome.get_exit_status())
+}
+
+/// Returns the exit status that a shell gives a process which `signal` ended.
+fn get_signal_exit_code(signal: i32) -> ExitCode {
+    ExitCode::from(128 + signal as u8)
+}

@@ -1,0 +1,256 @@
+//! The job options that `run` and `agent` share.
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use respare_agent::{AgentConfig, HostResources, Reporter};
+use respare_net::Secret;
+use respare_process_manager::{MpiKind, MpiSettings};
+use respare_protocol::{CheckpointInterval, Fingerprint, JobConfig};
+use respare_types::ranks::CheckpointMode;
+use respare_types::{Layout, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::values::{parse_duration, parse_interval, parse_rate, parse_size};
+
+const MINIMUM_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// The shape of a job.
+#[derive(Clone, Copy, Debug, clap::Args, Serialize, Deserialize)]
+pub struct LayoutOptions {
+    /// The number of ranks.
+    #[arg(long, value_name = "N")]
+    pub ranks: u32,
+    /// The ranks on each worker node; the last node may hold fewer.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub ranks_per_node: u32,
+    /// The most worker nodes in a stripe.
+    #[arg(long, value_name = "K", default_value_t = 16)]
+    pub stripe_width: u32,
+    /// The parity nodes per stripe: the failures that a stripe survives at once.
+    #[arg(long, value_name = "M", default_value_t = 2)]
+    pub parity: u32,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize, Deserialize)]
+pub enum ModeOption {
+    /// Background mode if the memory suffices, else blocking mode.
+    Auto,
+    /// Ranks copy their state and continue; a worker holds 3 copies.
+    Background,
+    /// Ranks wait for the encoding; a worker holds 2 copies.
+    Blocking,
+}
+
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
+pub struct JobOptions {
+    #[command(flatten)]
+    pub layout: LayoutOptions,
+    /// The idle nodes that take over from failed ones.
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    pub spares: u32,
+    /// `auto`, a duration such as `500ms` or `2m`, or `never`.
+    #[arg(long, value_name = "D", default_value = "auto", value_parser = parse_interval)]
+    pub checkpoint_interval: CheckpointInterval,
+    /// How a checkpoint is taken.
+    #[arg(long, value_name = "MODE", default_value = "auto", ignore_case = true)]
+    pub checkpoint_mode: ModeOption,
+    /// The job's expected time between failures, for the automatic interval [default: observed].
+    #[arg(long, value_name = "D", value_parser = parse_duration)]
+    pub mean_time_between_failures: Option<Duration>,
+    /// The silence after which a node is fenced.
+    #[arg(long, value_name = "D", default_value = "2s", value_parser = parse_duration)]
+    pub failure_timeout: Duration,
+    /// How long to wait for unreachable nodes when a stripe cannot be decoded.
+    #[arg(long, value_name = "D", default_value = "120s", value_parser = parse_duration)]
+    pub unrecoverable_timeout: Duration,
+    /// Restart a rank that makes no progress for this long.
+    #[arg(long, value_name = "D", value_parser = parse_duration)]
+    pub step_timeout: Option<Duration>,
+    /// How often each node verifies its saved shard.
+    #[arg(long, value_name = "D", default_value = "60s", value_parser = parse_duration)]
+    pub scrub_interval: Duration,
+    /// `none`, `pmi` (MPICH family) or `pmix` (Open MPI) [default: detected from the program].
+    #[arg(long, value_name = "KIND")]
+    pub mpi: Option<MpiKind>,
+    /// A shell command that starts the ranks of each generation, for an MPI that needs its launcher.
+    #[arg(long, value_name = "COMMAND")]
+    pub mpi_launcher: Option<String>,
+    /// Where files and `stdout/rank-N.log` are published.
+    #[arg(long, value_name = "DIR", default_value = "respare-output")]
+    pub output_directory: PathBuf,
+    /// Add to the output directory of a job that has ended.
+    #[arg(long = "continue")]
+    pub allow_continuation: bool,
+    /// Run ranks in the current directory. The files that they open are then not protected or checked.
+    #[arg(long)]
+    pub no_stage_relative_paths: bool,
+    /// A directory in which the program may write files that a rollback does not undo. Repeatable.
+    #[arg(long, value_name = "DIR")]
+    pub unprotected_directory: Vec<PathBuf>,
+    /// Write the event log, as JSON Lines, to this file.
+    #[arg(long, value_name = "FILE")]
+    pub events: Option<PathBuf>,
+    /// The memory for the state and snapshots of one node [default: its share of what is available].
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub node_memory: Option<u64>,
+    /// The data-plane threads of one node [default: its CPUs, at most 12].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub transfer_threads: Option<u16>,
+    /// The most that a node sends while it encodes, such as `2GB/s` [default: just below the
+    /// measured rate of the network].
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    pub max_encoding_rate: Option<u64>,
+    /// A directory on tmpfs for restart files and MPI segments.
+    #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
+    pub ram_directory: PathBuf,
+    /// The program and its arguments.
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    pub command: Vec<OsString>,
+}
+
+/// What distinguishes one agent of a job from the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeSettings {
+    pub secret: Vec<u8>,
+    pub address: SocketAddr,
+    pub seeds: Vec<SocketAddr>,
+    pub known_addresses: Vec<SocketAddr>,
+    pub node: Option<NodeId>,
+    pub failure_domain: Option<String>,
+    pub expected_node_count: u32,
+    pub ram_directory: PathBuf,
+    pub resources: HostResources,
+    pub program: Program,
+}
+
+/// What is derived once from the program's binary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Program {
+    pub path: PathBuf,
+    digest: u64,
+    pub mpi: MpiSettings,
+}
+
+fn truncate_digest(digest: blake3::Hash) -> u64 {
+    u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
+}
+
+impl LayoutOptions {
+    pub fn to_layout(self, spare_count: u32) -> Layout {
+        Layout {
+            rank_count: self.ranks,
+            ranks_per_node: self.ranks_per_node.min(self.ranks.max(1)),
+            stripe_width: self.stripe_width,
+            parity_count: self.parity,
+            spare_count,
+        }
+    }
+}
+
+impl JobOptions {
+    pub fn get_layout(&self) -> Layout {
+        self.layout.to_layout(self.spares)
+    }
+
+    /// Refuses options with which no job can run, and inspects the program.
+    pub fn validate(&self) -> anyhow::Result<Program> {
+        self.get_layout().validate()?;
+        ensure!(
+            self.failure_timeout >= MINIMUM_FAILURE_TIMEOUT,
+            "--failure-timeout is {:?}; it must be at least {MINIMUM_FAILURE_TIMEOUT:?}",
+            self.failure_timeout
+        );
+        let name = &self.command[0];
+        let path = which::which(name).ok().with_context(|| {
+            format!("the program {} is not an executable file, here or on PATH", name.display())
+        })?;
+        let mut hasher = blake3::Hasher::new();
+        std::fs::File::open(&path)
+            .and_then(|file| hasher.update_reader(file).map(drop))
+            .with_context(|| format!("cannot read the program {}", path.display()))?;
+        let mpi = MpiSettings::select_for_program(&path, self.mpi, self.mpi_launcher.clone())?;
+        Ok(Program {
+            path: std::path::absolute(path)?,
+            digest: truncate_digest(hasher.finalize()),
+            mpi,
+        })
+    }
+
+    fn create_job_config(&self, expected_node_count: u32) -> JobConfig {
+        JobConfig {
+            layout: self.get_layout(),
+            checkpoint_interval: self.checkpoint_interval,
+            checkpoint_mode: match self.checkpoint_mode {
+                ModeOption::Auto => None,
+                ModeOption::Background => Some(CheckpointMode::Background),
+                ModeOption::Blocking => Some(CheckpointMode::Blocking),
+            },
+            mean_time_between_failures: self.mean_time_between_failures,
+            failure_timeout: self.failure_timeout,
+            unrecoverable_timeout: self.unrecoverable_timeout,
+            expected_node_count,
+        }
+    }
+
+    /// Returns the digest of what must be equal on all nodes. The number of spares need not be.
+    fn compute_options_digest(&self) -> anyhow::Result<u64> {
+        let mut job = self.create_job_config(0);
+        job.layout.spare_count = 0;
+        let bytes = postcard::to_stdvec(&(job, self.step_timeout, &self.command[1..]))?;
+        Ok(truncate_digest(blake3::hash(&bytes)))
+    }
+
+    pub fn create_agent_config(
+        &self,
+        node: NodeSettings,
+        reporter: Arc<dyn Reporter>,
+    ) -> anyhow::Result<AgentConfig> {
+        Ok(AgentConfig {
+            job: self.create_job_config(node.expected_node_count),
+            fingerprint: Fingerprint {
+                options: self.compute_options_digest()?,
+                program: node.program.digest,
+            },
+            secret: Secret::from_bytes(&node.secret),
+            address: node.address,
+            seeds: node.seeds,
+            known_addresses: node.known_addresses,
+            node: node.node,
+            failure_domain: node.failure_domain,
+            program: node.program.path.into(),
+            arguments: self.command[1..].to_vec(),
+            mpi: node.program.mpi,
+            step_timeout: self.step_timeout,
+            output_directory: std::path::absolute(&self.output_directory)?,
+            allow_continuation: self.allow_continuation,
+            launch_directory: (!self.no_stage_relative_paths)
+                .then(std::env::current_dir)
+                .transpose()?,
+            unprotected_directories: self.list_unprotected_directories()?,
+            ram_directory: node.ram_directory,
+            scrub_interval: self.scrub_interval,
+            max_encoding_rate: self.max_encoding_rate.and_then(NonZeroU64::new),
+            resources: node.resources,
+            configure_rank: None,
+            reporter,
+        })
+    }
+
+    pub fn list_unprotected_directories(&self) -> anyhow::Result<Vec<PathBuf>> {
+        let paths = self.unprotected_directory.iter().map(std::path::absolute);
+        paths.collect::<Result<_, _>>().context("cannot use --unprotected-directory")
+    }
+
+    /// Creates this launch's own directory in RAM, which is removed when the value is dropped.
+    pub fn create_ram_directory(&self) -> anyhow::Result<tempfile::TempDir> {
+        let directory = tempfile::Builder::new().prefix("respare-").tempdir_in(&self.ram_directory);
+        directory
+            .with_context(|| format!("cannot use --ram-directory {}", self.ram_directory.display()))
+    }
+}

@@ -1,0 +1,76 @@
+//! A process that outlives a killed `respare run` or `respare agent`, to kill the process groups
+//! of its nodes and to remove its directory in RAM.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, ExitCode, Stdio};
+use std::time::Duration;
+
+use respare_agent::signals::list_termination_signals;
+use rustix::process::{Pid, Signal, kill_process_group};
+
+pub const CLEANUP_SUBCOMMAND: &str = "cleanup";
+/// Dying ranks can still create files while the directory is being removed.
+const REMOVAL_ATTEMPT_COUNT: usize = 100;
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Dropping this value cleans up, and so does the death of this process.
+pub struct Cleanup(Child);
+
+impl Cleanup {
+    pub fn spawn(ram_directory: tempfile::TempDir) -> io::Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg(CLEANUP_SUBCOMMAND).arg(ram_directory.path()).process_group(0);
+        let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
+        let _ = ram_directory.keep();
+        Ok(Self(child))
+    }
+
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_child(&self.0)
+    }
+
+    /// Records that the process group `leader` has started, or that it has ended.
+    pub fn record_group(&mut self, leader: Pid, is_running: bool) {
+        let number = leader.as_raw_pid() * if is_running { 1 } else { -1 };
+        // If the process was killed, the agents still die with their parent.
+        let _ =
+            self.0.stdin.as_mut().map(|stdin| stdin.write_all(format!("{number}\n").as_bytes()));
+    }
+}
+
+impl Drop for Cleanup {
+    fn drop(&mut self) {
+        // Waiting closes stdin first. It fails if the process was killed and has been reaped.
+        let _ = self.0.wait();
+    }
+}
+
+/// Follows the records on stdin until it closes, then cleans up.
+pub fn clean_up_after_launcher(ram_directory: &Path) -> anyhow::Result<ExitCode> {
+    // A scheduler signals every process of a job; this one must run last.
+    list_termination_signals().for_each(crate::ignore_signal);
+    let mut groups = BTreeSet::new();
+    for line in io::stdin().lines() {
+        match line?.parse::<i32>()? {
+            started @ 1.. => groups.insert(started),
+            ended => groups.remove(&-ended),
+        };
+    }
+    for group in groups.into_iter().filter_map(Pid::from_raw) {
+        // The group may have died with its parent already.
+        let _ = kill_process_group(group, Signal::KILL);
+    }
+    for _ in 0..REMOVAL_ATTEMPT_COUNT {
+        respare_process_manager::remove_orphaned_segments(ram_directory);
+        match std::fs::remove_dir_all(ram_directory) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                std::thread::sleep(REMOVAL_RETRY_DELAY)
+            }
+            _ => return Ok(ExitCode::SUCCESS),
+        }
+    }
+    anyhow::bail!("cannot remove {}", ram_directory.display())
+}

@@ -1,0 +1,88 @@
+//! An agent that `respare run` started. Its stdin is its listening socket, and its stdout a Unix
+//! socket to the launcher.
+
+use std::fs::File;
+use std::io::Write;
+use std::net::TcpListener;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::process::ExitCode;
+use std::sync::{Arc, Mutex};
+
+use respare_agent::{AgentExit, Reporter};
+use respare_net::frame::{encode_frame, read_frame};
+use respare_staging::StdoutUpdate;
+use respare_types::JobId;
+use respare_types::event::EventRecord;
+use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+
+use crate::options::{JobOptions, NodeSettings};
+
+pub const LOCAL_AGENT_SUBCOMMAND: &str = "local-agent";
+
+/// The launcher's only message to an agent.
+pub type Assignment = (JobOptions, NodeSettings);
+
+#[derive(Serialize, Deserialize)]
+pub enum AgentMessage {
+    /// An `EventRecord` as JSON.
+    Event(String),
+    Stdout(StdoutUpdate),
+    Claimed(JobId),
+    Exit(AgentExit),
+}
+
+struct LauncherSocket(Mutex<UnixStream>);
+
+impl LauncherSocket {
+    fn send_message(&self, message: &AgentMessage) {
+        let frame = encode_frame(message).expect("a message fits in a frame");
+        // The write fails only if the launcher has died, which kills this process.
+        let _ = self.0.lock().expect("no writer panics").write_all(&frame);
+    }
+}
+
+impl Reporter for LauncherSocket {
+    fn report_event(&self, record: EventRecord) {
+        self.send_message(&AgentMessage::Event(
+            serde_json::to_string(&record).expect("an event is serializable"),
+        ));
+    }
+
+    fn report_stdout(&self, update: StdoutUpdate) {
+        self.send_message(&AgentMessage::Stdout(update));
+    }
+
+    fn report_claim(&self, job: JobId) {
+        self.send_message(&AgentMessage::Claimed(job));
+    }
+}
+
+pub fn run_local_agent() -> anyhow::Result<ExitCode> {
+    // The launcher registers this group for its cleanup before it sends the assignment.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+    let socket = UnixStream::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    let null = File::options().read(true).write(true).open("/dev/null")?;
+    rustix::stdio::dup2_stdin(&null)?;
+    rustix::stdio::dup2_stdout(&null)?;
+
+    socket.set_nonblocking(true)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let (options, settings): Assignment = runtime.block_on(async {
+        read_frame(&mut tokio::net::UnixStream::from_std(socket.try_clone()?)?).await
+    })?;
+    drop(runtime);
+    socket.set_nonblocking(false)?;
+
+    let launcher = Arc::new(LauncherSocket(Mutex::new(socket)));
+    let config = options.create_agent_config(settings, launcher.clone())?;
+    let exit = respare_agent::run_agent(&config, &listener)?;
+    if matches!(exit, AgentExit::Interrupted(_)) {
+        // The launcher replaces only nodes that a signal has ended.
+        kill_process(getpid(), Signal::KILL)?;
+    }
+    launcher.send_message(&AgentMessage::Exit(exit));
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,93 @@
+//! `respare run`: a whole cluster on this host.
+
+mod cleanup;
+mod launcher;
+mod local_agent;
+
+use std::io::Write;
+use std::process::ExitCode;
+use std::sync::mpsc;
+
+use anyhow::Context;
+use respare_staging::{StdoutMerger, StdoutUpdate};
+use respare_types::event::{EventRecord, Outcome};
+
+use crate::events::EventWriter;
+use crate::options::JobOptions;
+pub use cleanup::{CLEANUP_SUBCOMMAND, Cleanup, clean_up_after_launcher};
+use launcher::{Ending, Launcher};
+pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
+
+#[derive(clap::Args)]
+pub struct RunArguments {
+    /// Start a new spare for each dead node, as a repair would.
+    #[arg(long)]
+    replace_nodes: bool,
+    /// Put every N consecutive nodes into one failure domain. A replacement takes the dead node's.
+    #[arg(long, value_name = "N")]
+    nodes_per_domain: Option<std::num::NonZeroU32>,
+    #[command(flatten)]
+    job: JobOptions,
+}
+
+pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
+    let options = &arguments.job;
+    let program = options.validate()?;
+    respare_staging::check_output_directory(&options.output_directory, options.allow_continuation)?;
+    let mut events = EventWriter::open(options.events.as_deref())?;
+    events.truncate_log()?;
+
+    // A reader that pauses must not stop the job, so stdout has its own thread.
+    let (stdout_sender, stdout_updates) = mpsc::channel();
+    let worker_count = options.get_layout().get_worker_count();
+    let printer = std::thread::spawn(move || print_stdout(worker_count, stdout_updates));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (ending, job) = runtime.block_on(async {
+        Launcher::new(&arguments, program, &mut events, stdout_sender)?.run_cluster().await
+    })?;
+
+    let mut outcome = match &ending {
+        Ending::Finished(outcome) => outcome.clone(),
+        Ending::Interrupted(signal) => Outcome::describe_interruption(*signal),
+    };
+    if let Some(job) = job {
+        respare_staging::mark_job_finished(&options.output_directory, job, &outcome)
+            .unwrap_or_else(|error| tracing::warn!("{error}"));
+    }
+    if let Err(error) = printer.join().expect("the printer does not panic")
+        && outcome == Outcome::Succeeded
+    {
+        outcome = Outcome::Failed(format!("{error:#}"));
+    }
+    events.write_event(&EventRecord::create_now(outcome.to_event(), None));
+    let unpublished = options.output_directory.join(".respare/unpublished");
+    if job.is_some() && unpublished.exists() {
+        crate::print_diagnostic(&format!(
+            "the ranks' unpublished output is in {}",
+            unpublished.display()
+        ));
+    }
+    let exit_code = crate::report_outcome(&outcome);
+    Ok(match ending {
+        Ending::Finished(_) => exit_code,
+        Ending::Interrupted(signal) => crate::get_signal_exit_code(signal),
+    })
+}
+
+fn print_stdout(worker_count: u32, updates: mpsc::Receiver<StdoutUpdate>) -> anyhow::Result<()> {
+    let mut merger = StdoutMerger::new(worker_count);
+    let mut stdout = std::io::BufWriter::new(std::io::stdout());
+    let result = updates.iter().try_for_each(|update| merger.add_update(update, &mut stdout));
+    match result.and_then(|()| stdout.flush()) {
+        // The reader has seen enough, as `head` has.
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(()),
+        result => {
+            result.context("cannot write to stdout; the output directory has the ranks' logs")?
+        }
+    }
+    anyhow::ensure!(
+        merger.is_complete(),
+        "stdout is incomplete; the output directory has the ranks' logs"
+    );
+    Ok(())
+}

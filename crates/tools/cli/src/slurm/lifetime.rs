@@ -1,0 +1,152 @@
+//! The end of a Slurm job: its time limit, its cancellation and the loss of its batch host.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::Context;
+use respare_agent::admin::{AdminRequest, send_request};
+use respare_net::Secret;
+use respare_staging::OutputError;
+use respare_types::JobId;
+use respare_types::event::{Outcome, Role};
+
+use super::{SlurmStep, describe_batch_job, find_field, query_job, run_slurm_command};
+
+/// The default margin is a tenth of the time left at the start, and at most this.
+const MAX_DEFAULT_MARGIN: Duration = Duration::from_secs(30 * 60);
+/// An operator can shorten the time limit. 1,024 agents send two queries a second.
+const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(10 * 60);
+const QUERY_RETRY_DELAY: Duration = Duration::from_secs(30);
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Asks the program to stop shortly before this agent's Slurm job reaches its time limit.
+pub struct TimeLimitWatcher {
+    pub slurm_job_id: u32,
+    pub margin: Option<Duration>,
+    /// Whether the node leaves the job instead, if it is a spare by then.
+    pub leaves_if_spare: bool,
+    pub secret: Secret,
+    pub address: SocketAddr,
+}
+
+impl TimeLimitWatcher {
+    /// Runs until the job has accepted the request.
+    pub fn watch_time_limit(mut self) -> anyhow::Result<()> {
+        self.wait_for_margin();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut request = AdminRequest::Status;
+        loop {
+            let response = runtime.block_on(send_request(&self.secret, self.address, request));
+            let state = response.ok().and_then(|response| response.state);
+            let members = state.iter().flat_map(|state| state.members.values());
+            let member = members.into_iter().find(|member| member.peer.address == self.address);
+            let next_request = match member {
+                _ if state.as_ref().is_some_and(|state| state.stop_requested) => return Ok(()),
+                Some(member) if self.leaves_if_spare && member.role == Role::Spare => {
+                    AdminRequest::Drain(member.node)
+                }
+                Some(_) => AdminRequest::Stop,
+                None => AdminRequest::Status,
+            };
+            if next_request == request {
+                std::thread::sleep(REQUEST_INTERVAL);
+            } else if next_request == AdminRequest::Stop {
+                crate::print_diagnostic(&format!(
+                    "Slurm job {} is near its time limit; asking the program to stop",
+                    self.slurm_job_id
+                ));
+            }
+            request = next_request;
+        }
+    }
+
+    /// Queries the end time again after each wait, because a suspension moves it.
+    fn wait_for_margin(&mut self) {
+        loop {
+            let delay = match query_remaining_time(self.slurm_job_id) {
+                Ok(Some(remaining)) => {
+                    let margin =
+                        self.margin.get_or_insert((remaining / 10).min(MAX_DEFAULT_MARGIN));
+                    remaining.saturating_sub(*margin)
+                }
+                Ok(None) => MAX_QUERY_INTERVAL,
+                Err(error) => {
+                    tracing::warn!("cannot read the Slurm job's time limit: {error:#}");
+                    QUERY_RETRY_DELAY
+                }
+            };
+            if delay.is_zero() {
+                return;
+            }
+            std::thread::sleep(delay.min(MAX_QUERY_INTERVAL));
+        }
+    }
+}
+
+/// Returns `None` for a job without a time limit.
+fn query_remaining_time(slurm_job_id: u32) -> anyhow::Result<Option<Duration>> {
+    let fields = query_job(slurm_job_id, "%T %e")?.context("squeue does not list the job")?;
+    // The end time of a suspended job is stale.
+    let end_time =
+        fields.strip_prefix("RUNNING ").with_context(|| format!("the job is {fields}"))?;
+    let end_time = end_time.parse().ok().map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
+    Ok(end_time.map(|time| time.duration_since(SystemTime::now()).unwrap_or_default()))
+}
+
+fn get_owner_path(output_directory: &Path, job: JobId) -> PathBuf {
+    output_directory.join(format!(".respare/slurm/owner-{job}"))
+}
+
+/// Records that `step` started `job`.
+pub fn record_owner(output_directory: &Path, job: JobId, step: &SlurmStep) -> anyhow::Result<()> {
+    let content = format!("{} {}\n", step.job_id, step.restart_count);
+    crate::write_private_file(&get_owner_path(output_directory, job), content.as_bytes())
+}
+
+/// Returns the id and the restart count of the Slurm job that started `job`.
+fn read_owner(output_directory: &Path, job: JobId) -> Option<(u32, u32)> {
+    let content = std::fs::read_to_string(get_owner_path(output_directory, job)).ok()?;
+    let (job_id, restart_count) = content.trim().split_once(' ')?;
+    job_id.parse().ok().zip(restart_count.parse().ok())
+}
+
+/// Marks the job that holds the output directory as failed, if Slurm has ended it. The mark fences
+/// every publisher of that job, including nodes that joined from elsewhere.
+pub fn release_abandoned_output(output_directory: &Path, step: &SlurmStep) -> anyhow::Result<()> {
+    let Err(OutputError::UnfinishedJob { job_id, .. }) =
+        respare_staging::check_output_directory(output_directory, true)
+    else {
+        return Ok(());
+    };
+    let Some((owner, restart_count)) = read_owner(output_directory, job_id) else { return Ok(()) };
+    let has_ended = match owner == step.job_id {
+        true => restart_count != step.restart_count,
+        false => query_job(owner, "%T")?.is_none(),
+    };
+    if has_ended {
+        let outcome = Outcome::Failed(format!("Slurm job {owner} ended before the program did"));
+        respare_staging::mark_job_finished(output_directory, job_id, &outcome)?;
+    }
+    Ok(())
+}
+
+/// Cancels the Slurm job that started `job`, if it has lost its batch host. Slurm would keep its
+/// nodes until the time limit, waiting for the script to exit.
+pub fn release_orphaned_allocation(output_directory: &Path, job: JobId) -> anyhow::Result<()> {
+    let Some((owner, _)) = read_owner(output_directory, job) else { return Ok(()) };
+    let Some(description) = describe_batch_job(owner)? else { return Ok(()) };
+    let batch_host =
+        find_field(&description, "BatchHost").context("scontrol shows no BatchHost")?;
+    let nodes = find_field(&description, "NodeList").context("scontrol shows no NodeList")?;
+    if !run_slurm_command("scontrol", &["show", "hostnames", nodes])?
+        .lines()
+        .any(|node| node == batch_host)
+    {
+        crate::print_diagnostic(&format!(
+            "cancelling Slurm job {owner}, which lost its batch host {batch_host}"
+        ));
+        run_slurm_command("scancel", &[&owner.to_string()])?;
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! Runs `respare verify` on a model with selectable defects.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+use respare_driver::get_binary;
+
+static MODEL: LazyLock<PathBuf> = LazyLock::new(|| {
+    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let model = Path::new(env!("CARGO_TARGET_TMPDIR")).join("verify-model");
+    // Another process can be running an earlier copy.
+    let new_model = model.with_extension(std::process::id().to_string());
+    let mut compiler = Command::new("cc");
+    compiler.args(["-Wall", "-Werror", "-I"]).arg(package.join("../../../include"));
+    compiler.arg(package.join("tests/verify/model.c")).arg(get_binary("librespare.a"));
+    assert!(compiler.args(["-lm", "-o"]).arg(&new_model).status().unwrap().success());
+    fs::rename(new_model, &model).unwrap();
+    model
+});
+
+/// Checks the exit status and that nothing is left behind, and returns stdout and stderr.
+fn run_verify(options: &str, program: &Path, arguments: &str, expected_status: i32) -> String {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("work");
+    fs::create_dir(&directory).unwrap();
+    let output = Command::new(get_binary("respare"))
+        .arg("verify")
+        .args(options.split_whitespace())
+        .arg("--")
+        .arg(program)
+        .args(arguments.split_whitespace())
+        .current_dir(&directory)
+        .env("TMPDIR", &directory)
+        .output()
+        .unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(expected_status), "{text}");
+    assert_eq!(fs::read_dir(directory).unwrap().count(), 0);
+    text
+}
+
+#[track_caller]
+fn check_report(
+    options: &str,
+    arguments: &str,
+    expected_status: i32,
+    expected_text: &str,
+) -> String {
+    let report = run_verify(options, &MODEL, arguments, expected_status);
+    assert!(report.contains(expected_text), "{report}");
+    report
+}
+
+#[test]
+fn complete_programs_pass() {
+    let expected = "Restored at steps 0, 1, 2, 3, 19, 38, 61, 86, 109, 122, 151, 166.\nOK:";
+    check_report("", "200", 0, expected);
+    check_report("--ranks 2 --ranks-per-node 1", "200 files", 0, expected);
+    check_report("", "1", 0, "Restored at steps 0.\nOK:");
+}
+
+#[test]
+fn ocean_model_passes() {
+    let arguments = "--state-size 256KiB --steps 30 --output-interval 10";
+    assert!(
+        run_verify("--ranks 3 --restores 2", &get_binary("respare-ocean"), arguments, 0)
+            .contains("OK:")
+    );
+}
+
+#[test]
+fn first_differing_step_rank_and_region_are_named() {
+    let expected = "The state first differs at step 151, after the restore at step 97:\n  \
+                    rank 1, region \"flow\"\n  rank 1, region \"sum\"\nOutput";
+    check_report("--ranks 2 --restores 1", "200 forget-counter", 1, expected);
+}
+
+#[test]
+fn incomplete_restart_file_is_named() {
+    let expected =
+        "at step 151, after the restore at step 97:\n  rank 1, restart file \"pickup\"\n";
+    check_report("--ranks 2 --restores 1", "200 files forget-counter", 1, expected);
+}
+
+#[test]
+fn forgotten_accumulator_is_found_beside_timings() {
+    let report =
+        check_report("", "40 forget-sum timings", 1, "first:\n  means-0.bin, from byte 0\nIgnored");
+    assert!(!report.contains("The state first differs"), "{report}");
+}
+
+#[test]
+fn timings_are_not_blamed_on_a_restore() {
+    let expected = "as timings do:\n  rank 0, region \"timer\"\n  stdout/rank-0.log\nOK:";
+    check_report("", "40 timings", 0, expected);
+}
+
+#[test]
+fn nondeterministic_program_does_not_pass() {
+    check_report("", "40 random", 1, "exactness cannot be shown");
+}
+
+#[test]
+fn checkpoint_that_changes_the_state_is_reported() {
+    check_report("", "40 files perturb", 1, "checkpoints change even without a restore:\n");
+}
+
+#[test]
+fn crash_after_a_restore_is_reported() {
+    check_report(
+        "",
+        "40 crash",
+        1,
+        "0, 1, 2, 3.\nAfter the last of these restores, rank 0 was terminated",
+    );
+}
+
+#[test]
+fn write_outside_staging_is_reported() {
+    check_report("", "5 escape", 1, "/escaped.txt\nFAILED: the program writes outside staging");
+}
+
+#[test]
+fn empty_temporary_file_is_not_reported() {
+    let (launch, temporary) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let output = Command::new(get_binary("respare"))
+        .args(["verify", "--", "sh", "-c", ": > \"$TMPDIR/scratch\"; exec \"$0\" 5"])
+        .arg(&*MODEL)
+        .current_dir(launch.path())
+        .env("TMPDIR", temporary.path())
+        .output()
+        .unwrap();
+    assert!(temporary.path().join("scratch").exists());
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+#[test]
+fn unusable_programs_get_a_clear_error() {
+    check_report("", "0", 1, "makes no checkpoint call");
+    assert!(run_verify("", Path::new("true"), "", 1).contains("without initializing respare"));
+    assert!(run_verify("", Path::new("/no/such/model"), "", 2).contains("not an executable file"));
+}
