@@ -15,6 +15,9 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#define SOCKET_VARIABLE "RESPARE_OUTPUT_SOCKET"
+#define CLIENT_VARIABLE "RESPARE_OUTPUT_CLIENT"
+
 /* Operation::Path, and the variants of Reply. */
 enum { OPERATION_PATH };
 enum { REPLY_UNCHANGED, REPLY_PATH, REPLY_DONE, REPLY_ERROR, REPLY_COPIED_PATH };
@@ -32,17 +35,42 @@ static const char *unprotected_directories = "";
 /* The file in which `respare verify` collects the paths of writes. */
 static const char *write_log_path;
 
+_Atomic unsigned respare_staging_call_count;
+
+static void set_agent(const char *socket_name, const char *client) {
+    size_t length = strlen(socket_name);
+    if (length >= sizeof agent_address.sun_path) return;
+    memcpy(agent_address.sun_path + 1, socket_name, length);
+    client_id = strtoul(client, NULL, 10);
+    agent_address_length = offsetof(struct sockaddr_un, sun_path) + 1 + length;
+}
+
 /* Also called on demand, since the constructors of other libraries can run first. */
 __attribute__((constructor)) static void read_environment(void) {
-    const char *name = getenv("RESPARE_OUTPUT_SOCKET"), *client = getenv("RESPARE_OUTPUT_CLIENT");
-    if (!name || !client || strlen(name) >= sizeof agent_address.sun_path) return;
-    memcpy(agent_address.sun_path + 1, name, strlen(name));
-    client_id = strtoul(client, NULL, 10);
+    const char *name = getenv(SOCKET_VARIABLE), *client = getenv(CLIENT_VARIABLE);
+    if (!name || !client) return;
     launch_directory = getenv("RESPARE_STAGED_LAUNCH_DIRECTORY") ?: "";
     output_directory = getenv("RESPARE_STAGED_OUTPUT_DIRECTORY") ?: "";
     unprotected_directories = getenv("RESPARE_UNPROTECTED_DIRECTORIES") ?: "";
     write_log_path = getenv("RESPARE_WRITE_LOG");
-    agent_address_length = offsetof(struct sockaddr_un, sun_path) + 1 + strlen(name);
+    set_agent(name, client);
+}
+
+enum { MAX_ENTRY_BYTES = 160 };
+
+/* Makes `entry` the environment entry that starts with `prefix`, and gives it `value`. */
+static void replace_variable(char entry[MAX_ENTRY_BYTES], const char *prefix, const char *value) {
+    if (strlen(prefix) + strlen(value) >= MAX_ENTRY_BYTES) return;
+    strcpy(stpcpy(entry, prefix), value);
+    for (char **cursor = environ; cursor && *cursor; cursor++)
+        if (strncmp(*cursor, prefix, strlen(prefix)) == 0) *cursor = entry;
+}
+
+void respare_staging_reconnect(const char *socket_name, const char *client) {
+    static char socket_entry[MAX_ENTRY_BYTES], client_entry[MAX_ENTRY_BYTES];
+    set_agent(socket_name, client);
+    replace_variable(socket_entry, SOCKET_VARIABLE "=", socket_name);
+    replace_variable(client_entry, CLIENT_VARIABLE "=", client);
 }
 
 static void put_integer(struct message *message, unsigned value) {
@@ -250,7 +278,7 @@ enum verdict forward_call(struct message *message, const char **path, enum call_
 
 enum verdict forward_pair(enum call_kind kind, int source_directory, const char *source,
                           int target_directory, const char *target, unsigned flags) {
-    struct message message;
+    DECLARE_MESSAGE(message);
     if (!source || !target || !*source || !*target || !start_request(&message, kind))
         return VERDICT_PROCEED;
     int source_status = put_path(&message, source_directory, source, true);

@@ -31,6 +31,24 @@ struct message {
     unsigned length;
 };
 
+/* Connects a restored process, and the children that it starts, to the agent with the abstract
+ * address `socket_name`. It neither allocates nor locks. */
+void respare_staging_reconnect(const char *socket_name, const char *client_id);
+
+/* The number of forwarded calls in progress. Each holds a connection or a path of the current
+ * generation, so a process image is valid only while this is 0. */
+extern _Atomic unsigned respare_staging_call_count;
+
+static inline void end_call(struct message *message) {
+    (void)message;
+    respare_staging_call_count--;
+}
+
+/* Declares the message of a call that is in progress until the end of the enclosing block. */
+#define DECLARE_MESSAGE(name)                                                                      \
+    respare_staging_call_count++;                                                                  \
+    __attribute__((cleanup(end_call))) struct message name
+
 #pragma GCC visibility push(hidden)
 enum verdict forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags);

@@ -29,7 +29,7 @@
 /* Returns from the function unless the call must proceed, possibly with another `path`. The other
  * arguments are the kind of call, the directory descriptor and the open flags. */
 #define FORWARD(type, ...)                                                                         \
-    struct message message;                                                                        \
+    DECLARE_MESSAGE(message);                                                                      \
     enum verdict verdict = forward_call(&message, &path, __VA_ARGS__);                             \
     if (verdict != VERDICT_PROCEED) return _Generic((type)0, void *: NULL, default: verdict)
 
@@ -167,7 +167,7 @@ static char *return_path(text path, char *result, size_t size) {
  * generation. */
 DEFINE(char *, realpath, (text path, char *result)) {
     text original_path = path;
-    struct message message;
+    DECLARE_MESSAGE(message);
     if (forward_call(&message, &path, CALL_RESOLVE, AT_FDCWD, 0) != VERDICT_PROCEED) return NULL;
     if (path != original_path) return return_path(path, result, result ? PATH_MAX : 0);
     /* Without a version, dlsym can return glibc's old definition, which needs `result`. */
