@@ -1,23 +1,36 @@
 //! Finds and kills the processes that a rank has started.
+//!
+//! Each launch gets a tag, stored as the soft `RLIMIT_LOCKS`, which Linux has ignored since 2.4.25.
+//! Descendants inherit it. Unlike a parent pid it survives the death of the parent, and unlike the
+//! environment it is not memory, so a restored image does not replace it with an older one.
 
 use std::collections::HashSet;
-use std::fs;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use respare_rank_ipc::{RankIdentity, environment};
-use respare_types::{Generation, Rank};
-use rustix::process::{Pid, Signal, getpgrp, kill_process};
+use respare_rank_ipc::RankIdentity;
+use rustix::process::{Pid, Resource, Rlimit, Signal, getpgrp, getrlimit, kill_process};
 
 /// Bounds the scans against descendants that keep forking.
 const MAX_SCAN_COUNT: usize = 16;
 
-/// Kills every process of the agent's process group that has inherited the environment of one of
-/// `identities`. Unlike a parent pid, the environment survives the death of the parent.
+/// Returns the `RLIMIT_LOCKS` that tags the launch `identity` of the supervisor at `socket_name`.
+pub(crate) fn compute_tag(socket_name: &str, identity: RankIdentity) -> Rlimit {
+    let key = (socket_name, identity.rank, identity.launch_generation);
+    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
+    let maximum = getrlimit(Resource::Locks).maximum;
+    Rlimit { current: Some(hash % maximum.unwrap_or(i64::MAX as u64).max(1)), maximum }
+}
+
+/// Kills every process of the agent's process group that has the tag of one of `identities`.
 pub(crate) fn kill_descendants(socket_name: &str, identities: Vec<RankIdentity>) {
+    let tags =
+        identities.into_iter().flat_map(|identity| compute_tag(socket_name, identity).current);
+    let tags: HashSet<u64> = tags.collect();
     let mut killed_pids = HashSet::new();
     for _ in 0..MAX_SCAN_COUNT {
         let previous_count = killed_pids.len();
         for pid in list_process_group() {
-            if read_identity(pid, socket_name).is_some_and(|found| identities.contains(&found)) {
+            if read_tag(pid).is_some_and(|tag| tags.contains(&tag)) {
                 let _ = kill_process(pid, Signal::KILL);
                 killed_pids.insert(pid);
             }
@@ -30,7 +43,8 @@ pub(crate) fn kill_descendants(socket_name: &str, identities: Vec<RankIdentity>)
 
 fn list_process_group() -> impl Iterator<Item = Pid> {
     let group = getpgrp();
-    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    // Opening each process, as `procfs` does, would triple the system calls of a scan.
+    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
     entries
         .filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
         // A kernel thread has group 0, which `getpgid` of rustix cannot represent.
@@ -38,14 +52,48 @@ fn list_process_group() -> impl Iterator<Item = Pid> {
         .filter(move |pid| unsafe { libc::getpgid(pid.as_raw_pid()) } == group.as_raw_pid())
 }
 
-fn read_identity(pid: Pid, socket_name: &str) -> Option<RankIdentity> {
-    let bytes = fs::read(format!("/proc/{}/environ", pid.as_raw_pid())).ok()?;
-    let variables = String::from_utf8_lossy(&bytes);
-    let find_value = |name: &str| {
-        variables.split('\0').find_map(|variable| variable.strip_prefix(name)?.strip_prefix('='))
+fn read_tag(pid: Pid) -> Option<u64> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: the call sets no limit, and writes only `limit`.
+    let result = unsafe {
+        libc::prlimit(pid.as_raw_pid(), libc::RLIMIT_LOCKS, std::ptr::null(), &mut limit)
     };
-    (find_value(environment::SOCKET)? == socket_name).then_some(RankIdentity {
-        rank: Rank(find_value(environment::RANK)?.parse().ok()?),
-        launch_generation: Generation(find_value(environment::GENERATION)?.parse().ok()?),
-    })
+    (result == 0).then_some(limit.rlim_cur)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::{Child, Command};
+
+    use respare_rank_ipc::environment;
+    use respare_types::{Generation, Rank};
+
+    use super::*;
+
+    fn create_identity(generation: u64) -> RankIdentity {
+        RankIdentity { rank: Rank(0), launch_generation: Generation(generation) }
+    }
+
+    /// Starts a process of `generation` with the environment of generation 0, like a restored rank.
+    fn start_restored_process(generation: u64) -> Child {
+        let variables = [
+            (environment::SOCKET, "test"),
+            (environment::RANK, "0"),
+            (environment::GENERATION, "0"),
+        ];
+        let child = Command::new("sleep").arg("60").envs(variables).spawn().unwrap();
+        let tag = compute_tag("test", create_identity(generation));
+        rustix::process::prlimit(Some(Pid::from_child(&child)), Resource::Locks, tag).unwrap();
+        child
+    }
+
+    #[test]
+    fn kills_by_launch_generation_and_ignores_the_environment() {
+        let mut children = [1, 2].map(start_restored_process);
+        kill_descendants("test", vec![create_identity(0), create_identity(1)]);
+        kill_process(Pid::from_child(&children[1]), Signal::TERM).unwrap();
+        let signals = children.each_mut().map(|child| child.wait().unwrap().signal());
+        assert_eq!(signals, [Some(libc::SIGKILL), Some(libc::SIGTERM)]);
+    }
 }

@@ -15,6 +15,7 @@ use tokio::process::{Child, ChildStderr};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+use crate::descendants::compute_tag;
 use crate::event_loop::{Context, Input, ProcessInput};
 use crate::generation::Worker;
 use crate::rank::{RankProcess, Stage};
@@ -74,6 +75,7 @@ fn build_command(context: &Context, identity: RankIdentity) -> Command {
     let open_file_limit = config
         .open_file_limit
         .map(|limit| Rlimit { current: Some(limit), ..getrlimit(Resource::Nofile) });
+    let tag = compute_tag(&context.socket_name, identity);
     let prepare_child = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         if getppid() != Some(agent_pid) {
@@ -83,6 +85,7 @@ fn build_command(context: &Context, identity: RankIdentity) -> Command {
             rustix::process::nice(niceness)?;
         }
         open_file_limit.map_or(Ok(()), |limit| setrlimit(Resource::Nofile, limit))?;
+        setrlimit(Resource::Locks, tag)?;
         reset_signals();
         Ok(())
     };
