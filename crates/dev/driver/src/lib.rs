@@ -23,6 +23,7 @@ mod binaries;
 mod cluster;
 mod event_log;
 mod job;
+mod mpi;
 mod output;
 mod session;
 
@@ -30,6 +31,7 @@ pub use binaries::{get_binary, get_binary_directory};
 pub use cluster::{Cluster, Node, RankProcess};
 pub use event_log::EventLog;
 pub use job::{Job, JobCommand, JobResult};
+pub use mpi::Mpi;
 pub use output::{compare_directories, list_published_files};
 pub use respare_types::event::{Event, EventRecord, JobStatus, Role};
 pub use respare_types::{NodeId, Rank};
