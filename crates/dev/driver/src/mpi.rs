@@ -51,6 +51,7 @@ impl Mpi {
     }
 
     /// Returns `mpif90`, to which the caller adds sources and options.
+    /// The `mpi` and `mpi_f08` modules of MPICH 5 and Open MPI 5 need gfortran 15; `mpif.h` does not.
     pub fn create_fortran_compiler(self) -> Command {
         let (Self::Intel, Some(prefix)) = (self, self.get_prefix()) else {
             return self.create_compiler("mpif90", "FC", "gfortran");
@@ -102,7 +103,7 @@ mod tests {
     const C_SOURCE: &str = "#include <mpi.h>\n#include <stdio.h>\nint main(void) { int size; \
         MPI_Init(0, 0); MPI_Comm_size(MPI_COMM_WORLD, &size); printf(\"%d\\n\", size); \
         return MPI_Finalize(); }";
-    const FORTRAN_SOURCE: &str = "use mpi\ncall MPI_Init(i)\n\
+    const FORTRAN_SOURCE: &str = "include 'mpif.h'\ncall MPI_Init(i)\n\
         call MPI_Comm_size(MPI_COMM_WORLD, n, i)\nprint '(i0)', n\ncall MPI_Finalize(i)\nend";
 
     #[test]
