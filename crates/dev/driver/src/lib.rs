@@ -1,5 +1,4 @@
-//! Drives a job from outside, as a user would: starts `respare run`, follows its event log, signals
-//! its nodes and collects its results. The demo, the benchmark and the tests share this crate.
+//! Builds the release binaries for tests, and runs jobs with them through `respare-job-control`.
 //!
 //! ```no_run
 //! use std::time::Duration;
@@ -20,20 +19,8 @@
 //! ```
 
 mod binaries;
-mod cluster;
-mod event_log;
-mod job;
 mod mpi;
-mod output;
-mod session;
 
 pub use binaries::{get_binary, get_binary_directory};
-pub use cluster::{Cluster, Node, RankProcess};
-pub use event_log::EventLog;
-pub use job::{Job, JobCommand, JobResult};
 pub use mpi::Mpi;
-pub use output::{compare_directories, list_published_files};
-pub use respare_types::event::{Event, EventRecord, JobStatus, Role};
-pub use respare_types::{NodeId, Rank};
-pub use rustix::process::Signal;
-pub use session::{Session, poll_until};
+pub use respare_job_control::*;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use respare_driver::{
-    Cluster, Event, JobCommand, JobResult, NodeId, Role, Session, get_binary_directory,
+    Cluster, Event, JobCommand, JobResult, NodeId, PosixSession, Role, get_binary_directory,
 };
 use respare_types::ranks::CheckpointMode;
 
@@ -145,7 +145,7 @@ pub struct Scenario {
     reference: Reference,
     respare: PathBuf,
     /// The `respare drain` commands, which end with the scenario at the latest.
-    drains: Vec<Session>,
+    drains: Vec<PosixSession>,
 }
 
 impl Scenario {
@@ -155,7 +155,7 @@ impl Scenario {
         command.args(["drain", &node.to_string(), "--output-directory"]);
         command.arg(self.get_job().get_output_directory());
         self.record_fault(FaultKind::Drain, &[node]);
-        self.drains.push(Session::start(command.stdout(Stdio::null()).stderr(Stdio::null()))?);
+        self.drains.push(PosixSession::start(command.stdout(Stdio::null()).stderr(Stdio::null()))?);
         Ok(())
     }
 

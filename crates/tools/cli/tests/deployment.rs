@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use respare_driver::{Event, Job, JobCommand, Session, Signal, get_binary};
+use respare_driver::{Event, Job, JobCommand, PosixSession, Signal, get_binary};
 use serde_json::Value;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -123,7 +123,7 @@ fn spare_joins_with_the_same_binary_and_is_refused_with_another() -> Result<()> 
         "{stderr}"
     );
 
-    let _spare = Session::start(&mut create_spare(&job, get_binary("respare-ocean")))?;
+    let _spare = PosixSession::start(&mut create_spare(&job, get_binary("respare-ocean")))?;
     job.wait_for_event(
         TIMEOUT,
         |event| matches!(event, Event::RoleAssigned { node, .. } if node.0 == 8),

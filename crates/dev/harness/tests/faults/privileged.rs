@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use respare_driver::{Cluster, NodeId, Role, Session};
+use respare_driver::{Cluster, NodeId, PosixSession, Role};
 use respare_harness::history::FaultKind;
 use respare_harness::network::{add_rule, count_matched_packets, remove_rules, run_command};
 use respare_harness::{Scenario, Setup};
@@ -114,7 +114,7 @@ fn leader_dies_while_it_removes_the_staging_directory() -> Result<()> {
         .arg("-P")
         .arg(staging.expect("the job has started").path())
         .arg(format!("--attach={pid}"));
-    let _tracer = Session::start(&mut command)?;
+    let _tracer = PosixSession::start(&mut command)?;
     scenario.wait_until("strace is attached", |_| {
         Ok((procfs::process::Process::new(pid as i32)?.status()?.tracerpid != 0).then_some(()))
     })?;

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use respare_driver::{Cluster, Event, JobCommand, JobResult, NodeId, list_published_files};
+use respare_job_control::{Cluster, Event, JobCommand, JobResult, NodeId, list_published_files};
 
 use self::observer::Observer;
 

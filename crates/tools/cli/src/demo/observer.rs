@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use respare_driver::{
+use respare_job_control::{
     Cluster, Event, EventRecord, Job, JobResult, NodeId, Role, Signal, poll_until,
 };
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use respare_agent::AgentExit;
 use respare_agent::signals::{list_termination_signals, watch_signals};
-use respare_driver::Cluster;
+use respare_job_control::Cluster;
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{Secret, bind_listener};
 use respare_staging::StdoutUpdate;

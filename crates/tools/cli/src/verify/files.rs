@@ -5,7 +5,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use respare_driver::list_published_files;
+use respare_job_control::list_published_files;
 
 use super::runner::Run;
 

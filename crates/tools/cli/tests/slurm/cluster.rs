@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use procfs::process::{FDTarget, Process, all_processes};
-use respare_driver::{Event, EventLog, Session, Signal, get_binary_directory, poll_until};
+use respare_driver::{Event, EventLog, PosixSession, Signal, get_binary_directory, poll_until};
 use rustix::process::{Pid, kill_process};
 use tempfile::TempDir;
 
@@ -18,7 +18,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct SlurmCluster {
     node_count: usize,
-    daemons: Vec<Session>,
+    daemons: Vec<PosixSession>,
     pub ram_directory: TempDir,
     directory: TempDir,
 }
@@ -105,7 +105,7 @@ impl SlurmCluster {
 
     pub fn start_daemon(&mut self, command_line: &str) -> Result<()> {
         let mut command = self.create_command(&format!("exec {command_line} >>daemons.log 2>&1"));
-        self.daemons.push(Session::start(&mut command)?);
+        self.daemons.push(PosixSession::start(&mut command)?);
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use crate::output::compare_bytes;
 use crate::{
-    Cluster, Event, EventLog, EventRecord, NodeId, Rank, Session, Signal, compare_directories,
+    Cluster, Event, EventLog, EventRecord, NodeId, PosixSession, Rank, Signal, compare_directories,
     poll_until,
 };
 
@@ -95,7 +95,7 @@ impl JobCommand {
         }
         Ok(Job {
             start_time: Instant::now(),
-            session: Session::start(&mut command)?,
+            session: PosixSession::start(&mut command)?,
             event_log,
             events: Vec::new(),
             cursor: 0,
@@ -110,7 +110,7 @@ impl JobCommand {
 /// A running job. Dropping it ends its processes and removes its temporary directory.
 pub struct Job {
     start_time: Instant,
-    session: Session,
+    session: PosixSession,
     event_log: EventLog,
     events: Vec<EventRecord>,
     /// The index of the first event that `wait_for_event` has not examined.
@@ -170,7 +170,7 @@ impl Job {
         &self.cluster
     }
 
-    pub fn get_session(&self) -> &Session {
+    pub fn get_session(&self) -> &PosixSession {
         &self.session
     }
 

@@ -31,12 +31,12 @@ pub fn poll_until<T>(
 }
 
 /// Dropping it ends every process of the session.
-pub struct Session {
+pub struct PosixSession {
     /// Not reaped before the drop, which reserves the session id.
     leader: Child,
 }
 
-impl Session {
+impl PosixSession {
     /// Starts `command`. It receives SIGTERM if the calling thread ends first.
     pub fn start(command: &mut Command) -> Result<Self> {
         let enter_session = || {
@@ -95,7 +95,7 @@ impl Session {
     }
 }
 
-impl Drop for Session {
+impl Drop for PosixSession {
     fn drop(&mut self) {
         // SIGTERM comes first, so that the job can remove its shared memory.
         if self.signal_process(self.get_pid(), Signal::TERM).is_ok() {
@@ -115,7 +115,7 @@ mod tests {
     #[test]
     fn finds_and_ends_orphans_and_refuses_foreign_pids() {
         let session =
-            Session::start(Command::new("sh").args(["-c", "sleep 600 & exit 3"])).unwrap();
+            PosixSession::start(Command::new("sh").args(["-c", "sleep 600 & exit 3"])).unwrap();
         let status = poll_until(Duration::from_secs(60), || session.get_exit_status()).unwrap();
         assert_eq!(status.unwrap().code(), Some(3));
         let [orphan] = session.list_processes()[..] else { panic!("expected one orphan") };
