@@ -200,7 +200,7 @@ impl Worker {
     }
 
     pub fn handle_greeting(&mut self, greeting: Greeting, connection: NewConnection) {
-        let (Greeting::Join { identity, .. } | Greeting::Abort { identity, .. }) = greeting;
+        let identity = greeting.get_identity();
         let Some(index) = self.find_process_index(identity) else { return };
         let process = self.ranks[index].process.as_mut().expect("the rank has this process");
         let description = match greeting {
@@ -214,6 +214,9 @@ impl Worker {
             Greeting::Join { .. } if process.session.is_some() => {
                 "initialized respare twice; only one process of a rank may do so, once".to_owned()
             }
+            Greeting::JoinWithImage { .. }
+            | Greeting::Unsupported { .. }
+            | Greeting::CannotRestore { .. } => "needs an agent that supports images".to_owned(),
             Greeting::Join { can_roll_back_in_place, .. } => {
                 match process.open_session(&self.context, connection, can_roll_back_in_place) {
                     Ok(()) => return process.start_generation(&self.plan),
@@ -248,7 +251,8 @@ impl Worker {
                 }
             }
             (Stage::Launching | Stage::RollingBack | Stage::Exited | Stage::Failed, _)
-            | (_, RankMessage::GenerationStarted(_)) => {}
+            | (_, RankMessage::GenerationStarted(_) | RankMessage::Computing)
+            | (_, RankMessage::CutPrepared { .. } | RankMessage::CutRefused { .. }) => {}
             (_, RankMessage::RestoreFailed) => self.reject_lent_snapshot(index),
             (_, RankMessage::RequestChannel { peer }) => self.open_channel(index, peer),
             (_, RankMessage::ChannelBroken { description }) => {

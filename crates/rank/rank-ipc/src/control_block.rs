@@ -7,8 +7,8 @@
 use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsFd, OwnedFd};
-use std::ptr::{NonNull, null_mut};
-use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::ptr::NonNull;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use respare_types::Generation;
@@ -30,6 +30,12 @@ pub struct ControlBlock {
     /// Whether the rank has called `exit`. Only a parent can read an exit status, and the parent of
     /// a rank can be a wrapper script.
     is_exiting: AtomicBool,
+    /// Images: the supervisor sets it to ask for a cut at any MPI call, and the rank clears it.
+    is_cut_requested: AtomicBool,
+    /// Images: whether the rank waits in an MPI call.
+    is_waiting: AtomicBool,
+    /// Images: grows whenever the rank completes a wait in MPI or enters a step.
+    progress_count: AtomicU64,
 }
 
 impl ControlBlock {
@@ -64,6 +70,35 @@ impl ControlBlock {
         Generation(self.generation.load(Acquire))
     }
 
+    pub fn set_cut_requested(&self, is_requested: bool) {
+        self.is_cut_requested.store(is_requested, Release);
+    }
+
+    #[inline]
+    pub fn is_cut_requested(&self) -> bool {
+        self.is_cut_requested.load(Acquire)
+    }
+
+    #[inline]
+    pub fn set_waiting(&self, is_waiting: bool) {
+        self.is_waiting.store(is_waiting, Relaxed);
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting.load(Relaxed)
+    }
+
+    /// Concurrent calls can count as one.
+    #[inline]
+    pub fn record_progress(&self) {
+        self.progress_count.store(self.get_progress_count() + 1, Relaxed);
+    }
+
+    #[inline]
+    pub fn get_progress_count(&self) -> u64 {
+        self.progress_count.load(Relaxed)
+    }
+
     pub fn record_exit(&self) {
         self.is_exiting.store(true, Release);
     }
@@ -94,9 +129,14 @@ impl SharedControlBlock {
 
     /// Maps a file that [`Self::create`] returned.
     pub fn map(file: impl AsFd) -> io::Result<Self> {
+        Self::map_near(file, 0)
+    }
+
+    /// Like [`Self::map`], at `hint` if that address is unused.
+    pub fn map_near(file: impl AsFd, hint: usize) -> io::Result<Self> {
         let (length, protection) = (size_of::<ControlBlock>(), ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel chooses an unused address range.
-        let address = unsafe { mmap(null_mut(), length, protection, MapFlags::SHARED, file, 0)? };
+        let address = unsafe { mmap(hint as _, length, protection, MapFlags::SHARED, file, 0)? };
         Ok(Self(NonNull::new(address.cast()).expect("mmap does not return address 0")))
     }
 }

@@ -1,13 +1,21 @@
 //! What a rank and the supervisor in its agent share: a control block in shared memory, messages on
 //! a Unix socket, and the format of a snapshot.
 
+mod connection;
 mod control_block;
 pub mod environment;
+mod image;
+mod image_functions;
+mod mapping_cache;
 mod message;
 mod region_table;
 mod socket;
 
+pub use connection::{AgentAddress, AgentConnection};
 pub use control_block::{ControlBlock, NO_LIMIT, SharedControlBlock};
+pub use image::{ImageTrailer, LaunchRecord, MpiLaunch};
+pub use image_functions::ImageFunctions;
+pub use mapping_cache::MappingCache;
 pub use message::{
     BufferDescription, CallArrival, Greeting, LINK_VERSION, LiveSnapshot, MonotonicTime,
     RankIdentity, RankMessage, ResumeState, SnapshotSize, SnapshotSource, SupervisorMessage,

@@ -13,8 +13,10 @@ use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use crate::LaunchRecord;
+
 /// Changes with every change of these messages or of the control block.
-pub const LINK_VERSION: u32 = 1;
+pub const LINK_VERSION: u32 = 2;
 
 /// Identifies a process that the supervisor has launched, or a descendant of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,32 @@ pub enum Greeting {
         exit_status: i32,
         message: String,
     },
+    /// Like `Join`, for a rank whose snapshots are images.
+    JoinWithImage {
+        identity: RankIdentity,
+        version: u32,
+    },
+    /// Ends the job as misconfigured. `cause` completes "rank N ...".
+    Unsupported {
+        identity: RankIdentity,
+        cause: String,
+    },
+    /// The saved image does not fit this host. `cause` completes "cannot restore rank N: ...".
+    CannotRestore {
+        identity: RankIdentity,
+        cause: String,
+    },
+}
+
+impl Greeting {
+    pub fn get_identity(&self) -> RankIdentity {
+        let (Self::Join { identity, .. }
+        | Self::Abort { identity, .. }
+        | Self::JoinWithImage { identity, .. }
+        | Self::Unsupported { identity, .. }
+        | Self::CannotRestore { identity, .. }) = self;
+        *identity
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,6 +97,21 @@ pub enum RankMessage {
     },
     /// The rank makes no more checkpoint calls.
     Finalizing,
+    /// Images: the rank computes, and has made no checkpoint call.
+    Computing,
+    /// Images: answers `PrepareCut` or the control block's request. No thread of the program runs,
+    /// and the rank waits for `Continue`, `CopySnapshot` or `DescribeSnapshot`.
+    CutPrepared {
+        step: Step,
+        size: SnapshotSize,
+        held_since: MonotonicTime,
+        launch: LaunchRecord,
+    },
+    /// Images: replaces `CutPrepared`, and the rank continues. `obstacle` completes "rank N ...".
+    CutRefused {
+        obstacle: String,
+        is_transient: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -108,6 +151,10 @@ pub enum SupervisorMessage {
         peer: Rank,
         is_local: bool,
     },
+    /// Images: every rank receives it in the same checkpoint call.
+    PrepareCut,
+    /// Images: follows a `StartGeneration` that resumes.
+    Relaunch(LaunchRecord),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,0 +1,22 @@
+//! What the two halves of a rank's process share.
+//!
+//! The upper half is the application with its libc, and is saved in an image. The lower half is the
+//! MPI library under a second dynamic loader and libc. It lives in [`WINDOW`], and is never saved.
+//! One compiler invocation builds both halves, so they call each other through Rust's ABI. Each has
+//! its own allocator, so no owned value crosses between them.
+
+#![cfg(target_arch = "x86_64")]
+
+pub mod context;
+mod interface;
+mod layout;
+mod patch;
+pub mod signal_action;
+pub mod system_call;
+pub mod thread_pointer;
+
+pub use interface::{
+    Handshake, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess, compute_process_digest,
+};
+pub use layout::*;
+pub use patch::patch_function_entries;

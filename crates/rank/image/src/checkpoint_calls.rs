@@ -1,0 +1,142 @@
+//! The C API of a program that marks its own steps. `librespare` forwards its calls here.
+
+use std::ffi::{c_char, c_int};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use respare_image_abi::{Instruction, OutputPathRequest};
+use respare_rank_ipc::{ImageFunctions, LINK_VERSION, MonotonicTime};
+
+use crate::lower::{find_lower_half, get_control_block, with_lower_half};
+use crate::{CriticalSection, cut, environment, process};
+
+/// The functions that `librespare` finds by the name `IMAGE_FUNCTIONS_SYMBOL`.
+pub const FUNCTIONS: ImageFunctions = ImageFunctions {
+    version: LINK_VERSION,
+    record_library,
+    disable_images,
+    initialize,
+    checkpoint,
+    is_stop_requested,
+    get_output_path,
+    finalize,
+};
+
+static IS_LIBRARY_LOADED: AtomicBool = AtomicBool::new(false);
+static IS_INITIALIZED: AtomicBool = AtomicBool::new(false);
+static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
+/// The number of checkpoint calls in this generation.
+static NEXT_CALL: AtomicU64 = AtomicU64::new(0);
+
+/// Returns whether the program links or has loaded the C API.
+#[inline]
+pub(crate) fn is_library_loaded() -> bool {
+    IS_LIBRARY_LOADED.load(Relaxed)
+}
+
+pub(crate) fn is_initialized() -> bool {
+    IS_INITIALIZED.load(Relaxed)
+}
+
+pub(crate) fn record_cut(is_restored: bool, is_stop_requested: bool) {
+    IS_STOP_REQUESTED.fetch_or(is_stop_requested, Relaxed);
+    if is_restored {
+        NEXT_CALL.store(0, Relaxed);
+    }
+}
+
+extern "C" fn record_library() {
+    IS_LIBRARY_LOADED.store(true, Relaxed);
+}
+
+extern "C" fn disable_images() -> bool {
+    process::disable_images()
+}
+
+extern "C" fn initialize() -> bool {
+    record_library();
+    let is_enabled = process::is_enabled();
+    IS_INITIALIZED.store(is_enabled, Relaxed);
+    // Otherwise MPI may still start, with variables that the program has yet to set.
+    if is_enabled
+        && environment::find_initial_value(respare_rank_ipc::environment::RESTORED_PROCESS)
+            .is_some()
+    {
+        ensure_rank();
+    }
+    is_enabled
+}
+
+#[inline]
+fn ensure_rank() {
+    if find_lower_half().is_none() {
+        process::become_rank(None);
+    }
+}
+
+extern "C" fn checkpoint(step: u64) {
+    ensure_rank();
+    cut::enter_step(step);
+    if cut::is_cut_requested() {
+        cut::find_mpi_layer().inspect(|layer| layer.serve_requested_cut());
+    }
+    // A restored process repeats the call as the first of its generation.
+    while let Some(arrived_at) = wait_for_cut(step) {
+        cut::find_mpi_layer().inspect(|layer| layer.quiesce());
+        if !cut::take_cut(step, arrived_at) {
+            return;
+        }
+    }
+}
+
+/// Enters a call. If it is a cut, returns the time at which the rank has arrived.
+#[inline]
+fn wait_for_cut(step: u64) -> Option<MonotonicTime> {
+    let _section = CriticalSection::enter();
+    let call = NEXT_CALL.load(Relaxed);
+    NEXT_CALL.store(call + 1, Relaxed);
+    if get_control_block().enter_call(call) {
+        return None;
+    }
+    let arrived_at = MonotonicTime::now();
+    cut::record_computing();
+    with_lower_half(|lower_half| lower_half.announce_arrival(call, step, arrived_at));
+    loop {
+        match with_lower_half(|lower_half| lower_half.poll_instruction()) {
+            Some(Instruction::Continue) => return None,
+            Some(Instruction::PrepareCut) => return Some(arrived_at),
+            None => cut::find_mpi_layer().inspect(|layer| layer.make_progress()),
+        };
+    }
+}
+
+extern "C" fn is_stop_requested() -> bool {
+    IS_STOP_REQUESTED.load(Relaxed)
+}
+
+unsafe extern "C" fn get_output_path(
+    name: *const c_char,
+    mode: c_int,
+    is_shared: bool,
+    text: *mut u8,
+    length: &mut usize,
+) -> c_int {
+    ensure_rank();
+    let _section = CriticalSection::enter();
+    // SAFETY: the caller passes a string.
+    let name = unsafe { std::ffi::CStr::from_ptr(name) }.to_string_lossy();
+    let request = OutputPathRequest { name: &name, mode, is_shared };
+    let (error, bytes) = match with_lower_half(|lower_half| lower_half.get_output_path(&request)) {
+        Ok(path) => (0, path),
+        Err((error, message)) => (error, message.as_bytes()),
+    };
+    *length = bytes.len().min(*length);
+    // SAFETY: the caller passes `length` writable bytes.
+    unsafe { text.copy_from(bytes.as_ptr(), *length) };
+    error
+}
+
+extern "C" fn finalize() {
+    ensure_rank();
+    cut::announce_finalization();
+}

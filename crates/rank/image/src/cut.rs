@@ -1,0 +1,194 @@
+//! Steps and cuts, and the part that the MPI wrappers take in them.
+
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use respare_image_abi::context::call_with_context;
+use respare_image_abi::{IMAGE_STACK, SuspendedProcess};
+use respare_rank_ipc::MonotonicTime;
+
+use crate::lower::{get_control_block, get_lower_half, with_lower_half};
+use crate::signals::SignalActions;
+use crate::suspension::resume_process;
+use crate::{checkpoint_calls, environment, interpose, process};
+
+/// A program that links the C API gets this long to reach its first checkpoint call. After that,
+/// cuts at any MPI call protect it until it does.
+const FIRST_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What the MPI wrappers do for a cut.
+pub trait MpiLayer: Sync {
+    /// Returns the variables that the lower MPI library must see, whatever the user has set.
+    fn list_required_variables(&self) -> Vec<(String, String)> {
+        Vec::new()
+    }
+
+    /// Runs while the rank waits for its agent in a checkpoint call.
+    fn make_progress(&self);
+
+    /// Runs in a checkpoint call while [`is_cut_requested`].
+    fn serve_requested_cut(&self);
+
+    /// Makes MPI quiescent until [`Self::resume`]. All ranks are in the same checkpoint call.
+    fn quiesce(&self);
+
+    /// Copies to the upper half what only the lower half holds. It runs on all ranks, while their
+    /// other threads are suspended. An error completes "rank N ...", and refuses the cut.
+    fn save_state(&self) -> Result<(), String>;
+
+    /// Follows every [`Self::save_state`], before the other threads continue. If `is_restored`, the
+    /// lower half has a newly initialized MPI library.
+    fn resume(&self, is_restored: bool);
+}
+
+static MPI_LAYER: OnceLock<&'static dyn MpiLayer> = OnceLock::new();
+static MPI_READY_AT: OnceLock<MonotonicTime> = OnceLock::new();
+static WORLD_COLLECTIVE_COUNT: AtomicU64 = AtomicU64::new(0);
+/// The smallest step that the next requested cut can have.
+static MIN_CUT_STEP: AtomicU64 = AtomicU64::new(0);
+/// One more than the step to which stdout is attributed, or 0.
+static STDOUT_STEP: AtomicU64 = AtomicU64::new(0);
+/// Whether the agent knows that the rank has finished its start.
+static IS_COMPUTING: AtomicBool = AtomicBool::new(false);
+static IS_FINALIZED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn set_mpi_layer(layer: &'static dyn MpiLayer) {
+    MPI_LAYER.get_or_init(|| layer);
+}
+
+/// Returns `None` unless MPI is initialized and not finalized.
+#[inline]
+pub(crate) fn find_mpi_layer() -> Option<&'static dyn MpiLayer> {
+    MPI_LAYER.get().copied().filter(|_| !process::is_mpi_finished())
+}
+
+/// Allows requests for cuts. Call it at the end of `MPI_Init`.
+pub fn announce_mpi_ready() {
+    MPI_READY_AT.get_or_init(MonotonicTime::now);
+    if !checkpoint_calls::is_library_loaded() {
+        announce_computing();
+    }
+}
+
+fn announce_computing() {
+    if !IS_COMPUTING.swap(true, Relaxed) {
+        with_lower_half(|lower_half| lower_half.announce_computing());
+    }
+}
+
+/// Records that the arrival at a checkpoint call has told the agent the same.
+pub(crate) fn record_computing() {
+    IS_COMPUTING.store(true, Relaxed);
+}
+
+pub(crate) fn announce_finalization() {
+    if !IS_FINALIZED.swap(true, Relaxed) {
+        with_lower_half(|lower_half| lower_half.announce_finalization());
+    }
+}
+
+/// Counts a blocking collective of all ranks, which is a step unless the program has its own.
+#[inline]
+pub fn enter_world_collective() {
+    let step = WORLD_COLLECTIVE_COUNT.load(Relaxed) + 1;
+    WORLD_COLLECTIVE_COUNT.store(step, Relaxed);
+    get_control_block().record_progress();
+    if !checkpoint_calls::is_library_loaded() {
+        enter_step(step);
+    } else if !IS_COMPUTING.load(Relaxed)
+        && let Some(&ready_at) = MPI_READY_AT.get()
+        && MonotonicTime::now().duration_since(ready_at) > FIRST_CALL_TIMEOUT
+    {
+        announce_computing();
+    }
+}
+
+/// Attributes later stdout to `step`.
+#[inline]
+pub(crate) fn enter_step(step: u64) {
+    STDOUT_STEP.store(STDOUT_STEP.load(Relaxed).max(step.saturating_add(1)), Relaxed);
+    with_lower_half(|lower_half| lower_half.enter_step(step));
+}
+
+/// Records whether the rank waits in MPI.
+#[inline]
+pub fn report_waiting(is_waiting: bool) {
+    let control = get_control_block();
+    control.set_waiting(is_waiting);
+    if !is_waiting {
+        control.record_progress();
+    }
+}
+
+/// Returns whether the agent asks for a cut at any MPI call. All ranks get the request.
+#[inline(always)]
+pub fn is_cut_requested() -> bool {
+    get_control_block().is_cut_requested()
+}
+
+/// Answers the request for a cut, once MPI is quiescent on all ranks.
+pub fn take_requested_cut() {
+    get_control_block().set_cut_requested(false);
+    // Steps also grow in a program without collectives.
+    let step = WORLD_COLLECTIVE_COUNT.load(Relaxed).max(MIN_CUT_STEP.load(Relaxed));
+    MIN_CUT_STEP.store(step + 1, Relaxed);
+    if take_cut(step, MonotonicTime::now()) {
+        announce_computing();
+    }
+}
+
+/// Answers the request for a cut without one. `reason` completes "rank N ...".
+pub fn decline_requested_cut(reason: &str) {
+    get_control_block().set_cut_requested(false);
+    if !IS_FINALIZED.load(Relaxed) {
+        with_lower_half(|lower_half| lower_half.refuse_cut(reason, true));
+    }
+}
+
+/// Saves an image if the agent wants one. Returns `true` in a process that was restored from it.
+pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
+    let saved_errno = errno::errno();
+    let (layer, suspension) = (find_mpi_layer(), crate::staging::suspend_outside_calls());
+    let mpi_obstacle = layer.and_then(|layer| layer.save_state().err());
+    let actions = SignalActions::read();
+    interpose::prepare_cut();
+    let process = SuspendedProcess { step, held_since, resume: resume_process };
+    let is_restored = suspension.run_as_suspended(|_, thread_obstacle| {
+        let transient_obstacle = suspension.obstacle.as_deref().or(mpi_obstacle.as_deref());
+        let is_finalized = IS_FINALIZED.load(Relaxed);
+        with_lower_half(|lower_half| match (thread_obstacle, transient_obstacle) {
+            _ if is_finalized => {}
+            (Some(obstacle), _) => lower_half.refuse_cut(obstacle, false),
+            (_, Some(obstacle)) => lower_half.refuse_cut(obstacle, true),
+            (None, None) => {
+                let save_image = |_| {
+                    lower_half.save_image(process);
+                    0
+                };
+                // SAFETY: only the thread that holds the suspension uses the stack.
+                unsafe { call_with_context(Some(IMAGE_STACK.end), save_image) };
+            }
+        });
+    });
+    if is_restored {
+        adopt_new_process(&actions);
+    }
+    interpose::resume(is_restored);
+    checkpoint_calls::record_cut(is_restored, get_lower_half().is_stop_requested());
+    layer.inspect(|layer| layer.resume(is_restored));
+    drop(suspension);
+    errno::set_errno(saved_errno);
+    is_restored
+}
+
+fn adopt_new_process(actions: &SignalActions) {
+    actions.install();
+    process::record_rank_process();
+    environment::update_after_restore(get_lower_half());
+    IS_COMPUTING.store(false, Relaxed);
+    if let Some(step) = STDOUT_STEP.load(Relaxed).checked_sub(1) {
+        enter_step(step);
+    }
+}

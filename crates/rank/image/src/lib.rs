@@ -1,0 +1,33 @@
+//! The upper half's part of process images. It is preloaded into the application and saved with it.
+//!
+//! Code that runs while other threads are suspended must not take a lock that they can hold. It
+//! therefore calls neither the application's `malloc` nor the dynamic loader.
+
+#![cfg(target_arch = "x86_64")]
+
+pub mod checkpoint_calls;
+mod cut;
+mod environment;
+mod gaps;
+pub mod interpose;
+mod libraries;
+mod loader;
+mod lower;
+mod process;
+mod signals;
+mod staging;
+mod suspension;
+mod thread_state;
+mod thread_storage;
+
+pub use cut::{
+    MpiLayer, announce_mpi_ready, decline_requested_cut, enter_world_collective, is_cut_requested,
+    report_waiting, take_requested_cut,
+};
+pub use lower::{call_lower, call_upper, find_lower_symbol};
+pub use process::{
+    fail_unsupported, finish_mpi, finish_process, initialize_process, is_enabled, start_mpi,
+};
+pub use respare_image_abi::{ALIAS_REGION, patch_function_entries};
+pub use suspension::CriticalSection;
+pub use thread_storage::get_suspension_count;

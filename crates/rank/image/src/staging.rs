@@ -1,0 +1,61 @@
+//! The upper half's copy of the preloaded library that stages files.
+
+use std::ffi::{CStr, c_char};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Acquire;
+use std::time::Duration;
+
+use respare_image_abi::system_call::wait_for_change;
+
+use crate::suspension::Suspension;
+
+const MAX_ATTEMPT_COUNT: u32 = 2000;
+const RETRY_DELAY: Duration = Duration::from_micros(200);
+
+struct StagingLibrary {
+    reconnect: unsafe extern "C" fn(*const c_char, *const c_char),
+    /// The number of threads that hold a path of the current generation.
+    call_count: &'static AtomicU32,
+}
+
+static LIBRARY: OnceLock<Option<StagingLibrary>> = OnceLock::new();
+
+pub(crate) fn find_library() {
+    // SAFETY: the library defines the symbols with these types, and is never unloaded.
+    LIBRARY.get_or_init(|| unsafe {
+        let find_symbol = |name: &CStr| libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        let reconnect = find_symbol(c"respare_staging_reconnect");
+        Some(StagingLibrary {
+            reconnect: std::mem::transmute::<*mut libc::c_void, Option<_>>(reconnect)?,
+            call_count: find_symbol(c"respare_staging_call_count").cast::<AtomicU32>().as_ref()?,
+        })
+    });
+}
+
+/// Makes the library use the agent of a new generation.
+pub(crate) fn reconnect(socket_name: &CStr, client_id: &CStr) {
+    if let Some(Some(library)) = LIBRARY.get() {
+        // SAFETY: both arguments are strings.
+        unsafe { (library.reconnect)(socket_name.as_ptr(), client_id.as_ptr()) };
+    }
+}
+
+/// Suspends the other threads at a time when none is inside a call on a staged path.
+pub(crate) fn suspend_outside_calls() -> Suspension {
+    let is_in_call =
+        || LIBRARY.get().into_iter().flatten().any(|library| library.call_count.load(Acquire) > 0);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let suspension = Suspension::begin();
+        if !is_in_call() || suspension.obstacle.is_some() {
+            return suspension;
+        }
+        drop(suspension);
+        wait_for_change(&AtomicU32::new(0), 0, Some(RETRY_DELAY));
+    }
+    let mut suspension = Suspension::begin();
+    suspension
+        .obstacle
+        .get_or_insert("has a thread that stays inside a call on a file name".into());
+    suspension
+}

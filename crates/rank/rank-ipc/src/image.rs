@@ -1,0 +1,82 @@
+//! The parts of an image that the supervisor knows.
+//!
+//! An image is the saved pages, an [`ImageTrailer`], and the length of that trailer as 8 bytes. The
+//! pages come first, so that their offsets do not depend on the trailer's length.
+
+use std::ffi::CString;
+use std::ops::Range;
+
+use respare_coding::{ChecksumMismatch, SEGMENT_BYTES, compute_checksum};
+use serde::{Deserialize, Serialize};
+
+const LENGTH_BYTES: usize = size_of::<u64>();
+
+/// What a new process needs before it has the image: it starts MPI while the shard is rebuilt.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaunchRecord {
+    /// Identifies the rank's executable and arguments among the processes of a wrapper script.
+    pub process_digest: u64,
+    /// `None` unless MPI is initialized.
+    pub mpi: Option<MpiLaunch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MpiLaunch {
+    /// The paths of the MPI library's dependencies in load order, and then its own.
+    pub libraries: Vec<CString>,
+    pub thread_level: i32,
+    /// The variables to set, or with `None` to remove, before MPI starts.
+    pub environment_changes: Vec<(CString, Option<CString>)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ImageTrailer<'a> {
+    pub launch: LaunchRecord,
+    /// The lower half's description of the process.
+    pub process: &'a [u8],
+}
+
+impl<'a> ImageTrailer<'a> {
+    /// Returns the bytes that follow the pages.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(self).expect("a trailer is serializable");
+        bytes.extend((bytes.len() as u64).to_le_bytes());
+        bytes
+    }
+
+    /// Verifies and decodes the trailer of `image`.
+    pub fn read(image: &'a [u8], checksums: &[u64]) -> Result<Self, ChecksumMismatch> {
+        let read_verified = |range: Range<usize>| {
+            let segments = image.chunks(SEGMENT_BYTES).zip(checksums).enumerate();
+            let mut segments = segments.skip(range.start / SEGMENT_BYTES);
+            match segments.find(|&(_, (segment, &sum))| compute_checksum(segment) != sum) {
+                Some((segment_index, _)) => Err(ChecksumMismatch { segment_index }),
+                None => Ok(&image[range]),
+            }
+        };
+        let end = image.len() - LENGTH_BYTES;
+        let length = read_verified(end..image.len())?.try_into().expect("the range has 8 bytes");
+        let bytes = read_verified(end - u64::from_le_bytes(length) as usize..end)?;
+        Ok(postcard::from_bytes(bytes).expect("a verified trailer is well formed"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use respare_coding::compute_segment_checksums;
+
+    use super::*;
+
+    #[test]
+    fn trailer_is_read_only_if_its_segments_are_intact() {
+        let process = vec![7; SEGMENT_BYTES];
+        let launch = LaunchRecord { process_digest: 5, mpi: None };
+        let mut image = vec![1; SEGMENT_BYTES + 100];
+        image.extend(ImageTrailer { launch: launch.clone(), process: &process }.encode());
+        let checksums = compute_segment_checksums(&image);
+        let trailer = ImageTrailer::read(&image, &checksums).unwrap();
+        assert!(trailer.launch == launch && trailer.process == process);
+        image[SEGMENT_BYTES + 200] ^= 1;
+        assert_eq!(ImageTrailer::read(&image, &checksums).unwrap_err().segment_index, 1);
+    }
+}

@@ -1,0 +1,43 @@
+//! A rank's mappings of the buffers that its supervisor lends to it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::OwnedFd;
+
+use respare_shard::Mapping;
+
+use crate::{BufferDescription, SnapshotSource};
+
+/// The saved buffer, the next one, and one that was used in an exchange with another rank.
+const MAX_MAPPING_COUNT: usize = 3;
+
+/// The most recently used buffers, which stay mapped because filling page tables is slow.
+#[derive(Default)]
+pub struct MappingCache {
+    entries: VecDeque<(BufferDescription, Mapping)>,
+}
+
+impl MappingCache {
+    /// Returns the bytes of `buffer`, which the supervisor has lent to this rank.
+    pub fn map_buffer(
+        &mut self,
+        buffer: BufferDescription,
+        file: &OwnedFd,
+    ) -> io::Result<&mut [u8]> {
+        let index = self.entries.iter().position(|(cached, _)| cached.id == buffer.id);
+        let cached = index.and_then(|index| self.entries.remove(index));
+        let mapping = match cached.filter(|(cached, _)| *cached == buffer) {
+            Some((_, mapping)) => mapping,
+            // SAFETY: the supervisor neither resizes nor reuses a buffer before the rank returns
+            // it, and the slice does not outlive the caller's use of the loan.
+            None => unsafe { Mapping::new(file, buffer.length) }?,
+        };
+        self.entries.truncate(MAX_MAPPING_COUNT - 1);
+        self.entries.push_front((buffer, mapping));
+        Ok(&mut self.entries[0].1)
+    }
+
+    pub fn map_snapshot(&mut self, source: &SnapshotSource, file: &OwnedFd) -> io::Result<&[u8]> {
+        Ok(&self.map_buffer(source.buffer, file)?[..source.snapshot_bytes])
+    }
+}
