@@ -53,6 +53,11 @@ impl Mpi {
     /// Returns `mpif90`, to which the caller adds sources and options.
     /// The `mpi` and `mpi_f08` modules of MPICH 5 and Open MPI 5 need gfortran 15; `mpif.h` does not.
     pub fn create_fortran_compiler(self) -> Command {
+        if let (Self::Mpich5, Some(prefix)) = (self, self.get_prefix()) {
+            // Its modules need a newer gfortran than Debian's.
+            let compiler = prefix.with_file_name("gfortran").join("bin/gfortran");
+            return self.create_compiler("mpif90", "FC", &compiler.to_string_lossy());
+        }
         let (Self::Intel, Some(prefix)) = (self, self.get_prefix()) else {
             return self.create_compiler("mpif90", "FC", "gfortran");
         };

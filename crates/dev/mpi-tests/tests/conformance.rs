@@ -1,0 +1,80 @@
+//! Each part of the MPI interface gives the result of `mpiexec` after restores, with every MPI.
+
+use anyhow::Result;
+use respare_mpi_tests::{Mpi, Program, get_program_path, test_every_mpi};
+
+fn compile_variant(mpi: Mpi, source: &str, variant: &str, options: &[&str]) -> Result<Program> {
+    Ok(Program::compile(mpi, &get_program_path(source), options)?.with_argument(variant))
+}
+
+macro_rules! test_variants {
+    ($source:literal: $($variant:ident),*) => {$(
+        test_every_mpi!(#[ignore = "needs images"] $variant, |mpi| {
+            compile_variant(mpi, $source, stringify!($variant), &[])?.check_restores()
+        });
+    )*};
+}
+
+test_variants!("objects.c": collectives, communicators, topologies, datatypes, user_operations,
+    keyvals, info, error_handlers);
+test_variants!("messages.c": nonblocking_requests, persistent_requests, nonblocking_collectives,
+    special_requests, preposted_receives, messages_in_flight, wildcard_receives, buffered_sends,
+    io_server, threads);
+test_variants!("files.c": file_views, shared_file_pointer, nonblocking_file_access, file_series);
+test_variants!("windows.c": fence_epochs, group_epochs, exclusive_locks, lock_all, dynamic_window,
+    shared_windows);
+
+test_every_mpi!(
+    #[ignore = "needs images"]
+    unsupported_call_fails_by_name,
+    |mpi| compile_variant(mpi, "objects.c", "unsupported", &[])?.check_refusal("MPI_Open_port")
+);
+
+fn check_fortran_interface(mpi: Mpi, definition: &str) -> Result<()> {
+    let options = [definition, "-fallow-argument-mismatch", "-w"];
+    Program::compile(mpi, &get_program_path("interfaces.F90"), &options)?.check_restores()
+}
+
+test_every_mpi!(
+    #[ignore = "needs images"]
+    fortran_mpif_h,
+    |mpi| check_fortran_interface(mpi, "-DMPIF_H")
+);
+test_every_mpi!(
+    #[ignore = "needs images"]
+    fortran_use_mpi,
+    |mpi| check_fortran_interface(mpi, "-DUSE_MPI")
+);
+
+/// Intel MPI has this module only for Intel's compiler.
+mod fortran_use_mpi_f08 {
+    use super::*;
+
+    fn run_test(mpi: Mpi) -> Result<()> {
+        check_fortran_interface(mpi, "-DUSE_MPI_F08")
+    }
+    test_every_mpi!(@test #[ignore = "needs images"] mpich4 Mpich4);
+    test_every_mpi!(@test #[ignore = "needs images"] mpich5 Mpich5);
+    test_every_mpi!(@test #[ignore = "needs images"] open_mpi4 OpenMpi4);
+    test_every_mpi!(@test #[ignore = "needs images"] open_mpi5 OpenMpi5);
+}
+
+#[test]
+#[ignore = "needs images"]
+fn parallel_hdf5_with_mpich() -> Result<()> {
+    let options = ["-I/usr/include/hdf5/mpich", "-lhdf5_mpich"];
+    compile_variant(Mpi::Mpich4, "hdf5.c", "history", &options)?.check_restores()
+}
+
+#[test]
+#[ignore = "needs images"]
+fn parallel_hdf5_with_open_mpi() -> Result<()> {
+    let options = ["-I/usr/include/hdf5/openmpi", "-lhdf5_openmpi"];
+    compile_variant(Mpi::OpenMpi4, "hdf5.c", "history", &options)?.check_restores()
+}
+
+#[test]
+#[ignore = "needs images"]
+fn pnetcdf() -> Result<()> {
+    compile_variant(Mpi::OpenMpi4, "pnetcdf.c", "history", &["-lpnetcdf"])?.check_restores()
+}
