@@ -7,6 +7,8 @@ use respare_types::ranks::CheckpointMode;
 use respare_types::{JobId, Layout, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
+use crate::Fingerprint;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CheckpointInterval {
     Auto,
@@ -49,13 +51,6 @@ impl JobConfig {
     pub fn get_required_node_count(&self) -> u32 {
         self.layout.get_member_count() + self.layout.get_extra_voter_count()
     }
-}
-
-/// Digests of what an agent runs. The leader refuses an agent whose digests differ from its own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint {
-    pub options: u64,
-    pub program: u64,
 }
 
 #[derive(Clone, Debug)]

@@ -111,6 +111,8 @@ pub enum FenceReason {
     /// The node is alive, but cannot reach these nodes.
     BrokenLinks(Vec<NodeId>),
     Drained,
+    /// The node has reported this fault of its own.
+    Faulty(String),
 }
 
 impl FenceReason {
@@ -120,6 +122,7 @@ impl FenceReason {
             Self::Silent => "silent for the failure timeout".to_owned(),
             Self::BrokenLinks(nodes) => format!("broken link to node {}", join_nodes(nodes)),
             Self::Drained => "drained".to_owned(),
+            Self::Faulty(fault) => fault.clone(),
         }
     }
 }

@@ -13,14 +13,16 @@ mod config;
 mod consensus;
 mod coordinator;
 mod entry;
+mod fingerprint;
 mod message;
 mod node;
 pub mod placement;
 mod prober;
 pub mod state;
 
-pub use config::{CheckpointInterval, Fingerprint, JobConfig, NodeConfig};
+pub use config::{CheckpointInterval, JobConfig, NodeConfig};
 pub use entry::Entry;
+pub use fingerprint::Fingerprint;
 pub use message::{MemberMessage, Message, Report};
 pub use node::{Action, AddressFailure, Input, Node, Request, Termination};
 pub use state::JobState;

@@ -133,6 +133,8 @@ pub struct Report {
     pub has_verified_links: bool,
     pub stop_requested: bool,
     pub drain_requests: Vec<Incarnation>,
+    /// Why this node cannot do its work.
+    pub fault: Option<String>,
     pub fatal: Option<Outcome>,
 }
 

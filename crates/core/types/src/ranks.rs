@@ -172,7 +172,11 @@ pub enum RankEvent<S> {
     },
     /// Ends `Stalled`.
     Progressing,
-    /// An error that no rollback cures, such as a full output disk or too little memory.
+    /// This node cannot do its work, for this reason: its program is missing, an allocation failed
+    /// or a thread panicked. Another node replaces it and its agent exits with status 2. If its
+    /// stripe cannot lose it, the job ends with status 2 and this reason. Valid in any role.
+    NodeFault(String),
+    /// An error that neither a rollback nor another node cures, such as a full output disk.
     Fatal(Outcome),
 }
 

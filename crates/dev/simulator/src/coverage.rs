@@ -40,6 +40,7 @@ pub enum Mark {
     GroupDissolved,
     FencedNodeRejoined,
     NodeDrained,
+    FaultyNodeLeft,
     BrokenLinkFenced,
     ParityNodePromoted,
     ShardLostOnLiveNode,

@@ -1,7 +1,7 @@
 //! Chooses and injects faults, at random times and right after the scenario's trigger marks.
 
 use respare_protocol::{Input, Request};
-use respare_types::ranks::RankFailureKind;
+use respare_types::ranks::{RankEvent, RankFailureKind};
 use strum::EnumIter;
 
 use crate::checker::Impairment;
@@ -15,6 +15,8 @@ use crate::{HostIndex, Mark, NEVER, TIMEOUT, Time};
 const MAX_CRASH_COUNT: u32 = 4;
 /// The same for killed ranks.
 const MAX_KILL_COUNT: u32 = 16;
+/// The same for faulty nodes.
+const MAX_NODE_FAULT_COUNT: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter)]
 pub enum FaultKind {
@@ -34,6 +36,8 @@ pub enum FaultKind {
     KillRank,
     CrashRank,
     FlipBit,
+    /// The node reports a fault of its own, and its supervisor stops.
+    NodeFault,
     Drain,
     Stop,
 }
@@ -56,6 +60,7 @@ pub struct Injector {
     pub fault_count: u32,
     crash_count: u32,
     kill_count: u32,
+    node_fault_count: u32,
 }
 
 impl Simulation<'_> {
@@ -194,6 +199,7 @@ impl Simulation<'_> {
                 self.injector.crash_count <= MAX_CRASH_COUNT
                     && self.fail_rank(host, RankFailureKind::Crashed)
             }
+            FaultKind::NodeFault => self.fail_node(host),
             FaultKind::FlipBit => {
                 let shards = self.checker.shards.get_held_shards(incarnation);
                 let Some((epoch, shard)) = self.context.random.choice(shards) else { return false };
@@ -236,6 +242,20 @@ impl Simulation<'_> {
             self.schedule_start(time, host);
         }
         true
+    }
+
+    fn fail_node(&mut self, host: HostIndex) -> bool {
+        let incarnation = self.get_agent(host).peer.incarnation;
+        self.injector.node_fault_count += 1;
+        let is_injected = self.checker.is_job_established()
+            && self.injector.node_fault_count <= MAX_NODE_FAULT_COUNT
+            && self.try_impair(Impairment::NodeFault(incarnation), NEVER);
+        if is_injected {
+            self.get_agent(host).is_faulty = true;
+            let input = Input::Rank(RankEvent::NodeFault("a thread panicked".to_owned()));
+            self.context.schedule_input(self.context.now, incarnation, input);
+        }
+        is_injected
     }
 
     fn partition_network(&mut self, host: HostIndex, kind: FaultKind) -> bool {

@@ -13,6 +13,7 @@ use respare_shard::Shard;
 use respare_supervisor::Supervisor;
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::interval::compute_background_cost;
+use respare_types::ranks::RankEvent;
 use respare_types::{JobId, NodeId};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
@@ -115,7 +116,7 @@ pub(crate) async fn run_incarnation(
     );
     let node = Node::new(NodeConfig {
         job: config.job.clone(),
-        fingerprint: config.fingerprint,
+        fingerprint: config.fingerprint.clone(),
         peer: dialer.get_local_peer(),
         node: history.node,
         domain: config.failure_domain.clone(),
@@ -202,7 +203,11 @@ impl EventLoop<'_> {
                     ));
                 }
             },
-            Received::Supervisor(supervisor) => self.components.install_supervisor(supervisor?),
+            Received::Supervisor(Ok(supervisor)) => self.components.install_supervisor(supervisor),
+            Received::Supervisor(Err(error)) => {
+                let fault = format!("cannot start the supervisor of the ranks: {error}");
+                input = Some(Input::Rank(RankEvent::NodeFault(fault)));
+            }
             Received::DamagedShard(damaged) => {
                 let held =
                     self.node.get_saved_shards().find(|(.., shard)| Arc::ptr_eq(shard, &damaged));

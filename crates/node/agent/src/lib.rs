@@ -31,6 +31,8 @@ pub enum AgentExit {
     /// This agent stopped on its own view; the job may be running without it.
     GaveUp(Outcome),
     Drained,
+    /// This agent left the job because of this fault of its node.
+    Faulty(String),
     /// It received this signal.
     Interrupted(i32),
 }
@@ -58,6 +60,7 @@ pub fn run_agent(config: &AgentConfig, listener: &TcpListener) -> io::Result<Age
             }
             Exit::Terminated(Termination::GaveUp(outcome)) => AgentExit::GaveUp(outcome),
             Exit::Terminated(Termination::Drained) => AgentExit::Drained,
+            Exit::Terminated(Termination::Faulty(fault)) => AgentExit::Faulty(fault),
             Exit::Interrupted(signal) => AgentExit::Interrupted(signal),
         });
     }

@@ -45,7 +45,7 @@ impl Worker {
             true => "use --checkpoint-mode blocking or auto",
             false => "lower --ranks-per-node or the size of the state",
         };
-        self.context.emit_misconfiguration(format!(
+        self.context.emit_node_fault(format!(
             "not enough memory: the state of its {} ranks and its checkpoints need {} in {mode} \
              mode, but {} are available; {advice}",
             self.ranks.len(),
@@ -104,7 +104,7 @@ impl Worker {
         let index = self.find_index(rank).expect("the local ranks never change");
         match result {
             Ok(buffer) => self.ranks[index].next_buffer = NextBuffer::Ready(buffer),
-            Err(error) => self.context.emit_misconfiguration(format!(
+            Err(error) => self.context.emit_node_fault(format!(
                 "not enough memory for the snapshot of rank {rank}: {error}; lower \
                  --ranks-per-node, or use --checkpoint-mode blocking"
             )),

@@ -15,7 +15,6 @@ use respare_process_manager::ProcessManager;
 use respare_rank_ipc::{Greeting, RankIdentity, RankMessage};
 use respare_shard::{AllocationError, Buffer, BufferPool, Part, ReadError};
 use respare_staging::{OutputEvent, OutputService};
-use respare_types::event::Outcome;
 use respare_types::ranks::{GenerationPlan, RankCommand, RankEvent, RankFailure};
 use respare_types::{Epoch, Generation, Rank};
 use tempfile::TempDir;
@@ -105,9 +104,8 @@ impl Context {
         (self.on_event)(event);
     }
 
-    pub fn emit_misconfiguration(&self, problem: impl std::fmt::Display) {
-        let message = format!("node {}: {problem}", self.config.node);
-        self.emit_event(RankEvent::Fatal(Outcome::Misconfigured(message)));
+    pub fn emit_node_fault(&self, problem: impl std::fmt::Display) {
+        self.emit_event(RankEvent::NodeFault(problem.to_string()));
     }
 
     /// Runs `operation` on a helper thread, and passes its result to the loop.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use respare_net::{Accepted, Dialer};
 use respare_shard::BufferPool;
-use respare_types::event::Outcome;
 use respare_types::ranks::{RankCommand, RankEvent};
 use tokio::sync::mpsc;
 
@@ -71,7 +70,7 @@ impl Supervisor {
             let run = || runtime.block_on(run_event_loop(context, receiver));
             if catch_unwind(AssertUnwindSafe(run)).is_err() {
                 let message = "internal error: the supervisor of the ranks panicked";
-                on_event(RankEvent::Fatal(Outcome::Failed(message.into())));
+                on_event(RankEvent::NodeFault(message.into()));
             }
         })?;
         Ok(Self { inputs, thread: Some(thread) })

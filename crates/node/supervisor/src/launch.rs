@@ -29,7 +29,7 @@ impl Worker {
             && let Err(error) = self.try_launch_missing_processes()
         {
             let program = &self.context.config.program;
-            self.context.emit_misconfiguration(format!("cannot execute {program:?}: {error}"));
+            self.context.emit_node_fault(format!("cannot execute {program:?}: {error}"));
             self.can_launch = false;
         }
     }

@@ -81,7 +81,7 @@ impl Worker {
                 let result = restart_files::copy_verified(&files, directory.path());
                 TaskResult::RestartFilesCopied(rank, result.map(|()| directory))
             }),
-            Err(error) => self.context.emit_misconfiguration(error),
+            Err(error) => self.context.emit_node_fault(error),
         }
     }
 
@@ -98,7 +98,7 @@ impl Worker {
             {
                 let directory = self.context.ram_directory.display();
                 self.context
-                    .emit_misconfiguration(format!("cannot copy {label} to {directory}: {source}"));
+                    .emit_node_fault(format!("cannot copy {label} to {directory}: {source}"));
             }
             Err(_) => self.reject_snapshot(index, &snapshot),
         }
@@ -123,9 +123,7 @@ impl Worker {
                 rank.send(&SupervisorMessage::Restore(source), Some(file));
                 rank.process.as_mut().expect("the rank runs").lent_snapshot = Some(snapshot);
             }
-            Err(error) => {
-                self.context.emit_misconfiguration(format!("cannot share a buffer: {error}"))
-            }
+            Err(error) => self.context.emit_node_fault(format!("cannot share a buffer: {error}")),
         }
         RestoreProgress::Offered { directory }
     }

@@ -231,6 +231,9 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             reporter.report_own_stop(&outcome);
             crate::report_outcome(&outcome)
         }
+        AgentExit::Faulty(fault) => crate::report_outcome(&Outcome::Misconfigured(format!(
+            "this node has left the job: {fault}"
+        ))),
         AgentExit::Drained => {
             crate::print_diagnostic("this node is drained");
             ExitCode::SUCCESS

@@ -1,5 +1,6 @@
 //! The job options that `run` and `agent` share.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
@@ -134,6 +135,8 @@ pub struct NodeSettings {
 pub struct Program {
     pub path: PathBuf,
     digest: u64,
+    /// `Fingerprint::host`.
+    host_properties: BTreeMap<String, String>,
     pub mpi: MpiSettings,
 }
 
@@ -178,6 +181,10 @@ impl JobOptions {
         Ok(Program {
             path: std::path::absolute(path)?,
             digest: truncate_digest(hasher.finalize()),
+            host_properties: BTreeMap::from([(
+                "architecture".into(),
+                std::env::consts::ARCH.into(),
+            )]),
             mpi,
         })
     }
@@ -216,6 +223,7 @@ impl JobOptions {
             fingerprint: Fingerprint {
                 options: self.compute_options_digest()?,
                 program: node.program.digest,
+                host: node.program.host_properties,
             },
             secret: Secret::from_bytes(&node.secret),
             address: node.address,

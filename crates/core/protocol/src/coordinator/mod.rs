@@ -5,6 +5,7 @@
 
 mod detector;
 mod epochs;
+mod faults;
 mod overload;
 mod recovery;
 mod speculation;
@@ -118,6 +119,7 @@ impl Coordinator {
         let decisions = [
             Self::decide_fence,
             Self::decide_fatal_error,
+            Self::decide_node_fault,
             Self::decide_lost_shard,
             Self::decide_repair,
             Self::decide_rank_failure,

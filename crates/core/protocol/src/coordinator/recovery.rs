@@ -155,6 +155,10 @@ impl Coordinator {
     pub(super) fn decide_rank_failure(&mut self, View { state, now, .. }: View) -> Option<Entry> {
         let generation = state.generation;
         let failure = self.find_rank_failure(state)?.clone();
+        // The ranks of a faulty worker can have caused the failure, and its fence rolls back.
+        if state.get_workers().any(|worker| self.get_fault(worker).is_some()) {
+            return None;
+        }
         if failure.kind != RankFailureKind::Killed {
             // A peer sees a dead rank's sockets close before that rank's agent sees it exit.
             let delay = (state.config.failure_timeout / 8).min(Duration::from_millis(250));

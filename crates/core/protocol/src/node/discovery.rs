@@ -142,7 +142,7 @@ impl Discovery {
     fn create_join<S>(&self, context: &Context<S>, seed_index: Option<u32>) -> Message {
         Message::Join(JoinRequest {
             candidate: create_candidate(context),
-            fingerprint: context.config.fingerprint,
+            fingerprint: context.config.fingerprint.clone(),
             previous_job: context.config.previous_job,
             heard_leader: self.heard_leader,
             seed_index,

@@ -7,9 +7,9 @@ use respare_types::{Incarnation, Peer};
 use super::discovery::get_founding_seeds;
 use super::replica::Replica;
 use super::{Action, Context, PeriodicTimer};
+use crate::JobState;
 use crate::coordinator::{Coordinator, View};
 use crate::message::{Announcement, JoinRequest, MemberMessage, Message, Queries};
-use crate::{JobState, NodeConfig};
 
 pub(super) struct Leadership {
     pub coordinator: Coordinator,
@@ -40,8 +40,11 @@ impl Leadership {
         request: JoinRequest,
     ) {
         let peer = request.candidate.peer;
-        if let Some(reason) = find_mismatch(&context.config, &request) {
-            context.send_message(peer, Message::Refuse { reason: reason.to_owned() });
+        if let Some(difference) =
+            request.fingerprint.describe_difference(&context.config.fingerprint)
+        {
+            let reason = format!("the job refused this agent: {difference}");
+            context.send_message(peer, Message::Refuse { reason });
         } else if replica.state.members.contains_key(&peer.incarnation) {
             self.send_update(context, replica, peer, 0);
         } else if request.heard_leader == Some(context.get_incarnation()) {
@@ -134,16 +137,4 @@ pub(super) fn create_announcement(state: &JobState, leader: Option<Peer>) -> Mes
 
 fn get_member_peers(state: &JobState) -> BTreeMap<Incarnation, Peer> {
     state.members.iter().map(|(&incarnation, member)| (incarnation, member.peer)).collect()
-}
-
-fn find_mismatch(config: &NodeConfig, request: &JoinRequest) -> Option<&'static str> {
-    if request.fingerprint.program != config.fingerprint.program {
-        Some("the job refused this agent: its program binary differs from the job's")
-    } else if request.fingerprint.options != config.fingerprint.options {
-        Some(
-            "the job refused this agent: its job options or program arguments differ from the job's",
-        )
-    } else {
-        None
-    }
 }

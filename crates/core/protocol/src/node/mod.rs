@@ -99,6 +99,8 @@ pub enum Termination {
     /// The group had not started the job and dissolved. The agent starts over.
     Dissolved,
     Drained,
+    /// This node has left the job because of this fault of its own, and must not rejoin.
+    Faulty(String),
 }
 
 /// A clock that leaves out the node's own stalls, so that a suspended or overloaded node does not
@@ -115,6 +117,8 @@ struct Context<S> {
     clock: Clock,
     actions: Vec<Action<S>>,
     is_terminated: bool,
+    /// The first `RankEvent::NodeFault`, or a failed allocation of the data plane.
+    fault: Option<String>,
 }
 
 impl<S> Context<S> {
@@ -134,6 +138,12 @@ impl<S> Context<S> {
     }
 
     fn terminate_node(&mut self, termination: Termination) {
+        let termination = match (termination, &self.fault) {
+            (Termination::Fenced | Termination::Dissolved, Some(fault)) => {
+                Termination::Faulty(fault.clone())
+            }
+            (termination, _) => termination,
+        };
         self.push_action(Action::Terminate(termination));
     }
 
@@ -158,13 +168,26 @@ pub struct Node<S> {
 impl<S: Clone> Node<S> {
     pub fn new(config: NodeConfig) -> Self {
         let poll_interval = config.job.get_tick_interval();
-        let context =
-            Context { config, clock: Clock::default(), actions: Vec::new(), is_terminated: false };
+        let context = Context {
+            config,
+            clock: Clock::default(),
+            actions: Vec::new(),
+            is_terminated: false,
+            fault: None,
+        };
         Self { context, stage: Stage::Discovery(Discovery::default()), poll_interval }
     }
 
     pub fn handle_input(&mut self, time: Duration, input: Input<S>) {
         self.advance_clock(time);
+        if let Input::Rank(RankEvent::NodeFault(fault)) = input {
+            // Before the start the node holds nothing, so it leaves without a decision of the log.
+            if !self.get_state().is_some_and(JobState::is_established) {
+                self.context.terminate_node(Termination::Faulty(fault.clone()));
+            }
+            self.context.fault.get_or_insert(fault);
+            return;
+        }
         match &mut self.stage {
             _ if self.context.is_terminated => {}
             Stage::Member(membership) => membership.handle_input(&mut self.context, input),

@@ -131,6 +131,7 @@ impl JobState {
         if let FenceReason::BrokenLinks(nodes) = reason {
             self.broken_links.insert(member.node, nodes.clone());
         }
+        self.counters.fault_count += u32::from(matches!(reason, FenceReason::Faulty(_)));
         events.push(Event::NodeFenced { node: member.node, reason: reason.describe() });
 
         let stripe_index = member.stripe? as usize;

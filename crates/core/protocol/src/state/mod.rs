@@ -119,6 +119,8 @@ pub struct Counters {
     pub kill_count: u32,
     /// Rollbacks for a crashed rank since the saved step last advanced.
     pub crash_count: u32,
+    /// Nodes fenced for a fault of their own since the saved step last advanced.
+    pub fault_count: u32,
     /// Epochs aborted since the last commit.
     pub abort_count: u32,
     /// Of those, the epochs whose encoding failed.

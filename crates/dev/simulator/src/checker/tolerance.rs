@@ -15,6 +15,7 @@ const SETTLING_TIME: Time = 2 * TIMEOUT;
 #[derive(Clone, Debug)]
 pub enum Impairment {
     Crash(Incarnation),
+    NodeFault(Incarnation),
     /// The hosts are paused or cut off.
     Hosts(Vec<HostIndex>),
     /// One failure in each stripe that has an end of the link.
@@ -49,7 +50,7 @@ impl Tolerance {
     pub fn was_impaired(&self, incarnation: Incarnation) -> bool {
         let host = get_host_index(incarnation);
         self.impairments.iter().any(|(impairment, _)| match impairment {
-            Impairment::Crash(crashed) => *crashed == incarnation,
+            Impairment::Crash(node) | Impairment::NodeFault(node) => *node == incarnation,
             Impairment::Hosts(hosts) => hosts.contains(&host),
             Impairment::Link(first, second) => [first, second].contains(&&host),
             Impairment::Shard(..) => false,
@@ -108,7 +109,9 @@ impl Tolerance {
                     .flatten()
                     .any(|&epoch| shards.is_damaged(holder, epoch, position as u32))
                 || active.iter().any(|impairment| match impairment {
-                    Impairment::Crash(node) | Impairment::Shard(node, _) => *node == holder,
+                    Impairment::Crash(node)
+                    | Impairment::NodeFault(node)
+                    | Impairment::Shard(node, _) => *node == holder,
                     Impairment::Hosts(hosts) => hosts.contains(&host),
                     Impairment::Link(..) | Impairment::Network => false,
                 })

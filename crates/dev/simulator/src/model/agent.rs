@@ -31,6 +31,8 @@ pub struct Agent {
     pub node: Node<ShardHandle>,
     pub supervisor: Option<Box<Supervisor>>,
     pub transfer: Option<Transfer>,
+    /// Whether the supervisor has stopped for good.
+    pub is_faulty: bool,
     /// What happened while the host was paused.
     pub deferred_events: Vec<AgentEvent>,
     /// The time of the next periodic poll.
@@ -97,6 +99,7 @@ impl Simulation<'_> {
             node: Node::new(config.clone()),
             supervisor: None,
             transfer: None,
+            is_faulty: false,
             deferred_events: Vec::new(),
             poll_at: now,
             config,
@@ -222,6 +225,7 @@ impl Simulation<'_> {
                 self.start_agent(host, None);
             }
             Termination::Drained => self.context.record_mark(Mark::NodeDrained, host),
+            Termination::Faulty(_) => self.context.record_mark(Mark::FaultyNodeLeft, host),
             Termination::Ended { .. } | Termination::GaveUp(_) => {}
         }
     }

@@ -309,6 +309,9 @@ impl Simulation<'_> {
 
     /// Executes commands and ends operations. With `is_step`, the ranks also compute.
     pub fn poll_supervisor(&mut self, host: HostIndex, is_step: bool) {
+        if self.get_agent(host).is_faulty {
+            return;
+        }
         let mut supervisor = self.get_agent(host).supervisor.take().expect("it has a supervisor");
         let incarnation = supervisor.incarnation;
         let now = self.context.now;

@@ -83,7 +83,7 @@ impl Worker {
                     CutProgress::WritingFiles(directory)
                 }
                 Err(error) => {
-                    self.context.emit_misconfiguration(error);
+                    self.context.emit_node_fault(error);
                     CutProgress::Busy
                 }
             };
@@ -171,9 +171,7 @@ impl Worker {
                 rank.send(&message, Some(file));
                 rank.process.as_mut().expect("the rank runs").lent_buffer = Some(buffer);
             }
-            Err(error) => {
-                self.context.emit_misconfiguration(format!("cannot share a buffer: {error}"))
-            }
+            Err(error) => self.context.emit_node_fault(format!("cannot share a buffer: {error}")),
         }
     }
 
@@ -215,7 +213,7 @@ impl Worker {
             part.read_range(last_byte, &mut Vec::new())
             && source.kind() == io::ErrorKind::PermissionDenied
         {
-            return self.context.emit_misconfiguration(format!(
+            return self.context.emit_node_fault(format!(
                 "blocking mode cannot read the memory of rank {}: {source}; allow \
                  process_vm_readv (kernel.yama.ptrace_scope, seccomp), or use --checkpoint-mode \
                  background",

@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use respare_shard::{BufferPool, Part, Shard};
-use respare_types::event::Outcome;
 use respare_types::ranks::CheckpointMode::{Background, Blocking};
 use respare_types::ranks::{RankCommand, RankEvent, RankFailureKind};
 use rustix::process::Signal;
@@ -195,8 +194,7 @@ fn memory_budget_limits_the_mode() {
 
     let mut cluster = Cluster::start(&["safe"], |config| config.memory_budget_bytes = 600_000);
     cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1) });
-    let message =
-        wait_for!(cluster.nodes[0], RankEvent::Fatal(Outcome::Misconfigured(message)) => message);
+    let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
     assert!(
         message.contains("not enough memory") && message.contains("--ranks-per-node"),
         "{message}"

@@ -4,7 +4,6 @@ use std::fs;
 use std::time::Duration;
 
 use respare_supervisor::SupervisorConfig;
-use respare_types::event::Outcome;
 use respare_types::ranks::CheckpointMode::Background;
 use respare_types::ranks::RankEvent;
 use respare_types::ranks::RankFailureKind::{Crashed, Errored, Killed};
@@ -22,7 +21,7 @@ pub fn list_trials() -> Vec<libtest_mimic::Trial> {
         hung_rank_reaches_the_step_timeout,
         hung_rank_that_ignores_a_rollback_is_relaunched,
         broken_channel_is_reported,
-        missing_program_is_a_misconfiguration,
+        missing_program_is_a_node_fault,
         large_node_launches_all_its_ranks,
         no_descendant_survives_a_relaunch_or_a_shutdown,
         rank_has_its_environment_and_limits,
@@ -114,10 +113,9 @@ fn large_node_launches_all_its_ranks() {
     cluster.stop_and_check_output();
 }
 
-fn missing_program_is_a_misconfiguration() {
+fn missing_program_is_a_node_fault() {
     let mut cluster = Cluster::start(&[], |config| config.program = "/no/such/model".into());
-    let message =
-        wait_for!(cluster.nodes[0], RankEvent::Fatal(Outcome::Misconfigured(message)) => message);
+    let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
     assert!(message.contains(r#"cannot execute "/no/such/model": No such file"#), "{message}");
 }
 

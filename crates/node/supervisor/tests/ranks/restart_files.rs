@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use respare_types::event::Outcome;
 use respare_types::ranks::CheckpointMode::{Background, Blocking};
 use respare_types::ranks::{Cut, RankCommand, RankEvent, RankFailureKind};
 
@@ -70,7 +69,6 @@ fn directory_outside_ram_is_refused() {
     let mut cluster =
         Cluster::start(&["files"], |config| config.ram_directory = directory.path().into());
     cluster.request_snapshots(Background, false, 0);
-    let message =
-        wait_for!(cluster.nodes[0], RankEvent::Fatal(Outcome::Misconfigured(message)) => message);
+    let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
     assert!(message.contains("it is not in RAM"), "{message}");
 }

@@ -181,6 +181,9 @@ impl Job {
                     let message = "a rank died or a region changed during a checkpoint call";
                     return Err(RunError::Ended(Outcome::Failed(message.into())));
                 }
+                RankEvent::NodeFault(reason) => {
+                    return Err(RunError::Ended(Outcome::Misconfigured(reason)));
+                }
                 RankEvent::Fatal(outcome) => return Err(RunError::Ended(outcome)),
                 _ => {}
             }

@@ -38,6 +38,7 @@ impl<S: Clone> Membership<S> {
             has_verified_links: verify_links(state, own, &mut self.prober, now),
             stop_requested: self.requests.contains(&Request::Stop),
             drain_requests: self.requests.iter().filter_map(get_drained).collect(),
+            fault: context.fault.clone(),
             ..self.participant.create_report(state, own, self.queries)
         };
         self.send_report(context, report);

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use respare_types::Epoch;
-use respare_types::event::Outcome;
 use respare_types::ranks::{MessageCount, SnapshotSummary};
 use respare_types::transfer::{
     self, TransferCommand, TransferEnded, TransferError, TransferOutcome, TransferRequest,
@@ -65,7 +64,7 @@ impl<S: Clone> Participant<S> {
 
     pub fn handle_transfer_end(
         &mut self,
-        context: &Context<S>,
+        context: &mut Context<S>,
         TransferEnded { id, result }: TransferEnded<S>,
     ) {
         let Some(transfer) = self.transfer.take_if(|transfer| transfer.plan.id == id) else {
@@ -82,7 +81,7 @@ impl<S: Clone> Participant<S> {
                 self.drop_shard(epoch, shard_index)
             }
             (Err(error @ TransferError::OutOfMemory(_)), _) if !is_speculative => {
-                self.fatal = Some(Outcome::Misconfigured(error.to_string()))
+                context.fault.get_or_insert(error.to_string());
             }
             _ => {}
         }
