@@ -154,6 +154,8 @@ pub struct Commit {
     pub statistics: EpochStatistics,
     /// The job's run time up to this commit.
     pub run_time: Duration,
+    /// The doublings of the transfer deadline that this epoch has shown to be necessary.
+    pub deadline_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! The messages between node state machines. Any of them can be lost, repeated or reordered.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +18,8 @@ pub enum Message {
     Join(JoinRequest),
     /// The answer to `Join` of an agent without a job, with its position among the seeds.
     NoJob { seed_index: Option<u32> },
-    /// Names a job: the answer to `Join` of a node that does not lead, and the leader's periodic
-    /// notice to seeds that are not members.
+    /// Names a job: the answer to `Join` of a node that does not lead, the leader's periodic
+    /// notice to seeds that are not members, and the answer to that notice of an inferior group.
     Announce(Announcement),
     /// The leader's answer to a `Join` that can never succeed.
     Refuse { reason: String },
@@ -38,12 +39,21 @@ pub struct JoinRequest {
     pub seed_index: Option<u32>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Announcement {
     pub job: JobId,
     pub is_established: bool,
     pub founder_seed_index: u32,
     pub leader: Option<Peer>,
+}
+
+impl Announcement {
+    /// Returns `NodeConfig::previous_job` and `NodeConfig::known_addresses` for a node whose group
+    /// has yielded to this one.
+    pub fn get_contact(&self) -> (Option<JobId>, Vec<SocketAddr>) {
+        let addresses = Vec::from_iter(self.leader.map(|leader| leader.address));
+        (self.is_established.then_some(self.job), addresses)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,13 +16,13 @@ struct Target {
 pub(crate) struct Prober {
     ping_interval: Duration,
     targets: BTreeMap<Incarnation, Target>,
-    /// For each peer whose host refused a connection, the time of the first refusal.
-    gone_since: BTreeMap<Incarnation, Duration>,
+    /// For each peer whose host refused a connection, the times of the first and last refusal.
+    refusals: BTreeMap<Incarnation, (Duration, Duration)>,
 }
 
 impl Prober {
     pub fn new(ping_interval: Duration) -> Self {
-        Self { ping_interval, targets: BTreeMap::new(), gone_since: BTreeMap::new() }
+        Self { ping_interval, targets: BTreeMap::new(), refusals: BTreeMap::new() }
     }
 
     /// Pings `peer` periodically. The caller repeats this call for as long as it needs the result.
@@ -57,15 +57,23 @@ impl Prober {
     }
 
     pub fn record_alive(&mut self, incarnation: Incarnation) {
-        self.gone_since.remove(&incarnation);
+        self.refusals.remove(&incarnation);
     }
 
     pub fn record_gone(&mut self, incarnation: Incarnation, now: Duration) {
-        self.gone_since.entry(incarnation).or_insert(now);
+        self.refusals.entry(incarnation).or_insert((now, now)).1 = now;
     }
 
-    pub fn retain_gone(&mut self, is_member: impl Fn(Incarnation) -> bool) {
-        self.gone_since.retain(|&incarnation, _| is_member(incarnation));
+    /// Disregards in `has_exited` how long the refusals have lasted so far.
+    pub fn restart_refusals(&mut self) {
+        self.refusals.values_mut().for_each(|(first, last)| *first = *last);
+    }
+
+    /// Forgets the refusals that were not repeated, since a firewall may have caused them.
+    pub fn retain_gone(&mut self, now: Duration, is_member: impl Fn(Incarnation) -> bool) {
+        let timeout = self.ping_interval * 3;
+        self.refusals
+            .retain(|&incarnation, (_, last)| is_member(incarnation) && now - *last < timeout);
     }
 
     /// Returns for how long a watched peer has not answered.
@@ -77,8 +85,15 @@ impl Prober {
         self.targets.get(&incarnation).is_some_and(|target| target.has_answered)
     }
 
-    /// Returns for how long connections to a peer have been refused.
-    pub fn get_gone_time(&self, incarnation: Incarnation, now: Duration) -> Option<Duration> {
-        self.gone_since.get(&incarnation).map(|&since| now - since)
+    /// Returns whether a connection to a peer was refused lately, and it has sent nothing since.
+    pub fn is_gone(&self, incarnation: Incarnation) -> bool {
+        self.refusals.contains_key(&incarnation)
+    }
+
+    /// Returns whether the refusals have lasted for two ping intervals, half the failure timeout.
+    pub fn has_exited(&self, incarnation: Incarnation) -> bool {
+        self.refusals
+            .get(&incarnation)
+            .is_some_and(|&(first, last)| last - first >= self.ping_interval * 2)
     }
 }

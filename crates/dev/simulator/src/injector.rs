@@ -188,7 +188,11 @@ impl Simulation<'_> {
                 self.network.unreliable_until = self.network.unreliable_until.max(ends_at);
                 self.try_impair(Impairment::Network, ends_at)
             }
-            FaultKind::ResetTransfer => self.interrupt_transfer(host),
+            FaultKind::ResetTransfer => {
+                let is_injected = self.interrupt_transfer(host);
+                self.checker.reset_count += u32::from(is_injected);
+                is_injected
+            }
             FaultKind::KillRank => {
                 self.injector.kill_count += 1;
                 self.injector.kill_count <= MAX_KILL_COUNT

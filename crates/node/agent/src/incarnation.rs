@@ -64,8 +64,8 @@ impl Inbox {
 /// What an agent remembers across incarnations.
 pub(crate) struct History {
     node: Option<NodeId>,
-    job: Option<JobId>,
-    known_addresses: Vec<SocketAddr>,
+    pub job: Option<JobId>,
+    pub known_addresses: Vec<SocketAddr>,
     /// An ended job whose output directory this voter must finish if the leader does not.
     pub supervised_job: Option<JobId>,
 }

@@ -51,7 +51,11 @@ pub fn run_agent(config: &AgentConfig, listener: &TcpListener) -> io::Result<Age
         let exit = runtime.block_on(run_incarnation(config, endpoint, &mut history));
         runtime.shutdown_background();
         return Ok(match exit? {
-            Exit::Terminated(Termination::Fenced | Termination::Dissolved) => continue,
+            Exit::Terminated(Termination::Fenced | Termination::Dissolved(None)) => continue,
+            Exit::Terminated(Termination::Dissolved(Some(successor))) => {
+                (history.job, history.known_addresses) = successor.get_contact();
+                continue;
+            }
             Exit::Terminated(Termination::Ended { outcome, .. }) => {
                 if let Some(job) = history.supervised_job {
                     ending::finish_output_after_leader(config, job, &outcome);

@@ -70,7 +70,7 @@ impl Detector {
         let timeout = view.state.config.get_suspicion_timeout();
         let mut suspects = BTreeSet::new();
         for (&incarnation, liveness) in &mut self.members {
-            let is_gone = view.prober.get_gone_time(incarnation, view.now).is_some();
+            let is_gone = view.prober.is_gone(incarnation);
             if incarnation != view.leader && (is_gone || view.now - liveness.heard_at >= timeout) {
                 liveness.suspected_at = Some(view.now);
                 suspects.insert(incarnation);
@@ -103,7 +103,7 @@ impl Detector {
             // If more nodes are silent than the stripe can lose, each of them may be the one whose
             // return saves the job, so only those that have exited are fenced.
             let is_lost = |holder| match reason {
-                FenceReason::Exited => view.prober.get_gone_time(holder, view.now).is_some(),
+                FenceReason::Exited => view.prober.is_gone(holder),
                 _ => suspects.contains(&holder),
             };
             match state.members[&incarnation].stripe.map(|stripe| stripe as usize) {
@@ -142,7 +142,7 @@ impl Detector {
 
     /// Returns why `suspect` counts as failed, if it does.
     fn confirm_failure(&self, view: View, suspect: Incarnation) -> Option<FenceReason> {
-        if view.prober.get_gone_time(suspect, view.now).is_some() {
+        if view.prober.is_gone(suspect) {
             return Some(FenceReason::Exited);
         }
         let config = &view.state.config;
@@ -242,11 +242,7 @@ impl Detector {
         self.blocked_stripes.retain(|stripe, _| blocked_stripes.contains(stripe));
         let config = &state.config;
         // A firewall can also refuse connections, so the refusals must last.
-        let has_exited = |holder| {
-            prober
-                .get_gone_time(holder, now)
-                .is_some_and(|time| time >= config.get_suspicion_timeout())
-        };
+        let has_exited = |holder| prober.has_exited(holder);
         let is_unreachable = |node| {
             suspects.contains(&node)
                 || self.broken_links.keys().any(|link| node == link.0 || node == link.1)

@@ -9,7 +9,9 @@ use respare_types::ranks::{CheckpointMode, Cut, SnapshotSummary};
 use respare_types::transfer::combine_manifest_digests;
 use respare_types::{Epoch, Generation, Incarnation, Step};
 
-use super::recovery::{get_retry_delay, get_transfer_deadline, has_exhausted_retries};
+use super::recovery::{
+    get_retry_delay, get_transfer_deadline, has_exhausted_retries, reduce_deadline_count,
+};
 use super::{ChangeTimer, Coordinator, View};
 use crate::JobState;
 use crate::entry::{AbortCause, Commit, Entry, EpochPurpose, EpochStatistics};
@@ -101,7 +103,8 @@ impl Coordinator {
         });
         match drained {
             Some(member) => Some(EpochPurpose::Drain(member.peer.incarnation)),
-            None => (interval_time >= interval?).then_some(EpochPurpose::Periodic),
+            None => (interval_time >= interval? || state.is_epoch_overdue)
+                .then_some(EpochPurpose::Periodic),
         }
     }
 
@@ -141,12 +144,21 @@ impl Coordinator {
         let Some(cut) = open.cut else {
             return self.choose_cut(state, open).map(|cut| Entry::SetCut { epoch, cut });
         };
+        let elapsed = self.epoch_timers.cut.get_elapsed(epoch, view.now);
+        let deadline = get_transfer_deadline(state, shard_bytes);
         if let Some(acknowledgements) = self.collect_acknowledgements(state, epoch) {
-            return self.decide_commit(view, epoch, cut, &acknowledgements, run_time);
+            let deadline_count =
+                reduce_deadline_count(state.counters.deadline_count, deadline, elapsed);
+            return self.decide_commit(
+                view,
+                epoch,
+                cut,
+                &acknowledgements,
+                run_time,
+                deadline_count,
+            );
         }
-        if self.epoch_timers.cut.get_elapsed(epoch, view.now)
-            >= get_transfer_deadline(state, shard_bytes)
-        {
+        if elapsed >= deadline {
             return abort(AbortCause::Deadline, "it missed its deadline");
         }
         None
@@ -193,6 +205,7 @@ impl Coordinator {
         cut: Cut,
         stripes: &[Vec<Acknowledgement>],
         run_time: Duration,
+        deadline_count: u32,
     ) -> Option<Entry> {
         let snapshots: Vec<SnapshotSummary> =
             stripes.iter().flatten().filter_map(|ack| ack.snapshot).collect();
@@ -240,7 +253,14 @@ impl Coordinator {
             self.epoch_timers.first_copy.map_or(Duration::ZERO, |(_, time)| real_now - time);
         let last_slowdown = state.saved.map_or(Duration::ZERO, |saved| saved.statistics.slowdown);
         let statistics = compute_statistics(mode, save_time, last_slowdown, &snapshots, stripes);
-        Some(Entry::CommitEpoch(Commit { epoch, step, stripe_digests, statistics, run_time }))
+        Some(Entry::CommitEpoch(Commit {
+            epoch,
+            step,
+            stripe_digests,
+            statistics,
+            run_time,
+            deadline_count,
+        }))
     }
 
     /// Names a message that is in flight at the cut, once every worker has sent its counts.

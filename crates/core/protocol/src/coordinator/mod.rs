@@ -117,6 +117,8 @@ impl Coordinator {
             return None;
         }
         let decisions = [
+            // No failure matters once the whole output is published.
+            Self::decide_success,
             Self::decide_fence,
             Self::decide_fatal_error,
             Self::decide_node_fault,
@@ -130,7 +132,6 @@ impl Coordinator {
             Self::decide_admission,
             Self::decide_startup,
             Self::decide_request,
-            Self::decide_success,
             Self::decide_epoch,
         ];
         decisions.iter().find_map(|decide| decide(self, view))

@@ -17,6 +17,8 @@ use crate::{JobConfig, JobState};
 const MAX_KILL_COUNT: u32 = 16;
 /// The same for crashed ranks, whose cause is more likely to repeat.
 const MAX_CRASH_COUNT: u32 = 4;
+/// The most doublings of a deadline.
+const MAX_DEADLINE_COUNT: u32 = 16;
 /// The transfer rate that deadlines assume, in bytes per second.
 const MINIMUM_TRANSFER_RATE: f64 = 10e6;
 
@@ -30,7 +32,14 @@ pub(super) struct RecoveryTimers {
 pub(super) fn get_transfer_deadline(state: &JobState, shard_bytes: u64) -> Duration {
     let transfer_time = Duration::from_secs_f64(shard_bytes as f64 / MINIMUM_TRANSFER_RATE);
     (state.config.failure_timeout * 15 + transfer_time)
-        * (1 << state.counters.deadline_count.min(16))
+        * (1 << state.counters.deadline_count.min(MAX_DEADLINE_COUNT))
+}
+
+/// Returns the fewest of `count` doublings with which `deadline` stays above twice `elapsed`. A reset
+/// to 0 would abort every epoch of a program whose steps or transfers are always slow.
+pub(super) fn reduce_deadline_count(count: u32, deadline: Duration, elapsed: Duration) -> u32 {
+    let count = count.min(MAX_DEADLINE_COUNT);
+    (0..count).find(|reduced| deadline / (1 << (count - reduced)) > elapsed * 2).unwrap_or(count)
 }
 
 /// Returns the delay before the next attempt after `failure_count` failed ones.
@@ -209,5 +218,18 @@ impl Coordinator {
             && state.is_finished()
             && state.get_workers().all(has_published))
         .then_some(Entry::End(Outcome::Succeeded))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fast_epoch_resets_the_deadline_and_a_slow_one_keeps_it() {
+        let reduce = |seconds| {
+            reduce_deadline_count(3, Duration::from_secs(240), Duration::from_secs(seconds))
+        };
+        assert_eq!([1, 14, 15, 40, 100, 239].map(reduce), [0, 0, 1, 2, 3, 3]);
     }
 }

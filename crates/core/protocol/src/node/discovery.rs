@@ -159,6 +159,8 @@ impl Discovery {
         let is_first = own_index == 0 && have_all_answered && config.known_addresses.is_empty();
         config.previous_job.is_none()
             && config.founding_error.is_none()
+            // A job that has stopped answering may have ended, and must not run a second time.
+            && self.established_heard_at.is_none()
             && self.job_heard_at.is_none_or(|time| now - time >= timeout)
             && !(0..own_index).any(is_idle)
             && (is_first || now >= timeout * (own_index + 1))

@@ -117,7 +117,7 @@ impl Leadership {
         {
             return;
         }
-        let message = create_announcement(state, Some(context.config.peer));
+        let message = Message::Announce(create_announcement(state, Some(context.config.peer)));
         for address in get_founding_seeds(context).to_vec() {
             if state.members.values().all(|member| member.peer.address != address) {
                 context.push_action(Action::SendToAddress { address, message: message.clone() });
@@ -126,13 +126,13 @@ impl Leadership {
     }
 }
 
-pub(super) fn create_announcement(state: &JobState, leader: Option<Peer>) -> Message {
-    Message::Announce(Announcement {
+pub(super) fn create_announcement(state: &JobState, leader: Option<Peer>) -> Announcement {
+    Announcement {
         job: state.job,
         is_established: state.is_established(),
         founder_seed_index: state.founder_seed_index,
         leader,
-    })
+    }
 }
 
 fn get_member_peers(state: &JobState) -> BTreeMap<Incarnation, Peer> {

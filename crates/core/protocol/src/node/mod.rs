@@ -16,7 +16,7 @@ use respare_types::ranks::{RankCommand, RankEvent};
 use respare_types::transfer::{TransferCommand, TransferEnded};
 use respare_types::{Epoch, Incarnation, JobId, Peer};
 
-use crate::message::{MemberMessage, Message};
+use crate::message::{Announcement, MemberMessage, Message};
 use crate::{JobState, NodeConfig};
 use discovery::Discovery;
 use membership::Membership;
@@ -96,8 +96,9 @@ pub enum Termination {
     GaveUp(Outcome),
     /// The agent rejoins as a spare, with a new incarnation.
     Fenced,
-    /// The group had not started the job and dissolved. The agent starts over.
-    Dissolved,
+    /// The group had not started the job and dissolved. The agent starts over, and first asks the
+    /// group to which its own has yielded, if any.
+    Dissolved(Option<Announcement>),
     Drained,
     /// This node has left the job because of this fault of its own, and must not rejoin.
     Faulty(String),
@@ -139,7 +140,7 @@ impl<S> Context<S> {
 
     fn terminate_node(&mut self, termination: Termination) {
         let termination = match (termination, &self.fault) {
-            (Termination::Fenced | Termination::Dissolved, Some(fault)) => {
+            (Termination::Fenced | Termination::Dissolved(_), Some(fault)) => {
                 Termination::Faulty(fault.clone())
             }
             (termination, _) => termination,

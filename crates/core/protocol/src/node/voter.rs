@@ -140,8 +140,7 @@ impl Voter {
     /// Ticks Raft. If the leader is known to be gone, voters campaign in turn without a timeout.
     fn advance_election<S>(&mut self, context: &Context<S>, state: &JobState, prober: &Prober) {
         let (own, now) = (context.get_incarnation(), context.clock.now);
-        let is_gone =
-            |node| prober.get_gone_time(node, now).is_some() || state.fenced.contains_key(&node);
+        let is_gone = |node| prober.is_gone(node) || state.fenced.contains_key(&node);
         let position = state.voters.range(..own).filter(|&&voter| !is_gone(voter)).count();
         if self.tick_timer.take_due(now, state.config.get_tick_interval()) {
             self.consensus.tick_clock(position);

@@ -160,6 +160,7 @@ impl JobState {
     /// Starts a new generation from whichever epoch is saved now.
     pub(super) fn roll_back(&mut self, events: &mut Vec<Event>) {
         self.abort_epoch("the job rolled back", events);
+        self.is_epoch_overdue = false;
         self.generation.0 += 1;
         self.recovery = Some(Recovery::default());
         events.push(Event::RecoveryStarted {
@@ -205,7 +206,7 @@ impl JobState {
         for shard_index in stripe.repair.take().into_iter().flat_map(|repair| repair.destinations) {
             stripe.slots[shard_index as usize].mark_intact(self.index);
         }
-        stripe.release_promoted_parity(|holder| self.members[&holder].node);
+        stripe.release_promoted_parity();
         if let Some(recovery) = &mut self.recovery {
             recovery.rebuild_time = recovery.rebuild_time.max(duration);
         }

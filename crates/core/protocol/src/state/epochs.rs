@@ -39,6 +39,7 @@ impl JobState {
 
     pub(super) fn abort_epoch(&mut self, reason: &str, events: &mut Vec<Event>) {
         if let Some(open) = self.open.take().filter(|open| open.purpose != EpochPurpose::Final) {
+            self.is_epoch_overdue |= open.purpose == EpochPurpose::Periodic;
             events.push(Event::EpochAborted { epoch: open.epoch, reason: reason.to_owned() });
         }
     }
@@ -61,6 +62,8 @@ impl JobState {
         }
         self.counters.abort_count = 0;
         self.counters.failed_encoding_count = 0;
+        self.counters.deadline_count = commit.deadline_count;
+        self.is_epoch_overdue = false;
         self.run_time = run_time;
         let is_final = purpose == EpochPurpose::Final;
         let stop_requested =

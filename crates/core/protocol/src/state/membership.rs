@@ -221,7 +221,7 @@ impl JobState {
         let id = self.allocate_transfer();
         let stripe = &mut self.stripes[stripe_index];
         stripe.is_degraded = true;
-        stripe.release_promoted_parity(|holder| self.members[&holder].node);
+        stripe.release_promoted_parity();
         stripe.plan_repair(id, 0);
         stripe.adopt_speculation();
     }

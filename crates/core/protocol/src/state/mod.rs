@@ -49,6 +49,8 @@ pub struct JobState {
     pub recovery: Option<Recovery>,
     pub saved: Option<SavedEpoch>,
     pub open: Option<OpenEpoch>,
+    /// Whether a periodic epoch was aborted since the last commit or rollback.
+    pub is_epoch_overdue: bool,
     pub stop_requested: bool,
     pub counters: Counters,
     pub cost_history: CostHistory,
@@ -125,7 +127,7 @@ pub struct Counters {
     pub abort_count: u32,
     /// Of those, the epochs whose encoding failed.
     pub failed_encoding_count: u32,
-    /// Transfers that missed their deadline. Each one doubles the deadline.
+    /// The doublings of the transfer deadline: one more for each miss, and fewer after a fast epoch.
     pub deadline_count: u32,
 }
 
@@ -154,6 +156,7 @@ impl JobState {
             recovery: None,
             saved: None,
             open: None,
+            is_epoch_overdue: false,
             stop_requested: false,
             counters: Counters::default(),
             cost_history: CostHistory::default(),
@@ -264,7 +267,8 @@ impl JobState {
         cause: &str,
     ) -> Outcome {
         let slots = self.stripes.get(stripe).into_iter().flat_map(|stripe| &stripe.slots);
-        let mut nodes: BTreeSet<NodeId> = slots.filter_map(|slot| slot.lost_node).collect();
+        let lost_slots = slots.filter(|slot| slot.intact_since.is_none());
+        let mut nodes: BTreeSet<NodeId> = lost_slots.filter_map(|slot| slot.lost_node).collect();
         let members = self.members.values().filter(|member| member.stripe == Some(stripe as u32));
         nodes.extend(
             members.filter(|member| is_lost(member.peer.incarnation)).map(|member| member.node),

@@ -26,7 +26,7 @@ pub struct Slot {
     pub holder: Option<Incarnation>,
     /// The log index since which `holder` has its shard of the saved epoch; `None` while it is lost.
     pub intact_since: Option<u64>,
-    /// The node whose failure made the shard lost.
+    /// The node whose failure last made the shard lost.
     pub lost_node: Option<NodeId>,
 }
 
@@ -44,13 +44,13 @@ pub struct Repair {
 
 impl Slot {
     pub(super) fn mark_lost(&mut self, node: NodeId) {
-        self.intact_since = None;
-        self.lost_node.get_or_insert(node);
+        if self.intact_since.take().is_some() {
+            self.lost_node = Some(node);
+        }
     }
 
     pub(super) fn mark_intact(&mut self, index: u64) {
         self.intact_since = Some(index);
-        self.lost_node = None;
     }
 }
 
@@ -92,7 +92,7 @@ impl Stripe {
     }
 
     /// Frees each parity slot whose node has become a worker, unless its rebuild needs the parity.
-    pub(super) fn release_promoted_parity(&mut self, get_node: impl Fn(Incarnation) -> NodeId) {
+    pub(super) fn release_promoted_parity(&mut self) {
         let (workers, parity) = self.slots.split_at_mut(self.worker_count as usize);
         for slot in parity {
             let Some(holder) = slot.holder else { continue };
@@ -101,7 +101,9 @@ impl Stripe {
             };
             if worker.intact_since.is_some() || slot.intact_since.is_none() {
                 slot.holder = None;
-                slot.mark_lost(worker.lost_node.unwrap_or(get_node(holder)));
+                slot.mark_lost(
+                    worker.lost_node.expect("a parity node replaces only a lost worker"),
+                );
             }
         }
     }

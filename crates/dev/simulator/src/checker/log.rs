@@ -88,6 +88,7 @@ impl Checker<'_> {
         let Some(saved) = state.saved.filter(|_| old_epoch != epoch) else { return };
         let step = self.shards.check_commit(previous, saved.epoch, &self.reference);
         self.check_steady_state(state, now);
+        self.reset_count = 0;
         if saved.is_final {
             let last_step = self.stop_step.unwrap_or(self.scenario.program.step_count);
             return assert_eq!(step, last_step, "P2: the ranks finished at a wrong step");

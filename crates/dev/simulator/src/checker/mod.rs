@@ -30,6 +30,8 @@ pub struct Checker<'a> {
     /// The number of published lines of each rank.
     published_counts: Vec<u64>,
     pub shards: ShardChecker,
+    /// The transfers that the injector has reset since the last commit.
+    pub reset_count: u32,
     tolerance: Tolerance,
     /// The newest state that any node has applied.
     committed: Option<JobState>,
@@ -57,6 +59,7 @@ impl<'a> Checker<'a> {
             reference: scenario.program.compute_reference(),
             published_counts: vec![0; scenario.program.rank_count as usize],
             shards: ShardChecker::default(),
+            reset_count: 0,
             tolerance: Tolerance::default(),
             committed: None,
             applied_indexes: vec![0; scenario.host_count],

@@ -58,6 +58,8 @@ impl Checker<'_> {
         if !is_excused {
             self.check_complete_report();
         }
+        // A transfer may be given up if the injector has reset every one of its attempts.
+        let retry_limit = 17 + self.scenario.job.unrecoverable_timeout.as_secs() as u32;
         match outcome {
             Some(Outcome::Succeeded) if tolerance.is_exceeded => Mark::SucceededBeyondTolerance,
             Some(Outcome::Succeeded) if self.faulted_at.is_none() => Mark::SucceededWithoutFault,
@@ -66,6 +68,12 @@ impl Checker<'_> {
                 Mark::ProgramFailed
             }
             Some(Outcome::Unrecoverable(_) | Outcome::Misconfigured(_)) if is_excused => {
+                Mark::StoppedByLog
+            }
+            Some(Outcome::Failed(message) | Outcome::Unrecoverable(message))
+                if message.contains(&format!(" failed {retry_limit} times"))
+                    && self.reset_count > retry_limit =>
+            {
                 Mark::StoppedByLog
             }
             None if is_excused => Mark::StoppedWithoutQuorum,

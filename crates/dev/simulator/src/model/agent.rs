@@ -88,10 +88,11 @@ impl Simulation<'_> {
             seeds: (0..scenario.seed_count).map(get_address).collect(),
             known_addresses: Vec::new(),
             previous_job: None,
-            founding_error: owner.map(|job| format!("job {job} owns the output directory")),
+            founding_error: None,
             cpu_cost_factor: 0.1,
         });
         config.peer = peer;
+        config.founding_error = owner.map(|job| format!("job {job} owns the output directory"));
         self.context.print_trace(host, format_args!("starts as {incarnation:?}"));
         self.hosts[host].is_powered = true;
         self.hosts[host].agent = Some(Box::new(Agent {
@@ -220,9 +221,12 @@ impl Simulation<'_> {
                 self.context.record_mark(Mark::FencedNodeRejoined, host);
                 self.start_agent(host, Some(config));
             }
-            Termination::Dissolved => {
+            Termination::Dissolved(successor) => {
                 self.context.record_mark(Mark::GroupDissolved, host);
-                self.start_agent(host, None);
+                if let Some(successor) = successor {
+                    (config.previous_job, config.known_addresses) = successor.get_contact();
+                }
+                self.start_agent(host, Some(config));
             }
             Termination::Drained => self.context.record_mark(Mark::NodeDrained, host),
             Termination::Faulty(_) => self.context.record_mark(Mark::FaultyNodeLeft, host),

@@ -1,15 +1,48 @@
-//! When a member leaves: it has lost the coordinator, or the job has ended.
+//! When a member leaves: its group yields to another, it has lost the coordinator, or the job has
+//! ended.
 
-use respare_types::Incarnation;
 use respare_types::event::Outcome;
+use respare_types::{Incarnation, Peer};
 
 use super::Membership;
 use crate::JobState;
-use crate::message::MemberMessage;
+use crate::message::{Announcement, MemberMessage, Message};
+use crate::node::leadership::create_announcement;
 use crate::node::{Context, Termination};
 use crate::state::Phase;
 
 impl<S: Clone> Membership<S> {
+    /// Of two groups that meet, the one that is not established dissolves, or else the one with the
+    /// later founder. Only one of them may know of the other, so the superior one answers.
+    pub(super) fn handle_other_group(
+        &self,
+        context: &mut Context<S>,
+        sender: Peer,
+        other: Announcement,
+    ) {
+        let state = &self.replica.state;
+        let leader = self.get_live_leader(context.clock.now).map(|leader| leader.peer);
+        let own = create_announcement(state, leader);
+        let get_order =
+            |group: Announcement| (!group.is_established, group.founder_seed_index, group.job);
+        if get_order(own) < get_order(other) {
+            if !other.is_established {
+                context.send_message(sender, Message::Announce(own));
+            }
+        // A complete group may have claimed the output directory without this node's knowledge.
+        } else if !own.is_established && (other.is_established || !state.is_ready_to_claim()) {
+            let successor = Announcement { leader: other.leader.or(Some(sender)), ..other };
+            let members =
+                state.members.values().filter(|member| member.peer != context.config.peer);
+            for peer in
+                Vec::from_iter(members.filter(|_| self.is_leader()).map(|member| member.peer))
+            {
+                context.send_message(peer, Message::Announce(successor));
+            }
+            context.terminate_node(Termination::Dissolved(Some(successor)));
+        }
+    }
+
     /// Asks other members for the leader, and stops if the quorum is lost for good.
     pub(super) fn search_leader(&mut self, context: &mut Context<S>, state: &JobState) {
         let (own, now) = (context.get_incarnation(), context.clock.now);
@@ -28,16 +61,12 @@ impl<S: Clone> Membership<S> {
             self.outdated_at.is_none_or(|time| now - time >= config.get_suspicion_timeout());
         for peer in peers.filter(|peer| peer.incarnation != own) {
             self.prober.watch_peer(peer, now);
-            is_state_current &= self.prober.get_gone_time(peer.incarnation, now).is_some()
+            is_state_current &= self.prober.is_gone(peer.incarnation)
                 || self.prober.has_answered(peer.incarnation)
                     && self.prober.get_silence(peer.incarnation, now)
                         < config.get_suspicion_timeout();
         }
-        let has_exited = |node: Incarnation| {
-            self.prober
-                .get_gone_time(node, now)
-                .is_some_and(|time| time >= config.get_suspicion_timeout())
-        };
+        let has_exited = |node| self.prober.has_exited(node);
 
         let is_quorum_gone =
             !state.has_quorum_without(has_exited) && silence >= config.failure_timeout;
@@ -45,7 +74,7 @@ impl<S: Clone> Membership<S> {
             |node| has_exited(node) || self.prober.get_silence(node, now) >= config.failure_timeout;
         let termination = if !state.is_established() {
             (is_quorum_gone || silence >= config.failure_timeout * 3)
-                .then_some(Termination::Dissolved)
+                .then_some(Termination::Dissolved(None))
         } else if matches!(state.phase, Phase::Ended(_)) {
             None
         } else if is_quorum_gone && is_state_current {
@@ -74,9 +103,8 @@ impl<S: Clone> Membership<S> {
         let now = context.clock.now;
         let elapsed = now - *self.ended_at.get_or_insert(now);
         let is_leader = self.is_leader();
-        let has_left = |node: &Incarnation| {
-            state.voters.contains(node) || self.prober.get_gone_time(*node, now).is_some()
-        };
+        let has_left =
+            |node: &Incarnation| state.voters.contains(node) || self.prober.is_gone(*node);
         let can_leave = match is_leader {
             true => elapsed >= state.config.failure_timeout || state.members.keys().all(has_left),
             false => {

@@ -88,9 +88,7 @@ impl<S: Clone> Membership<S> {
     fn get_live_leader(&self, now: Duration) -> Option<Leader> {
         let is_recent =
             now - self.leader_heard_at < self.replica.state.config.get_suspicion_timeout();
-        self.leader.filter(|leader| {
-            is_recent && self.prober.get_gone_time(leader.peer.incarnation, now).is_none()
-        })
+        self.leader.filter(|leader| is_recent && !self.prober.is_gone(leader.peer.incarnation))
     }
 
     fn get_leadership(&mut self) -> Option<&mut Leadership> {
@@ -163,7 +161,7 @@ impl<S: Clone> Membership<S> {
         match message {
             Message::Join(request) if request.previous_job.is_none_or(|job| job == state.job) => {
                 let leader = self.get_live_leader(context.clock.now).map(|leader| leader.peer);
-                context.send_message(sender, create_announcement(state, leader));
+                context.send_message(sender, Message::Announce(create_announcement(state, leader)));
                 if let Some(voter) = &mut self.voter
                     && let Some(leadership) = &mut voter.leadership
                 {
@@ -171,12 +169,8 @@ impl<S: Clone> Membership<S> {
                     voter.request_decision();
                 }
             }
-            Message::Announce(Announcement { job, is_established, founder_seed_index, .. }) => {
-                let is_superior = is_established
-                    || (founder_seed_index, job) < (state.founder_seed_index, state.job);
-                if job != state.job && is_superior && !state.is_established() {
-                    context.terminate_node(Termination::Dissolved);
-                }
+            Message::Announce(other) if other.job != state.job => {
+                self.handle_other_group(context, sender, other)
             }
             Message::Member { job, message } if job == state.job => {
                 self.prober.record_alive(sender.incarnation);
@@ -187,13 +181,13 @@ impl<S: Clone> Membership<S> {
                 message: MemberMessage::Update(Update { state: Some(other), .. }),
                 ..
             } if other.is_established() && !state.is_established() => {
-                context.terminate_node(Termination::Dissolved)
+                self.handle_other_group(context, sender, create_announcement(&other, Some(sender)))
             }
             // A job admitted this node, whose leader then died; the node has founded its own group.
             Message::Member { message: MemberMessage::Update(_), .. }
                 if !state.is_established() && state.members.len() == 1 =>
             {
-                context.terminate_node(Termination::Dissolved)
+                context.terminate_node(Termination::Dissolved(None))
             }
             _ => {}
         }
@@ -310,7 +304,7 @@ impl<S: Clone> Membership<S> {
             }
             // A revoked placement removes voters that are still members, and one can win an election.
             if self.is_leader() && !self.replica.state.voters.contains(&own) {
-                context.terminate_node(Termination::Dissolved);
+                context.terminate_node(Termination::Dissolved(None));
                 return Duration::ZERO;
             }
             self.reconcile_node(context);
@@ -330,7 +324,7 @@ impl<S: Clone> Membership<S> {
         if let Phase::Ended(outcome) = &state.phase {
             self.leave_ended_job(context, &state, outcome);
         }
-        self.prober.retain_gone(|incarnation| state.members.contains_key(&incarnation));
+        self.prober.retain_gone(now, |incarnation| state.members.contains_key(&incarnation));
         for peer in self.prober.take_due_pings(now) {
             context.send_to_member(state.job, peer, MemberMessage::Ping);
         }
@@ -357,6 +351,8 @@ impl<S: Clone> Membership<S> {
                 sequence: None,
             });
             self.heartbeat_timer = PeriodicTimer::default();
+            // This node may have been the one that was cut off.
+            self.prober.restart_refusals();
             // The members that missed the end get the full time to learn it from this leader.
             self.ended_at = None;
         }
