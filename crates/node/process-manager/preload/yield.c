@@ -7,6 +7,8 @@
 unsigned ucp_worker_progress(void *worker) {
     static unsigned (*_Atomic next_function)(void *);
     if (!next_function) next_function = dlsym(RTLD_NEXT, __func__);
+    /* A library that was loaded with RTLD_LOCAL is not in the scope of RTLD_NEXT. */
+    if (!next_function) next_function = dlsym(dlopen("libucp.so.0", RTLD_LAZY | RTLD_NOLOAD), __func__);
     unsigned event_count = next_function(worker);
     if (event_count == 0) sched_yield();
     return event_count;

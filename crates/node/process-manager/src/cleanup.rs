@@ -10,8 +10,6 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use rustix::process::Pid;
-
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 const MARKER_SUFFIX: &str = ".shared-memory-marker";
 const SYSTEM_V_MARKER_SUFFIX: &str = ".system-v-marker";
@@ -22,22 +20,22 @@ pub(crate) const MARKER_DIRECTORY_VARIABLE: &str = "RESPARE_SEGMENT_MARKER_DIREC
 pub(crate) const MARKER_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/segments.so"));
 
 /// The RAM directory of one node's MPI library in one generation. Dropping it removes it.
-pub(crate) struct SessionDirectory(PathBuf);
+pub(crate) struct GenerationDirectory(PathBuf);
 
-impl SessionDirectory {
+impl GenerationDirectory {
     pub fn create(path: PathBuf) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(path.join(MARKER_DIRECTORY))?;
         Ok(Self(path))
     }
 }
 
-impl Drop for SessionDirectory {
+impl Drop for GenerationDirectory {
     fn drop(&mut self) {
-        remove_session_directory(&self.0);
+        remove_generation_directory(&self.0);
     }
 }
 
-pub(crate) fn remove_session_directory(directory: &Path) {
+pub(crate) fn remove_generation_directory(directory: &Path) {
     remove_orphaned_segments(directory);
     let _ = fs::remove_dir_all(directory);
 }
@@ -53,10 +51,9 @@ pub(crate) fn get_segment_name(path: &str) -> Option<&str> {
     (name.starts_with("mpich_") && !name.contains('/')).then_some(name)
 }
 
-/// Records the segments that `pid` maps. The site's launcher does not reveal their names.
-pub(crate) fn record_mapped_segments(directory: &Path, pid: Pid) -> io::Result<()> {
-    let mappings = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
-    let mut names = mappings.lines().filter_map(|line| get_segment_name(line.rsplit(' ').next()?));
+/// Records the segments among `mapped_files`. The site's launcher does not reveal their names.
+pub(crate) fn record_mapped_segments(directory: &Path, mapped_files: &[PathBuf]) -> io::Result<()> {
+    let mut names = mapped_files.iter().filter_map(|path| get_segment_name(path.to_str()?));
     names.try_for_each(|name| record_segment(directory, name))
 }
 
@@ -106,7 +103,7 @@ mod tests {
     fn recorded_segment_is_removed_after_its_agent_was_killed() {
         let segment = tempfile::NamedTempFile::new_in(SHARED_MEMORY_DIRECTORY).unwrap();
         let ram_directory = tempfile::tempdir().unwrap();
-        let directory = SessionDirectory::create(ram_directory.path().join("session")).unwrap();
+        let directory = GenerationDirectory::create(ram_directory.path().join("context")).unwrap();
         record_segment(&directory.0, segment.path().file_name().unwrap().to_str().unwrap())
             .unwrap();
         std::mem::forget(directory);

@@ -15,6 +15,8 @@ use elf::endian::AnyEndian;
 use serde::{Deserialize, Serialize};
 
 const PMIX_LIBRARY_NAME: &str = "libpmix.so.2";
+/// The plugin of Open MPI 4 that contains its bundled PMIx.
+const BUNDLED_PMIX_LIBRARY_NAME: &str = "mca_pmix_pmix3x.so";
 /// Overrides the path of the PMIx library that agents load.
 pub(crate) const PMIX_LIBRARY_VARIABLE: &str = "RESPARE_PMIX_LIBRARY";
 
@@ -23,8 +25,10 @@ pub(crate) const PMIX_LIBRARY_VARIABLE: &str = "RESPARE_PMIX_LIBRARY";
 #[serde(rename_all = "lowercase")]
 #[display(rename_all = "lowercase")]
 pub enum MpiKind {
-    /// The program does not use MPI.
+    /// Whichever interface the ranks use, if any.
     #[default]
+    Auto,
+    /// The program does not use MPI.
     None,
     /// PMI-1, for MPICH and its derivatives.
     Pmi,
@@ -36,10 +40,10 @@ impl FromStr for MpiKind {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        [Self::None, Self::Pmi, Self::Pmix]
+        [Self::Auto, Self::None, Self::Pmi, Self::Pmix]
             .into_iter()
             .find(|kind| kind.to_string().eq_ignore_ascii_case(text.trim()))
-            .ok_or_else(|| "expected none, pmi (MPICH family) or pmix (Open MPI)".to_owned())
+            .ok_or_else(|| "expected auto, none, pmi (MPICH family) or pmix (Open MPI)".to_owned())
     }
 }
 
@@ -57,20 +61,20 @@ pub enum SelectionError {
     LauncherRequired { program: PathBuf, library: PathBuf },
 }
 
-/// How agents start the ranks of a program. The default is a program without MPI.
+/// How agents start the ranks of a program.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MpiSettings {
     pub kind: MpiKind,
     /// The site's launcher as a shell command. If set, it is the process manager.
     pub launcher: Option<String>,
-    pub(crate) pmix_library: PathBuf,
-    /// Whether the program links UCX when it starts, as MPICH does.
-    pub(crate) links_ucx: bool,
+    /// `None` if only a running rank can show which library it loads.
+    pub(crate) pmix_library: Option<PathBuf>,
 }
 
 impl MpiSettings {
     /// Checks `requested` against the libraries of `program`, or detects the kind if it is `None`.
-    /// A script, a static executable or a missing file reveals nothing, so `requested` stands.
+    /// A script, a static executable or a program that loads MPI later reveals nothing, so
+    /// `requested` or [`MpiKind::Auto`] stands.
     pub fn select_for_program(
         program: &Path,
         requested: Option<MpiKind>,
@@ -86,18 +90,14 @@ impl MpiSettings {
         requested: Option<MpiKind>,
         launcher: Option<String>,
     ) -> Result<Self, SelectionError> {
-        let find_library = |prefixes: &[&str]| {
-            libraries.iter().find(|path| {
-                let name = path.file_name().unwrap_or_default().as_bytes();
-                prefixes.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
-            })
-        };
+        let find_library = |prefixes: &[&str]| find_library(libraries, prefixes);
+        let requested = requested.filter(|&kind| kind != MpiKind::Auto);
         let program = program.to_owned();
         if let (Some(library), None) = (find_library(&["libpals.so"]), &launcher) {
             return Err(SelectionError::LauncherRequired { program, library: library.clone() });
         }
         let open_mpi = find_library(&["libopen-pal.so"]);
-        let mpich = find_library(&["libmpich.so", "libmpi.so.12"]);
+        let mpich = find_library(&["libmpich.so", "libmpi.so.12", "libmpi.so.0"]);
         let pmix = find_library(&[PMIX_LIBRARY_NAME]);
         let detection = match (open_mpi, mpich, pmix) {
             (Some(library), _, _) => Some((MpiKind::Pmix, library)),
@@ -118,16 +118,32 @@ impl MpiSettings {
         let pmix_library = std::env::var_os(PMIX_LIBRARY_VARIABLE)
             .map(PathBuf::from)
             .or(pmix.cloned())
-            .or(sibling.filter(|path| path.exists()))
-            .unwrap_or(PMIX_LIBRARY_NAME.into());
+            .or(sibling.filter(|path| path.exists()));
         let kind = requested.or(detection.map(|(kind, _)| kind)).unwrap_or_default();
-        Ok(Self { kind, launcher, pmix_library, links_ucx: find_library(&["libucp.so"]).is_some() })
+        Ok(Self { kind, launcher, pmix_library })
     }
 
-    /// Returns whether ranks communicate through MPI.
+    /// Returns whether ranks need a process manager, because they may use MPI.
     pub fn is_enabled(&self) -> bool {
         self.kind != MpiKind::None || self.launcher.is_some()
     }
+
+    /// Returns whether the ranks are known to use MPI before they start.
+    pub(crate) fn is_required(&self) -> bool {
+        matches!(self.kind, MpiKind::Pmi | MpiKind::Pmix) || self.launcher.is_some()
+    }
+}
+
+fn find_library<'a>(libraries: &'a [PathBuf], prefixes: &[&str]) -> Option<&'a PathBuf> {
+    libraries.iter().find(|path| {
+        let name = path.file_name().unwrap_or_default().as_bytes();
+        prefixes.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+    })
+}
+
+/// Returns the PMIx library among the files that the ranks have mapped.
+pub(crate) fn find_pmix_library(mapped_files: &[PathBuf]) -> Option<&PathBuf> {
+    find_library(mapped_files, &["libpmix.so", BUNDLED_PMIX_LIBRARY_NAME])
 }
 
 /// Returns the direct and indirect dependencies of `program`, as its own dynamic loader resolves
@@ -159,7 +175,8 @@ mod tests {
 
     #[test]
     fn detects_each_family() {
-        assert_eq!(select_kind(&["libc.so.6"], None), Ok(MpiKind::None));
+        assert_eq!(select_kind(&["libc.so.6"], None), Ok(MpiKind::Auto));
+        assert_eq!(select_kind(&["libmpi.so.0"], None), Ok(MpiKind::Pmi));
         assert_eq!(select_kind(&["libmpich.so.12"], None), Ok(MpiKind::Pmi));
         assert_eq!(select_kind(&["libmpi.so.12"], None), Ok(MpiKind::Pmi));
         assert_eq!(select_kind(&["libmpi.so.12", "libpmix.so.2"], None), Ok(MpiKind::Pmix));

@@ -7,7 +7,7 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
-use crate::session::Session;
+use crate::context::GenerationContext;
 
 pub(crate) const YIELD_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/yield.so"));
 
@@ -39,7 +39,7 @@ fn has_fabric_device() -> bool {
 }
 
 /// Sets the variables that do not depend on the rank or the process management interface.
-pub(crate) fn configure_libraries(session: &Session, command: &mut Command) {
+pub(crate) fn configure_libraries(context: &GenerationContext, command: &mut Command) {
     // Segment names contain the host name and the local rank, so nodes on one host would collide.
     for name in [
         "OMPI_MCA_btl_vader_backing_directory",
@@ -48,9 +48,9 @@ pub(crate) fn configure_libraries(session: &Session, command: &mut Command) {
         "OMPI_MCA_osc_rdma_backing_directory",
         "OMPI_MCA_orte_tmpdir_base",
     ] {
-        command.env(name, &session.directory);
+        command.env(name, &context.directory);
     }
-    if session.is_oversubscribed {
+    if context.is_oversubscribed {
         set_default(command, "OMPI_MCA_mpi_yield_when_idle", "1");
         set_default(command, "MPIR_CVAR_ENABLE_HEAVY_YIELD", "1");
     }
@@ -61,7 +61,7 @@ pub(crate) fn configure_libraries(session: &Session, command: &mut Command) {
         set_default(command, "OMPI_MCA_btl", "^ofi,openib,uct,usnic");
     }
     // Open MPI 5 finds no route between two nodes on one host through any other interface.
-    let hosts = session.exchange.get_workers().iter().map(|peer| peer.address.ip());
+    let hosts = context.exchange.get_workers().iter().map(|peer| peer.address.ip());
     let is_one_host = hosts.filter(|host| !host.is_loopback()).collect::<HashSet<_>>().len() <= 1;
     if is_one_host && env::var_os("OMPI_MCA_btl_tcp_if_exclude").is_none() {
         set_default(command, "OMPI_MCA_btl_tcp_if_include", "lo");

@@ -4,6 +4,7 @@
 //! ranks of one node for one generation.
 
 mod cleanup;
+mod context;
 mod detection;
 mod environment;
 mod fence;
@@ -12,7 +13,6 @@ mod launcher;
 mod manager;
 mod pmi;
 mod pmix;
-mod session;
 
 pub use cleanup::remove_orphaned_segments;
 pub use detection::{MpiKind, MpiSettings, SelectionError};

@@ -1,27 +1,26 @@
 //! The process manager of one node in one generation.
 
 use std::io;
-use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use respare_net::exchange::Exchange;
 use respare_preload::PreloadLibrary;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use respare_types::{JobId, Layout, Rank};
-use tokio::net::UnixListener;
 use tokio::task::JoinSet;
 
 use crate::cleanup::{
-    MARKER_DIRECTORY, MARKER_DIRECTORY_VARIABLE, MARKER_LIBRARY, SessionDirectory,
+    GenerationDirectory, MARKER_DIRECTORY, MARKER_DIRECTORY_VARIABLE, MARKER_LIBRARY,
     record_mapped_segments,
 };
+use crate::context::{GenerationContext, is_disconnection};
 use crate::fence::{Fence, format_directory_name};
 use crate::launcher::{Proxies, bind_proxy_listener};
 use crate::pmi::PmiServer;
-use crate::pmix::{PmixServer, Setup, StartingPmixServer};
-use crate::session::Session;
+use crate::pmix::PmixServer;
 use crate::{MpiKind, MpiSettings, environment};
 
 #[derive(Clone, Debug)]
@@ -36,32 +35,32 @@ pub struct ProcessManagerConfig {
     pub ram_directory: PathBuf,
 }
 
-enum PendingServer<'a> {
-    Pmi,
-    Pmix(StartingPmixServer),
-    Launcher(&'a str, UnixListener),
-}
-
 enum Server {
-    Pmi(PmiServer),
-    Pmix(PmixServer),
+    /// With [`MpiKind::Auto`] both interfaces are offered.
+    BuiltIn {
+        pmi: Option<PmiServer>,
+        pmix: Option<PmixServer>,
+    },
     Launcher(Proxies),
 }
 
 /// Serves the local ranks of one generation. Drop it after they are dead: that removes their files.
 pub struct ProcessManager {
-    session: Arc<Session>,
+    context: Arc<GenerationContext>,
+    settings: MpiSettings,
     server: Server,
     preload_libraries: Vec<PreloadLibrary>,
     _tasks: JoinSet<()>,
-    _directory: SessionDirectory,
+    _directory: GenerationDirectory,
 }
 
 impl ProcessManager {
-    /// Kills the ranks of earlier generations on this host and prepares the start of the new ones.
+    /// Prepares the start of the local ranks.
     ///
-    /// It waits for all workers, and for the site's launcher, so the caller must be able to cancel
-    /// it. `on_failure` receives `MPI_Abort` and the failures of the process manager.
+    /// If they are known to use MPI, it first kills the ranks of earlier generations on this host,
+    /// and waits for all workers and for the site's launcher, so the caller must be able to cancel
+    /// it. Otherwise that happens when a rank calls `MPI_Init`. `on_failure` receives `MPI_Abort`
+    /// and the failures of the process manager.
     ///
     /// # Panics
     /// If `config.settings` is not enabled.
@@ -81,114 +80,123 @@ impl ProcessManager {
         };
         let create_error = create_failure(RankFailureKind::Errored);
         let create_crash = create_failure(RankFailureKind::Crashed);
-        // A helper process that disconnects was killed; any other error would recur.
-        let classify_error = |error: io::Error| match error.kind() {
-            UnexpectedEof | ConnectionReset | BrokenPipe => create_crash(error),
-            _ => create_error(error),
-        };
+        let settings = config.settings;
+        assert!(settings.is_enabled(), "a program without MPI has no process manager");
 
         let path = config.ram_directory.join(format_directory_name(config.job, &exchange));
-        let directory = SessionDirectory::create(path.clone()).map_err(create_error)?;
-        // Open MPI 5 takes the number after the @ as the low 16 bits of its job identifier.
-        let namespace = format!("respare-{}@{generation}", config.job);
-        // The PMIx server starts while old ranks exit. The launcher starts after the barrier in
-        // `Fence::create_for_job`, when every worker listens.
-        let pending_server = match (&config.settings.launcher, config.settings.kind) {
-            (Some(command), _) => bind_proxy_listener(&namespace, worker_index)
-                .map(|listener| PendingServer::Launcher(command, listener)),
-            (None, MpiKind::Pmi) => Ok(PendingServer::Pmi),
-            (None, MpiKind::Pmix) => {
-                let setup = Setup {
-                    library: config.settings.pmix_library.clone(),
-                    namespace: namespace.clone(),
-                    directory: path.clone(),
-                    layout: config.layout,
-                    worker_index,
-                };
-                StartingPmixServer::spawn(&setup).await.map(PendingServer::Pmix)
-            }
-            (None, MpiKind::None) => panic!("a program without MPI has no process manager"),
-        };
-        let pending_server = pending_server.map_err(classify_error)?;
-        let session = Arc::new(Session {
+        let directory = GenerationDirectory::create(path.clone()).map_err(create_error)?;
+        let context = Arc::new(GenerationContext {
             layout: config.layout,
             is_oversubscribed: config.is_oversubscribed,
-            fence: Fence::create_for_job(config.job, &config.ram_directory, &exchange)
-                .await
-                .map_err(create_crash)?,
+            fence: Fence::new(config.job, config.ram_directory),
             exchange,
             directory: path,
-            namespace,
-            connected_ranks: Mutex::default(),
+            // Open MPI 5 takes the number after the @ as the low 16 bits of its job identifier.
+            namespace: format!("respare-{}@{generation}", config.job),
+            connected_ranks: Default::default(),
+            is_closed: false.into(),
             on_failure: Box::new(on_failure),
         });
         let mut tasks = JoinSet::new();
-        let server = match pending_server {
-            PendingServer::Pmi => PmiServer::start(&session, &mut tasks).map(Server::Pmi),
-            PendingServer::Pmix(server) => {
-                server.wait_until_ready(&session, &mut tasks).await.map(Server::Pmix)
+        let exclude_old_ranks = context.fence.exclude_old_ranks(&context.exchange);
+        let server = if let Some(command) = &settings.launcher {
+            // The launcher starts after the barrier, when every worker listens.
+            let listener =
+                bind_proxy_listener(&context.namespace, worker_index).map_err(create_error)?;
+            exclude_old_ranks.await.map_err(create_crash)?;
+            let proxies = Proxies::start(&context, command, listener, &mut tasks).await;
+            Server::Launcher(proxies.map_err(|error| match is_disconnection(&error) {
+                true => create_crash(error),
+                false => create_error(error),
+            })?)
+        } else {
+            let pmi =
+                (settings.kind != MpiKind::Pmix).then(|| PmiServer::start(&context, &mut tasks));
+            let pmix = (settings.kind != MpiKind::Pmi)
+                .then(|| PmixServer::start(&context, &settings, &mut tasks));
+            let pmi = pmi.transpose().map_err(create_error)?;
+            let pmix = pmix.transpose().map_err(create_error)?;
+            if settings.is_required() {
+                exclude_old_ranks.await.map_err(create_crash)?;
             }
-            PendingServer::Launcher(command, listener) => {
-                Proxies::start(&session, command, listener, &mut tasks).await.map(Server::Launcher)
-            }
+            Server::BuiltIn { pmi, pmix }
         };
-        let server = server.map_err(classify_error)?;
-        let must_yield = config.is_oversubscribed && config.settings.links_ucx;
-        let libraries =
-            [MARKER_LIBRARY].into_iter().chain(must_yield.then_some(environment::YIELD_LIBRARY));
+        let yield_library = config.is_oversubscribed.then_some(environment::YIELD_LIBRARY);
+        let libraries = [MARKER_LIBRARY].into_iter().chain(yield_library);
         let preload_libraries = libraries
             .map(PreloadLibrary::create)
             .collect::<io::Result<_>>()
             .map_err(create_error)?;
-        Ok(Self { session, server, preload_libraries, _tasks: tasks, _directory: directory })
+        let context = context.clone();
+        Ok(Self {
+            context,
+            settings,
+            server,
+            preload_libraries,
+            _tasks: tasks,
+            _directory: directory,
+        })
+    }
+
+    /// Returns whether the local ranks have begun to compute without MPI.
+    pub fn is_unused(&self) -> bool {
+        self.context.is_closed.load(Ordering::Relaxed)
     }
 
     /// Adds the environment and the inherited file descriptors of the local `rank`, once per rank.
     pub fn configure_rank(&mut self, rank: Rank, command: &mut Command) {
         environment::remove_launcher_variables(command);
-        environment::configure_libraries(&self.session, command);
+        environment::configure_libraries(&self.context, command);
         match &mut self.server {
-            Server::Pmi(server) => server.configure_rank(&self.session, rank, command),
-            Server::Pmix(server) => server.configure_rank(&self.session, rank, command),
+            Server::BuiltIn { pmi, pmix } => {
+                if pmi.is_some() && pmix.is_some() {
+                    // MPICH 5 aborts if it finds both. A build without PMI-1 falls back to PMIx.
+                    command.env("MPIR_CVAR_PMI_VERSION", "1");
+                }
+                if let Some(server) = pmi {
+                    server.configure_rank(&self.context, rank, command);
+                }
+                if let Some(server) = pmix {
+                    server.configure_rank(&self.context, rank, command);
+                }
+            }
             Server::Launcher(proxies) => proxies.configure_rank(rank, command),
         }
-        command.env(MARKER_DIRECTORY_VARIABLE, self.session.directory.join(MARKER_DIRECTORY));
+        command.env(MARKER_DIRECTORY_VARIABLE, self.context.directory.join(MARKER_DIRECTORY));
         self.preload_libraries.iter().for_each(|library| library.add_to_command(command));
     }
 
     /// Records the process that was started for a local rank, before the runtime runs again.
     pub fn add_rank_process(&self, pid: u32) {
-        self.session.fence.add_rank_process(pid);
+        self.context.fence.add_rank_process(pid);
     }
 
     /// Checks that every local rank has joined this job's `MPI_COMM_WORLD`, and that nobody else
     /// has. Call it when all of them compute: an MPI that ignores its process manager silently runs
     /// one job per rank.
     pub fn verify_world(&self) -> Result<(), RankFailure> {
-        let session = &*self.session;
-        session.guard_ranks(false).map_err(|description| session.create_crash(description))?;
-        let kind = match self.server {
-            Server::Pmi(_) => MpiKind::Pmi,
-            Server::Pmix(_) => MpiKind::Pmix,
-            Server::Launcher(_) => {
-                let mut pids = session.fence.list_rank_processes().into_iter();
-                let result =
-                    pids.try_for_each(|pid| record_mapped_segments(&session.directory, pid));
-                let describe = |error| format!("cannot record its shared memory: {error}");
-                return result.map_err(|error| session.create_crash(describe(error)));
-            }
-        };
-        let connected_ranks = session.connected_ranks.lock().unwrap();
-        match session.get_local_ranks().find(|rank| !connected_ranks.contains(rank)) {
+        let context = &*self.context;
+        if !self.settings.is_required() && context.connected_ranks.lock().unwrap().is_empty() {
+            context.is_closed.store(true, Ordering::Relaxed);
+            return Ok(());
+        }
+        context.guard_ranks(false).map_err(|description| context.create_crash(description))?;
+        if let Server::Launcher(_) = self.server {
+            let result =
+                record_mapped_segments(&context.directory, &context.fence.list_mapped_files());
+            let describe = |error| format!("cannot record its shared memory: {error}");
+            return result.map_err(|error| context.create_crash(describe(error)));
+        }
+        let connected_ranks = context.connected_ranks.lock().unwrap();
+        match context.get_local_ranks().find(|rank| !connected_ranks.contains(rank)) {
             None => Ok(()),
             Some(rank) => Err(RankFailure {
                 rank: Rank(rank),
                 kind: RankFailureKind::Errored,
                 description: format!(
-                    "has not joined the MPI job of {} ranks through {kind}; call MPI_Init before \
-                     the first checkpoint, and use --mpi pmi for the MPICH family or --mpi pmix \
-                     for Open MPI",
-                    session.layout.rank_count
+                    "has not joined the MPI job of {} ranks with --mpi {}; call MPI_Init before the \
+                     first checkpoint, and omit --mpi",
+                    context.layout.rank_count, self.settings.kind
                 ),
             }),
         }

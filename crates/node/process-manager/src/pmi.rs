@@ -13,8 +13,8 @@ use tokio::sync::Barrier;
 use tokio::task::JoinSet;
 
 use crate::cleanup::{get_segment_name, record_segment};
+use crate::context::GenerationContext;
 use crate::inheritance::inherit_descriptor;
-use crate::session::Session;
 
 /// The limits that MPICH's own process manager announces.
 const LIMITS: &str = "kvsname_max=256 keylen_max=64 vallen_max=1024";
@@ -25,7 +25,7 @@ pub(crate) struct PmiServer {
 }
 
 struct Node {
-    session: Arc<Session>,
+    context: Arc<GenerationContext>,
     store: Mutex<Store>,
     local_barrier: Barrier,
 }
@@ -39,23 +39,18 @@ struct Store {
 }
 
 impl PmiServer {
-    pub fn start(session: &Arc<Session>, tasks: &mut JoinSet<()>) -> io::Result<Self> {
-        let layout = session.layout;
+    pub fn start(context: &Arc<GenerationContext>, tasks: &mut JoinSet<()>) -> io::Result<Self> {
+        let layout = context.layout;
         let mapping =
             format!("(vector,(0,{},{}))", layout.get_worker_count(), layout.ranks_per_node);
         let values = HashMap::from([("PMI_process_mapping".to_owned(), mapping)]);
         let node = Arc::new(Node {
-            session: session.clone(),
+            context: context.clone(),
             store: Mutex::new(Store { values, ..Store::default() }),
-            local_barrier: Barrier::new(session.get_local_ranks().len()),
+            local_barrier: Barrier::new(context.get_local_ranks().len()),
         });
-        let world_id = hash_namespace(&session.namespace);
-        for prefix in ["mpich_shm", "mpich_vci"] {
-            let name = format!("{prefix}_{world_id:x}_{}", session.exchange.get_worker_index());
-            record_segment(&session.directory, &name)?;
-        }
         let mut rank_sockets = HashMap::new();
-        for rank in session.get_local_ranks().map(Rank) {
+        for rank in context.get_local_ranks().map(Rank) {
             let (server_socket, rank_socket) = std::os::unix::net::UnixStream::pair()?;
             server_socket.set_nonblocking(true)?;
             let (node, stream) = (node.clone(), UnixStream::from_std(server_socket)?);
@@ -66,14 +61,19 @@ impl PmiServer {
         Ok(Self { rank_sockets })
     }
 
-    pub fn configure_rank(&mut self, session: &Session, rank: Rank, command: &mut Command) {
+    pub fn configure_rank(
+        &mut self,
+        context: &GenerationContext,
+        rank: Rank,
+        command: &mut Command,
+    ) {
         let socket = self.rank_sockets.remove(&rank).expect("each local rank is configured once");
         let descriptor = inherit_descriptor(command, socket);
-        let local_ranks = session.get_local_ranks();
+        let local_ranks = context.get_local_ranks();
         command
             .env("PMI_FD", descriptor.to_string())
             .env("PMI_RANK", rank.to_string())
-            .env("PMI_SIZE", session.layout.rank_count.to_string())
+            .env("PMI_SIZE", context.layout.rank_count.to_string())
             .env("MPI_LOCALRANKID", (rank.0 - local_ranks.start).to_string())
             .env("MPI_LOCALNRANKS", local_ranks.len().to_string());
     }
@@ -121,16 +121,18 @@ impl Node {
     }
 
     async fn execute_command(&self, rank: Rank, line: &str) -> Option<String> {
-        let session = &*self.session;
+        let context = &*self.context;
         Some(match get_field(line, "cmd") {
             "init" if get_field(line, "pmi_version") == "1" => {
-                session.record_connection(rank);
+                context.record_connection(rank);
+                context.admit_rank(rank).await;
+                self.record_mpich_segments();
                 "response_to_init rc=0 pmi_version=1 pmi_subversion=1".to_owned()
             }
             "get_maxes" => format!("maxes rc=0 {LIMITS}"),
             "get_appnum" => "appnum rc=0 appnum=0".to_owned(),
-            "get_my_kvsname" => format!("my_kvsname rc=0 kvsname={}", session.namespace),
-            "get_universe_size" => format!("universe_size rc=0 size={}", session.layout.rank_count),
+            "get_my_kvsname" => format!("my_kvsname rc=0 kvsname={}", context.namespace),
+            "get_universe_size" => format!("universe_size rc=0 size={}", context.layout.rank_count),
             "put" => {
                 self.put_value(get_field(line, "key"), get_last_field(line, "value"));
                 "put_result rc=0 msg=success".to_owned()
@@ -146,7 +148,7 @@ impl Node {
             "finalize" => "finalize_ack rc=0".to_owned(),
             "abort" => {
                 let error_code = get_field(line, "exitcode").parse().unwrap_or(1);
-                session.report_abort(rank, error_code, get_last_field(line, "message"));
+                context.report_abort(rank, error_code, get_last_field(line, "message"));
                 return None;
             }
             _ => {
@@ -154,17 +156,30 @@ impl Node {
                     "sent the unsupported PMI request {line:?}; respare serves PMI-1 without \
                      MPI_Comm_spawn and the name service"
                 );
-                session.report_error(rank, description);
+                context.report_error(rank, description);
                 return None;
             }
         })
     }
 
-    fn put_value(&self, key: &str, value: &str) {
-        if let Some(name) = parse_segment_name(value)
-            && let Err(error) = record_segment(&self.session.directory, &name)
-        {
+    /// Records the segments of MPICH 5, whose names derive from the namespace.
+    fn record_mpich_segments(&self) {
+        let world_id = hash_namespace(&self.context.namespace);
+        let worker_index = self.context.exchange.get_worker_index();
+        for prefix in ["mpich_shm", "mpich_vci"] {
+            self.record_segment(&format!("{prefix}_{world_id:x}_{worker_index}"));
+        }
+    }
+
+    fn record_segment(&self, name: &str) {
+        if let Err(error) = record_segment(&self.context.directory, name) {
             tracing::warn!("cannot record the shared memory segment {name}: {error}");
+        }
+    }
+
+    fn put_value(&self, key: &str, value: &str) {
+        if let Some(name) = parse_segment_name(value) {
+            self.record_segment(&name);
         }
         let mut store = self.store.lock().unwrap();
         store.unshared_puts.extend([key, " ", value, "\n"]);
@@ -179,7 +194,7 @@ impl Node {
                 store.barrier_count += 1;
                 (store.barrier_count - 1, std::mem::take(&mut store.unshared_puts))
             };
-            for puts in self.session.run_barrier(barrier_index, puts.into_bytes()).await {
+            for puts in self.context.run_barrier(barrier_index, puts.into_bytes()).await {
                 let puts = String::from_utf8_lossy(&puts);
                 let pairs = puts.lines().filter_map(|line| line.split_once(' '));
                 let mut store = self.store.lock().unwrap();

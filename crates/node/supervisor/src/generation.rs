@@ -83,9 +83,8 @@ impl Worker {
         self.replaced_processes = previous.replaced_processes;
         self.watchdog.is_stalled = previous.watchdog.is_stalled;
         // A start from the beginning repeats the initialization, which can write output.
-        let can_keep_processes = self.plan.resume.is_some()
-            && !self.context.config.mpi.is_enabled()
-            && !self.context.config.is_single_stepping;
+        let can_keep_processes =
+            self.plan.resume.is_some() && !self.context.config.is_single_stepping;
         for (rank, old_rank) in self.ranks.iter_mut().zip(previous.ranks) {
             let is_running = matches!(
                 old_rank.stage,
@@ -95,7 +94,9 @@ impl Worker {
             let Some(process) = old_rank.process else { continue };
             let session = process.session.as_ref();
             let is_capable = session.is_some_and(|session| session.can_roll_back_in_place);
-            if can_keep_processes && is_running && is_capable {
+            let manager = process.process_manager.as_ref();
+            let is_without_mpi = manager.is_none_or(|manager| manager.borrow().is_unused());
+            if can_keep_processes && is_running && is_capable && is_without_mpi {
                 process.start_generation(&self.plan);
                 rank.stage = Stage::RollingBack;
                 rank.process = Some(process);

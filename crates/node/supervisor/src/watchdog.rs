@@ -162,7 +162,12 @@ impl Worker {
         });
         let was_stalled = std::mem::replace(&mut self.watchdog.is_stalled, is_stalled);
         if is_stalled {
-            if self.context.config.mpi.is_enabled() {
+            if self.context.config.mpi.is_enabled()
+                && !self
+                    .process_manager
+                    .as_ref()
+                    .is_some_and(|manager| manager.borrow().is_unused())
+            {
                 self.peer_worker_indexes.extend(self.exchange.get_neighbor_indexes());
             }
             let peer_count = self.peer_worker_indexes.len();
@@ -180,7 +185,6 @@ impl Worker {
 
 /// Returns whether a signal has stopped `pid`. A stop by a debugger has another state letter.
 fn is_process_stopped(pid: u32) -> bool {
-    let status = std::fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
-    // The state follows the command name, which can contain any character.
-    status.rsplit(|&byte| byte == b')').next().is_some_and(|fields| fields.starts_with(b" T"))
+    let status = procfs::process::Process::new(pid as i32).and_then(|process| process.stat());
+    status.is_ok_and(|status| status.state == 'T')
 }

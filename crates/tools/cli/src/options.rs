@@ -76,7 +76,7 @@ pub struct JobOptions {
     /// How often each node verifies its saved shard.
     #[arg(long, value_name = "D", default_value = "60s", value_parser = parse_duration)]
     pub scrub_interval: Duration,
-    /// `none`, `pmi` (MPICH family) or `pmix` (Open MPI) [default: detected from the program].
+    /// `auto`, `none`, `pmi` (MPICH family) or `pmix` (Open MPI) [default: auto].
     #[arg(long, value_name = "KIND")]
     pub mpi: Option<MpiKind>,
     /// A shell command that starts the ranks of each generation, for an MPI that needs its launcher.

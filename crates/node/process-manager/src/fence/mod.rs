@@ -4,7 +4,7 @@
 //! and a new rank can listen on the same port. MPI does not promise that a transport checks who
 //! connects. Two rules leave no old rank that can connect:
 //!
-//! 1. No rank starts before every worker has killed the old ranks on its host, including those of
+//! 1. No rank proceeds in `MPI_Init` before every worker has killed the old ranks on its host, including those of
 //!    fenced agents.
 //! 2. The listening sockets of ranks drop connection requests from all other hosts.
 
@@ -17,7 +17,7 @@ use std::io;
 use std::net::IpAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -26,13 +26,14 @@ use respare_types::{Generation, Incarnation, JobId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, geteuid};
 use socket2::{SockAddr, Socket};
+use tokio::sync::OnceCell;
 
-use crate::cleanup::remove_session_directory;
+use crate::cleanup::remove_generation_directory;
 
 /// Bounds the wait for a killed rank that is stuck in the kernel. It cannot send any more.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Returns the name of the session directory of this worker.
+/// Returns the name of the directory of this worker.
 pub(crate) fn format_directory_name(job: JobId, exchange: &Exchange) -> String {
     format!("mpi-{job}-{}-{}", get_local_incarnation(exchange), exchange.get_generation())
 }
@@ -71,27 +72,36 @@ fn remove_old_ranks(job: JobId, ram_directory: &Path, exchange: &Exchange) -> Ve
             && !other_workers.contains(&incarnation)
         {
             handles.extend(processes::kill_recorded_processes(&entry.path()));
-            remove_session_directory(&entry.path());
+            remove_generation_directory(&entry.path());
         }
     }
     handles
 }
 
 pub(crate) struct Fence {
-    /// The addresses of the hosts of this generation. `None` if all nodes use the loopback network.
-    host_addresses: Option<BTreeSet<IpAddr>>,
+    job: JobId,
+    ram_directory: PathBuf,
+    /// The addresses of the hosts of this generation, once all workers have applied rule 1. `None`
+    /// if all nodes use the loopback network.
+    host_addresses: OnceCell<Option<BTreeSet<IpAddr>>>,
     /// The socket cookies of the listeners that have a filter.
     filtered_listeners: Mutex<HashSet<u64>>,
     rank_pids: Mutex<Vec<Pid>>,
 }
 
 impl Fence {
-    /// Applies rule 1 and waits until all workers have applied it.
-    pub async fn create_for_job(
-        job: JobId,
-        ram_directory: &Path,
-        exchange: &Exchange,
-    ) -> io::Result<Self> {
+    pub fn new(job: JobId, ram_directory: PathBuf) -> Self {
+        let (host_addresses, filtered_listeners, rank_pids) = Default::default();
+        Self { job, ram_directory, host_addresses, filtered_listeners, rank_pids }
+    }
+
+    /// Applies rule 1, once, and waits until all workers have applied it.
+    pub async fn exclude_old_ranks(&self, exchange: &Exchange) -> io::Result<()> {
+        self.host_addresses.get_or_try_init(|| self.run_start_barrier(exchange)).await.map(drop)
+    }
+
+    async fn run_start_barrier(&self, exchange: &Exchange) -> io::Result<Option<BTreeSet<IpAddr>>> {
+        let (job, ram_directory) = (self.job, &self.ram_directory);
         // New ranks need the memory, ports and device contexts of the old ones.
         let exits = processes::wait_for_exits(remove_old_ranks(job, ram_directory, exchange));
         tokio::time::timeout(EXIT_TIMEOUT, exits).await.unwrap_or(Ok(()))?;
@@ -104,19 +114,19 @@ impl Fence {
             let addresses: Vec<IpAddr> = postcard::from_bytes(&data).map_err(io::Error::other)?;
             host_addresses.extend(addresses);
         }
-        let host_addresses = (!is_local).then_some(host_addresses);
-        Ok(Self {
-            host_addresses,
-            filtered_listeners: Mutex::default(),
-            rank_pids: Mutex::default(),
-        })
+        Ok((!is_local).then_some(host_addresses))
     }
 
     pub fn add_rank_process(&self, pid: u32) {
         self.rank_pids.lock().unwrap().extend(Pid::from_raw(pid as i32));
     }
 
-    pub fn list_rank_processes(&self) -> Vec<Pid> {
+    /// Returns the files that the local ranks and their descendants map.
+    pub fn list_mapped_files(&self) -> Vec<PathBuf> {
+        self.list_rank_processes().into_iter().flat_map(processes::list_mapped_files).collect()
+    }
+
+    fn list_rank_processes(&self) -> Vec<Pid> {
         processes::add_descendants(self.rank_pids.lock().unwrap().clone())
     }
 
@@ -127,7 +137,7 @@ impl Fence {
     pub fn guard_ranks(&self, directory: &Path, is_before_exchange: bool) -> io::Result<bool> {
         let pids = self.list_rank_processes();
         processes::record_processes(directory, &pids)?;
-        let Some(host_addresses) = &self.host_addresses else { return Ok(false) };
+        let Some(Some(host_addresses)) = self.host_addresses.get() else { return Ok(false) };
         let program = filter::build_filter(host_addresses);
         let mut has_foreign_connection = false;
         for pid in pids {

@@ -3,9 +3,9 @@
 use std::fs;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use procfs::process::{FDTarget, MMapPath, Process};
 use rustix::io::Errno;
 use rustix::process::{
     Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open, pidfd_send_signal,
@@ -19,25 +19,34 @@ fn parse_pid(text: &str) -> Option<Pid> {
     Pid::from_raw(text.parse().ok()?)
 }
 
+fn open_process(pid: Pid) -> Option<Process> {
+    Process::new(pid.as_raw_pid()).ok()
+}
+
 /// Returns `pids` and their descendants, such as the program behind a wrapper script.
 pub(super) fn add_descendants(mut pids: Vec<Pid>) -> Vec<Pid> {
     let mut index = 0;
-    while let Some(pid) = pids.get(index) {
-        for task in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
-            let children = fs::read_to_string(task.path().join("children")).unwrap_or_default();
-            pids.extend(children.split_whitespace().filter_map(parse_pid));
-        }
+    while let Some(&pid) = pids.get(index) {
+        let tasks = open_process(pid).and_then(|process| process.tasks().ok());
+        let children = tasks.into_iter().flatten().flatten().flat_map(|task| task.children());
+        pids.extend(children.flatten().filter_map(|child| Pid::from_raw(child as i32)));
         index += 1;
     }
     pids
 }
 
+/// Returns the files that `pid` maps, or none if it has exited.
+pub(super) fn list_mapped_files(pid: Pid) -> impl Iterator<Item = PathBuf> {
+    let mappings = open_process(pid).and_then(|process| process.maps().ok());
+    mappings.into_iter().flatten().filter_map(|mapping| match mapping.pathname {
+        MMapPath::Path(path) => Some(path),
+        _ => None,
+    })
+}
+
 /// Returns `PID START_TIME`, which identifies a process even after its pid is reused.
 fn read_identity(pid: Pid) -> Option<String> {
-    let status = fs::read(format!("/proc/{pid}/stat")).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    // The start time is field 22 of proc_pid_stat(5); field 2 is a name in parentheses.
-    Some(format!("{pid} {}", status.rsplit_once(')')?.1.split_whitespace().nth(19)?))
+    Some(format!("{pid} {}", open_process(pid)?.stat().ok()?.starttime))
 }
 
 pub(super) fn record_processes(directory: &Path, pids: &[Pid]) -> io::Result<()> {
@@ -77,12 +86,10 @@ pub(super) fn visit_tcp_sockets(
         Err(Errno::SRCH) => return Ok(()),
         result => result?,
     };
-    for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
-        let target = fs::read_link(entry.path()).unwrap_or_default();
-        if target.as_os_str().as_bytes().starts_with(b"socket:")
-            && let Ok(descriptor) = entry.file_name().to_string_lossy().parse()
-        {
-            let socket = match pidfd_getfd(&handle, descriptor, PidfdGetfdFlags::empty()) {
+    let descriptors = open_process(pid).and_then(|process| process.fd().ok());
+    for descriptor in descriptors.into_iter().flatten().flatten() {
+        if let FDTarget::Socket(_) = descriptor.target {
+            let socket = match pidfd_getfd(&handle, descriptor.fd, PidfdGetfdFlags::empty()) {
                 Err(Errno::SRCH | Errno::BADF) => continue,
                 result => Socket::from(result?),
             };

@@ -27,8 +27,8 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::process::Child;
 use tokio::task::JoinSet;
 
+use crate::context::GenerationContext;
 use crate::inheritance::inherit_descriptor;
-use crate::session::Session;
 use crate::{LAUNCHER_PROXY_SUBCOMMAND, environment};
 
 const MAX_DESCRIPTOR_COUNT: usize = 16;
@@ -71,22 +71,22 @@ impl Drop for LauncherProcess {
     }
 }
 
-fn start_launcher(session: &Session, launcher: &str) -> io::Result<LauncherProcess> {
-    let workers = session.exchange.get_workers();
+fn start_launcher(context: &GenerationContext, launcher: &str) -> io::Result<LauncherProcess> {
+    let workers = context.exchange.get_workers();
     let hosts: Vec<_> = workers.iter().map(|peer| peer.address.ip().to_string()).collect();
-    let ranks_per_node = session.layout.ranks_per_node;
+    let ranks_per_node = context.layout.ranks_per_node;
     let get_host_line = |rank| format!("{}\n", hosts[(rank / ranks_per_node) as usize]);
-    let host_file = session.directory.join("hosts");
+    let host_file = context.directory.join("hosts");
     std::fs::write(
         &host_file,
-        (0..session.layout.rank_count).map(get_host_line).collect::<String>(),
+        (0..context.layout.rank_count).map(get_host_line).collect::<String>(),
     )?;
     let mut command = Command::new("sh");
     command
         .args(["-c", &format!("exec env {} \"$@\"", launcher.trim()), "--mpi-launcher"])
         .arg(std::env::current_exe()?)
-        .args([LAUNCHER_PROXY_SUBCOMMAND, &session.namespace, &ranks_per_node.to_string()])
-        .env("RESPARE_RANK_COUNT", session.layout.rank_count.to_string())
+        .args([LAUNCHER_PROXY_SUBCOMMAND, &context.namespace, &ranks_per_node.to_string()])
+        .env("RESPARE_RANK_COUNT", context.layout.rank_count.to_string())
         .env("RESPARE_RANKS_PER_NODE", ranks_per_node.to_string())
         .env("RESPARE_HOSTS", hosts.join(","))
         .env("RESPARE_HOST_FILE", host_file)
@@ -96,13 +96,17 @@ fn start_launcher(session: &Session, launcher: &str) -> io::Result<LauncherProce
     tokio::process::Command::from(command).spawn().map(LauncherProcess)
 }
 
-async fn watch_launcher(session: &Session, mut process: LauncherProcess, is_started: &AtomicBool) {
+async fn watch_launcher(
+    context: &GenerationContext,
+    mut process: LauncherProcess,
+    is_started: &AtomicBool,
+) {
     let Ok(status) = process.0.wait().await else { return };
     let description = format!("lost --mpi-launcher, which ended with {status}");
     match status.code() {
-        None => session.report_crash(description),
+        None => context.report_crash(description),
         Some(0) if is_started.load(Ordering::Relaxed) => {}
-        Some(_) => session.report_error(Rank(0), description),
+        Some(_) => context.report_error(Rank(0), description),
     }
 }
 
@@ -128,18 +132,18 @@ pub(crate) struct Proxies {
 impl Proxies {
     /// Runs `launcher` if this is worker 0, and waits for the proxies of the local ranks.
     pub async fn start(
-        session: &Arc<Session>,
+        context: &Arc<GenerationContext>,
         launcher: &str,
         listener: UnixListener,
         tasks: &mut JoinSet<()>,
     ) -> io::Result<Self> {
         let is_started = Arc::new(AtomicBool::new(false));
-        if session.exchange.get_worker_index() == 0 {
-            let process = start_launcher(session, launcher)?;
-            let (session, is_started) = (session.clone(), is_started.clone());
-            tasks.spawn(async move { watch_launcher(&session, process, &is_started).await });
+        if context.exchange.get_worker_index() == 0 {
+            let process = start_launcher(context, launcher)?;
+            let (context, is_started) = (context.clone(), is_started.clone());
+            tasks.spawn(async move { watch_launcher(&context, process, &is_started).await });
         }
-        let local_ranks = session.get_local_ranks();
+        let local_ranks = context.get_local_ranks();
         let mut proxies = Self { handovers: HashMap::new(), streams: Vec::new() };
         while proxies.handovers.len() < local_ranks.len() {
             let (mut stream, _) = listener.accept().await?;

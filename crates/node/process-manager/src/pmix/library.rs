@@ -1,10 +1,10 @@
-//! The server side of libpmix 4.1 or later, loaded at run time.
+//! The server side of libpmix 3.2 or later, loaded at run time.
 //!
 //! The declarations follow `pmix_server.h` and `pmix_common.h`, whose ABI the PMIx Standard fixes.
-//! `pmix_info_t` stays opaque, because libpmix builds the arrays. The server process ends with its
-//! generation, so nothing that libpmix allocates here is freed.
+//! The server process ends with its generation, so nothing that libpmix allocates here is freed.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::ptr::{self, null_mut};
 use std::slice;
@@ -13,7 +13,6 @@ use std::sync::OnceLock;
 use libloading::os::unix::{Library as SharedObject, RTLD_GLOBAL, RTLD_NOW};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::Environment;
 use crate::detection::PMIX_LIBRARY_VARIABLE;
 
 type Status = c_int;
@@ -28,6 +27,15 @@ const RANK_WILDCARD: u32 = u32::MAX - 1;
 struct Process {
     namespace: [u8; 256],
     rank: u32,
+}
+
+/// `pmix_info_t`.
+#[repr(C)]
+struct Info {
+    key: [u8; 512],
+    flags: u32,
+    /// `pmix_value_t`: a type code and a union of 24 bytes.
+    value: [u64; 4],
 }
 
 #[repr(C)]
@@ -146,7 +154,7 @@ macro_rules! call {
     ($library:expr, $name:ident($($argument:expr => $type:ty),*) -> $result:ty) => {
         $library.0
             .get::<unsafe extern "C" fn($($type),*) -> $result>(stringify!($name).as_bytes())
-            .map_err(|error| format!("{error}; respare needs libpmix 4.1 or later"))
+            .map_err(|error| format!("{error}; respare needs libpmix 3.2 or later"))
             .map(|function| function($($argument),*))
     };
     ($library:expr, $name:ident($($argument:expr => $type:ty),*)) => {
@@ -184,33 +192,33 @@ impl Library {
     }
 
     fn build_array(&self, attributes: &[(&str, Attribute)]) -> Result<DataArray, String> {
-        let mut array = DataArray { element_type: 0, length: 0, elements: null_mut() };
-        // SAFETY: the signatures are those of pmix.h. Each value has the C type that its type code
-        // names, and libpmix copies it before the call returns.
-        unsafe {
-            let list = call!(self, PMIx_Info_list_start() -> Pointer)?;
-            for (key, attribute) in attributes {
-                let text;
-                let key = create_c_string(key)?;
-                let (value, type_code): (*const c_void, u16) = match attribute {
-                    Attribute::Bool(value) => (ptr::from_ref(value).cast(), 1),
-                    Attribute::Text(value) => {
-                        text = create_c_string(value)?;
-                        (text.as_ptr().cast(), 3)
-                    }
-                    Attribute::U32(value) => (ptr::from_ref(value).cast(), 14),
-                    Attribute::Rank(value) => (ptr::from_ref(value).cast(), 40),
-                    Attribute::Map(map) => (map.0.cast(), 49),
-                };
-                call!(self, PMIx_Info_list_add(
-                    list => Pointer, key.as_ptr() => *const c_char, value => *const c_void,
-                    type_code => u16
-                ))?;
+        let infos = attributes.iter().map(|(key, attribute)| self.create_info(key, attribute));
+        let infos = infos.collect::<Result<Vec<_>, _>>()?.leak();
+        Ok(DataArray { element_type: 24, length: infos.len(), elements: infos.as_mut_ptr().cast() })
+    }
+
+    fn create_info(&self, key: &str, attribute: &Attribute) -> Result<Info, String> {
+        let mut info = Info { key: [0; _], flags: 0, value: [0; _] };
+        info.key[..511][..key.len()].copy_from_slice(key.as_bytes());
+        let text;
+        let (data, type_code): (*const c_void, u16) = match attribute {
+            Attribute::Bool(value) => (ptr::from_ref(value).cast(), 1),
+            Attribute::Text(value) => {
+                text = create_c_string(value)?;
+                (text.as_ptr().cast(), 3)
             }
-            call!(self, PMIx_Info_list_convert(list => Pointer, &mut array => *mut DataArray))?;
-            call!(self, PMIx_Info_list_release(list => Pointer) -> ())?;
+            Attribute::U32(value) => (ptr::from_ref(value).cast(), 14),
+            Attribute::Rank(value) => (ptr::from_ref(value).cast(), 40),
+            Attribute::Map(map) => (map.0.cast(), 49),
+        };
+        let value: Pointer = info.value.as_mut_ptr().cast();
+        // SAFETY: the signature is that of pmix.h, under the names since and before version 4.1.1.
+        // `data` has the C type that `type_code` names, and libpmix copies it.
+        unsafe {
+            call!(self, PMIx_Value_load(value => Pointer, data => *const c_void, type_code => u16) -> ())
+                .or_else(|_| call!(self, pmix_value_load(value => Pointer, data => *const c_void, type_code => u16) -> ()))?;
         }
-        Ok(array)
+        Ok(info)
     }
 
     pub fn initialize_server(
@@ -272,32 +280,37 @@ impl Library {
         }
     }
 
-    /// Admits `rank` and returns the variables with which it finds this server.
-    pub fn register_client(&self, namespace: &str, rank: u32) -> Result<Environment, String> {
+    pub fn register_client(&self, namespace: &str, rank: u32) -> Result<(), String> {
         let process = create_process(namespace, rank);
         let user = rustix::process::geteuid().as_raw();
         let group = rustix::process::getegid().as_raw();
-        let mut entries: *mut *const c_char = null_mut();
-        let mut environment = Environment::new();
-        // SAFETY: the signatures are those of pmix_server.h. Without a callback the registration
-        // blocks. PMIx_server_setup_fork allocates a null-terminated array of C strings.
+        // SAFETY: the signature is that of pmix_server.h. Without a callback the call blocks.
         unsafe {
             call!(self, PMIx_server_register_client(
                 &process => *const Process, user => libc::uid_t, group => libc::gid_t,
                 null_mut() => Pointer, null_mut() => Pointer, null_mut() => Pointer
-            ))?;
+            ))
+        }
+    }
+
+    /// Returns the TCP address in the environment that libpmix would give to the client `rank`.
+    pub fn get_address(&self, namespace: &str, rank: u32) -> Result<SocketAddr, String> {
+        let process = create_process(namespace, rank);
+        let mut entries: *mut *const c_char = null_mut();
+        // SAFETY: the signature is that of pmix_server.h. The call allocates a null-terminated
+        // array of C strings.
+        unsafe {
             call!(self, PMIx_server_setup_fork(
                 &process => *const Process, &mut entries => *mut *mut *const c_char
             ))?;
             while !entries.is_null() && !(*entries).is_null() {
-                if let Some((name, value)) =
-                    CStr::from_ptr(*entries).to_string_lossy().split_once('=')
-                {
-                    environment.push((name.to_owned(), value.to_owned()));
+                let entry = CStr::from_ptr(*entries).to_string_lossy();
+                if let Some((_, address)) = entry.split_once(";tcp4://") {
+                    return address.parse().map_err(|error| format!("{error} in {entry}"));
                 }
                 entries = entries.add(1);
             }
         }
-        Ok(environment)
+        Err("libpmix does not listen on an IPv4 address".to_owned())
     }
 }

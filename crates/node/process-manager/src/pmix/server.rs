@@ -1,39 +1,42 @@
 //! The process that hosts libpmix for one node and one generation.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Mutex;
 
 use respare_net::frame::{read_frame, write_frame};
 use respare_types::Rank;
-use tokio::net::UnixStream;
+use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::sync::mpsc;
 
 use super::library::{Attribute, Library, Upcall};
-use super::{Environment, Notification, Setup, SetupResult};
+use super::{Notification, SERVER_NAMESPACE, Setup, SetupResult};
+use crate::context::is_disconnection;
 
 /// Serves the agent on standard input until the agent closes it, then exits the process.
 pub fn run_pmix_server() -> ! {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build();
     let Err(error) = runtime.and_then(|runtime| runtime.block_on(serve_agent()));
-    let is_closed = matches!(
-        error.kind(),
-        io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe
-    );
+    let is_closed = is_disconnection(&error);
     if !is_closed {
         eprintln!("respare: the PMIx server failed: {error}");
     }
     std::process::exit(i32::from(!is_closed))
 }
 
-async fn serve_agent() -> io::Result<std::convert::Infallible> {
+async fn serve_agent() -> io::Result<Infallible> {
     let mut stream = UnixStream::from_std(io::stdin().as_fd().try_clone_to_owned()?.into())?;
+    let listener = TcpListener::from_std(io::stdout().as_fd().try_clone_to_owned()?.into())?;
+    rustix::stdio::dup2_stdout(io::stderr())?;
     let setup: Setup = read_frame(&mut stream).await?;
     // A rank blocks in each of its upcalls, so the queue holds a few entries per rank at most.
     let (upcall_sender, mut upcalls) = mpsc::unbounded_channel();
-    let result: SetupResult = start_library(&setup, upcall_sender);
-    write_frame(&mut stream, &result).await?;
+    let result = start_library(&setup, upcall_sender);
+    write_frame::<SetupResult>(&mut stream, &result.clone().map(drop)).await?;
+    let Ok(library_address) = result else { return Err(io::ErrorKind::UnexpectedEof.into()) };
     let (mut reader, mut writer) = stream.split();
     let open_fences = Mutex::new(VecDeque::new());
     let forward_upcalls = async {
@@ -62,12 +65,26 @@ async fn serve_agent() -> io::Result<std::convert::Infallible> {
     tokio::select! {
         result = forward_upcalls => result,
         result = complete_fences => result,
+        result = relay_connections(listener, library_address) => result,
+    }
+}
+
+async fn relay_connections(listener: TcpListener, address: SocketAddr) -> io::Result<Infallible> {
+    loop {
+        let (mut rank_stream, _) = listener.accept().await?;
+        let mut library_stream = TcpStream::connect(address).await?;
+        rank_stream.set_nodelay(true)?;
+        library_stream.set_nodelay(true)?;
+        // After an error both streams close, which the rank and libpmix handle.
+        tokio::spawn(async move {
+            tokio::io::copy_bidirectional(&mut rank_stream, &mut library_stream).await
+        });
     }
 }
 
 /// Returns the name under which MPI knows a node. It depends on the worker index alone, so the
 /// grouping of ranks is the same in every generation, also for nodes that share a host.
-fn get_node_name(worker_index: u32) -> String {
+pub(super) fn get_node_name(worker_index: u32) -> String {
     format!("worker{worker_index}")
 }
 
@@ -75,10 +92,11 @@ fn join_values(values: impl Iterator<Item = impl ToString>, separator: &str) -> 
     values.map(|value| value.to_string()).collect::<Vec<_>>().join(separator)
 }
 
+/// Returns the address on which libpmix listens.
 fn start_library(
     setup: &Setup,
     upcalls: mpsc::UnboundedSender<Upcall>,
-) -> Result<Vec<Environment>, String> {
+) -> Result<SocketAddr, String> {
     use Attribute::{Rank, Text, U32};
     let Setup { layout, worker_index, namespace, .. } = setup;
     let directory = setup.directory.to_string_lossy().into_owned();
@@ -86,6 +104,8 @@ fn start_library(
     library.initialize_server(
         upcalls,
         &[
+            ("pmix.srv.nspace", Text(SERVER_NAMESPACE.to_owned())),
+            ("pmix.srv.rank", Rank(0)),
             ("pmix.srvr.tmpdir", Text(directory.clone())),
             ("pmix.sys.tmpdir", Text(directory.clone())),
             ("pmix.hname", Text(get_node_name(*worker_index))),
@@ -116,5 +136,6 @@ fn start_library(
         ("pmix.tdir.rmclean", Attribute::Bool(true)),
     ];
     library.register_namespace(namespace, local_ranks.len(), &attributes)?;
-    local_ranks.map(|rank| library.register_client(namespace, rank)).collect()
+    local_ranks.clone().try_for_each(|rank| library.register_client(namespace, rank))?;
+    library.get_address(namespace, local_ranks.start)
 }

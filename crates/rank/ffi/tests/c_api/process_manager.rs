@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use respare_driver::{JobCommand, Rank, Signal, list_published_files};
+use respare_driver::{JobCommand, Mpi, Rank, Signal, list_published_files};
 
 use crate::support::{
     Family, TIMEOUT, Workspace, check_failure, test_both_families, wait_for_recovery,
@@ -75,7 +75,22 @@ fn wrong_kind_fails_the_job(family: Family) -> Result<()> {
 
     // Behind a wrapper the library is unknown, and each rank starts as a world of one.
     command.program.insert(0, "env".into());
-    check_failure(&command.run(TIMEOUT)?, 1, "MPI_COMM_WORLD has this process as rank 0 of 1")
+    let result = command.with_option("--mpi", "none").run(TIMEOUT)?;
+    check_failure(&result, 1, "MPI_COMM_WORLD has this process as rank 0 of 1")
+}
+
+#[test]
+fn every_mpi_runs_behind_a_wrapper_without_an_option() -> Result<()> {
+    for mpi in Mpi::ALL {
+        let workspace = Workspace::create()?;
+        let program = workspace.compile_with_mpi(mpi, "reductions.c")?;
+        let reference = workspace.create_job(&program, 3)?.with_option("--ranks-per-node", 2);
+        let mut command = reference.clone();
+        command.program = vec![workspace.write_script(r#""$1"; exit"#)?.into(), program.into()];
+        let reference = reference.with_option("--checkpoint-interval", "never").run(TIMEOUT)?;
+        workspace.run_under_kills(&command)?.check_identical(&reference)?;
+    }
+    Ok(())
 }
 
 fn site_launcher_runs_for_each_generation(family: Family) -> Result<()> {

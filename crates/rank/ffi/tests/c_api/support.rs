@@ -7,7 +7,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use respare_driver::{
-    Event, Job, JobCommand, JobResult, Rank, Signal, get_binary, get_binary_directory,
+    Event, Job, JobCommand, JobResult, Mpi, Rank, Signal, get_binary, get_binary_directory,
 };
 pub use respare_harness::TIMEOUT;
 pub use respare_harness::network::run_command;
@@ -76,10 +76,23 @@ impl Workspace {
         arguments: &[&OsStr],
         source: &str,
     ) -> Result<PathBuf> {
+        self.run_compiler(Command::new(compiler), arguments, source)
+    }
+
+    pub fn compile_with_mpi(&self, mpi: Mpi, source: &str) -> Result<PathBuf> {
+        self.run_compiler(mpi.create_c_compiler(), &[], source)
+    }
+
+    fn run_compiler(
+        &self,
+        mut compiler: Command,
+        arguments: &[&OsStr],
+        source: &str,
+    ) -> Result<PathBuf> {
         let program = self.get_path(source).with_extension("");
         let library_directory = get_binary_directory().display();
         run_command(
-            Command::new(compiler)
+            compiler
                 .current_dir(self.0.path())
                 .args(["-O2", "-I"])
                 .arg(get_repository_path("include"))

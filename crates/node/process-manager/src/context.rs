@@ -1,9 +1,11 @@
 //! The state that the tasks of a process manager share.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use respare_net::exchange::{Bytes, Exchange};
 use respare_types::ranks::{RankFailure, RankFailureKind};
@@ -11,7 +13,13 @@ use respare_types::{Layout, Rank};
 
 use crate::fence::Fence;
 
-pub(crate) struct Session {
+/// Returns whether `error` means that a helper process was killed. Any other error would recur.
+pub(crate) fn is_disconnection(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe)
+}
+
+pub(crate) struct GenerationContext {
     pub layout: Layout,
     pub is_oversubscribed: bool,
     pub exchange: Exchange,
@@ -20,12 +28,28 @@ pub(crate) struct Session {
     pub namespace: String,
     pub fence: Fence,
     pub connected_ranks: Mutex<BTreeSet<u32>>,
+    /// Whether the ranks have begun to compute without MPI.
+    pub is_closed: AtomicBool,
     pub on_failure: Box<dyn Fn(RankFailure) + Send + Sync>,
 }
 
-impl Session {
+impl GenerationContext {
     pub fn get_local_ranks(&self) -> Range<u32> {
         self.layout.get_worker_ranks(self.exchange.get_worker_index())
+    }
+
+    /// Waits until `rank` may proceed in `MPI_Init`. After a failure it reports the failure and
+    /// never returns.
+    pub async fn admit_rank(&self, rank: Rank) {
+        if self.is_closed.load(Ordering::Relaxed) {
+            let description = "called MPI_Init after its first checkpoint call; call it before";
+            self.report_error(rank, description.to_owned());
+        } else if let Err(error) = self.fence.exclude_old_ranks(&self.exchange).await {
+            self.report_crash(format!("cannot start under MPI: {error}"));
+        } else {
+            return;
+        }
+        std::future::pending().await
     }
 
     pub fn record_connection(&self, rank: Rank) {
