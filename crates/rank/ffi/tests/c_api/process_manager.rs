@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use respare_driver::{JobCommand, Mpi, Rank, Signal, list_published_files};
 
 use crate::support::{
@@ -105,4 +105,21 @@ fn site_launcher_runs_for_each_generation(family: Family) -> Result<()> {
 
     let result = command.with_option("--mpi-launcher", "false").run(TIMEOUT)?;
     check_failure(&result, 1, "--mpi-launcher, which ended with exit status: 1")
+}
+
+#[test]
+fn reduction_order_is_constant_and_that_of_mpiexec() -> Result<()> {
+    for mpi in Mpi::ALL {
+        let workspace = Workspace::create()?;
+        let program = workspace.compile_with_mpi(mpi, "reduction_order.c")?;
+        let run_job = |rank_count, ranks_per_node| {
+            let command = workspace.create_job(&program, rank_count)?;
+            let result = command.with_option("--ranks-per-node", ranks_per_node).run(TIMEOUT)?;
+            result.check_success().with_context(|| format!("{mpi:?}")).map(|()| result.stdout)
+        };
+        run_job(5, 3)?;
+        let reference = mpi.create_mpiexec(4).arg(&program).arg("reference").output()?;
+        assert_eq!(str::from_utf8(&run_job(4, 4)?)?, str::from_utf8(&reference.stdout)?, "{mpi:?}");
+    }
+    Ok(())
 }
