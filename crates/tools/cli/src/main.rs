@@ -21,7 +21,7 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::{CommandFactory, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser};
 use respare_types::event::Outcome;
 use tracing_subscriber::EnvFilter;
 
@@ -70,7 +70,8 @@ fn main() -> ExitCode {
         // Reporting a failed write panics if stderr is a terminal that has hung up.
         .log_internal_errors(false)
         .init();
-    let command = Command::parse();
+    let matches = Command::command().get_matches();
+    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     if matches!(command, Command::Cleanup { .. } | Command::PmixServer | Command::MpiProxy { .. }) {
         ignore_stop_signal();
     }
@@ -78,7 +79,10 @@ fn main() -> ExitCode {
         Command::Demo(arguments) => Ok(demo::run_demo(&arguments)),
         Command::Run(arguments) => run::run_job(arguments),
         Command::Agent(arguments) => agent::run_node(arguments),
-        Command::Verify(arguments) => verify::verify_program(&arguments),
+        Command::Verify(arguments) => verify::verify_program(
+            &arguments,
+            matches.subcommand_matches("verify").expect("it was parsed"),
+        ),
         Command::Plan(arguments) => plan::print_plan(&arguments),
         Command::Status(arguments) => monitor::print_status(&arguments),
         Command::Metrics(arguments) => monitor::serve_metrics(&arguments),

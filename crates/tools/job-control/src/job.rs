@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus, Stdio};
+use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -29,6 +29,12 @@ pub struct JobCommand {
     pub program: Vec<OsString>,
     pub environment: Vec<(OsString, OsString)>,
     pub working_directory: Option<PathBuf>,
+    /// The output directory if `options` names none.
+    pub output_directory: Option<PathBuf>,
+    /// The parent of the run's temporary directory [default: `TMPDIR`].
+    pub temporary_directory: Option<PathBuf>,
+    /// The file that the job reads as its stdin [default: `/dev/null`].
+    pub stdin: Option<PathBuf>,
     /// Whether stderr goes to this process's stderr instead of `JobResult::stderr`.
     pub inherits_stderr: bool,
 }
@@ -67,7 +73,8 @@ impl JobCommand {
     }
 
     pub fn start(&self) -> Result<Job> {
-        let directory = tempfile::Builder::new().prefix("respare-job-").tempdir()?;
+        let parent = self.temporary_directory.clone().unwrap_or_else(std::env::temp_dir);
+        let directory = tempfile::Builder::new().prefix("respare-job-").tempdir_in(parent)?;
         let get_path = |name| directory.path().join(name);
         let (launcher, arguments) = self.launcher.split_first().context("the launcher is empty")?;
         let mut command = Command::new(launcher);
@@ -75,17 +82,21 @@ impl JobCommand {
         for (name, value) in &self.options {
             command.arg(name).args(value);
         }
-        let mut resolve_path = |option, default_name| match self.options.get(option) {
+        let mut resolve_path = |option, default_path: PathBuf| match self.options.get(option) {
             Some(Some(path)) => self.working_directory.clone().unwrap_or_default().join(path),
             _ => {
-                command.arg(option).arg(get_path(default_name));
-                get_path(default_name)
+                command.arg(option).arg(&default_path);
+                default_path
             }
         };
-        let output_directory = resolve_path("--output-directory", "output");
-        let event_log = EventLog::new(resolve_path("--events", "events.jsonl"));
+        let output_directory = resolve_path(
+            "--output-directory",
+            self.output_directory.clone().unwrap_or_else(|| get_path("output")),
+        );
+        let event_log = EventLog::new(resolve_path("--events", get_path("events.jsonl")));
         command.arg("--").args(&self.program);
-        command.stdin(Stdio::null()).stdout(File::create(get_path("stdout"))?);
+        let stdin = File::open(self.stdin.as_deref().unwrap_or(Path::new("/dev/null")))?;
+        command.stdin(stdin).stdout(File::create(get_path("stdout"))?);
         let stderr = File::create(get_path("stderr"))?;
         if !self.inherits_stderr {
             command.stderr(stderr);
@@ -265,6 +276,14 @@ impl JobResult {
             .lines()
             .rev()
             .find_map(|line| line.strip_prefix("digest "))
+    }
+
+    /// Returns the duration of the job without its start-up.
+    pub fn measure_run_time(&self) -> Duration {
+        let records = self.events.iter().skip_while(|record| record.event != Event::JobStarted);
+        let times: Vec<_> = records.map(|record| record.time).collect();
+        let seconds = times.last().zip(times.first()).map_or(0.0, |(end, start)| end - start);
+        Duration::try_from_secs_f64(seconds).unwrap_or_default()
     }
 
     pub fn count_events(&self, predicate: impl Fn(&Event) -> bool) -> usize {

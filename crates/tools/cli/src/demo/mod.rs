@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use respare_job_control::{Cluster, Event, JobCommand, JobResult, NodeId, list_published_files};
+use respare_job_control::{Cluster, JobCommand, JobResult, NodeId, list_published_files};
 
 use self::observer::Observer;
 
@@ -89,7 +89,7 @@ fn run_and_compare(arguments: &DemoArguments) -> Result<()> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let reference;
         (step_count, reference) = demo.run_reference(step_count)?;
-        if let Some(result) = demo.run_protected(step_count, measure_run_time(&reference))? {
+        if let Some(result) = demo.run_protected(step_count, reference.measure_run_time())? {
             compare_results(&reference, &result)?;
             if let Some(path) = &arguments.picture {
                 std::fs::copy(result.output_directory.join(PICTURE_NAME), path)
@@ -140,7 +140,7 @@ impl Demo {
             let result = self.start_job(step_count, "never")?.wait_for_exit()?;
             result.check_success().context("the unprotected run failed")?;
             let factor =
-                TARGET_RUN_TIME.div_duration_f64(measure_run_time(&result)).min(MAX_GROWTH_FACTOR);
+                TARGET_RUN_TIME.div_duration_f64(result.measure_run_time()).min(MAX_GROWTH_FACTOR);
             if factor < 1.5 {
                 println!("  {step_count} steps in {:.1} s", result.wall_time.as_secs_f64());
                 return Ok((step_count, result));
@@ -168,14 +168,6 @@ impl Demo {
         result.check_success().context("the protected run failed")?;
         Ok((completed_count == SCENARIOS.len()).then_some(result))
     }
-}
-
-/// Returns the duration of a job without its start-up.
-fn measure_run_time(result: &JobResult) -> Duration {
-    let records = result.events.iter().skip_while(|record| record.event != Event::JobStarted);
-    let times: Vec<_> = records.map(|record| record.time).collect();
-    let seconds = times.last().zip(times.first()).map_or(0.0, |(end, start)| end - start);
-    Duration::try_from_secs_f64(seconds).unwrap_or_default()
 }
 
 fn compare_results(reference: &JobResult, result: &JobResult) -> Result<()> {

@@ -4,6 +4,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
+#include <unistd.h>
 
 #include "respare.h"
 
@@ -72,6 +73,7 @@ int main(int argument_count, char **arguments) {
         }
         flow = flow * 6364136223846793005u + (step >= LATE_STEP ? counter : 1);
         counter++;
+        if (has_option("slow")) usleep(5000);
         sum += flow;
         timer = read_clock();
         if (step % WINDOW_STEP_COUNT == WINDOW_STEP_COUNT - 1) {

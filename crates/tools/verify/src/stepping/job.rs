@@ -13,9 +13,10 @@ use respare_types::ranks::{
 };
 use respare_types::{Epoch, Generation, Step};
 
-use super::runner::{Run, RunError};
+use super::observation::Observation;
+use super::run::Run;
 use super::schedule::Schedule;
-use super::state::Observation;
+use crate::RunError;
 
 pub struct Job {
     supervisor: Supervisor,

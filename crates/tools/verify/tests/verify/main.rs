@@ -86,14 +86,18 @@ fn incomplete_restart_file_is_named() {
 
 #[test]
 fn forgotten_accumulator_is_found_beside_timings() {
-    let report =
-        check_report("", "40 forget-sum timings", 1, "first:\n  means-0.bin, from byte 0\nIgnored");
+    let report = check_report(
+        "",
+        "40 forget-sum timings",
+        1,
+        "first:\n  means-0.bin, from byte 0\nState that differs",
+    );
     assert!(!report.contains("The state first differs"), "{report}");
 }
 
 #[test]
 fn timings_are_not_blamed_on_a_restore() {
-    let expected = "as timings do:\n  rank 0, region \"timer\"\n  stdout/rank-0.log\nOK:";
+    let expected = "plain runs too:\n  rank 0, region \"timer\"\nIgnored, because timings and dates differ here between plain runs too:\n  stdout/rank-0.log, line 1 and 3 more: \"step 9 flow";
     check_report("", "40 timings", 0, expected);
 }
 
@@ -141,4 +145,35 @@ fn unusable_programs_get_a_clear_error() {
     check_report("", "0", 1, "makes no checkpoint call");
     assert!(run_verify("", Path::new("true"), "", 1).contains("without initializing respare"));
     assert!(run_verify("", Path::new("/no/such/model"), "", 2).contains("not an executable file"));
+}
+
+#[test]
+fn kills_accept_a_complete_program_and_list_its_timings() {
+    let options =
+        "--method kill --restores 3 --ranks 2 --failure-timeout 10s --events ignored --parity 9";
+    let report =
+        check_report(options, "400 slow timings", 0, "stdout/rank-1.log, line 1 and 39 more");
+    assert!(report.starts_with("Restored at steps ") && report.contains("\nOK:"), "{report}");
+}
+
+#[test]
+fn kills_reject_a_wrong_restore_beside_timings() {
+    let options = "--method kill --restores 3 --ranks 2";
+    let report =
+        check_report(options, "400 slow timings forget-counter", 1, "means-1.bin, from byte");
+    assert!(
+        report.contains("FAILED: the program does not restore exactly")
+            && !report.contains("means-0"),
+        "{report}"
+    );
+}
+
+#[test]
+fn kills_give_advice_for_each_cause() {
+    let options = "--method kill --restores 2";
+    check_report(options, "200 slow random", 1, "Fix the random seeds");
+    check_report(options, "200 slow files perturb", 1, "FAILED: checkpoints change the output");
+    check_report(options, "400 slow crash", 1, "fails after one");
+    check_report("--method kill --ignore-files *", "200 slow", 1, "no output to compare");
+    check_report("--method kill --restores 0", "5", 1, "before any epoch was restored");
 }

@@ -1,0 +1,205 @@
+//! `respare verify`: checks that restores do not change a program's results.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::Context;
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Args};
+use respare_job_control::JobCommand;
+use respare_supervisor::SupervisorConfig;
+use respare_types::{JobId, Layout, NodeId};
+use respare_verify::{Filter, Report, RunError, Settings, kills, stepping};
+
+use crate::host::{HostLoad, divide_host};
+use crate::options::{JobOptions, Program};
+use crate::run::Cleanup;
+use crate::{print_diagnostic, print_result, report_outcome};
+
+/// The options of `respare run` that `verify` sets itself. They are accepted, ignored and hidden.
+const REPLACED_OPTIONS: [&str; 9] = [
+    "stripe_width",
+    "parity",
+    "spares",
+    "spare_command",
+    "checkpoint_interval",
+    "mean_time_between_failures",
+    "output_directory",
+    "allow_continuation",
+    "events",
+];
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Method {
+    /// `kill` for images, `step` for registered regions.
+    Auto,
+    /// Kill worker nodes after saved epochs, and compare the output.
+    Kill,
+    /// Restore at chosen checkpoint calls, and compare the registered state too.
+    Step,
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("ranks", |option| option.required(false).default_value("1")))]
+#[command(mut_args(|option| { let is_replaced = REPLACED_OPTIONS.contains(&option.get_id().as_str()); option.hide(is_replaced) }))]
+pub struct VerifyArguments {
+    /// The restores that are spread over the run.
+    #[arg(long, value_name = "N", default_value_t = 8)]
+    restores: u32,
+    /// How the program is restored.
+    #[arg(long, default_value = "auto", ignore_case = true)]
+    method: Method,
+    /// Do not compare lines of text, or NetCDF attributes, that match. Repeatable.
+    #[arg(long, value_name = "REGEX", allow_hyphen_values = true)]
+    ignore_lines: Vec<String>,
+    /// Do not compare files or directories that match. Repeatable.
+    #[arg(long, value_name = "GLOB")]
+    ignore_files: Vec<String>,
+    /// Do not compare the data of NetCDF or HDF5 variables that match. Repeatable.
+    #[arg(long, value_name = "GLOB")]
+    ignore_variables: Vec<String>,
+    /// Compare timings and dates too, unless a pattern excludes them.
+    #[arg(long)]
+    strict: bool,
+    /// Keep the output of every run in this new directory.
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    #[command(flatten)]
+    job: JobOptions,
+}
+
+/// `matches` are those from which `arguments` were parsed.
+pub fn verify_program(
+    arguments: &VerifyArguments,
+    matches: &ArgMatches,
+) -> anyhow::Result<ExitCode> {
+    let VerifyArguments { ignore_lines, ignore_files, ignore_variables, .. } = arguments;
+    let settings = Settings {
+        restore_count: arguments.restores,
+        filter: Filter::new(ignore_lines, ignore_files, ignore_variables, arguments.strict)?,
+        report_progress: print_diagnostic,
+    };
+    match create_report(arguments, matches, &settings) {
+        Ok(report) if report.has_passed() => print_result(&report.to_string()),
+        Ok(report) => print_result(&report.to_string()).map(|_| ExitCode::FAILURE),
+        Err(RunError::Ended(outcome)) => Ok(report_outcome(&outcome)),
+        Err(RunError::System(error)) => Err(error),
+    }
+}
+
+fn create_report(
+    arguments: &VerifyArguments,
+    matches: &ArgMatches,
+    settings: &Settings,
+) -> Result<Report, RunError> {
+    let options = &arguments.job;
+    let program = options.validate()?;
+    let (directory, _cleanup) = create_work_directory(arguments.keep.as_deref())?;
+    let command = JobCommand {
+        launcher: list_run_arguments(matches)?,
+        program: options.command.clone(),
+        stdin: save_stdin(&directory).context("cannot save stdin")?,
+        ..JobCommand::default()
+    };
+    let runner = kills::Runner::new(
+        command.with_option("--ranks", options.layout.ranks),
+        &directory,
+        settings,
+    );
+    if arguments.method == Method::Kill {
+        return runner.verify_program(false);
+    }
+    let ram_directory = options.create_ram_directory()?;
+    let ram_path = ram_directory.path().canonicalize()?;
+    let _ram_cleanup = Cleanup::spawn(ram_directory)?;
+    stepping::verify_program(
+        create_supervisor_config(options, program, directory.clone(), ram_path)?,
+        settings,
+    )
+}
+
+fn create_work_directory(
+    kept_directory: Option<&Path>,
+) -> anyhow::Result<(PathBuf, Option<Cleanup>)> {
+    if let Some(path) = kept_directory {
+        fs::create_dir(path).with_context(|| format!("cannot create --keep {}", path.display()))?;
+        return Ok((path.canonicalize()?, None));
+    }
+    let directory = tempfile::Builder::new().prefix("respare-verify-").tempdir()?;
+    Ok((directory.path().canonicalize()?, Some(Cleanup::spawn(directory)?)))
+}
+
+/// Copies a file or a pipe on stdin, so that every run can read it.
+fn save_stdin(directory: &Path) -> std::io::Result<Option<PathBuf>> {
+    let file_type = fs::metadata("/dev/stdin")?.file_type();
+    if file_type.is_fifo() {
+        print_diagnostic("reading stdin to its end, to give it to every run");
+    } else if !file_type.is_file() {
+        return Ok(None);
+    }
+    let path = directory.join("stdin");
+    std::io::copy(&mut std::io::stdin(), &mut File::create(&path)?)?;
+    Ok(Some(path))
+}
+
+/// Returns `respare run` with the job options that the user gave, except `--ranks` and `REPLACED_OPTIONS`.
+fn list_run_arguments(matches: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
+    let mut words = vec![std::env::current_exe()?.into_os_string(), "run".into()];
+    for option in JobOptions::augment_args(clap::Command::new("run")).get_arguments() {
+        let id = option.get_id().as_str();
+        let is_forwarded = matches.value_source(id) == Some(ValueSource::CommandLine)
+            && id != "ranks"
+            && !REPLACED_OPTIONS.contains(&id);
+        let Some(name) = option.get_long().filter(|_| is_forwarded) else { continue };
+        for value in matches.get_raw(id).into_iter().flatten() {
+            let mut word = OsString::from(format!("--{name}"));
+            if option.get_action().takes_values() {
+                word.extend(["=".as_ref(), value]);
+            }
+            words.push(word);
+        }
+    }
+    Ok(words)
+}
+
+fn create_supervisor_config(
+    options: &JobOptions,
+    program: Program,
+    output_directory: PathBuf,
+    ram_path: PathBuf,
+) -> anyhow::Result<SupervisorConfig> {
+    let rank_count = options.layout.ranks;
+    let resources =
+        divide_host(options, &HostLoad { rank_count, member_count: 1, spare_count: 0 })?;
+    Ok(SupervisorConfig {
+        layout: Layout { ranks_per_node: rank_count, ..options.get_layout() },
+        // The process manager kills the older MPI ranks of this job anywhere on the host.
+        job: JobId(rand::random()),
+        node: NodeId(0),
+        program: program.path.into(),
+        arguments: options.command[1..].to_vec(),
+        output_directory,
+        launch_directory: (!options.no_stage_relative_paths)
+            .then(std::env::current_dir)
+            .transpose()?,
+        unprotected_directories: options.list_unprotected_directories()?,
+        ram_directory: ram_path,
+        mpi: program.mpi,
+        failure_timeout: options.failure_timeout,
+        step_timeout: options.step_timeout,
+        memory_budget_bytes: resources.memory_budget_bytes,
+        checkpoint_mode: None,
+        is_single_stepping: true,
+        rank_niceness: 0,
+        is_oversubscribed: resources.is_oversubscribed,
+        copy_thread_count: resources.copy_thread_count,
+        open_file_limit: resources.open_file_limit,
+        configure_rank: None,
+        stdout_sink: Arc::new(|_| Ok(())),
+        stderr_sink: Arc::new(drop),
+    })
+}

@@ -1,0 +1,106 @@
+//! Splits a line of text into *fields*, its numbers and dates, and its *pattern*, the rest.
+//! Recognizes the fields that report time or resource usage, by the words beside them.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use regex::Regex;
+
+const DATE: &str = r"(?x)
+    \d+(?::\x20?\d+){1,2}(?:\.\d+)? | \d{4}[-/]\d\d?[-/]\d\d? | \d\d?/\d\d?/\d{2,4} | \b[AP]M\b
+    | (?:\d+\x20?|\b)(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)
+      (?:uary|ruary|ch|il|e|y|ust|tember|ober|ember)?(?:\x20*\d+|\b)(?:,\x20\d{4})?
+    | \b(?:Mon|Tue|Wed|Thu|Fri|Sat|Sun)(?:(?:s|nes|rs|ur)?day)?\b";
+/// A number can follow hours and minutes, as in `1m 3.2s`, and have groups of thousands.
+const NUMBER: &str =
+    r"(?:\d+[hm]\x20?)*[-+]?(?:\d{1,3}(?:,\d{3})+\.\d+|\d+(?:\.\d*)?|\.\d+)(?:[eEdD][-+]?\d+)?";
+/// Words that no result of a model has in its label.
+const RESOURCE_WORDS: &str = r"(?i:\bcpu|elapsed|clock|wall.?time|<wall>|\bpid\b|process.id|memory|\b(?:user|system|run).?time|timing|profil|performance|imbalance)|\bWALL\b|\b(?:Vm|Mem)[A-Z]|\bRSS\b";
+/// Words that the label of a timing can have, and that of a result too.
+const TIME_WORDS: &str = r"(?i:time|date|wall|sec|minute|hour|took|duration|overhead|speed|load|/s\b|/day|host|\bdir|path|job|\b[mun]?s\b)";
+/// Runs can agree by chance on a timing with at most this many significant digits.
+const MAX_CHANCE_DIGIT_COUNT: usize = 3;
+
+fn compile_regex(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("the pattern is valid")
+}
+
+static FIELD: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("(?:{DATE})|{NUMBER}")));
+static WHOLE_DATE: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("^(?:{DATE})$")));
+static RESOURCE_WORD: LazyLock<Regex> = LazyLock::new(|| compile_regex(RESOURCE_WORDS));
+static TIME_WORD: LazyLock<Regex> = LazyLock::new(|| compile_regex(TIME_WORDS));
+static UNIT: LazyLock<Regex> = LazyLock::new(|| compile_regex(r"^\s*(?:%|[mun]?s\b|sec)"));
+
+pub struct Line<'a> {
+    /// Counts from 1, excluded lines included.
+    pub number: usize,
+    pub text: &'a str,
+    pub fields: Vec<Range<usize>>,
+    /// The text without blanks, and with a NUL for each field.
+    pub pattern: String,
+}
+
+impl<'a> Line<'a> {
+    pub fn parse(number: usize, text: &'a str) -> Self {
+        let fields = FIELD.find_iter(text).map(|field| field.range()).collect();
+        let pattern = FIELD.replace_all(text, "\0").replace([' ', '\t'], "");
+        Self { number, text, fields, pattern }
+    }
+
+    fn get_field(&self, index: usize) -> &str {
+        &self.text[self.fields[index].clone()]
+    }
+
+    /// Returns the indexes of the differing fields, or `None` if anything else differs.
+    pub fn list_differing_fields(&self, other: &Line) -> Option<Vec<usize>> {
+        if self.pattern != other.pattern {
+            return None;
+        }
+        let indexes = 0..self.fields.len();
+        let indexes = Vec::from_iter(
+            indexes.filter(|&index| self.get_field(index) != other.get_field(index)),
+        );
+        (!indexes.is_empty() || self.text == other.text).then_some(indexes)
+    }
+
+    /// Returns the text between field `index` and its predecessor, or the start or end of the line.
+    fn get_gap(&self, index: usize) -> &str {
+        let start = index.checked_sub(1).map_or(0, |previous| self.fields[previous].end);
+        &self.text[start..self.fields.get(index).map_or(self.text.len(), |field| field.start)]
+    }
+
+    /// Returns whether `words` occur in the label of field `index`: the last words before it, and
+    /// those after it unless they label the next field.
+    fn has_label(&self, index: usize, words: &Regex) -> bool {
+        let mut gaps = (0..=index).rev().map(|index| self.get_gap(index));
+        let before = gaps.find(|gap| gap.contains(char::is_alphabetic));
+        let after = self.get_gap(index + 1);
+        let is_own = before.is_none() || index + 1 == self.fields.len() || UNIT.is_match(after);
+        before.is_some_and(|gap| words.is_match(gap)) || is_own && words.is_match(after)
+    }
+
+    pub fn is_resource_field(&self, index: usize) -> bool {
+        self.has_label(index, &RESOURCE_WORD)
+    }
+
+    pub fn can_be_timing_field(&self, index: usize) -> bool {
+        WHOLE_DATE.is_match(self.get_field(index))
+            || self.is_resource_field(index)
+            || self.has_label(index, &TIME_WORD)
+    }
+
+    pub fn mentions_resources(&self) -> bool {
+        RESOURCE_WORD.is_match(self.text)
+    }
+
+    pub fn mentions_time(&self) -> bool {
+        self.mentions_resources() || TIME_WORD.is_match(self.text)
+    }
+
+    /// Returns whether field `index` is zero or a fraction with few significant digits.
+    pub fn is_coarse_fraction(&self, index: usize) -> bool {
+        let field = self.get_field(index);
+        let digit_count = field.replace('.', "").trim_matches('0').len();
+        digit_count == 0 || field.contains('.') && digit_count <= MAX_CHANCE_DIGIT_COUNT
+    }
+}

@@ -1,0 +1,195 @@
+use std::process::Command;
+
+use super::*;
+
+/// Compares directories with one file `name`: the expected one, the actual one and the repetitions.
+fn compare_files(name: &str, contents: &[impl AsRef<[u8]>], filter: &Filter) -> Comparison {
+    let parent = tempfile::tempdir().unwrap();
+    let directories = Vec::from_iter(contents.iter().enumerate().map(|(index, content)| {
+        let directory = parent.path().join(index.to_string());
+        fs::create_dir_all(directory.join(name).parent().unwrap()).unwrap();
+        fs::write(directory.join(name), content).unwrap();
+        directory
+    }));
+    compare_outputs(&directories[0], &directories[1], &directories[2..], filter).unwrap()
+}
+
+fn compare_logs(contents: &[impl AsRef<[u8]>]) -> Comparison {
+    compare_files("log", contents, &Filter::default())
+}
+
+#[track_caller]
+fn check_accepted(comparison: &Comparison) {
+    assert!(
+        comparison.differences.is_empty() && comparison.nondeterministic.is_empty(),
+        "{comparison:#?}"
+    );
+}
+
+#[test]
+fn timing_does_not_hide_a_value_on_its_line() {
+    let compare =
+        |actual| compare_logs(&["a\nenergy 0.5 cpu 0.1\n", actual, "a\nenergy 0.5 cpu  12\n"]);
+    let comparison = compare("a\nenergy 0.5 cpu 0.3\n");
+    check_accepted(&comparison);
+    assert_eq!(comparison.varying, [r#"log, line 2: "energy 0.5 cpu 0.1""#]);
+    for (actual, expected) in [
+        ("a\nenergy 0.6 cpu 0.3\n", "log, line 2: expected \"energy 0.5"),
+        ("a\nenergy NaN cpu 0.3\n", "log, line 2: expected \"energy 0.5"),
+        ("a\nenergy 0.5 cpu 0.1\nb\n", "log, line 3: expected no such line"),
+        ("a\n", "got no such line"),
+        ("a \nenergy 0.5 cpu 0.1\n", "log, line 1"),
+        ("a\nenergy 0.5 cpu 0.1", "<end of file>"),
+    ] {
+        let differences = compare(actual).differences;
+        assert!(differences.concat().contains(expected), "{actual:?}: {differences:?}");
+    }
+}
+
+#[test]
+fn timing_on_which_plain_runs_agree_by_chance_is_listed_and_accepted() {
+    let format_table = |reading: &str, kernel: &str, calls: u32| {
+        format!(
+            "Elapsed CPU time profile:\n\n  Reading ....  {reading}   {calls} calls\n  Kernel .....  {kernel}   7 calls\n"
+        )
+    };
+    let compare = |actual| {
+        compare_logs(&[
+            format_table("0.001", "8.154", 3),
+            actual,
+            format_table("0.001", "8.377", 3),
+        ])
+    };
+    let comparison = compare(format_table("0.039", "9.001", 3));
+    check_accepted(&comparison);
+    assert!(comparison.assumed.concat().contains("0.039"), "{comparison:?}");
+    assert_eq!(compare(format_table("0.001", "9.001", 4)).differences.len(), 1);
+}
+
+#[test]
+fn dates_and_resource_usage_are_accepted() {
+    for contents in [
+        [
+            "Thursday - January 7, 2027 - 11:59:42 PM\n",
+            "Thursday - January 7, 2027 - 11:59:59 PM\n",
+            "Friday - January 8, 2027 - 12:00:09 AM\n",
+        ],
+        ["on  7Jan2027 at 23: 9:15\n", "on  7Jan2027 at 23: 9:28\n", "on  7Jan2027 at 23:10: 1\n"],
+        ["Total wall time: 0:00:27\n", "Total wall time: 0:00:41\n", "Total wall time: 0:00:27\n"],
+        ["VmSize = 1,467.5898\n", "VmSize = 967.5898\n", "VmSize = 1,467.5898\n"],
+        ["solver : 58.10s CPU\n", "solver : 1m 3.20s CPU\n", "solver : 57.90s CPU\n"],
+    ] {
+        check_accepted(&compare_logs(&contents));
+        let strict = compare_files("log", &contents, &Filter::new(&[], &[], &[], true).unwrap());
+        assert_eq!(strict.differences.len() + strict.nondeterministic.len(), 1, "{strict:?}");
+    }
+}
+
+#[test]
+fn varying_result_is_not_taken_for_a_timing() {
+    for format_log in [
+        |value| format!("step 1 time 0.5 energy 1.{value}\n"),
+        |value| format!("energy 1.{value} time 0.5\n"),
+        |value| format!("wall time 0.{value}\nenergy 1.{value}\n"),
+        |value| format!("2027-01-07 23:00:0{value} energy 1.{value}\n"),
+        |value| format!("wall shear 1.5, flux 1.{value}\n"),
+    ] {
+        let comparison = compare_logs(&[1, 2, 3].map(format_log));
+        assert!(comparison.nondeterministic.concat().contains(" 1."), "{comparison:?}");
+    }
+}
+
+#[test]
+fn lines_after_an_optional_line_are_still_compared() {
+    let compare = |actual| compare_logs(&["a 1\nb 2\n", actual, "a 1\nload imbalance 7%\nb 2\n"]);
+    check_accepted(&compare("a 1\nload imbalance 9%\nb 2\n"));
+    assert!(compare("a 1\nb 3\n").differences.concat().contains("got \"b 3\""));
+}
+
+#[test]
+fn patterns_exclude_lines_and_files() {
+    let filter =
+        Filter::new(&["^seed ".into()], &["./logs/".into(), "*.cpt".into()], &[], false).unwrap();
+    let comparison = compare_files("log", &["seed 1\nx 1\n", "x 1\nseed a\nseed b\n"], &filter);
+    check_accepted(&comparison);
+    assert_eq!(comparison.excluded, ["log, 1 of 2 lines"]);
+    for (name, difference_count) in [("logs/a", 0), ("run/state.cpt", 0), ("logs2/a", 1)] {
+        assert_eq!(
+            compare_files(name, &["1", "2"], &filter).differences.len(),
+            difference_count,
+            "{name}"
+        );
+    }
+    assert!(Filter::new(&["(".into()], &[], &[], false).is_err());
+}
+
+#[test]
+fn few_varying_bytes_excuse_only_their_neighbors() {
+    let change_byte =
+        |offset: usize| Vec::from_iter((0..1000).map(|other| u8::from(other == offset)));
+    let compare = |actual, repetition| compare_logs(&[vec![0; 1000], actual, repetition]);
+    check_accepted(&compare(change_byte(7), change_byte(0)));
+    assert_eq!(compare(change_byte(8), change_byte(0)).differences, ["log, from byte 8"]);
+    assert_eq!(compare(vec![0; 999], change_byte(999)).differences, ["log, from byte 999"]);
+    assert_eq!(compare(vec![0; 1000], vec![1; 1000]).nondeterministic, ["log, from byte 0"]);
+}
+
+/// Returns a file that `ncgen` writes in the format `kind`.
+fn create_netcdf(kind: &str, time: &str, storage: &str, last_value: &str) -> Vec<u8> {
+    let directory = tempfile::tempdir().unwrap();
+    let source = format!(
+        "netcdf model {{ dimensions: time = unlimited; x = 3; length = 8;
+         variables: double zeta(time, x); zeta:units = \"m\"; {storage} int mask(x); char written(length);
+         :history = \"Thursday - January 7, 2027 - {time} PM\";
+         data: zeta = 1, 2, 3, 4, 5, {last_value}; mask = 1, 0, 1; written = \"{time}\"; }}"
+    );
+    fs::write(directory.path().join("model.cdl"), source).unwrap();
+    let mut command = Command::new("ncgen");
+    command.args(["-k", kind, "-o", "model.nc", "model.cdl"]).current_dir(directory.path());
+    assert!(command.status().expect("ncgen is installed").success());
+    fs::read(directory.path().join("model.nc")).unwrap()
+}
+
+#[test]
+fn netcdf_files_are_compared_by_variable() {
+    for kind in ["classic", "64-bit offset", "cdf5", "netCDF-4", "netCDF-4 classic model"] {
+        // Other chunks move the data within the file.
+        let storage = if kind.starts_with("netCDF") {
+            "zeta:_ChunkSizes = 2, 2; zeta:_DeflateLevel = 1;"
+        } else {
+            ""
+        };
+        let compare = |actual_value, repeated_value, filter: &Filter| {
+            let contents = [
+                create_netcdf(kind, "11:09:42", "", "0.0"),
+                create_netcdf(kind, "11:09:50", storage, actual_value),
+                create_netcdf(kind, "11:10:02", "", repeated_value),
+            ];
+            compare_files("model.nc", &contents, filter)
+        };
+        let comparison = compare("0.0", "0.0", &Filter::default());
+        check_accepted(&comparison);
+        assert!(comparison.varying.concat().contains(":history"), "{kind}: {comparison:?}");
+        let expected = ["model.nc, variable zeta, from index [1, 2]"];
+        assert_eq!(compare("1e-300", "0.0", &Filter::default()).differences, expected, "{kind}");
+        assert_eq!(compare("0.0", "7.0", &Filter::default()).nondeterministic, expected, "{kind}");
+        check_accepted(&compare(
+            "6.0",
+            "7.0",
+            &Filter::new(&[], &[], &["z*".into()], false).unwrap(),
+        ));
+    }
+}
+
+#[test]
+fn truncated_netcdf_file_is_a_difference() {
+    for kind in ["classic", "netCDF-4"] {
+        let content = create_netcdf(kind, "11:09:42", "", "6.0");
+        let comparison = compare_files(
+            "model.nc",
+            &[&content[..], &content[..content.len() / 2]],
+            &Filter::default(),
+        );
+        assert_eq!(comparison.differences.len(), 1, "{comparison:?}");
+    }
+}

@@ -1,0 +1,238 @@
+//! Compares text field by field, so that a timing does not hide a result on its line.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::{Duration, Instant};
+
+use similar::{Algorithm, capture_diff_slices_deadline};
+
+use super::filter::Filter;
+use super::line::Line;
+use super::result::Comparison;
+
+/// A timing table ends after this many lines that do not vary.
+const MAX_TABLE_GAP: usize = 8;
+const MAX_QUOTED_CHARACTERS: usize = 160;
+/// After this time the alignment is coarser, which can only add differences.
+const ALIGNMENT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How another text differs from the expected one. `index` is that of an expected line.
+enum Change<'a> {
+    Fields {
+        index: usize,
+        fields: Vec<usize>,
+        line: &'a Line<'a>,
+    },
+    /// The line is missing, or is replaced by one with another pattern.
+    Line {
+        index: usize,
+        line: Option<&'a Line<'a>>,
+    },
+    Insertion {
+        index: usize,
+        line: &'a Line<'a>,
+    },
+}
+
+fn list_changes<'a>(expected: &[Line], other: &'a [Line]) -> Vec<Change<'a>> {
+    let [old_patterns, new_patterns] = [expected, other]
+        .map(|lines| Vec::from_iter(lines.iter().map(|line| line.pattern.as_str())));
+    let deadline = Some(Instant::now() + ALIGNMENT_TIMEOUT);
+    let mut changes = Vec::new();
+    for operation in
+        capture_diff_slices_deadline(Algorithm::Myers, &old_patterns, &new_patterns, deadline)
+    {
+        let (indexes, mut lines) = (operation.old_range(), other[operation.new_range()].iter());
+        for index in indexes.clone() {
+            let line = lines.next();
+            match line.and_then(|line| Some((expected[index].list_differing_fields(line)?, line))) {
+                Some((fields, _)) if fields.is_empty() => {}
+                Some((fields, line)) => changes.push(Change::Fields { index, fields, line }),
+                None => changes.push(Change::Line { index, line }),
+            }
+        }
+        changes.extend(lines.map(|line| Change::Insertion { index: indexes.end, line }));
+    }
+    changes
+}
+
+/// What differs between the expected text and its repetitions.
+#[derive(Default)]
+struct Variation<'a> {
+    /// The varying fields of each varying line; `None` if the whole line varies.
+    lines: BTreeMap<usize, Option<BTreeSet<usize>>>,
+    /// The lines that only a repetition has, with the index of the expected line that follows.
+    insertions: Vec<(usize, &'a Line<'a>)>,
+    /// Each varying field by the pattern of its line, if that has a label.
+    labelled_fields: HashSet<(&'a str, usize)>,
+    /// Whether each line lies under a heading that mentions resources, with varying lines between.
+    is_in_table: Vec<bool>,
+}
+
+impl<'a> Variation<'a> {
+    fn new(expected: &'a [Line], repetitions: &'a [Vec<Line>]) -> Self {
+        let mut variation = Self::default();
+        for change in repetitions.iter().flat_map(|lines| list_changes(expected, lines)) {
+            match change {
+                Change::Fields { index, fields, line } => {
+                    if line.pattern.contains(char::is_alphabetic) {
+                        variation
+                            .labelled_fields
+                            .extend(fields.iter().map(|&field| (line.pattern.as_str(), field)));
+                    }
+                    let entry = variation.lines.entry(index).or_insert(Some(BTreeSet::new()));
+                    entry.iter_mut().for_each(|known| known.extend(&fields));
+                }
+                Change::Line { index, .. } => _ = variation.lines.insert(index, None),
+                Change::Insertion { index, line } => variation.insertions.push((index, line)),
+            }
+        }
+        let mut table_end = 0;
+        for (index, line) in expected.iter().enumerate() {
+            variation.is_in_table.push(index < table_end);
+            let continues_table = match variation.lines.contains_key(&index) {
+                true => index < table_end,
+                false => line.mentions_resources(),
+            };
+            if continues_table {
+                table_end = index + 1 + MAX_TABLE_GAP;
+            }
+        }
+        variation.is_in_table.push(expected.len() < table_end);
+        variation
+    }
+
+    /// Returns each varying line, and whether it is recognized as a timing or a date.
+    fn classify_lines(&self, expected: &'a [Line]) -> impl Iterator<Item = (&'a Line<'a>, bool)> {
+        let lines = self.lines.iter().map(|(&index, fields)| {
+            let line = &expected[index];
+            let is_timing = match fields {
+                Some(fields) => fields.iter().all(|&field| line.can_be_timing_field(field)),
+                None => line.mentions_time(),
+            };
+            (line, is_timing || self.is_in_table[index])
+        });
+        let insertions = self.insertions.iter();
+        lines.chain(
+            insertions
+                .map(|&(index, line)| (line, line.mentions_time() || self.is_in_table[index])),
+        )
+    }
+
+    fn is_varying_field(&self, index: usize, field: usize) -> bool {
+        self.lines
+            .get(&index)
+            .is_some_and(|fields| fields.as_ref().is_none_or(|fields| fields.contains(&field)))
+    }
+
+    /// Returns whether a field on which all repetitions agree is a timing all the same.
+    fn is_assumed_timing(&self, expected: &[Line], index: usize, field: usize) -> bool {
+        let line = &expected[index];
+        let is_in_varying_column = || {
+            let range = &line.fields[field];
+            let mut rows =
+                self.lines.range(index.saturating_sub(MAX_TABLE_GAP)..=index + MAX_TABLE_GAP);
+            rows.any(|(&row, fields)| {
+                let mut ranges = fields.iter().flatten().map(|&field| &expected[row].fields[field]);
+                ranges.any(|other| other.start == range.start || other.end == range.end)
+            })
+        };
+        line.is_resource_field(field)
+            || line.can_be_timing_field(field)
+                && self.labelled_fields.contains(&(line.pattern.as_str(), field))
+            || self.is_in_table[index] && line.is_coarse_fraction(field) && is_in_varying_column()
+    }
+}
+
+fn quote_line(line: Option<&Line>) -> String {
+    line.map_or("no such line".to_owned(), |line| {
+        let text = line
+            .text
+            .strip_suffix('\n')
+            .map_or(format!("{}<end of file>", line.text), str::to_owned);
+        format!("{:?}", String::from_iter(text.chars().take(MAX_QUOTED_CHARACTERS)))
+    })
+}
+
+/// Returns one entry for each run of `lines` that have one pattern or are close to each other.
+fn summarize_lines(label: &str, lines: &[&Line]) -> Vec<String> {
+    let mut patterns = HashSet::new();
+    let mut groups: Vec<(&Line, usize)> = Vec::new();
+    let mut previous_number = 0;
+    for line in lines {
+        let is_repeated = !patterns.insert(&line.pattern);
+        match groups.last_mut() {
+            Some((_, count))
+                if is_repeated || line.number.abs_diff(previous_number) <= MAX_TABLE_GAP =>
+            {
+                *count += 1
+            }
+            _ => groups.push((line, 0)),
+        }
+        previous_number = line.number;
+    }
+    let describe_group = |(line, count): (&Line, usize)| {
+        let rest = if count == 0 { String::new() } else { format!(" and {count} more") };
+        format!("{label}, line {}{rest}: {}", line.number, quote_line(Some(line)))
+    };
+    groups.into_iter().map(describe_group).collect()
+}
+
+/// `texts` are those of the expected run, the actual run and the repetitions.
+pub fn compare_texts(label: &str, texts: &[&str], filter: &Filter, comparison: &mut Comparison) {
+    let parse_text = |text| -> Vec<Line> {
+        let lines = (1..).zip(str::split_inclusive(text, '\n'));
+        lines
+            .filter(|(_, text)| !filter.excludes_line(text))
+            .map(|(number, text)| Line::parse(number, text))
+            .collect()
+    };
+    let versions: Vec<_> = texts.iter().copied().map(parse_text).collect();
+    let (expected, actual, repetitions) = (&versions[0], &versions[1], &versions[2..]);
+    let line_count = texts[0].split_inclusive('\n').count();
+    if expected.len() < line_count {
+        comparison
+            .excluded
+            .push(format!("{label}, {} of {line_count} lines", line_count - expected.len()));
+    }
+    comparison.compared_byte_count += expected.iter().map(|line| line.text.len()).sum::<usize>();
+
+    let variation = Variation::new(expected, repetitions);
+    let (mut timings, mut results) = (Vec::new(), Vec::new());
+    for (line, is_timing) in variation.classify_lines(expected) {
+        if is_timing && !filter.is_strict { &mut timings } else { &mut results }.push(line);
+    }
+    comparison.varying.extend(summarize_lines(label, &timings));
+    comparison.nondeterministic.extend(summarize_lines(label, &results));
+
+    let describe_change = |old: Option<&Line>, new: Option<&Line>| {
+        let number = old.or(new).map_or(0, |line| line.number);
+        format!("{label}, line {number}: expected {}, got {}", quote_line(old), quote_line(new))
+    };
+    let optional_patterns: HashSet<_> =
+        variation.insertions.iter().map(|(_, line)| &line.pattern).collect();
+    let mut assumed_patterns = HashSet::new();
+    let difference = list_changes(expected, actual).into_iter().find_map(|change| match change {
+        Change::Fields { index, mut fields, line } => {
+            fields.retain(|&field| !variation.is_varying_field(index, field));
+            // Without a repetition nothing is assumed, so that the caller makes one.
+            let is_assumed = |&field: &usize| {
+                !filter.is_strict
+                    && !repetitions.is_empty()
+                    && variation.is_assumed_timing(expected, index, field)
+            };
+            if !fields.iter().all(is_assumed) {
+                return Some(describe_change(Some(&expected[index]), Some(line)));
+            }
+            if !fields.is_empty() && assumed_patterns.insert(&line.pattern) {
+                comparison.assumed.push(describe_change(Some(&expected[index]), Some(line)));
+            }
+            None
+        }
+        Change::Line { index, line } => (variation.lines.get(&index) != Some(&None))
+            .then(|| describe_change(Some(&expected[index]), line)),
+        Change::Insertion { line, .. } => {
+            (!optional_patterns.contains(&line.pattern)).then(|| describe_change(None, Some(line)))
+        }
+    });
+    comparison.differences.extend(difference);
+}

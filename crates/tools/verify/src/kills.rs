@@ -1,0 +1,221 @@
+//! Verifies from outside: runs `respare run`, kills workers after saved epochs and compares the output.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use respare_job_control::{Event, EventRecord, Job, JobCommand, JobResult, Role, Signal};
+use respare_types::Step;
+use respare_types::event::Outcome;
+
+use crate::compare::{Comparison, compare_outputs};
+use crate::report::{Problem, Report};
+use crate::{MAX_REPETITION_COUNT, MAX_STDERR_LINE_COUNT, RunError, Settings};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Epochs per kill, so that a kill falls near its planned position in the run.
+const EPOCHS_PER_KILL: u32 = 3;
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Starts the runs. Each publishes to the same path, since a program can print its working directory.
+pub struct Runner<'a> {
+    command: JobCommand,
+    directory: &'a Path,
+    settings: &'a Settings,
+    run_count: u32,
+}
+
+struct Run {
+    output_directory: PathBuf,
+    result: JobResult,
+}
+
+impl<'a> Runner<'a> {
+    /// `command` is `respare run` with the user's options. `directory` receives the runs' files.
+    pub fn new(command: JobCommand, directory: &'a Path, settings: &'a Settings) -> Self {
+        let command = JobCommand { temporary_directory: Some(directory.to_owned()), ..command }
+            .with_option("--parity", 1)
+            .with_option("--spares", 1)
+            .with_flag("--replace-nodes");
+        Self { command, directory, settings, run_count: 0 }
+    }
+
+    /// Starts the program, ends it at its first saved epoch, and returns that event.
+    pub fn probe_first_epoch(&self) -> anyhow::Result<Option<Event>> {
+        (self.settings.report_progress)("starting the program to find its kind of snapshot");
+        let is_saved = |event: &Event| matches!(event, Event::EpochSaved { .. });
+        let record = self.command.start()?.wait_for_event(Duration::MAX, is_saved);
+        Ok(record.ok().map(|record| record.event))
+    }
+
+    /// `saves_images` selects the advice for a difference.
+    pub fn verify_program(mut self, saves_images: bool) -> Result<Report, RunError> {
+        let Settings { restore_count, filter, .. } = self.settings;
+        let plain = self.run_without_kills("plain", None)?;
+        let run_time = plain.result.measure_run_time();
+        let kill_spacing = run_time / restore_count.saturating_add(1);
+        let interval = (kill_spacing / EPOCHS_PER_KILL).max(MIN_CHECKPOINT_INTERVAL);
+        let schedule = KillSchedule { count: *restore_count, spacing: kill_spacing, interval };
+        let restored =
+            self.run_program("restored", Some(interval), |job| schedule.kill_workers(job))?;
+        let restore_steps = list_restore_steps(&restored.result.events);
+        let mut report = Report::new(&restore_steps);
+        if restore_steps.is_empty() {
+            check_status(&restored.result)?;
+            report.add_problem(Problem::NoRestore);
+            return Ok(report);
+        }
+        if !restored.result.status.success() {
+            report.add_failure(&describe_failure(&restored.result));
+            return Ok(report);
+        }
+
+        // Plain runs precede and follow the restored one, so a date that it changes differs in them too.
+        let mut repetitions = Vec::new();
+        let compare = |run: &Run, repetitions: &[PathBuf]| -> anyhow::Result<Comparison> {
+            compare_outputs(&plain.output_directory, &run.output_directory, repetitions, filter)
+        };
+        let mut comparison = compare(&restored, &repetitions)?;
+        while !comparison.differences.is_empty() && repetitions.len() < MAX_REPETITION_COUNT {
+            repetitions.push(self.run_without_kills("plain", None)?.output_directory);
+            comparison = compare(&restored, &repetitions)?;
+        }
+        if !comparison.differences.is_empty() {
+            // A nondeterministic program explains any difference.
+            if !comparison.nondeterministic.is_empty() {
+                report.add_problem(Problem::NondeterministicOutput);
+            } else {
+                let checkpointed = self.run_without_kills("checkpointed", Some(interval))?;
+                repetitions.push(self.run_without_kills("plain", None)?.output_directory);
+                report.add_checkpoint_differences(&compare(&checkpointed, &repetitions)?);
+                comparison = compare(&restored, &repetitions)?;
+            }
+        }
+        let problem =
+            if saves_images { Problem::WrongImageRestore } else { Problem::IncompleteState };
+        report.add_differences(problem, &comparison);
+        report.add_unchecked_parts(&comparison);
+        if comparison.compared_byte_count == 0 {
+            report.add_problem(Problem::NoOutput);
+        }
+        Ok(report)
+    }
+
+    fn run_without_kills(
+        &mut self,
+        kind: &str,
+        interval: Option<Duration>,
+    ) -> Result<Run, RunError> {
+        let run = self.run_program(kind, interval, |_| Ok(()))?;
+        check_status(&run.result)?;
+        Ok(run)
+    }
+
+    fn run_program(
+        &mut self,
+        kind: &str,
+        interval: Option<Duration>,
+        inject_faults: impl FnOnce(&mut Job) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Run> {
+        self.run_count += 1;
+        (self.settings.report_progress)(&format!("run {}, {kind}", self.run_count));
+        let interval =
+            interval.map_or("never".to_owned(), |time| format!("{}ms", time.as_millis()));
+        let current_directory = self.directory.join("current");
+        let mut command = self.command.clone().with_option("--checkpoint-interval", interval);
+        command.output_directory = Some(current_directory.clone());
+        let mut job = command.start()?;
+        inject_faults(&mut job)?;
+        let result = job.wait(Duration::MAX)?;
+        let output_directory = self.directory.join(format!("{}-{kind}", self.run_count));
+        // A job that is refused creates no directory.
+        fs::create_dir_all(&current_directory)?;
+        fs::rename(current_directory, &output_directory)?;
+        fs::write(output_directory.with_extension("stderr"), &result.stderr)
+            .with_context(|| format!("cannot write to {}", self.directory.display()))?;
+        Ok(Run { output_directory, result })
+    }
+}
+
+fn list_restore_steps(events: &[EventRecord]) -> Vec<Step> {
+    let steps = events.iter().filter_map(|record| match record.event {
+        Event::RecoveryStarted { step, .. } => step,
+        _ => None,
+    });
+    steps.collect()
+}
+
+fn describe_failure(result: &JobResult) -> String {
+    // Progress lines start with the elapsed time.
+    let lines: Vec<_> =
+        result.stderr.lines().filter(|line| !line.starts_with("respare: [")).collect();
+    let tail = lines[lines.len().saturating_sub(MAX_STDERR_LINE_COUNT)..].join("\n  ");
+    format!("`respare run` ended with {}:\n  {tail}", result.status)
+}
+
+fn check_status(result: &JobResult) -> Result<(), RunError> {
+    match result.status.code() {
+        Some(0) => Ok(()),
+        Some(2) => Err(RunError::Ended(Outcome::Misconfigured(describe_failure(result)))),
+        _ => Err(RunError::Ended(Outcome::Failed(describe_failure(result)))),
+    }
+}
+
+/// Kills after the first epoch, and then whenever the saved work has grown by `spacing`.
+struct KillSchedule {
+    count: u32,
+    spacing: Duration,
+    interval: Duration,
+}
+
+impl KillSchedule {
+    /// The epoch that a kill follows can come up to one interval after this time.
+    fn get_min_work_seconds(&self) -> f64 {
+        self.spacing.saturating_sub(self.interval).as_secs_f64()
+    }
+
+    fn kill_workers(&self, job: &mut Job) -> anyhow::Result<()> {
+        let (mut event_count, mut kill_count) = (0, 0);
+        let (mut is_recovering, mut is_degraded) = (false, false);
+        // Event times, in Unix seconds. `None` until the first kill is recovered.
+        let mut resume_time = None;
+        let mut stall_seconds_sum = 0.0;
+        let mut kill_time = None;
+        while kill_count < self.count && job.get_session().get_exit_status()?.is_none() {
+            std::thread::sleep(POLL_INTERVAL);
+            let records = &job.read_events()?[event_count..];
+            event_count += records.len();
+            for record in records {
+                match record.event {
+                    Event::NodeFenced { .. } => (is_degraded, kill_time) = (true, None),
+                    Event::RedundancyRestored { .. } => is_degraded = false,
+                    Event::RecoveryCompleted { .. } => {
+                        (is_recovering, resume_time, stall_seconds_sum) =
+                            (false, Some(record.time), 0.0);
+                    }
+                    Event::EpochSaved { stall_seconds, .. } if !is_recovering && !is_degraded => {
+                        stall_seconds_sum += stall_seconds;
+                        let work_seconds =
+                            resume_time.map(|time| record.time - time - stall_seconds_sum);
+                        if work_seconds.is_none_or(|seconds| seconds >= self.get_min_work_seconds())
+                        {
+                            // The rollback must have work and output to discard.
+                            kill_time.get_or_insert(Instant::now() + self.interval / 2);
+                        }
+                    }
+                    Event::RanksFinished => return Ok(()),
+                    _ => {}
+                }
+            }
+            if kill_time.take_if(|time| *time <= Instant::now()).is_some() {
+                let workers = job.get_cluster().list_nodes(|node| node.role == Some(Role::Worker));
+                let node = workers[kill_count as usize % workers.len()];
+                // The node has exited if the job has just ended.
+                is_recovering = job.signal_node(node, Signal::KILL).is_ok();
+                kill_count += 1;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! The text that a verification prints, and the advice for each cause of a failure.
+
+use respare_types::Step;
+
+use crate::compare::Comparison;
+
+/// The most entries that a list of the report shows.
+const MAX_LISTED_COUNT: usize = 40;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Problem {
+    IncompleteState,
+    WrongImageRestore,
+    FailureAfterRestore,
+    CheckpointChangesOutput,
+    NondeterministicState,
+    NondeterministicOutput,
+    UnstagedWrites,
+    NoRestore,
+    NoOutput,
+}
+
+impl Problem {
+    fn get_advice(self) -> &'static str {
+        match self {
+            Self::IncompleteState => {
+                "the program does not restore exactly. Save every variable that one step passes to \
+                 the next, accumulators and random number generators included. If a listed \
+                 difference is only a timing, exclude it with --ignore-lines."
+            }
+            Self::WrongImageRestore => {
+                "the program does not restore exactly. If the listed values depend on the clock, a \
+                 process id or a host name, exclude them with --ignore-lines, --ignore-variables \
+                 or --ignore-files. Otherwise this is a defect of respare: run again with --keep \
+                 DIR and report it."
+            }
+            Self::FailureAfterRestore => {
+                "the program runs without restores, but fails after one. --keep DIR keeps its \
+                 messages and its unpublished output."
+            }
+            Self::CheckpointChangesOutput => {
+                "checkpoints change the output even without a restore. Check that writing restart \
+                 files leaves the state unchanged, and that no result depends on timing."
+            }
+            Self::NondeterministicState => {
+                "most of the saved state differs between plain runs, so exactness cannot be shown. \
+                 Make the program deterministic, and keep dates out of its restart files."
+            }
+            Self::NondeterministicOutput => {
+                "output differs between plain runs, so exactness cannot be shown. Fix the random \
+                 seeds and turn off dynamic load balancing, or exclude what is not a result with \
+                 --ignore-lines, --ignore-variables or --ignore-files."
+            }
+            Self::UnstagedWrites => {
+                "the program writes outside staging. Use relative paths or respare_get_output_path."
+            }
+            Self::NoRestore => {
+                "the program ended before any epoch was restored. Use a configuration that runs \
+                 for at least a few seconds."
+            }
+            Self::NoOutput => {
+                "there is no output to compare. Make the program print or write its results, and \
+                 check the --ignore options."
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Report {
+    text: String,
+    has_ignored_parts: bool,
+    /// The first problem that was added.
+    problem: Option<Problem>,
+}
+
+impl Report {
+    pub(crate) fn new(restore_steps: &[Step]) -> Self {
+        let mut report = Self::default();
+        if !restore_steps.is_empty() {
+            let steps: Vec<_> = restore_steps.iter().map(ToString::to_string).collect();
+            report.add_line(&format!("Restored at steps {}.", steps.join(", ")));
+        }
+        report
+    }
+
+    pub(crate) fn add_line(&mut self, line: &str) {
+        self.text += line;
+        self.text.push('\n');
+    }
+
+    pub(crate) fn add_problem(&mut self, problem: Problem) {
+        self.problem.get_or_insert(problem);
+    }
+
+    /// Appends `heading` and `entries`, unless there are none. Returns whether there are any.
+    fn add_list(&mut self, heading: &str, entries: impl IntoIterator<Item: ToString>) -> bool {
+        let mut entries: Vec<_> = entries.into_iter().map(|entry| entry.to_string()).collect();
+        if entries.len() > MAX_LISTED_COUNT {
+            let omitted_count = entries.drain(MAX_LISTED_COUNT - 1..).count();
+            entries.push(format!("and {omitted_count} more"));
+        }
+        if !entries.is_empty() {
+            self.add_line(&format!("{heading}:\n  {}", entries.join("\n  ")));
+        }
+        !entries.is_empty()
+    }
+
+    /// Adds `problem` if there are `entries`.
+    pub(crate) fn add_findings(
+        &mut self,
+        problem: Problem,
+        heading: &str,
+        entries: impl IntoIterator<Item: ToString>,
+    ) {
+        if self.add_list(heading, entries) {
+            self.add_problem(problem);
+        }
+    }
+
+    pub(crate) fn add_failure(&mut self, failure: &str) {
+        self.add_line(&format!("After the last of these restores, {failure}"));
+        self.add_problem(Problem::FailureAfterRestore);
+    }
+
+    pub(crate) fn add_ignored_parts(
+        &mut self,
+        heading: &str,
+        entries: impl IntoIterator<Item: ToString>,
+    ) {
+        self.has_ignored_parts |= self.add_list(heading, entries);
+    }
+
+    pub(crate) fn add_differences(&mut self, problem: Problem, restored: &Comparison) {
+        let heading = "Output that the restores change, oldest first";
+        self.add_findings(problem, heading, &restored.differences);
+    }
+
+    pub(crate) fn add_checkpoint_differences(&mut self, checkpointed: &Comparison) {
+        let heading = "Output that checkpoints change even without a restore";
+        self.add_findings(Problem::CheckpointChangesOutput, heading, &checkpointed.differences);
+    }
+
+    /// Lists the parts of the output that `comparison` could not check.
+    pub(crate) fn add_unchecked_parts(&mut self, comparison: &Comparison) {
+        self.add_findings(
+            Problem::NondeterministicOutput,
+            "Output that differs between plain runs, and is not recognized as a timing or a date",
+            &comparison.nondeterministic,
+        );
+        self.add_ignored_parts(
+            "Ignored, because timings and dates differ here between plain runs too",
+            &comparison.varying,
+        );
+        self.add_ignored_parts(
+            "Assumed to be timings or resource usage, although the plain runs agree",
+            &comparison.assumed,
+        );
+        self.add_ignored_parts("Excluded by the --ignore options", &comparison.excluded);
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.problem.is_none()
+    }
+}
+
+impl std::fmt::Display for Report {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.text)?;
+        match self.problem {
+            Some(problem) => write!(formatter, "FAILED: {}", problem.get_advice()),
+            None if self.has_ignored_parts => {
+                write!(
+                    formatter,
+                    "OK: the program restores exactly, apart from what is listed above."
+                )
+            }
+            None => write!(formatter, "OK: the program restores exactly."),
+        }
+    }
+}
