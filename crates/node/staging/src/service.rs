@@ -163,6 +163,8 @@ impl OutputService {
     pub fn configure_rank(&mut self, rank: Rank, command: &mut process::Command) -> io::Result<()> {
         let (client, stdout) = Client::create(rank, self.generation, self.is_resumed)?;
         self.client_count += 1;
+        let stdout_inode = rustix::fs::fstat(&stdout)?.st_ino;
+        command.env(respare_rank_ipc::environment::STDOUT_INODE, stdout_inode.to_string());
         command.stdout(stdout).env(SOCKET_VARIABLE, &self.socket_name);
         command.env(CLIENT_VARIABLE, self.client_count.to_string());
         // It comes first, so that it sees the callers of the functions that both libraries replace.

@@ -11,7 +11,8 @@ use rustix::process::{
     setrlimit,
 };
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
-use tokio::process::{Child, ChildStderr};
+use tokio::net::unix::pipe;
+use tokio::process::Child;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -44,8 +45,13 @@ impl Worker {
                     manager.borrow_mut().configure_rank(rank.rank, &mut command);
                 }
                 context.output.borrow_mut().configure_rank(rank.rank, &mut command)?;
+                let (stderr_writer, stderr) = pipe::pipe()?;
+                let stderr_inode = rustix::fs::fstat(&stderr)?.st_ino;
+                command.env(environment::STDERR_INODE, stderr_inode.to_string());
+                command.stderr(stderr_writer.into_blocking_fd()?);
                 let child = tokio::process::Command::from(command).spawn()?;
-                let mut process = watch_process(context, identity, child, &mut self.stderr_tasks);
+                let mut process =
+                    watch_process(context, identity, child, stderr, &mut self.stderr_tasks);
                 let pid = process.pid;
                 process.process_manager = self
                     .process_manager
@@ -69,8 +75,7 @@ fn build_command(context: &Context, identity: RankIdentity) -> Command {
         .env(environment::RANK, identity.rank.to_string())
         .env(environment::RANK_COUNT, config.layout.rank_count.to_string())
         .env(environment::GENERATION, identity.launch_generation.to_string())
-        .stdin(Stdio::null())
-        .stderr(Stdio::piped());
+        .stdin(Stdio::null());
     let (agent_pid, niceness) = (getpid(), config.rank_niceness);
     let open_file_limit = config
         .open_file_limit
@@ -116,12 +121,12 @@ fn watch_process(
     context: &Context,
     identity: RankIdentity,
     mut child: Child,
+    stderr: pipe::Receiver,
     stderr_tasks: &mut JoinSet<()>,
 ) -> RankProcess {
     let pid = child.id().expect("the child has not been awaited");
     let (kill_sender, kill_receiver) = oneshot::channel::<()>();
     let process = RankProcess::new(identity, pid, kill_sender);
-    let stderr = child.stderr.take().expect("stderr is piped");
     let (sink, generation) = (context.config.stderr_sink.clone(), process.generation.clone());
     stderr_tasks.spawn(read_lines(stderr, move |line| {
         sink(format!("[rank {}, generation {}] {line}", identity.rank, generation.get()));
@@ -138,7 +143,7 @@ fn watch_process(
     process
 }
 
-async fn read_lines(stderr: ChildStderr, on_line: impl Fn(&str)) {
+async fn read_lines(stderr: pipe::Receiver, on_line: impl Fn(&str)) {
     let mut reader = BufReader::with_capacity(1024, stderr);
     let mut line = Vec::new();
     while let Ok(1..) = (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await {

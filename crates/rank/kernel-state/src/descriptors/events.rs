@@ -1,0 +1,143 @@
+//! The anonymous objects of event loops.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
+
+use rustix::event::{EventfdFlags, epoll};
+use serde::{Deserialize, Serialize};
+
+use super::OpenDescriptor;
+use crate::error::{Context, Obstacle, check_result};
+use crate::ownership::borrow_descriptor;
+use crate::proc_file::parse_number;
+use crate::timers::Schedule;
+
+const PATH_PREFIX: &[u8] = b"anon_inode:";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EpollTarget {
+    number: RawFd,
+    events: u32,
+    data: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum EventObject {
+    Counter { count: u64, is_semaphore: bool },
+    Epoll(Vec<EpollTarget>),
+    Signals { mask: u64 },
+    Timer { clock: i32, schedule: Schedule },
+}
+
+pub fn is_event_object(descriptor: &OpenDescriptor) -> bool {
+    descriptor.path.as_os_str().as_bytes().starts_with(PATH_PREFIX)
+}
+
+fn add_to_counter(counter: impl std::os::fd::AsFd, value: u64) -> io::Result<()> {
+    Ok(rustix::io::write(counter, &value.to_ne_bytes()).map(drop)?)
+}
+
+/// Adds 2 and reads it back, because kernels before 6.5 do not list the semaphore flag.
+fn test_semaphore(counter: &OpenDescriptor, count: u64) -> io::Result<bool> {
+    let mut value = [0; 8];
+    add_to_counter(counter, 2)?;
+    rustix::io::read(counter, &mut value)?;
+    let is_semaphore = u64::from_ne_bytes(value) == 1;
+    if is_semaphore {
+        rustix::io::read(counter, &mut value)?;
+    } else {
+        add_to_counter(counter, count)?;
+    }
+    Ok(is_semaphore)
+}
+
+/// Parses `5 events: 19 data: 5 pos:0 ino:2b1 sdev:e`, and also returns the inode.
+fn parse_epoll_target(line: &str) -> io::Result<(EpollTarget, u64)> {
+    let fields: Vec<_> = line.split([' ', ':']).filter(|field| !field.is_empty()).collect();
+    let parse_field = |index: usize, radix| parse_number(fields.get(index).copied(), radix);
+    let (number, events) = (parse_field(0, 10)? as RawFd, parse_field(2, 16)? as u32);
+    Ok((EpollTarget { number, events, data: parse_field(4, 16)? }, parse_field(8, 16)?))
+}
+
+impl EventObject {
+    pub fn capture(
+        descriptor: &OpenDescriptor,
+        all_descriptors: &[OpenDescriptor],
+    ) -> Result<Self, Obstacle> {
+        let action = format_args!("inspect descriptor {}", descriptor.number);
+        let get_number = |key, radix| descriptor.details.get_number(key, radix).context(action);
+        match &descriptor.path.as_os_str().as_bytes()[PATH_PREFIX.len()..] {
+            b"[eventfd]" => match get_number("eventfd-count", 16)? {
+                count if count > u64::MAX - 3 => Err(descriptor.refuse("whose counter is full")),
+                count => {
+                    let is_semaphore = test_semaphore(descriptor, count).context(action)?;
+                    Ok(Self::Counter { count, is_semaphore })
+                }
+            },
+            b"[eventpoll]" => {
+                let mut targets: Vec<EpollTarget> = Vec::new();
+                for line in descriptor.details.list_values("tfd") {
+                    let (target, inode) = parse_epoll_target(line).context(action)?;
+                    let is_open = all_descriptors
+                        .iter()
+                        .any(|open| open.number == target.number && open.status.st_ino == inode);
+                    if !is_open || targets.iter().any(|other| other.number == target.number) {
+                        return Err(descriptor.refuse("which watches a closed descriptor"));
+                    }
+                    targets.push(target);
+                }
+                Ok(Self::Epoll(targets))
+            }
+            b"[signalfd]" => Ok(Self::Signals { mask: get_number("sigmask", 16)? }),
+            b"[timerfd]" => {
+                let mut specification = Schedule::default().to_specification();
+                // SAFETY: the call writes only to `specification`.
+                let result =
+                    unsafe { libc::timerfd_gettime(descriptor.number, &mut specification) };
+                check_result(result).context(action)?;
+                let events = super::pipe::poll_events(descriptor, rustix::event::PollFlags::IN);
+                if !events.context(action)?.is_empty() {
+                    return Err(descriptor.refuse("a timer whose expiration it has not read"));
+                }
+                let schedule = Schedule::from_specification(specification);
+                Ok(Self::Timer { clock: get_number("clockid", 10)? as i32, schedule })
+            }
+            _ => Err(descriptor.refuse("whose kind cannot be saved")),
+        }
+    }
+
+    /// An epoll set is empty until [`Self::restore_targets`].
+    pub fn create(&self) -> io::Result<OwnedFd> {
+        match *self {
+            Self::Counter { count, is_semaphore } => {
+                let flags =
+                    if is_semaphore { EventfdFlags::SEMAPHORE } else { EventfdFlags::empty() };
+                let counter = rustix::event::eventfd(0, flags)?;
+                add_to_counter(&counter, count).map(|()| counter)
+            }
+            Self::Epoll(_) => Ok(epoll::create(epoll::CreateFlags::CLOEXEC)?),
+            // SAFETY: the call reads the 8 bytes of `mask`, and returns a new descriptor.
+            Self::Signals { mask } => unsafe {
+                let result = libc::syscall(libc::SYS_signalfd4, -1, &raw const mask, 8usize, 0);
+                Ok(OwnedFd::from_raw_fd(check_result(result)? as RawFd))
+            },
+            // SAFETY: the first call returns a new descriptor, and the second only reads `new`.
+            Self::Timer { clock, schedule } => unsafe {
+                let timer = OwnedFd::from_raw_fd(check_result(libc::timerfd_create(clock, 0))?);
+                let (new, old) = (schedule.to_specification(), std::ptr::null_mut());
+                check_result(libc::timerfd_settime(timer.as_raw_fd(), 0, &new, old))?;
+                Ok(timer)
+            },
+        }
+    }
+
+    pub fn restore_targets(&self, set: BorrowedFd<'_>) -> io::Result<()> {
+        let Self::Epoll(targets) = self else { return Ok(()) };
+        Ok(targets.iter().try_for_each(|target| {
+            let data = epoll::EventData::new_u64(target.data);
+            let events = epoll::EventFlags::from_bits_retain(target.events);
+            epoll::add(set, borrow_descriptor(target.number), data, events)
+        })?)
+    }
+}

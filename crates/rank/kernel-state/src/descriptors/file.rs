@@ -1,0 +1,222 @@
+//! Files and devices that a restore opens by their path.
+
+use std::ffi::{CString, OsStr};
+use std::os::fd::{FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::{fmt, fs, io};
+
+use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, major, minor};
+use serde::{Deserialize, Serialize};
+
+use super::locks::{self, Lock};
+use super::{Description, InheritedDescriptors, OpenDescriptor};
+use crate::error::{Obstacle, check_result};
+use crate::locations::{Location, Locations};
+
+/// The minor numbers of null, zero, full, random and urandom, whose major number is 1.
+const STATELESS_DEVICES: [u32; 5] = [3, 5, 7, 8, 9];
+
+/// A path that need not be UTF-8.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedPath(#[serde(with = "serde_bytes")] Vec<u8>);
+
+impl SavedPath {
+    pub fn new(path: &Path) -> Self {
+        Self(path.as_os_str().as_bytes().into())
+    }
+
+    pub fn as_path(&self) -> &Path {
+        Path::new(OsStr::from_bytes(&self.0))
+    }
+
+    /// Opens what the program sees at the path. Staging maps any generation's directory to the
+    /// current one.
+    pub fn open_staged(&self, flags: OFlags) -> io::Result<OwnedFd> {
+        let (path, flags) = (CString::new(self.0.clone())?, (flags | OFlags::CLOEXEC).bits());
+        // SAFETY: `path` is terminated, and a successful call returns a new descriptor.
+        unsafe {
+            let number = check_result(libc::open(path.as_ptr(), flags as i32, 0o666))?;
+            Ok(OwnedFd::from_raw_fd(number))
+        }
+    }
+
+    /// Opens the path without staging, which hides an input that the program has removed.
+    pub fn open_directly(&self, flags: OFlags) -> io::Result<OwnedFd> {
+        crate::ownership::open_directly(self.as_path(), flags)
+    }
+
+    pub fn add_to_error(&self, error: io::Error) -> io::Error {
+        io::Error::new(error.kind(), format!("{}: {error}", self.as_path().display()))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileVersion {
+    pub size_bytes: u64,
+    /// Seconds and nanoseconds.
+    pub modification_time: (i64, i64),
+}
+
+impl FileVersion {
+    pub fn new(status: &Stat) -> Self {
+        let modification_time = (status.st_mtime, status.st_mtime_nsec as i64);
+        Self { size_bytes: status.st_size as u64, modification_time }
+    }
+}
+
+impl fmt::Display for FileVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (size_bytes, (seconds, nanoseconds)) = (self.size_bytes, self.modification_time);
+        write!(formatter, "{size_bytes} bytes and modification time {seconds}.{nanoseconds:09}")
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Origin {
+    /// Staging restores its content. With `needs_working_copy` a reader must see later writes, or
+    /// a lock needs an inode that no earlier generation has open.
+    Output {
+        needs_working_copy: bool,
+    },
+    Input(FileVersion),
+    Unprotected,
+    /// A device, or a file of `/proc` or `/sys`.
+    Generated,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamedFile {
+    path: SavedPath,
+    origin: Origin,
+}
+
+/// Returns whether the kernel's path of `descriptor` still leads to it.
+pub fn is_linked(descriptor: &OpenDescriptor) -> bool {
+    let name = descriptor.path.file_name().unwrap_or_default().as_bytes();
+    // An NFS client renames an open file instead of removing it.
+    let is_nfs_remnant = name
+        .strip_prefix(b".nfs")
+        .is_some_and(|suffix| suffix.len() >= 16 && suffix.iter().all(u8::is_ascii_hexdigit));
+    let has_same_inode = |status: Stat| (status.st_dev, status.st_ino) == descriptor.get_inode();
+    !is_nfs_remnant
+        && (!name.ends_with(b" (deleted)")
+            || rustix::fs::stat(&descriptor.path).is_ok_and(has_same_inode))
+}
+
+/// Returns the path of a file of `/proc` or `/sys` that has the same meaning in another process.
+pub fn translate_generated_path(descriptor: &OpenDescriptor) -> Result<PathBuf, Obstacle> {
+    let own_directory = format!("/proc/{}", rustix::process::getpid().as_raw_pid());
+    let is_process_id = |name: &OsStr| name.as_bytes().iter().all(u8::is_ascii_digit);
+    match descriptor.path.strip_prefix(own_directory) {
+        Ok(name) if !name.iter().any(is_process_id) => Ok(Path::new("/proc/self").join(name)),
+        Err(_) if !descriptor.path.iter().nth(2).is_some_and(is_process_id) => {
+            Ok(descriptor.path.clone())
+        }
+        _ => Err(descriptor.refuse("which belongs to a thread or to another process")),
+    }
+}
+
+impl NamedFile {
+    /// Returns `None` if the image must hold the content. `group` has one inode.
+    pub fn capture(
+        group: &[&OpenDescriptor],
+        locks: &[&Lock],
+        locations: &Locations,
+    ) -> Result<Option<Self>, Obstacle> {
+        let first = group[0];
+        let mut path = SavedPath::new(&first.path);
+        let origin = match locations.classify_path(&first.path) {
+            _ if first.get_type() == FileType::CharacterDevice => {
+                let device = first.status.st_rdev;
+                if major(device) != 1 || !STATELESS_DEVICES.contains(&minor(device)) {
+                    return Err(first.refuse("a device whose state cannot be saved"));
+                }
+                Origin::Generated
+            }
+            _ if !is_linked(first) => return Ok(None),
+            Location::NodeLocal => return Ok(None),
+            Location::Output { is_published } => {
+                // The program has replaced or removed the file, and that is not published yet.
+                let is_visible = || {
+                    let metadata = fs::metadata(&first.path);
+                    metadata.is_ok_and(|entry| (entry.dev(), entry.ino()) == first.get_inode())
+                };
+                if is_published && !is_visible() {
+                    return Ok(None);
+                }
+                let needs_working_copy = !is_published || !locks.is_empty();
+                return Ok(Some(Self { path, origin: Origin::Output { needs_working_copy } }));
+            }
+            Location::Input => Origin::Input(FileVersion::new(&first.status)),
+            Location::Unprotected => Origin::Unprotected,
+            Location::Generated => {
+                path = SavedPath::new(&translate_generated_path(first)?);
+                Origin::Generated
+            }
+        };
+        locks::check_shared(first, locks)?;
+        Ok(Some(Self { path, origin }))
+    }
+
+    pub fn restore(
+        &self,
+        descriptions: &[Description],
+        inherited: &InheritedDescriptors,
+    ) -> io::Result<()> {
+        let restore_description = |description: &Description| {
+            let file = self.open(description.get_flags())?;
+            let status = rustix::fs::fstat(&file)?;
+            // A wrapper script that has opened the file continues at the program's offset.
+            let shared = description.numbers.iter().find_map(|(number, _)| {
+                let (shared, shared_status) = inherited.get(number)?;
+                let flags = fcntl_getfl(shared).ok()? ^ description.get_flags();
+                let is_same =
+                    (shared_status.st_dev, shared_status.st_ino) == (status.st_dev, status.st_ino);
+                (is_same && !flags.intersects(OFlags::ACCMODE | OFlags::PATH)).then_some(shared)
+            });
+            description.install_at_offset(shared.unwrap_or(&file))
+        };
+        let result = descriptions.iter().try_for_each(restore_description);
+        result.map_err(|error| self.path.add_to_error(error))
+    }
+
+    fn open(&self, flags: OFlags) -> io::Result<OwnedFd> {
+        let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+        match self.origin {
+            Origin::Output { needs_working_copy } => {
+                if needs_working_copy && !is_writable {
+                    self.open_despite_mode(OFlags::RDWR)?;
+                }
+                self.open_despite_mode(flags)
+            }
+            Origin::Input(saved_version) => {
+                let file = self.path.open_directly(flags)?;
+                let version = FileVersion::new(&rustix::fs::fstat(&file)?);
+                if version != saved_version {
+                    return Err(io::Error::other(format!(
+                        "this input had {saved_version} at the checkpoint, and now has {version}"
+                    )));
+                }
+                Ok(file)
+            }
+            Origin::Unprotected if is_writable => self.path.open_staged(flags | OFlags::CREATE),
+            Origin::Unprotected | Origin::Generated => self.path.open_directly(flags),
+        }
+    }
+
+    /// A descriptor keeps its access after the file's mode has stopped granting it.
+    fn open_despite_mode(&self, flags: OFlags) -> io::Result<OwnedFd> {
+        match self.path.open_staged(flags) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                let path = self.path.as_path();
+                let permissions = fs::metadata(path)?.permissions();
+                fs::set_permissions(path, fs::Permissions::from_mode(permissions.mode() | 0o600))?;
+                let file = self.path.open_staged(flags);
+                fs::set_permissions(path, permissions).and(file)
+            }
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Socket pairs with both ends in the process, as event loops use them to wake themselves.
+
+use std::io;
+use std::os::fd::{AsFd, RawFd};
+use std::time::Duration;
+
+use rustix::event::PollFlags;
+use rustix::net::sockopt::{self, Timeout};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendFlags, SocketAddrUnix,
+    SocketFlags, SocketType, netlink,
+};
+use serde::{Deserialize, Serialize};
+
+use super::pipe::poll_events;
+use super::{Description, OpenDescriptor};
+use crate::error::{Context, Obstacle};
+
+// From linux/sock_diag.h and linux/unix_diag.h.
+const SOCK_DIAG_BY_FAMILY: u32 = 20;
+const UDIAG_SHOW_PEER: u32 = 4;
+const UNIX_DIAG_PEER: u32 = 2;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct SocketEnd {
+    /// One of its descriptors.
+    number: RawFd,
+    send_buffer_bytes: usize,
+    /// For receiving and for sending.
+    timeouts: [Option<Duration>; 2],
+    #[serde(with = "serde_bytes")]
+    unread_bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SocketPair {
+    socket_type: u32,
+    ends: [SocketEnd; 2],
+}
+
+/// Returns the inode of the other end, or refuses a socket that `socketpair` has not created.
+pub fn find_peer_inode(descriptor: &OpenDescriptor) -> Result<u64, Obstacle> {
+    let is_unnamed =
+        |address| SocketAddrUnix::try_from(address).is_ok_and(|name| name.is_unnamed());
+    let is_pair = rustix::net::getsockname(descriptor).is_ok_and(is_unnamed)
+        && rustix::net::getpeername(descriptor).ok().flatten().is_some_and(is_unnamed);
+    if !is_pair {
+        return Err(descriptor.refuse("a socket whose connection cannot be saved"));
+    }
+    query_peer_inode(descriptor.status.st_ino as u32).map_err(|error| {
+        descriptor.refuse(&format!("a socket whose peer the kernel does not name: {error}"))
+    })
+}
+
+fn query_peer_inode(inode: u32) -> io::Result<u64> {
+    let (family, protocol) = (AddressFamily::NETLINK, Some(netlink::SOCK_DIAG));
+    let socket =
+        rustix::net::socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol)?;
+    // A `nlmsghdr`, then a `unix_diag_req` for all states and any cookie.
+    let kind = SOCK_DIAG_BY_FAMILY | (libc::NLM_F_REQUEST as u32) << 16;
+    let request = [40, kind, 0, 0, libc::AF_UNIX as u32, !0, inode, UDIAG_SHOW_PEER, !0, !0];
+    rustix::net::send(&socket, bytemuck::bytes_of(&request), SendFlags::empty())?;
+    let mut reply = [0u32; 32];
+    rustix::net::recv(&socket, bytemuck::bytes_of_mut(&mut reply), RecvFlags::DONTWAIT)?;
+    // A `nlmsghdr`, then an error number, or a `unix_diag_msg` and the attributes.
+    match reply[..10] {
+        [_, kind, _, _, error, ..] if kind & 0xffff == libc::NLMSG_ERROR as u32 => {
+            Err(io::Error::from_raw_os_error(-(error as i32)))
+        }
+        [.., attribute, peer] if attribute >> 16 == UNIX_DIAG_PEER => Ok(peer.into()),
+        _ => Err(io::ErrorKind::NotConnected.into()),
+    }
+}
+
+impl SocketEnd {
+    /// Returns `None` if the socket is shut down, or holds more than plain bytes of a stream.
+    fn capture(descriptor: &OpenDescriptor, is_stream: bool) -> io::Result<Option<Self>> {
+        let events = poll_events(descriptor, PollFlags::IN | PollFlags::PRI | PollFlags::RDHUP)?;
+        if !(events - PollFlags::IN).is_empty() || !is_stream && !events.is_empty() {
+            return Ok(None);
+        }
+        let mut unread_bytes = vec![0; rustix::io::ioctl_fionread(descriptor)? as usize];
+        if !unread_bytes.is_empty() {
+            let buffers = &mut [io::IoSliceMut::new(&mut unread_bytes)];
+            let (control, flags) = (&mut RecvAncillaryBuffer::default(), RecvFlags::PEEK);
+            let message = rustix::net::recvmsg(descriptor, buffers, control, flags)?;
+            if message.bytes != unread_bytes.len() || message.flags.contains(ReturnFlags::CTRUNC) {
+                return Ok(None);
+            }
+        }
+        Ok((!sockopt::socket_passcred(descriptor)?).then_some(Self {
+            number: descriptor.number,
+            send_buffer_bytes: sockopt::socket_send_buffer_size(descriptor)?,
+            timeouts: [
+                sockopt::socket_timeout(descriptor, Timeout::Recv)?,
+                sockopt::socket_timeout(descriptor, Timeout::Send)?,
+            ],
+            unread_bytes,
+        }))
+    }
+
+    fn restore(&self, socket: impl AsFd, peer: &Self) -> io::Result<()> {
+        // The kernel doubles the value.
+        sockopt::set_socket_send_buffer_size(&socket, self.send_buffer_bytes / 2)?;
+        sockopt::set_socket_timeout(&socket, Timeout::Recv, self.timeouts[0])?;
+        sockopt::set_socket_timeout(&socket, Timeout::Send, self.timeouts[1])?;
+        let mut bytes = &peer.unread_bytes[..];
+        while !bytes.is_empty() {
+            bytes = &bytes[rustix::net::send(&socket, bytes, SendFlags::DONTWAIT)?..];
+        }
+        Ok(())
+    }
+}
+
+impl SocketPair {
+    /// `group` has the descriptors of a socket and of its peer.
+    pub fn capture(group: &[&OpenDescriptor]) -> Result<Self, Obstacle> {
+        let (first, action) = (group[0], "inspect a socket pair");
+        let second = group.iter().find(|end| end.get_inode() != first.get_inode());
+        let second = second.ok_or_else(|| first.refuse("a socket to another process"))?;
+        let socket_type = sockopt::socket_type(first).context(action)?;
+        let capture_end = |end: &OpenDescriptor| {
+            let saved =
+                SocketEnd::capture(end, socket_type == SocketType::STREAM).context(action)?;
+            saved.ok_or_else(|| end.refuse("a socket with a shutdown, packets or ancillary data"))
+        };
+        Ok(Self {
+            socket_type: socket_type.as_raw(),
+            ends: [capture_end(first)?, capture_end(second)?],
+        })
+    }
+
+    pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
+        let (family, socket_type) = (AddressFamily::UNIX, SocketType::from_raw(self.socket_type));
+        let sockets: [_; 2] =
+            rustix::net::socketpair(family, socket_type, SocketFlags::CLOEXEC, None)?.into();
+        for description in descriptions {
+            let index = usize::from(description.numbers[0].0 != self.ends[0].number);
+            self.ends[index].restore(&sockets[index], &self.ends[1 - index])?;
+            description.install(&sockets[index])?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! Saves and restores what the kernel holds for a rank, apart from its memory and threads.
+//!
+//! Each cut lists that state. Whatever is not known to be restorable is an [`Obstacle`]. The crate
+//! runs in the lower half, while all threads of the upper half are suspended.
+
+#![cfg(target_arch = "x86_64")]
+
+mod descriptors;
+mod error;
+mod libc_hooks;
+mod locations;
+mod ownership;
+mod proc_file;
+mod process;
+mod timers;
+
+use std::sync::{Mutex, MutexGuard};
+
+use serde::{Deserialize, Serialize};
+
+use crate::descriptors::DescriptorTable;
+use crate::error::Context;
+pub use crate::error::{Error, Obstacle};
+pub use crate::libc_hooks::invoke_and_record;
+use crate::locations::Locations;
+use crate::ownership::ExclusiveAccess;
+use crate::proc_file::ProcFile;
+use crate::process::{Confinement, ProcessAttributes};
+use crate::timers::Timers;
+
+/// The kernel state of one cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KernelState {
+    descriptors: DescriptorTable,
+    attributes: ProcessAttributes,
+    timers: Timers,
+}
+
+/// Knows which kernel state belongs to the lower half. A process has one.
+pub struct ProcessAudit {
+    locations: Locations,
+    confinement: Confinement,
+    lower_timer_ids: Mutex<Vec<i32>>,
+}
+
+impl ProcessAudit {
+    /// Takes over the descriptors that the launcher has passed to MPI, and changes their variables.
+    /// Every other open descriptor is the application's, and every one that this libc creates from
+    /// now on is the lower half's. No other thread may use descriptors meanwhile.
+    pub fn start() -> Result<Self, Error> {
+        let status = ProcFile::read("/proc/self/status").context("read /proc/self/status")?;
+        ownership::start().context("reserve descriptor numbers for MPI")?;
+        libc_hooks::install_hooks().context("replace functions of the second libc")?;
+        Ok(Self {
+            locations: Locations::from_environment(),
+            confinement: Confinement::parse(&status),
+            lower_timer_ids: Default::default(),
+        })
+    }
+
+    /// Runs `initialize`, and assigns the descriptors and timers that it creates to the lower half.
+    /// No thread of the upper half may run. It can be called several times.
+    pub fn run_mpi_initialization<R>(&self, initialize: impl FnOnce() -> R) -> Result<R, Error> {
+        let earlier_ids = timers::list_timer_ids();
+        let result = ownership::run_in_reserved_range(initialize);
+        let new_ids = timers::list_timer_ids().into_iter().filter(|id| !earlier_ids.contains(id));
+        self.lock_lower_timer_ids().extend(new_ids);
+        result.context("reserve descriptor numbers for MPI")
+    }
+
+    pub fn capture(&self) -> Result<KernelState, Obstacle> {
+        let access = ExclusiveAccess::acquire()?;
+        process::check_children()?;
+        let timers = Timers::capture(&self.lock_lower_timer_ids())?;
+        let attributes = ProcessAttributes::capture(&self.confinement, &timers)?;
+        let descriptors = DescriptorTable::capture(&self.locations, &access)?;
+        Ok(KernelState { descriptors, attributes, timers })
+    }
+
+    /// Replaces the application's kernel state by `state`. Staged files must have their saved
+    /// content, and all signals must be blocked in the calling thread.
+    pub fn restore(&self, state: &KernelState) -> Result<(), Error> {
+        let access = ExclusiveAccess::acquire().map_err(std::io::Error::other);
+        let access = access.context("restore the descriptors")?;
+        state.descriptors.restore(&self.locations, &access)?;
+        state.attributes.restore()?;
+        state.timers.restore()
+    }
+
+    fn lock_lower_timer_ids(&self) -> MutexGuard<'_, Vec<i32>> {
+        self.lower_timer_ids.lock().expect("no thread panics with the lock")
+    }
+}

@@ -1,0 +1,67 @@
+//! Decides by its directory what a restore finds at a path.
+
+use std::env;
+use std::path::{Path, PathBuf};
+
+use respare_rank_ipc::environment;
+
+const LAUNCH_DIRECTORY_VARIABLE: &str = "RESPARE_STAGED_LAUNCH_DIRECTORY";
+const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_STAGED_OUTPUT_DIRECTORY";
+const UNPROTECTED_DIRECTORIES_VARIABLE: &str = "RESPARE_UNPROTECTED_DIRECTORIES";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Location {
+    /// In the output directory, which a restore rolls back. `is_published` is `false` for the
+    /// working copies and directory listings of a generation.
+    Output { is_published: bool },
+    /// The job does not change it, and every node has it.
+    Input,
+    /// Another node does not have it.
+    NodeLocal,
+    /// The user has accepted that a restore does not roll it back.
+    Unprotected,
+    /// The kernel generates its content.
+    Generated,
+}
+
+pub struct Locations {
+    /// The innermost directory that contains a path decides; among equal ones, the last.
+    directories: Vec<(PathBuf, Location)>,
+    /// The inodes of the pipes to the agent.
+    pub stream_inodes: [Option<u64>; 2],
+}
+
+impl Locations {
+    pub fn from_environment() -> Self {
+        let mut directories = Vec::new();
+        let mut add_directory = |path: PathBuf, location| directories.push((path, location));
+        let unprotected_list = env::var_os(UNPROTECTED_DIRECTORIES_VARIABLE).unwrap_or_default();
+        for path in env::split_paths(&unprotected_list).filter(|path| path.is_absolute()) {
+            add_directory(path, Location::Unprotected);
+        }
+        let temporary_directory = env::temp_dir().canonicalize().ok();
+        let local_directories = ["/tmp", "/var/tmp", "/dev", "/run"].map(PathBuf::from);
+        for path in local_directories.into_iter().chain(temporary_directory) {
+            add_directory(path, Location::NodeLocal);
+        }
+        for path in ["/proc", "/sys"] {
+            add_directory(path.into(), Location::Generated);
+        }
+        if let Some(path) = env::var_os(LAUNCH_DIRECTORY_VARIABLE) {
+            add_directory(path.into(), Location::Input);
+        }
+        if let Some(path) = env::var_os(OUTPUT_DIRECTORY_VARIABLE).map(PathBuf::from) {
+            add_directory(path.join(".respare"), Location::Output { is_published: false });
+            add_directory(path, Location::Output { is_published: true });
+        }
+        let stream_inodes = [environment::STDOUT_INODE, environment::STDERR_INODE]
+            .map(|name| env::var(name).ok()?.parse().ok());
+        Self { directories, stream_inodes }
+    }
+
+    pub fn classify_path(&self, path: &Path) -> Location {
+        let matches = self.directories.iter().filter(|(directory, _)| path.starts_with(directory));
+        let innermost = matches.max_by_key(|(directory, _)| directory.as_os_str().len());
+        innermost.map_or(Location::Input, |&(_, location)| location)
+    }
+}

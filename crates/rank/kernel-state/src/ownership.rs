@@ -1,0 +1,274 @@
+//! Tells the lower half's descriptors from the application's.
+//!
+//! A descriptor is the lower half's only if it was recorded when it was created. A restore runs
+//! `MPI_Init` before it knows the application's numbers, so until then the lower half uses
+//! [`RESERVED_NUMBERS`], whose free entries hold placeholders that keep the application out.
+
+use std::ffi::CString;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64};
+use std::time::{Duration, Instant};
+use std::{env, io, thread};
+
+use respare_image_abi::system_call::{check_result, invoke};
+use rustix::fs::{OFlags, Stat};
+use rustix::io::{DupFlags, FdFlags};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::error::Obstacle;
+use crate::proc_file::list_descriptor_numbers;
+
+/// It ends at `FD_SETSIZE`, so that MPI can pass its first descriptors to `select`.
+pub const RESERVED_NUMBERS: Range<RawFd> = 896..1024;
+/// Linux's default of `fs.nr_open`.
+const MAX_DESCRIPTOR_COUNT: usize = 1 << 20;
+/// How the variables start in which launchers pass a descriptor to MPI. They end with `_FD`.
+const LAUNCHER_PREFIXES: [&str; 9] =
+    ["PMI", "MPI", "I_MPI_", "OMPI_", "HYD", "PALS_", "ALPS_", "SLURM_", "FLUX_"];
+const ACCESS_TIMEOUT: Duration = Duration::from_secs(1);
+const PLACEHOLDER_BIT: u64 = 2;
+
+/// For each number 0, or the [`compute_identity`] of the lower half's descriptor. The identity
+/// reveals a descriptor that the application has replaced.
+static IDENTITIES: [AtomicU64; MAX_DESCRIPTOR_COUNT] =
+    [const { AtomicU64::new(0) }; MAX_DESCRIPTOR_COUNT];
+/// Whether the application's descriptors are in place, so that any free number is safe.
+static IS_SETTLED: AtomicBool = AtomicBool::new(false);
+/// The highest number that the lower half had before that.
+static HIGHEST_INITIAL_NUMBER: AtomicI32 = AtomicI32::new(0);
+/// The thread that has the [`ExclusiveAccess`], or 0.
+static EXCLUSIVE_THREAD_ID: AtomicI32 = AtomicI32::new(0);
+static ACTIVE_CHANGE_COUNT: AtomicU32 = AtomicU32::new(0);
+
+/// Borrows a descriptor that no other thread closes.
+pub fn borrow_descriptor(number: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: the upper half is suspended, and callers use only numbers that they have just listed
+    // or created.
+    unsafe { BorrowedFd::borrow_raw(number) }
+}
+
+fn compute_identity(status: &Stat) -> u64 {
+    (status.st_ino ^ status.st_dev.rotate_left(40)) << 2 | 1
+}
+
+fn record_descriptor(number: RawFd, extra_bits: u64) {
+    if let (Some(identity), Ok(status)) =
+        (IDENTITIES.get(number as usize), rustix::fs::fstat(borrow_descriptor(number)))
+    {
+        identity.store(compute_identity(&status) | extra_bits, SeqCst);
+    }
+}
+
+fn get_identity(number: RawFd) -> u64 {
+    IDENTITIES.get(number as usize).map_or(0, |identity| identity.load(SeqCst))
+}
+
+pub fn forget_number(number: RawFd) {
+    if get_identity(number) != 0 {
+        IDENTITIES[number as usize].store(0, SeqCst);
+    }
+}
+
+pub fn close_descriptor(number: RawFd) {
+    forget_number(number);
+    // SAFETY: the caller gives up the descriptor.
+    unsafe { invoke(libc::SYS_close, [number as usize]) };
+}
+
+/// Opens `path` without libc, which would stage the path and record the descriptor.
+pub fn open_directly(path: &Path, flags: OFlags) -> io::Result<OwnedFd> {
+    let (path, flags) = (CString::new(path.as_os_str().as_bytes())?, flags | OFlags::CLOEXEC);
+    let arguments = [path.as_ptr() as usize, flags.bits() as usize, 0o666];
+    // SAFETY: `path` is terminated, and a successful call returns a new descriptor.
+    unsafe { Ok(OwnedFd::from_raw_fd(check_result(invoke(libc::SYS_open, arguments))? as RawFd)) }
+}
+
+/// Returns the lowest free number from `minimum` on as a duplicate, which is not recorded.
+fn duplicate_descriptor(source: impl AsFd, minimum: RawFd) -> io::Result<OwnedFd> {
+    let arguments = [source.as_fd().as_raw_fd(), libc::F_DUPFD_CLOEXEC, minimum];
+    // SAFETY: a successful call returns a new descriptor.
+    unsafe {
+        let result = invoke(libc::SYS_fcntl, arguments.map(|argument| argument as usize));
+        Ok(OwnedFd::from_raw_fd(check_result(result)? as RawFd))
+    }
+}
+
+/// Makes `number` refer to the description of `source`.
+pub fn install_descriptor(source: impl AsFd, number: RawFd, flags: DupFlags) -> io::Result<()> {
+    forget_number(number);
+    // SAFETY: `dup3` opens the number if necessary, and it is not closed here.
+    let mut target = std::mem::ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(number) });
+    Ok(rustix::io::dup3(source, &mut target, flags)?)
+}
+
+pub fn open_placeholder() -> io::Result<OwnedFd> {
+    open_directly(Path::new("/"), OFlags::PATH)
+}
+
+/// Puts a placeholder at each free number of `range`, and returns them.
+fn fill_range(range: Range<RawFd>) -> io::Result<Vec<OwnedFd>> {
+    let source = open_placeholder()?;
+    let mut placeholders = Vec::new();
+    while let Ok(placeholder) = duplicate_descriptor(&source, range.start)
+        && placeholder.as_raw_fd() < range.end
+    {
+        placeholders.push(placeholder);
+    }
+    if range.contains(&source.as_raw_fd()) {
+        placeholders.push(source);
+    }
+    Ok(placeholders)
+}
+
+fn reserve_free_numbers() -> io::Result<()> {
+    for placeholder in fill_range(RESERVED_NUMBERS)? {
+        record_descriptor(placeholder.into_raw_fd(), PLACEHOLDER_BIT);
+    }
+    Ok(())
+}
+
+fn list_placeholders() -> impl Iterator<Item = RawFd> {
+    RESERVED_NUMBERS.filter(|&number| get_identity(number) & PLACEHOLDER_BIT != 0)
+}
+
+pub fn start() -> io::Result<()> {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let (required_count, hard_limit) = (RESERVED_NUMBERS.end as u64, maximum.unwrap_or(u64::MAX));
+    if hard_limit < required_count {
+        return Err(io::Error::other(format!(
+            "the hard limit of open files is {hard_limit}, and process images need {required_count}"
+        )));
+    }
+    // The application keeps as many numbers as it had, and MPI can pass the reserved range.
+    let soft_limit = current.map(|limit| limit.max(2 * required_count).min(hard_limit));
+    setrlimit(Resource::Nofile, Rlimit { current: soft_limit, maximum })?;
+    reserve_free_numbers()?;
+    claim_launcher_descriptors()
+}
+
+fn claim_launcher_descriptors() -> io::Result<()> {
+    let open_numbers = list_descriptor_numbers()?;
+    let mut new_numbers = std::collections::HashMap::new();
+    for (name, value) in env::vars_os() {
+        let is_launcher_variable = name.to_str().is_some_and(|name| {
+            name.ends_with("_FD") && LAUNCHER_PREFIXES.iter().any(|start| name.starts_with(start))
+        });
+        let number = value.to_str().and_then(|value| value.parse().ok());
+        if let Some(number) = number.filter(|number| *number > 2 && open_numbers.contains(number))
+            && is_launcher_variable
+        {
+            let new_number = new_numbers.entry(number).or_insert_with(|| claim_number(number));
+            // SAFETY: no other thread runs.
+            unsafe { env::set_var(name, new_number.to_string()) };
+        }
+    }
+    Ok(())
+}
+
+pub fn run_in_reserved_range<R>(initialize: impl FnOnce() -> R) -> io::Result<R> {
+    let low_placeholders = fill_range(0..RESERVED_NUMBERS.start)?;
+    list_placeholders().for_each(close_descriptor);
+    let earlier_numbers = list_descriptor_numbers()?;
+    let result = initialize();
+    let _access = ExclusiveAccess::acquire_unsettled().map_err(io::Error::other)?;
+    for number in list_descriptor_numbers()? {
+        if earlier_numbers.binary_search(&number).is_err() {
+            record_descriptor(number, 0);
+            HIGHEST_INITIAL_NUMBER.fetch_max(number, Relaxed);
+        }
+    }
+    drop(low_placeholders);
+    reserve_free_numbers()?;
+    Ok(result)
+}
+
+/// Records the new descriptor `number` as the lower half's, and returns the number that it has then.
+pub fn claim_number(number: RawFd) -> RawFd {
+    let must_move = !IS_SETTLED.load(SeqCst) && number < RESERVED_NUMBERS.start;
+    let number = if must_move { move_to_reserved_range(number).unwrap_or(number) } else { number };
+    record_descriptor(number, 0);
+    number
+}
+
+fn move_to_reserved_range(number: RawFd) -> io::Result<RawFd> {
+    let source = borrow_descriptor(number);
+    let descriptor_flags: FdFlags = rustix::io::fcntl_getfd(source)?;
+    let take_placeholder = |&target: &RawFd| {
+        IDENTITIES[target as usize].fetch_and(!PLACEHOLDER_BIT, SeqCst) & PLACEHOLDER_BIT != 0
+    };
+    let target = match list_placeholders().find(take_placeholder) {
+        Some(target) => install_descriptor(source, target, DupFlags::CLOEXEC).map(|()| target)?,
+        None => duplicate_descriptor(source, RESERVED_NUMBERS.start)?.into_raw_fd(),
+    };
+    rustix::io::fcntl_setfd(borrow_descriptor(target), descriptor_flags)?;
+    close_descriptor(number);
+    Ok(target)
+}
+
+/// Runs `change`, which creates or closes a descriptor of the lower half, outside any cut.
+pub fn run_change<R>(change: impl FnOnce() -> R) -> R {
+    loop {
+        ACTIVE_CHANGE_COUNT.fetch_add(1, SeqCst);
+        let owner_id = EXCLUSIVE_THREAD_ID.load(SeqCst);
+        if owner_id == 0 || owner_id == rustix::thread::gettid().as_raw_pid() {
+            let result = change();
+            ACTIVE_CHANGE_COUNT.fetch_sub(1, SeqCst);
+            return result;
+        }
+        ACTIVE_CHANGE_COUNT.fetch_sub(1, SeqCst);
+        thread::yield_now();
+    }
+}
+
+/// Keeps MPI's threads from creating and closing descriptors.
+pub struct ExclusiveAccess(());
+
+impl ExclusiveAccess {
+    pub fn acquire() -> Result<Self, Obstacle> {
+        let access = Self::acquire_unsettled()?;
+        IS_SETTLED.store(true, SeqCst);
+        Ok(access)
+    }
+
+    fn acquire_unsettled() -> Result<Self, Obstacle> {
+        EXCLUSIVE_THREAD_ID.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
+        let (access, start_time) = (Self(()), Instant::now());
+        while ACTIVE_CHANGE_COUNT.load(SeqCst) != 0 {
+            if start_time.elapsed() > ACCESS_TIMEOUT {
+                return Err(Obstacle::transient("has a thread of MPI that is opening a file"));
+            }
+            thread::yield_now();
+        }
+        Ok(access)
+    }
+
+    /// Lists the descriptors that are not the lower half's, in ascending order.
+    pub fn list_application_descriptors(&self) -> io::Result<Vec<(RawFd, Stat)>> {
+        let mut descriptors = Vec::new();
+        for number in list_descriptor_numbers()? {
+            let status = rustix::fs::fstat(borrow_descriptor(number))?;
+            if get_identity(number) & !PLACEHOLDER_BIT != compute_identity(&status) {
+                descriptors.push((number, status));
+            }
+        }
+        Ok(descriptors)
+    }
+
+    /// Returns the numbers that the lower half of a new process can take before its restore.
+    pub fn get_unavailable_numbers(&self) -> Range<RawFd> {
+        let highest_number = HIGHEST_INITIAL_NUMBER.load(Relaxed);
+        // Another node needs about as many; the margin is that count again.
+        let end = RESERVED_NUMBERS.start + 2 * (highest_number - RESERVED_NUMBERS.start);
+        RESERVED_NUMBERS.start..end.max(RESERVED_NUMBERS.end)
+    }
+}
+
+impl Drop for ExclusiveAccess {
+    fn drop(&mut self) {
+        EXCLUSIVE_THREAD_ID.store(0, SeqCst);
+    }
+}

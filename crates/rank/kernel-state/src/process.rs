@@ -1,0 +1,177 @@
+//! The attributes of the process as a whole.
+
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::PathBuf;
+use std::{env, io};
+
+use rustix::fs::Mode;
+use rustix::io::Errno;
+use rustix::process::{Signal, WaitId, WaitIdOptions};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Context, Error, Obstacle, check_result};
+use crate::proc_file::{ProcFile, list_thread_ids};
+use crate::timers::Timers;
+
+/// The number of resources that Linux limits.
+const RESOURCE_COUNT: u32 = 16;
+/// The bits of the signals that are queued with a value.
+const REAL_TIME_SIGNALS: u64 = !0 << 31;
+/// The lines of `/proc/self/status` that a restore cannot reproduce.
+const CONFINEMENT_KEYS: [&str; 6] =
+    ["Uid", "Gid", "Groups", "NoNewPrivs", "Seccomp", "Seccomp_filters"];
+
+/// What a new process has in the same way only if the application does not change it.
+pub struct Confinement([Option<String>; CONFINEMENT_KEYS.len()]);
+
+impl Confinement {
+    pub fn parse(status: &ProcFile) -> Self {
+        Self(CONFINEMENT_KEYS.map(|key| status.list_values(key).next().map(Into::into)))
+    }
+
+    fn check_unchanged(&self, status: &ProcFile) -> Result<(), Obstacle> {
+        let current = Self::parse(status);
+        match (0..CONFINEMENT_KEYS.len()).find(|&index| self.0[index] != current.0[index]) {
+            None => Ok(()),
+            Some(index) => Err(Obstacle::permanent(format!(
+                "has changed the attribute {} of its process",
+                CONFINEMENT_KEYS[index]
+            ))),
+        }
+    }
+}
+
+pub fn check_children() -> Result<(), Obstacle> {
+    let options = WaitIdOptions::EXITED
+        | WaitIdOptions::NOHANG
+        | WaitIdOptions::NOWAIT
+        | WaitIdOptions::from_bits_retain(libc::__WALL as u32);
+    match rustix::process::waitid(WaitId::All, options) {
+        Err(Errno::CHILD) => Ok(()),
+        Ok(Some(_)) => {
+            Err(Obstacle::transient("has not waited for a child process that has exited"))
+        }
+        result => {
+            result.context("list its child processes")?;
+            Err(Obstacle::transient(format!("has a running child process{}", describe_child())))
+        }
+    }
+}
+
+/// Returns the name of one child in parentheses, if the kernel lists children.
+fn describe_child() -> String {
+    let read_child_name = |thread_id| {
+        let children = std::fs::read_to_string(format!("/proc/self/task/{thread_id}/children"));
+        let path = format!("/proc/{}/status", children.ok()?.split_whitespace().next()?);
+        Some(format!(" ({})", ProcFile::read(path).ok()?.list_values("Name").next()?))
+    };
+    list_thread_ids().into_iter().flatten().find_map(read_child_name).unwrap_or_default()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessAttributes {
+    /// The kernel's path. Staging translates one in an earlier generation's directory.
+    #[serde(with = "serde_bytes")]
+    working_directory: Vec<u8>,
+    umask: u32,
+    /// The soft and the hard limit of each resource.
+    limits: Vec<(u64, u64)>,
+    /// One bit per signal that is pending for the process.
+    pending_signals: u64,
+    /// The options of `prctl` that set a value, with that value.
+    options: Vec<(i32, u64)>,
+}
+
+impl ProcessAttributes {
+    pub fn capture(confinement: &Confinement, timers: &Timers) -> Result<Self, Obstacle> {
+        let status = ProcFile::read("/proc/self/status").context("read /proc/self/status")?;
+        confinement.check_unchanged(&status)?;
+        let working_directory = match rustix::process::getcwd(Vec::new()) {
+            Err(Errno::NOENT) => {
+                return Err(Obstacle::transient("has removed its working directory"));
+            }
+            result => result.context("read its working directory")?.into_bytes(),
+        };
+        let limits = (0..RESOURCE_COUNT).map(read_limit).collect::<io::Result<_>>();
+        Ok(Self {
+            working_directory,
+            umask: status.get_number("Umask", 8).context("read its umask")? as u32,
+            limits: limits.context("read its resource limits")?,
+            pending_signals: capture_pending_signals(&status, timers)?,
+            options: capture_options().context("read its prctl options")?,
+        })
+    }
+
+    pub fn restore(&self) -> Result<(), Error> {
+        let path = PathBuf::from(std::ffi::OsString::from_vec(self.working_directory.clone()));
+        if rustix::process::getcwd(Vec::new())
+            .ok()
+            .is_none_or(|current| current.as_bytes() != path.as_os_str().as_bytes())
+        {
+            env::set_current_dir(&path)
+                .context(format_args!("return to the working directory {}", path.display()))?;
+        }
+        rustix::process::umask(Mode::from_raw_mode(self.umask));
+        // The agent tags the processes of each generation with `RLIMIT_LOCKS`, which Linux ignores.
+        let limits =
+            (0..).zip(&self.limits).filter(|&(resource, _)| resource != libc::RLIMIT_LOCKS);
+        for (resource, &limits) in limits {
+            write_limit(resource, limits).context(format_args!("set resource limit {resource}"))?;
+        }
+        for &(option, value) in &self.options {
+            // SAFETY: these options take an integer.
+            check_result(unsafe { libc::prctl(option, value, 0u64, 0u64, 0u64) })
+                .context(format_args!("set prctl option {option} to {value}"))?;
+        }
+        let signals = (1..32).filter(|signal| self.pending_signals >> (signal - 1) & 1 != 0);
+        for signal in signals.filter_map(Signal::from_named_raw) {
+            rustix::process::kill_process(rustix::process::getpid(), signal)
+                .context(format_args!("send the pending signal {signal:?}"))?;
+        }
+        Ok(())
+    }
+}
+
+fn read_limit(resource: u32) -> io::Result<(u64, u64)> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: the call writes only to `limit`.
+    check_result(unsafe { libc::getrlimit(resource, &mut limit) })?;
+    Ok((limit.rlim_cur, limit.rlim_max))
+}
+
+/// The hard limits of this node bound the saved ones, as they would in a new job.
+fn write_limit(resource: u32, (soft_limit, hard_limit): (u64, u64)) -> io::Result<()> {
+    let hard_limit = hard_limit.min(read_limit(resource)?.1);
+    let limit = libc::rlimit { rlim_cur: soft_limit.min(hard_limit), rlim_max: hard_limit };
+    // SAFETY: the call only reads `limit`.
+    check_result(unsafe { libc::setrlimit(resource, &limit) }).map(drop)
+}
+
+fn capture_options() -> io::Result<Vec<(i32, u64)>> {
+    // SAFETY: these options return their value, and access no memory.
+    let read_option = |option| check_result(unsafe { libc::prctl(option, 0u64, 0u64, 0u64, 0u64) });
+    Ok(vec![
+        (libc::PR_SET_DUMPABLE, (read_option(libc::PR_GET_DUMPABLE)? == 1).into()),
+        (libc::PR_SET_THP_DISABLE, (read_option(libc::PR_GET_THP_DISABLE)? != 0).into()),
+        (libc::PR_SET_CHILD_SUBREAPER, rustix::process::child_subreaper()?.is_some().into()),
+    ])
+}
+
+fn capture_pending_signals(status: &ProcFile, timers: &Timers) -> Result<u64, Obstacle> {
+    let action = "read its pending signals";
+    let pending_signals = status.get_number("ShdPnd", 16).context(action)?;
+    let mut refused_signals = pending_signals & (REAL_TIME_SIGNALS | timers.get_signal_mask());
+    refused_signals |= status.get_number("SigPnd", 16).context(action)?;
+    let process_id = rustix::process::getpid().as_raw_pid();
+    for thread_id in list_thread_ids().context(action)?.into_iter().filter(|&id| id != process_id) {
+        // A thread of MPI can exit at any time.
+        if let Ok(status) = ProcFile::read(format!("/proc/self/task/{thread_id}/status")) {
+            refused_signals |= status.get_number("SigPnd", 16).context(action)?;
+        }
+    }
+    if refused_signals != 0 {
+        let signal = refused_signals.trailing_zeros() + 1;
+        return Err(Obstacle::transient(format!("has signal {signal} pending")));
+    }
+    Ok(pending_signals)
+}
