@@ -8,7 +8,6 @@
 ! Beyond Fortran 2008, respare_protect needs the assumed rank and the C descriptors of TS 29113.
 module respare
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: compiler_version
   implicit none
   private
 
@@ -105,10 +104,6 @@ module respare
       import
       type(c_funptr), value :: flush_function
     end function
-    subroutine c_note_compiler(is_gfortran) bind(c, name="respare_fortran_note_compiler")
-      import
-      logical(c_bool), value :: is_gfortran
-    end subroutine
     subroutine c_abort(exit_status, message) bind(c, name="respare_abort")
       import
       integer(c_int), value :: exit_status
@@ -139,7 +134,6 @@ module respare
 contains
 
   integer(c_int) function respare_init() result(status)
-    call c_note_compiler(logical(index(compiler_version(), "GCC") == 1, c_bool))
     status = c_init()
     if (status >= 0) status = respare_add_flush_function(flush_units)
   end function

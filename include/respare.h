@@ -14,7 +14,7 @@ extern "C" {
 #endif
 
 #define RESPARE_ERROR_USAGE (-1)    /* An invalid argument, or calls in the wrong order. */
-#define RESPARE_ERROR_MISMATCH (-2) /* Regions or inputs differ from the resumed epoch's. */
+#define RESPARE_ERROR_MISMATCH (-2) /* The regions differ from the resumed epoch's. */
 #define RESPARE_ERROR_SYSTEM (-3)   /* The operating system refused an operation. */
 #define RESPARE_ERROR_INTERNAL (-4) /* A bug in respare. Every later call fails too. */
 

@@ -1,5 +1,5 @@
 /* An MPI program that keeps its own restart files, which respare redirects to memory. It writes its
- * log by relative path and holds it open, as it would without respare. */
+ * log by relative path, as it would without respare. */
 #include <inttypes.h>
 #include <respare.h>
 #include <stdio.h>
@@ -37,6 +37,13 @@ static void read_restart_file(Lattice *lattice, const char *directory) {
     fclose(file);
 }
 
+/* A snapshot of regions requires that no file is open at a checkpoint call. */
+static void append_to_log(uint64_t step, double maximum) {
+    FILE *log = fopen("log.txt", "a");
+    if (!log || fprintf(log, "%" PRIu64 " %.17g\n", step, maximum) < 0 || fclose(log) != 0)
+        respare_abort(1, "cannot write log.txt");
+}
+
 int main(int argc, char **argv) {
     char directory[RESPARE_MAX_PATH];
     uint64_t step = 0;
@@ -44,8 +51,6 @@ int main(int argc, char **argv) {
     check_status(respare_get_restored_step(&step));
 
     Lattice lattice = create_lattice(argc, argv);
-    FILE *log = lattice.rank == 0 ? fopen("log.txt", "a") : NULL;
-    if (lattice.rank == 0 && !log) respare_abort(1, "cannot open log.txt");
     if (check_status(respare_get_restart_read_directory(directory, sizeof directory)))
         read_restart_file(&lattice, directory);
     else
@@ -58,10 +63,9 @@ int main(int argc, char **argv) {
             check_status(respare_complete_checkpoint(write_restart_file(&lattice, directory)));
         }
         advance_lattice(&lattice);
-        if (log) fprintf(log, "%" PRIu64 " %.17g\n", step, lattice.global_maximum);
+        if (lattice.rank == 0) append_to_log(step, lattice.global_maximum);
     }
 
-    if (log) fclose(log);
     finish_lattice(&lattice);
     return check_status(respare_finalize());
 }

@@ -1,5 +1,5 @@
-! An MPI program that registers its state with respare. It writes its log by relative path and holds
-! the unit open, as it would without respare.
+! An MPI program that registers its state with respare. It writes its log by relative path, and
+! closes it before each checkpoint call, as a snapshot of regions requires.
 program registered_arrays
   use lattice
   use respare
@@ -7,10 +7,7 @@ program registered_arrays
   integer :: first_step, step, status, log_unit
 
   call create_lattice()
-  if (rank == 0) then
-    print "(i0, a, i0, a)", rank_count, " ranks of ", size(cells), " cells"
-    open (newunit=log_unit, file="log.txt", position="append")
-  end if
+  if (rank == 0) print "(i0, a, i0, a)", rank_count, " ranks of ", size(cells), " cells"
 
   first_step = 0
   call check_status(respare_init())
@@ -24,11 +21,14 @@ program registered_arrays
   do step = first_step, step_count - 1
     call check_status(respare_checkpoint(step))
     call advance_lattice()
-    if (rank == 0) write (log_unit, *) step, global_maximum
+    if (rank == 0) then
+      open (newunit=log_unit, file="log.txt", position="append")
+      write (log_unit, *) step, global_maximum
+      close (log_unit)
+    end if
     if (rank == 0 .and. mod(step, 20) == 0) print *, "step", step, "maximum", global_maximum
   end do
 
-  if (rank == 0) close (log_unit)
   call finish_lattice()
   call check_status(respare_finalize())
 

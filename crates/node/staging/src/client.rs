@@ -4,17 +4,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::fs::{File, OpenOptions};
 use std::io::{self, PipeWriter};
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use respare_output_client::open_files::{list_descriptors, list_open_files};
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage};
-use respare_output_client::protocol::FilePosition;
 use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{MemfdFlags, OFlags};
 
-use crate::error::Result;
+use crate::error::{OutputError, Result};
 use crate::merger::{StdoutChunk, StdoutPosition};
 use crate::name::OutputName;
 use crate::record::RankState;
@@ -39,8 +37,6 @@ pub struct Client {
     pub unsealed_bytes: Vec<u8>,
     unsealed_offset: u64,
     marks: VecDeque<Mark>,
-    /// The rank's positions in its open files at the last cut at which it had any.
-    pub file_positions: (Epoch, Vec<FilePosition>),
     pub unstaged_files: UnstagedFiles,
     /// The process that makes the checkpoint calls.
     pub rank_process_id: Option<u32>,
@@ -53,8 +49,6 @@ pub struct ClientCut {
     end_offset: u64,
     /// The label of the bytes between the last mark and `end_offset`, and of the next bytes.
     label: u64,
-    file_positions: Vec<FilePosition>,
-    background_file: Option<OutputName>,
 }
 
 pub fn get_position(label: u64) -> StdoutPosition {
@@ -91,7 +85,6 @@ impl Client {
             unsealed_bytes: Vec::new(),
             unsealed_offset: 0,
             marks: VecDeque::new(),
-            file_positions: Default::default(),
             unstaged_files: UnstagedFiles::default(),
             rank_process_id: None,
             process_ids: BTreeSet::new(),
@@ -124,39 +117,43 @@ impl Client {
         });
     }
 
-    /// Returns the rank's cut of `epoch`, or if `is_final` the end of all that it has written.
-    pub fn read_cut(&mut self, epoch: Epoch, is_final: bool) -> ClientCut {
+    /// Returns the rank's last cut, or if `is_final` the end of all that it has written.
+    pub fn read_cut(&mut self, is_final: bool) -> ClientCut {
         let (cut_offset, cut_label) =
             (self.page.cut_offset.load(Acquire), self.page.cut_label.load(Acquire));
         self.drain_stdout();
         if is_final {
             let end_offset = self.unsealed_offset + self.unsealed_bytes.len() as u64;
-            return ClientCut {
-                end_offset,
-                label: self.page.label.load(Acquire),
-                file_positions: Vec::new(),
-                background_file: None,
-            };
+            return ClientCut { end_offset, label: self.page.label.load(Acquire) };
         }
-        let (reported_epoch, positions) = std::mem::take(&mut self.file_positions);
-        let file_positions = if reported_epoch == epoch { positions } else { Vec::new() };
-        let background_file = self.find_background_file(&file_positions);
-        ClientCut { end_offset: cut_offset, label: cut_label, file_positions, background_file }
+        ClientCut { end_offset: cut_offset, label: cut_label }
     }
 
-    /// Returns a file without one of `positions` that a process other than the rank and its wrapper
-    /// scripts holds open for writing.
-    fn find_background_file(&self, positions: &[FilePosition]) -> Option<OutputName> {
-        let rank_id = self.rank_process_id?;
-        let mut other_ids = self.process_ids.iter().filter(|&&id| id != rank_id);
-        other_ids.find_map(|&id| {
-            let file = list_open_files(id).ok()?.into_iter().find(|file| {
-                file.is_writable
-                    && positions.iter().all(|saved| saved.name != file.name.as_os_str().as_bytes())
-            })?;
+    /// Fails if a process other than the rank and its wrapper scripts holds a file open for
+    /// writing, since no restore resumes that process. Inherited files are the rank's.
+    pub fn check_background_files(&self) -> Result<()> {
+        let Some(rank_id) = self.rank_process_id else { return Ok(()) };
+        let list_written_names = |id| {
+            let files = list_open_files(id).into_iter().flatten();
+            files.filter(|file| file.is_writable).map(|file| file.name)
+        };
+        for &id in self.process_ids.iter().filter(|&&id| id != rank_id) {
             let mut ancestors = std::iter::successors(Some(rank_id), |&id| read_parent_id(id));
-            OutputName::from_path(&file.name).filter(|_| !ancestors.any(|ancestor| ancestor == id))
-        })
+            if let Some(name) = list_written_names(id)
+                .find(|name| list_written_names(rank_id).all(|other| other != *name))
+                && !ancestors.any(|ancestor| ancestor == id)
+                // A rank that has died has no ancestors.
+                && read_parent_id(rank_id).is_some()
+            {
+                return Err(OutputError::Unprotected(format!(
+                    "a background process of rank {} is writing {name:?} at a checkpoint, so a \
+                     restore would leave that file incomplete; wait for the process in the step \
+                     that starts it",
+                    self.rank
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Moves the stdout of `generation` up to `cut` to `chunks`, and advances `state`.
@@ -191,7 +188,6 @@ impl Client {
         }
         self.unsealed_bytes = self.unsealed_bytes[start..].to_vec();
         self.unsealed_offset += start as u64;
-        (state.file_positions, state.background_file) = (cut.file_positions, cut.background_file);
     }
 
     pub fn add_process(&mut self, process_id: u32) {
@@ -217,15 +213,6 @@ impl Client {
             }
         }
         self.unstaged_files.check_cut(&writable_paths)
-    }
-
-    /// Returns the names of the working copies that the rank's processes hold open for writing.
-    pub fn list_held_names(&self) -> BTreeSet<Vec<u8>> {
-        let files = self.process_ids.iter().flat_map(|&id| list_open_files(id)).flatten();
-        files
-            .filter(|file| file.is_writable)
-            .map(|file| file.name.into_os_string().into_vec())
-            .collect()
     }
 
     /// Adds the working copies that the rank's processes hold open to `usages`.

@@ -3,7 +3,7 @@
 //! | Stage | Modules |
 //! |---|---|
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `path_calls`, `segments`, `preload/` |
-//! | Output that a restore would falsify is refused | `unstaged`, `unopened`, `readers` |
+//! | Output that a restore would falsify is refused | `unstaged`, `readers` |
 //! | An epoch is sealed | `timeline`, `rounds`, `sealer`, `record` |
 //! | A saved epoch is published | `publisher`, `publishing_lock`, `stdout_publisher`, `merger` |
 
@@ -31,7 +31,6 @@ mod stdout_publisher;
 #[cfg(test)]
 mod tests;
 mod timeline;
-mod unopened;
 mod unstaged;
 mod workspace;
 

@@ -123,6 +123,13 @@ impl Workspace {
         Path::new(OsStr::from_bytes(base)).starts_with(&self.directory.staging)
     }
 
+    /// Returns whether the canonical `path` is outside the unprotected directories.
+    pub fn is_protected_path(&self, path: &[u8]) -> bool {
+        let location = self.classify_path(OsStr::from_bytes(path).into());
+        self.is_staged_directory(path)
+            || !matches!(location, Location::Unstaged(_, Policy::Unprotected))
+    }
+
     pub fn locate_path(&self, path: &ProgramPath, follows_last_link: bool) -> Result<Location> {
         let [base, path] =
             [&path.base, &path.path].map(|bytes| Path::new(OsStr::from_bytes(bytes)));

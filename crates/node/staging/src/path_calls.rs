@@ -49,9 +49,6 @@ impl Workspace {
         let entry = self.find_entry(name)?;
         let entry = entry.filter(|entry| !is_in_output_directory || entry.layer != Layer::Input);
         match call {
-            PathCall::Inspect { .. } if is_reinitializing => {
-                self.inspected_names.insert(name.clone());
-            }
             PathCall::Open { flags, .. } if is_write_open(*flags as i32) => {
                 self.check_name_conflict(&location)?;
             }
@@ -77,10 +74,6 @@ impl Workspace {
                 Ok(reply_with_path(entry.path))
             }
             (PathCall::Open { flags, .. }, entry) => {
-                let discards_content = *flags as i32 & (libc::O_TRUNC | libc::O_EXCL) != 0;
-                if is_reinitializing && (discards_content || entry.is_none()) {
-                    self.recreated_names.insert(name.clone());
-                }
                 self.open_entry(name, entry, *flags as i32, is_repeatable, process_id)
             }
             (PathCall::MakeSymbolicLink { .. }, _) => Err(refuse_with_message(
@@ -315,9 +308,6 @@ impl Workspace {
         };
         if let Location::Staged { name, .. } = source {
             self.create_whiteout(name, false)?;
-        }
-        if let Location::Staged { name, .. } = target {
-            self.renamed_names.insert(name.clone());
         }
         rename_path(&source_path, &target_path)
     }

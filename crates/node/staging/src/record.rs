@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use respare_output_client::protocol::FilePosition;
 use respare_types::{Epoch, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -42,9 +41,6 @@ pub struct RankState {
     pub stdout_length: u64,
     /// The label of the largest step so far.
     pub step_label: u64,
-    pub file_positions: Vec<FilePosition>,
-    /// A file that a process which runs beside the rank was writing at the cut.
-    pub background_file: Option<OutputName>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

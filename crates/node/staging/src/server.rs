@@ -207,7 +207,6 @@ impl Server {
             self.timeline.as_mut().zip(self.background.get_published())
         {
             timeline.note_published(epoch, record);
-            timeline.check_background_files()?;
         }
         Ok(())
     }
@@ -324,30 +323,16 @@ impl Server {
             Operation::ReportUnprotected { cause } => {
                 return Err(OutputError::Unprotected(format!("rank {} {cause}", client.rank)));
             }
-            Operation::ReportPositions { epoch, positions } => {
-                client.file_positions = (*epoch, positions.clone());
-                Reply::Done
+            Operation::FindProtectedPath { paths } => {
+                let path = paths.iter().find(|path| workspace.is_protected_path(path));
+                path.cloned().map_or(Reply::Done, Reply::Path)
             }
             _ if must_wait => return Ok(false),
-            Operation::WaitForFiles => Reply::Positions(timeline.get_file_positions(client.rank)),
+            Operation::WaitForFiles => Reply::Done,
             Operation::Path(path_call) => {
-                if let Some(files) =
-                    timeline.unopened_files.get_mut(&client.rank).filter(|_| is_current)
-                    && files.check_call(workspace, path_call)?
-                {
-                    client.page.has_reopened_files.store(true, Release);
-                }
                 let reply =
                     workspace.serve_path_call(path_call, is_reinitializing, call.process_id);
                 reply.map_err(refuse_old_lock)?
-            }
-            Operation::CheckReopenedFiles => {
-                if let Some(files) =
-                    timeline.unopened_files.get_mut(&client.rank).filter(|_| is_current)
-                {
-                    files.check_writes(workspace)?;
-                }
-                Reply::Done
             }
             Operation::GetOutputPath { name, mode, is_shared, call } => {
                 let writer = (!is_shared).then_some(client.rank);

@@ -10,7 +10,6 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use respare_output_client::MONITOR_LIBRARY;
 use respare_output_client::protocol::{
     CLIENT_VARIABLE, LAUNCH_DIRECTORY_VARIABLE, OUTPUT_DIRECTORY_VARIABLE, SOCKET_VARIABLE,
     UNPROTECTED_DIRECTORIES_VARIABLE,
@@ -93,7 +92,6 @@ pub struct OutputService {
     socket_name: String,
     /// The library that forwards paths, and the variables with the directories that it must know.
     preload: Option<(PreloadLibrary, [(&'static str, OsString); 2])>,
-    input_monitor: PreloadLibrary,
     /// The value of `UNPROTECTED_DIRECTORIES_VARIABLE`.
     unprotected_list: OsString,
     generation: Generation,
@@ -145,7 +143,6 @@ impl OutputService {
             thread: Some(thread),
             socket_name,
             preload,
-            input_monitor: PreloadLibrary::create(MONITOR_LIBRARY)?,
             unprotected_list,
             generation: Generation(0),
             is_resumed: false,
@@ -167,8 +164,6 @@ impl OutputService {
         command.env(respare_rank_ipc::environment::STDOUT_INODE, stdout_inode.to_string());
         command.stdout(stdout).env(SOCKET_VARIABLE, &self.socket_name);
         command.env(CLIENT_VARIABLE, self.client_count.to_string());
-        // It comes first, so that it sees the callers of the functions that both libraries replace.
-        self.input_monitor.add_to_command(command);
         command.env(UNPROTECTED_DIRECTORIES_VARIABLE, &self.unprotected_list);
         if let Some((library, variables)) = &self.preload {
             library.add_to_command(command);

@@ -1,12 +1,9 @@
 //! One worker's output in one generation, from the epoch that it resumes to its last seal.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ffi::OsStr;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
-use respare_output_client::protocol::FilePosition;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Rank};
 
@@ -20,7 +17,6 @@ use crate::rounds::{Action, Contribution, Round, Rounds, Usage, Usages};
 use crate::sealer::{Sealer, reset_names};
 use crate::service::OutputEvent;
 use crate::stdout_publisher::get_log_path;
-use crate::unopened::UnopenedFiles;
 use crate::workspace::{Access, Workspace};
 
 pub type Clients = BTreeMap<Rank, Client>;
@@ -39,7 +35,6 @@ pub struct Timeline {
     pub has_superseded_predecessors: bool,
     /// The last record; `None` until that of the resumed epoch is published.
     pub record: Option<OutputRecord>,
-    pub unopened_files: HashMap<Rank, UnopenedFiles>,
     resumed_epoch: Option<Epoch>,
     /// The last epoch that this node has published.
     published_epoch: Epoch,
@@ -59,11 +54,6 @@ pub struct Timeline {
     pub events: Vec<OutputEvent>,
 }
 
-fn contains_file(names: &BTreeSet<OutputName>, position: &FilePosition) -> bool {
-    OutputName::from_path(OsStr::from_bytes(&position.name).as_ref())
-        .is_some_and(|name| names.contains(&name))
-}
-
 impl Timeline {
     pub fn new(plan: &GenerationPlan, ranks: Range<u32>, workspace: Workspace) -> Self {
         Self {
@@ -72,7 +62,6 @@ impl Timeline {
             rounds: Rounds::new(plan.resume.is_some()),
             has_superseded_predecessors: false,
             record: None,
-            unopened_files: HashMap::new(),
             resumed_epoch: plan.resume.map(|resume| resume.epoch),
             published_epoch: Epoch(0),
             participant_count: if plan.shared_file_system { plan.workers.len() as u32 } else { 1 },
@@ -99,23 +88,6 @@ impl Timeline {
         }
     }
 
-    /// Returns the positions of `rank` in published files at the last seal or the resumed epoch.
-    pub fn get_file_positions(&self, rank: Rank) -> Vec<FilePosition> {
-        let states = self.record.iter().flat_map(|record| &record.ranks);
-        let positions =
-            states.filter(|state| state.rank == rank).flat_map(|state| &state.file_positions);
-        let is_restorable = |position: &&FilePosition| {
-            self.workspace.directory.root.join(OsStr::from_bytes(&position.name)).exists()
-        };
-        let positions = positions.filter(is_restorable);
-        positions
-            .map(|position| FilePosition {
-                is_recreated: contains_file(&self.workspace.recreated_names, position),
-                ..position.clone()
-            })
-            .collect()
-    }
-
     pub fn request_seal(
         &mut self,
         epoch: Epoch,
@@ -130,11 +102,10 @@ impl Timeline {
             )));
         }
         clients.values_mut().try_for_each(|client| client.check_cut(&self.workspace))?;
-        self.unopened_files
-            .values_mut()
-            .try_for_each(|files| files.check_writes(&self.workspace))?;
-        let cuts =
-            clients.iter_mut().map(|(&rank, client)| (rank, client.read_cut(epoch, is_final)));
+        if !is_final {
+            clients.values().try_for_each(Client::check_background_files)?;
+        }
+        let cuts = clients.iter_mut().map(|(&rank, client)| (rank, client.read_cut(is_final)));
         self.pending_seals.insert(epoch, PendingSeal { is_final, cuts: cuts.collect() });
         self.rounds.add_seal(epoch);
         Ok(())
@@ -220,36 +191,9 @@ impl Timeline {
                 if let Round::Seal(epoch) = round {
                     self.finish_seal(epoch, clients)
                 } else {
-                    clients.values().try_for_each(|client| self.find_unopened_files(client))
+                    Ok(())
                 }
             }
-        }
-    }
-
-    /// Call it when every rank has repeated its initialization, and none can open a file.
-    fn find_unopened_files(&mut self, client: &Client) -> Result<()> {
-        let positions = self.get_file_positions(client.rank);
-        if !positions.is_empty() {
-            let files = UnopenedFiles::new(&self.workspace, positions, &client.list_held_names())?;
-            self.unopened_files.insert(client.rank, files);
-        }
-        Ok(())
-    }
-
-    /// Fails if the resumed epoch holds a file that was incomplete, since its writer is not resumed.
-    pub fn check_background_files(&self) -> Result<()> {
-        let record = self
-            .record
-            .as_ref()
-            .filter(|_| !self.has_superseded_predecessors && self.resumed_epoch.is_some());
-        let mut states = record.iter().flat_map(|record| &record.ranks);
-        match states.find_map(|state| Some((state.rank, state.background_file.as_ref()?))) {
-            None => Ok(()),
-            Some((rank, name)) => Err(OutputError::Unprotected(format!(
-                "a background process of rank {rank} was writing \"{name}\" at the restored \
-                 checkpoint, so that file is incomplete; wait for such processes, and call pclose, \
-                 before each checkpoint call"
-            ))),
         }
     }
 
@@ -279,15 +223,8 @@ impl Timeline {
             let cut = seal.as_mut().and_then(|seal| seal.cuts.remove(&state.rank));
             if let Some((client, cut)) = clients.get_mut(&state.rank).zip(cut) {
                 client.seal_stdout(cut, self.generation, state, &mut batch.chunks);
-                for position in &mut state.file_positions {
-                    position.is_renamed = contains_file(&self.workspace.renamed_names, position);
-                }
-                let unopened_files = self.unopened_files.get(&state.rank).into_iter();
-                state.file_positions.extend(unopened_files.flat_map(UnopenedFiles::list_positions));
             }
         }
-        let open_names = &self.workspace.accesses;
-        self.workspace.renamed_names.retain(|name| open_names.contains_key(name));
         if !batch.chunks.is_empty() || !batch.changes.is_empty() {
             record.batches.push(Arc::new(batch));
         }

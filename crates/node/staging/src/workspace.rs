@@ -73,12 +73,6 @@ pub struct Workspace {
     pub root: PathBuf,
     /// The names that local ranks have changed since the last seal.
     pub accesses: BTreeMap<OutputName, Access>,
-    /// The names that local ranks have created or truncated in a repeated initialization.
-    pub recreated_names: BTreeSet<OutputName>,
-    /// The names whose metadata they have read there.
-    pub inspected_names: BTreeSet<OutputName>,
-    /// The targets of their renames since the last seal, and earlier ones that were open at it.
-    pub renamed_names: BTreeSet<OutputName>,
     /// The names whose paths local ranks have asked for since the last seal.
     pub segment_states: HashMap<OutputName, SegmentState>,
 }
@@ -99,9 +93,6 @@ impl Workspace {
             worker_index,
             is_shared_file_system,
             accesses: BTreeMap::new(),
-            recreated_names: BTreeSet::new(),
-            inspected_names: BTreeSet::new(),
-            renamed_names: BTreeSet::new(),
             segment_states: HashMap::new(),
         }
     }

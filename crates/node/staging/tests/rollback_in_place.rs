@@ -1,12 +1,11 @@
 //! A Rust rank that survives a failure keeps a file open across the rollback. This binary is both
 //! the test and, under `respare run`, the program.
 
-use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use anyhow::Result;
 use respare_driver::{Event, JobCommand, Rank, Signal, get_binary};
@@ -24,7 +23,7 @@ fn main() -> Result<ExitCode> {
 }
 
 fn run_rank(throttle_file: &Path) -> Result<ExitCode> {
-    let mut file = File::create(format!("held-{}", env::var("RESPARE_RANK")?))?;
+    let mut file = respare::AppendFile::open(format!("held-{}", env::var("RESPARE_RANK")?))?;
     writeln!(file, "header")?;
     Ok(respare::run(
         |_| Ok(()),

@@ -15,6 +15,5 @@ pub(crate) fn add_function(function: extern "C" fn()) {
 pub(crate) fn flush_output() {
     let functions = FUNCTIONS.lock().unwrap().clone();
     functions.into_iter().for_each(|function| function());
-    // A failed write leaves the stream's error flag set, for the program to see.
-    let _ = respare_output_client::flush_all_streams();
+    respare_output_client::flush_all_streams();
 }

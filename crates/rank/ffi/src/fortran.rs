@@ -41,11 +41,9 @@ pub unsafe extern "C" fn respare_fortran_protect(
     })
 }
 
+/// Programs that were compiled with the module of release 0.1 link this symbol.
 #[unsafe(no_mangle)]
-pub extern "C" fn respare_fortran_note_compiler(is_gfortran: bool) {
-    use respare_output_client::{Language, note_language};
-    note_language(if is_gfortran { Language::Gfortran } else { Language::OtherFortran });
-}
+pub extern "C" fn respare_fortran_note_compiler(_is_gfortran: bool) {}
 
 /// Records that a result does not fit the Fortran variable that receives it.
 #[unsafe(no_mangle)]

@@ -24,7 +24,6 @@ pub extern "C" fn respare_init() -> c_int {
         if !matches!(lifecycle, Lifecycle::Uninitialized) {
             return Err(Error::Usage("it was called before; call it once per process".into()));
         }
-        respare_output_client::note_language(respare_output_client::Language::C);
         let mut session = Session::initialize()?;
         session.set_flush_hook(flush::flush_output);
         *lifecycle = Lifecycle::Active(Box::new(session));

@@ -13,7 +13,7 @@ pub const GENERATION_PREFIX: &str = "generation-";
 pub const FILES_DIRECTORY: &str = "files";
 /// The hidden subdirectory of the output directory.
 pub const HIDDEN_DIRECTORY: &str = ".respare";
-pub(crate) const DELETED_SUFFIX: &[u8] = b" (deleted)";
+const DELETED_SUFFIX: &[u8] = b" (deleted)";
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct OpenFile {

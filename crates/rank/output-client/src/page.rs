@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -43,8 +43,6 @@ pub struct Page {
     pub is_reinitializing: AtomicBool,
     /// Set by the agent once it has given the rank a path to write to.
     pub uses_files: AtomicBool,
-    /// Set by the agent if the next checkpoint call must send `CheckReopenedFiles`.
-    pub has_reopened_files: AtomicBool,
     /// Twice the bytes that the agent has read from the stdout pipe, plus 1 while it reads.
     read_state: AtomicU64,
     pushed_mark_count: AtomicU64,
@@ -104,6 +102,11 @@ impl SharedPage {
     pub fn map(file: &File) -> io::Result<Self> {
         file.set_len(size_of::<Page>() as u64)?;
         MmapRaw::map_raw(file).map(Self)
+    }
+
+    pub fn get_address_range(&self) -> Range<usize> {
+        let start = self.0.as_ptr().addr();
+        start..start + self.0.len().next_multiple_of(rustix::param::page_size())
     }
 }
 

@@ -3,7 +3,6 @@
 //! `preload/` in `respare-output` encodes [`Operation::Path`] and decodes [`Reply`] by hand, so
 //! the order of those variants and fields is fixed.
 
-use respare_types::Epoch;
 use serde::{Deserialize, Serialize};
 
 /// The environment variable with the abstract address of the agent's `SOCK_SEQPACKET` socket.
@@ -48,14 +47,13 @@ pub enum Operation {
     DrainMarks,
     /// A resumed rank has reached its first checkpoint call. Not answered.
     FinishInitialization,
-    /// Answered with [`Reply::Positions`] once the rank may change files again.
+    /// Answered once the rank may change files again.
     WaitForFiles,
-    /// The positions at the cut in the files that the rank holds open. Answered at once.
-    ReportPositions { epoch: Epoch, positions: Vec<FilePosition> },
+    /// Answered with the first of these absolute paths that is not in an unprotected directory, or
+    /// else with [`Reply::Done`].
+    FindProtectedPath { paths: Vec<Vec<u8>> },
     /// Ends the job, whose output a restore would falsify. `cause` completes "rank N ...".
     ReportUnprotected { cause: String },
-    /// Answers `Page::has_reopened_files`, once the rank has flushed its streams.
-    CheckReopenedFiles,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -138,25 +136,4 @@ pub enum Reply {
     /// Like `Path`, for a file that has just been copied there. First move these read-only
     /// descriptors of the original to the copy.
     CopiedPath { descriptors: Vec<u32>, path: Vec<u8> },
-    /// The rank's positions in published files at the epoch that it resumed from.
-    Positions(Vec<FilePosition>),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FilePosition {
-    /// The path relative to the output directory.
-    pub name: Vec<u8>,
-    pub offset: u64,
-    /// Whether an unformatted Fortran unit holds the file.
-    pub is_unformatted: bool,
-    /// Whether the file is written from its start to its end, so that it must only grow.
-    pub is_sequential: bool,
-    /// The number of the Fortran unit that holds the file.
-    pub unit_number: Option<i32>,
-    /// The `NEXTREC` of a direct-access unit, or else 0.
-    pub next_record: i64,
-    /// Set by the agent if the repeated initialization has created or truncated the file.
-    pub is_recreated: bool,
-    /// Set by the agent if the file got its name by a rename.
-    pub is_renamed: bool,
 }

@@ -4,16 +4,20 @@
 //! ring that the kernel maps into this process. See journal/stdout-attribution.md.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Acquire;
 
 const IOCB_CMD_POLL: u16 = 5;
+/// The size of `struct io_event`, and of the whole `struct aio_ring`.
+const EVENT_BYTES: usize = 32;
 
 /// The start of the kernel's `struct aio_ring`, whose address is the context's identifier.
 #[repr(C)]
 struct RingHeader {
-    _identifier_and_capacity: [u32; 2],
+    _identifier: u32,
+    capacity: u32,
     head: AtomicU32,
     tail: AtomicU32,
 }
@@ -34,15 +38,21 @@ impl WriteDetector {
         (result == 0).then(|| Self { ring: unsafe { &*context }, is_armed: false })
     }
 
+    /// Returns the addresses of the ring, whose header and events fill whole pages.
+    pub fn get_address_range(&self) -> Range<usize> {
+        let start = std::ptr::from_ref(self.ring).addr();
+        start..start + (self.ring.capacity as usize + 1) * EVENT_BYTES
+    }
+
     /// Returns `true` only if no `write` to the pipe has completed since the last `arm`.
     #[inline]
-    pub fn is_quiet(&self) -> bool {
+    pub fn is_unwritten(&self) -> bool {
         self.is_armed && self.ring.head.load(Acquire) == self.ring.tail.load(Acquire)
     }
 
     /// Takes the completed request, if any, and submits a new one for `pipe`, a read end.
     pub fn arm(&mut self, pipe: &File) {
-        if self.is_quiet() {
+        if self.is_unwritten() {
             return;
         }
         let context: *const RingHeader = self.ring;

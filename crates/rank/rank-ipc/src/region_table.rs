@@ -1,7 +1,7 @@
 //! The header of a snapshot, which the regions follow without padding.
 //!
-//! It is the length of the next part as 8 bytes, the region table with the state of the rank's
-//! input files, and zeros up to a multiple of `HEADER_ALIGNMENT`.
+//! It is the length of the next part as 8 bytes, the region table, and zeros up to a multiple of
+//! `HEADER_ALIGNMENT`.
 
 use std::collections::HashMap;
 
@@ -11,9 +11,9 @@ const LENGTH_BYTES: usize = size_of::<u64>();
 const HEADER_ALIGNMENT: usize = 64;
 
 /// Returns the header of a snapshot of regions with these names and sizes.
-pub fn encode_header(table: &[(&str, usize)], inputs: &[u8]) -> Vec<u8> {
-    let mut header = postcard::to_extend(&(table, inputs), vec![0; LENGTH_BYTES])
-        .expect("a table is serializable");
+pub fn encode_header(table: &[(&str, usize)]) -> Vec<u8> {
+    let mut header =
+        postcard::to_extend(table, vec![0; LENGTH_BYTES]).expect("a table is serializable");
     let table_bytes = (header.len() - LENGTH_BYTES) as u64;
     header[..LENGTH_BYTES].copy_from_slice(&table_bytes.to_le_bytes());
     header.resize(header.len().next_multiple_of(HEADER_ALIGNMENT), 0);
@@ -26,8 +26,6 @@ pub struct RegionTable {
     pub header_bytes: usize,
     /// The name and size of each region, in the order of their bytes.
     pub entries: Vec<(String, usize)>,
-    /// The encoded state of the input files.
-    pub inputs: Vec<u8>,
     indexes: HashMap<String, usize>,
 }
 
@@ -43,16 +41,11 @@ impl RegionTable {
         let length = snapshot.first_chunk().expect("a snapshot has a header");
         let table_end = LENGTH_BYTES + u64::from_le_bytes(*length) as usize;
         verify_prefix(table_end)?;
-        let (entries, inputs): (Vec<(String, usize)>, _) =
+        let entries: Vec<(String, usize)> =
             postcard::from_bytes(&snapshot[LENGTH_BYTES..table_end])
                 .expect("a verified table is well formed");
         let indexes = entries.iter().map(|(name, _)| name.clone()).zip(0..).collect();
-        Ok(Self {
-            header_bytes: table_end.next_multiple_of(HEADER_ALIGNMENT),
-            entries,
-            inputs,
-            indexes,
-        })
+        Ok(Self { header_bytes: table_end.next_multiple_of(HEADER_ALIGNMENT), entries, indexes })
     }
 
     pub fn find_index(&self, name: &str) -> Option<usize> {

@@ -3,7 +3,6 @@
 use std::io;
 
 use respare_communicator::CommunicatorError;
-use respare_output_client::InputError;
 
 /// The result of a call into the rank library.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -18,8 +17,7 @@ pub enum Error {
     /// An argument is invalid, or calls came in the wrong order.
     #[error("{0}")]
     Usage(String),
-    /// The protected regions differ in name or size from those of the epoch being resumed, or an
-    /// input file differs in content or position.
+    /// The protected regions differ in name or size from those of the epoch being resumed.
     #[error("{0}")]
     Mismatch(String),
     /// An earlier operation of the communicator failed.
@@ -32,12 +30,6 @@ pub enum Error {
         operation: String,
         source: io::Error,
     },
-}
-
-impl From<InputError> for Error {
-    fn from(error: InputError) -> Self {
-        Self::Mismatch(error.0)
-    }
 }
 
 impl Error {

@@ -24,4 +24,5 @@ pub use error::{Error, Result};
 pub use output::OutputMode;
 pub use process::{Process, ProgramResult, RankInfo, run};
 pub use respare_communicator as communicator;
+pub use respare_output_client::regions::AppendFile;
 pub use state::{Regions, State};

@@ -1,5 +1,6 @@
 //! The safe interface: a driver loop that rolls a rank back in place.
 
+use std::env;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -47,6 +48,7 @@ fn run_generations<S: State>(
     let mut process = Process { protected, unprotected_output: Default::default(), communicator };
     let info = RankInfo { rank: process.get_rank(), rank_count: process.get_rank_count() };
     let mut state = create_state(info)?;
+    let working_directory = env::current_dir()?;
     loop {
         let result = (|| {
             process.restore(&mut state)?;
@@ -58,6 +60,9 @@ fn run_generations<S: State>(
             Err(error) => process.roll_back_after(error)?,
         }
         assert!(process.get_restored_step().is_some(), "a fresh start relaunches the process");
+        if env::current_dir().ok().as_ref() != Some(&working_directory) {
+            env::set_current_dir(&working_directory)?;
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 
-use respare_output_client::{InputTracker, OutputClient};
+use respare_output_client::regions::RegionsOutput;
 use respare_rank_ipc::{
     CallArrival, MonotonicTime, RankMessage, RegionTable, ResumeState, SnapshotSource,
     SupervisorMessage,
@@ -16,7 +16,7 @@ use crate::agent_link::{AgentAddress, AgentLink};
 use crate::snapshot::{LiveState, MappingCache, RegionView, match_regions, scatter_regions};
 use crate::{Error, Result};
 
-/// Completes "cannot ..." for the errors of [`OutputClient`].
+/// Completes "cannot ..." for the errors of [`RegionsOutput`].
 const STAGE_OUTPUT: &str = "stage the program's output";
 
 /// A saved snapshot whose region table has been verified.
@@ -39,15 +39,12 @@ struct Timeline {
     is_stop_requested: bool,
     /// Present between `WriteRestartFiles` and `complete_checkpoint`.
     restart_write_directory: Option<PathBuf>,
-    /// The state of the input files at the last call that stopped at the limit.
-    encoded_inputs: Vec<u8>,
 }
 
 pub(crate) struct ProtectedRank {
     pub link: &'static AgentLink,
     pub flush_hook: Option<fn()>,
-    pub output: OutputClient,
-    inputs: InputTracker,
+    pub output: RegionsOutput,
     mappings: MappingCache,
     has_touched_regions: bool,
     timeline: Timeline,
@@ -62,17 +59,11 @@ impl ProtectedRank {
         };
         let link = AgentLink::join(&address, can_roll_back_in_place)
             .map_err(Error::wrap_io("join the agent"))?;
-        let output = OutputClient::connect().map_err(Error::wrap_io(STAGE_OUTPUT))?;
-        let (inputs, mappings, has_touched_regions, timeline) = Default::default();
-        let mut rank = Self {
-            link,
-            flush_hook: None,
-            output,
-            inputs,
-            mappings,
-            has_touched_regions,
-            timeline,
-        };
+        let output =
+            RegionsOutput::connect(can_roll_back_in_place).map_err(Error::wrap_io(STAGE_OUTPUT))?;
+        let (mappings, has_touched_regions, timeline) = Default::default();
+        let mut rank =
+            Self { link, flush_hook: None, output, mappings, has_touched_regions, timeline };
         rank.start_next_generation()?;
         Ok(Some(rank))
     }
@@ -84,7 +75,6 @@ impl ProtectedRank {
         if resume.is_some() {
             self.output.begin_generation(generation).map_err(Error::wrap_io(STAGE_OUTPUT))?;
         }
-        self.inputs.begin_generation();
         self.timeline = Timeline { generation, resume, ..Timeline::default() };
         self.link.control.reset_calls();
         self.link.send(&RankMessage::GenerationStarted(generation))
@@ -181,7 +171,6 @@ impl ProtectedRank {
         }
         self.output.enter_step(step).map_err(Error::wrap_io(STAGE_OUTPUT))?;
         self.timeline.next_call = call + 1;
-        self.inputs.enter_step()?;
         Ok(self.link.control.enter_call(call))
     }
 
@@ -200,8 +189,7 @@ impl ProtectedRank {
         } else if step != resume.step.0 {
             format!("the first checkpoint call has step {step}; it must have the restored step")
         } else {
-            let saved = self.timeline.saved.take().expect("the snapshot has arrived");
-            self.inputs.set_saved_inputs(&saved.table.inputs);
+            self.timeline.saved = None;
             self.timeline.is_stop_requested = resume.is_stop_requested;
             return Ok(());
         };
@@ -223,8 +211,7 @@ impl ProtectedRank {
             return Err(Error::Rollback);
         }
         self.flush_output();
-        self.timeline.encoded_inputs = self.inputs.encode_inputs()?;
-        let state = LiveState::new(regions, &self.timeline.encoded_inputs);
+        let state = LiveState::new(regions);
         self.link.send(&RankMessage::ArrivedAtLimit(CallArrival {
             call: self.timeline.next_call - 1,
             step: Step(step),
@@ -249,7 +236,7 @@ impl ProtectedRank {
         self.timeline.restart_write_directory = None;
         self.flush_output();
         self.output.resume_stdout().map_err(Error::wrap_io(STAGE_OUTPUT))?;
-        let state = LiveState::new(regions, &self.timeline.encoded_inputs);
+        let state = LiveState::new(regions);
         self.link.send(&RankMessage::RestartFilesWritten { is_valid, size: state.get_size() })?;
         self.serve_requests(&state)
     }
@@ -300,7 +287,6 @@ impl ProtectedRank {
                  checkpoint call for that step"
             )));
         }
-        self.inputs.finish()?;
         self.flush_output();
         self.link.send(&RankMessage::Finalizing)
     }

@@ -77,9 +77,9 @@ pub(crate) struct LiveState<'a> {
 }
 
 impl<'a> LiveState<'a> {
-    pub fn new(regions: Vec<RegionView<'a>>, inputs: &[u8]) -> Self {
+    pub fn new(regions: Vec<RegionView<'a>>) -> Self {
         let table: Vec<_> = regions.iter().map(|region| (region.name, region.size)).collect();
-        Self { header: encode_header(&table, inputs), regions }
+        Self { header: encode_header(&table), regions }
     }
 
     pub fn get_size(&self) -> SnapshotSize {

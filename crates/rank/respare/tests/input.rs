@@ -1,8 +1,9 @@
-//! Rust readers of an input across a restore, in a new process and after a rollback in place.
+//! A Rust reader is exact in a new process and after a rollback in place, or is refused at a cut.
 //! This program is the test and, under `respare run`, also its rank.
 
 use std::fs::{self, File};
 use std::io::{BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::process::ExitCode;
 use std::time::Duration;
 use std::{env, thread};
@@ -16,20 +17,17 @@ const RESTORED_STEP: u64 = 25;
 const STEP_COUNT: u64 = 60;
 const RECORD_BYTES: usize = 8;
 
+const REFUSAL: Option<&str> = Some("open at a checkpoint call");
+
 /// The capacity of the `BufReader` (0 for none), the access pattern, and the expected error.
-const CASES: [(usize, &str, Option<&str>); 12] = [
-    (0, "sequential", None),
-    (0, "header", None),
-    (8192, "sequential", Some("Rust's BufReader")),
-    (8192, "header", Some("Rust's BufReader")),
-    (100, "header", Some("Rust's BufReader")),
-    (8192, "lazy", Some("only after its first checkpoint call")),
-    (8192, "seek", None),
-    (8192, "skip", None),
-    (8192, "lazy-skip", None),
-    (8192, "initial-seek", None),
-    (8192, "initial-skip", None),
-    (8192, "idle", None),
+const CASES: [(usize, &str, Option<&str>); 7] = [
+    (0, "reopen", None),
+    (8192, "reopen", None),
+    (0, "positioned", None),
+    (0, "sequential", REFUSAL),
+    (8192, "sequential", REFUSAL),
+    (100, "sequential", REFUSAL),
+    (8192, "lazy", REFUSAL),
 ];
 
 trait Input: Read + Seek {}
@@ -64,16 +62,8 @@ fn read_records(process: &mut Process, state: &mut Vec<u64>) -> ProgramResult {
         })
     };
     let (first_step, mut record) = (process.get_first_step(), [0; RECORD_BYTES]);
-    let first_offset = SeekFrom::Start(first_step * RECORD_BYTES as u64);
-    let mut input = if pattern.starts_with("lazy") { None } else { Some(open_input()?) };
-    match (pattern, &mut input) {
-        ("header" | "idle", Some(input)) => input.read_exact(&mut record)?,
-        ("initial-seek", Some(input)) => drop(input.seek(first_offset)?),
-        ("initial-skip", Some(input)) => {
-            (0..first_step).try_for_each(|_| input.read_exact(&mut record))?;
-        }
-        _ => {}
-    }
+    let mut input = (pattern == "sequential").then(open_input).transpose()?;
+    let positioned_file = File::open("forcing")?;
     for step in first_step..STEP_COUNT {
         process.checkpoint(step, state)?;
         if step == RESTORED_STEP && first_step == 0 {
@@ -82,17 +72,16 @@ fn read_records(process: &mut Process, state: &mut Vec<u64>) -> ProgramResult {
                 process.checkpoint(step, state)?;
             }
         }
-        let input = match &mut input {
-            Some(input) => input,
-            None => input.insert(open_input()?),
-        };
-        if step == first_step && pattern == "seek" {
-            input.seek(first_offset)?;
-        } else if step == first_step && matches!(pattern, "skip" | "lazy-skip") {
-            (0..first_step).try_for_each(|_| input.read_exact(&mut record))?;
-        }
-        if pattern != "idle" {
-            input.read_exact(&mut record)?;
+        let offset = step * RECORD_BYTES as u64;
+        match (pattern, &mut input) {
+            ("positioned", _) => positioned_file.read_exact_at(&mut record, offset)?,
+            ("reopen", _) => {
+                let mut input = open_input()?;
+                input.seek(SeekFrom::Start(offset))?;
+                input.read_exact(&mut record)?;
+            }
+            (_, Some(input)) => input.read_exact(&mut record)?,
+            (_, None) => input.insert(open_input()?).read_exact(&mut record)?,
         }
         if process.get_rank() == 0 {
             print!("{}", str::from_utf8(&record)?);
@@ -116,23 +105,23 @@ fn check_case(
         .with_option("--checkpoint-interval", "20ms");
     let mut job =
         JobCommand { working_directory: Some(directory.path().into()), ..command }.start()?;
+    if let Some(error) = error {
+        let result = job.wait(TIMEOUT)?;
+        ensure!(
+            result.status.code() == Some(2) && result.stderr.contains(error),
+            "{}",
+            result.stderr
+        );
+        return Ok(());
+    }
     job.wait_for_event(
         TIMEOUT,
         |event| matches!(event, Event::EpochSaved { step, .. } if step.0 == RESTORED_STEP),
     )?;
     job.signal_rank(killed_rank, Signal::KILL)?;
     let result = job.wait(TIMEOUT)?;
-
-    let get_index =
-        |step| if pattern == "idle" { 0 } else { step + u64::from(pattern == "header") };
-    let expected: String = (0..STEP_COUNT).map(get_index).map(format_record).collect();
-    if let Some(error) = error {
-        let failure = result.stderr.split_once("resumes").context("the job has not resumed")?.1;
-        ensure!(result.status.code() == Some(1) && failure.contains(error), "{}", result.stderr);
-        ensure!(expected.as_bytes().starts_with(&result.stdout), "a wrong record is published");
-    } else {
-        result.check_success()?;
-        ensure!(result.stdout == expected.as_bytes(), "stdout differs");
-    }
+    result.check_success()?;
+    let expected: String = (0..STEP_COUNT).map(format_record).collect();
+    ensure!(result.stdout == expected.as_bytes(), "stdout differs");
     Ok(())
 }

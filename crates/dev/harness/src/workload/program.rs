@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use respare::communicator::{Rank, Tag};
-use respare::{OutputMode, Process, ProgramResult, Regions, State};
+use respare::{AppendFile, OutputMode, Process, ProgramResult, Regions, State};
 
 use super::{Action, CONTROL_VARIABLE, ControlDirectory, Point, REWRITTEN_PREFIX, TraceRecord};
 use crate::history::get_unix_seconds;
@@ -170,7 +170,7 @@ fn compute_steps(options: &Options, process: &mut Process, model: &mut Model<'_>
     controller.step.set(process.get_first_step());
     controller.pass_point(Point::FirstStep);
     println!("rank {rank} of {} is initialized", process.get_rank_count());
-    let open_held_file = || File::options().create(true).append(true).open(format!("held-{rank}"));
+    let open_held_file = || AppendFile::open(format!("held-{rank}"));
     let mut held_file = options.hold_file.then(open_held_file).transpose()?;
 
     for step in process.get_first_step()..options.steps {
@@ -227,7 +227,7 @@ fn write_output(
     options: &Options,
     process: &mut Process,
     model: &mut Model<'_>,
-    held_file: Option<&mut File>,
+    held_file: Option<&mut AppendFile>,
 ) -> ProgramResult {
     let (rank, step) = (process.get_rank(), model.controller.step.get());
     let mut open_file = |name: String, mode| -> ProgramResult<File> {
@@ -249,9 +249,10 @@ fn write_output(
         model.value = !model.value;
     }
     let line = format!("step {step} rank {rank} value {:016x}\n", model.value);
-    for file in files.iter_mut().chain(held_file) {
+    for file in &mut files {
         file.write_all(line.as_bytes())?;
     }
+    held_file.map_or(Ok(()), |file| file.write_all(line.as_bytes()))?;
     std::io::stdout().write_all(line.as_bytes())?;
     fs::write(latest_path, line)?;
     if action == Some(Action::SendUnmatched) {

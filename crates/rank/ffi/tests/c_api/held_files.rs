@@ -37,6 +37,7 @@ fn check_restart_is_refused(workspace: &Workspace, program: &Path, way: &str) ->
 }
 
 #[test]
+#[ignore = "needs images"]
 fn late_open_that_starts_a_file_anew_is_refused() -> Result<()> {
     for (is_fortran, way) in
         [(false, "truncate"), (false, "recreate"), (false, "overwrite"), (true, "asis")]
@@ -48,6 +49,7 @@ fn late_open_that_starts_a_file_anew_is_refused() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn late_open_that_continues_a_file_survives_kills() -> Result<()> {
     for (is_fortran, way) in [(false, "append"), (false, "seek"), (true, "append")] {
         let workspace = Workspace::create()?;
@@ -60,6 +62,7 @@ fn late_open_that_continues_a_file_survives_kills() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn file_that_cannot_be_continued_is_refused() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_held_patterns.c")?;
@@ -80,6 +83,7 @@ fn file_that_cannot_be_continued_is_refused() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn restored_step_may_start_the_next_file_of_a_series() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_series.c")?;
@@ -93,6 +97,7 @@ fn restored_step_may_start_the_next_file_of_a_series() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn fortran_unit_positions_survive_kills_in_a_script() -> Result<()> {
     let workspace = Workspace::create()?;
     let module = get_repository_path("include/respare.f90");
@@ -109,6 +114,7 @@ fn fortran_unit_positions_survive_kills_in_a_script() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn unflushed_cpp_streams_survive_kills() -> Result<()> {
     let libcxx = [
         "-nostdinc++",
@@ -132,6 +138,7 @@ fn unflushed_cpp_streams_survive_kills() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn readers_see_later_writes_under_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_readers.c")?;

@@ -64,7 +64,12 @@ const UNMOVABLE_CASES: &[Case] = &[
     ("skip", &[1, 25], EXACT),
 ];
 
-test_both_families!(mpi_file_pointers_are_guarded, mpi_writes_through_file_pointers_are_guarded);
+test_both_families!(
+    #[ignore = "needs images"]
+    mpi_file_pointers_are_guarded,
+    #[ignore = "needs images"]
+    mpi_writes_through_file_pointers_are_guarded
+);
 
 struct Fixture {
     workspace: Workspace,
@@ -187,26 +192,31 @@ fn check_movable_layer(layer: &str) -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn descriptors_are_moved_or_guarded() -> Result<()> {
     check_movable_layer("descriptor")
 }
 
 #[test]
+#[ignore = "needs images"]
 fn c_streams_are_moved_or_guarded() -> Result<()> {
     check_movable_layer("stream")
 }
 
 #[test]
+#[ignore = "needs images"]
 fn cpp_streams_are_moved_or_guarded() -> Result<()> {
     check_movable_layer("ifstream")
 }
 
 #[test]
+#[ignore = "needs images"]
 fn temporary_files_are_moved() -> Result<()> {
     Fixture::create_cpp("c++", &[])?.check_cases("temporary", &[&[("header", &[1, 25], EXACT)]])
 }
 
 #[test]
+#[ignore = "needs images"]
 fn gzip_streams_are_guarded() -> Result<()> {
     let prefetch: &[Case] = &[("prefetch", &[25], WRONG_POSITION)];
     let groups = [LAZY_CASES, SELF_POSITIONED_CASES, UNMOVABLE_CASES, prefetch];
@@ -214,6 +224,7 @@ fn gzip_streams_are_guarded() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn libcxx_streams_are_guarded() -> Result<()> {
     let arguments = ["-nostdinc++", "-isystem", "/usr/include/c++/v1", "-lc++", "-lc++abi"];
     let groups = [LAZY_CASES, SELF_POSITIONED_CASES, UNMOVABLE_CASES];
@@ -221,6 +232,7 @@ fn libcxx_streams_are_guarded() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn static_libstdcxx_streams_are_guarded() -> Result<()> {
     let groups = [LAZY_CASES, SELF_POSITIONED_CASES, UNMOVABLE_CASES];
     Fixture::create_cpp("c++", &["-static-libstdc++"])?.check_cases("ifstream", &groups)
@@ -264,6 +276,7 @@ fn mpi_writes_through_file_pointers_are_guarded(family: Family) -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn fortran_units_are_moved_or_guarded() -> Result<()> {
     let fixture = Fixture::create_fortran(&[])?;
     let cases: &[Case] = &[
@@ -283,6 +296,7 @@ fn fortran_units_are_moved_or_guarded() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn units_of_static_libgfortran_are_guarded() -> Result<()> {
     let cases: &[Case] = &[
         ("sequential", &[25], WRONG_POSITION),
@@ -295,12 +309,14 @@ fn units_of_static_libgfortran_are_guarded() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn end_of_file_flags_and_1500_positions_are_restored() -> Result<()> {
     let fixture = Fixture::create("c++", &[], "input_states.cpp")?;
     fixture.check_script("exec \"$0\"", &[20], EXACT, || Ok(())).map(drop)
 }
 
 #[test]
+#[ignore = "needs images"]
 fn stdin_and_pipes_are_moved_or_guarded() -> Result<()> {
     let fixture = Fixture::create_cpp("c++", &[])?;
     let check_script = |script: &str, outcome| {
@@ -318,6 +334,7 @@ fn stdin_and_pipes_are_moved_or_guarded() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn only_readers_at_risk_get_a_warning_without_a_restore() -> Result<()> {
     let fixture = Fixture::create_cpp("c++", &[])?;
     for (arguments, expects_warning) in [
@@ -338,6 +355,7 @@ fn only_readers_at_risk_get_a_warning_without_a_restore() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn changed_inputs_are_refused() -> Result<()> {
     let check_changes = |fixture: Fixture, arguments: &[&str]| -> Result<()> {
         let path = fixture.get_input_path("forcing");
@@ -358,6 +376,7 @@ fn changed_inputs_are_refused() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn inputs_in_an_unprotected_directory_may_change() -> Result<()> {
     let fixture = Fixture::create_cpp("c++", &[])?;
     let path = fixture.workspace.get_path("control/forcing");

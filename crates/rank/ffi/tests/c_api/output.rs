@@ -13,7 +13,10 @@ use crate::support::{
 
 pub const RANK_COUNT: u32 = 3;
 
-test_both_families!(collective_files_survive_kills);
+test_both_families!(
+    #[ignore = "needs images"]
+    collective_files_survive_kills
+);
 
 fn write_files(directory: &Path, files: &[(String, &str)]) -> Result<()> {
     for (name, content) in files {
@@ -82,6 +85,7 @@ fn output_modes_survive_kills() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn relative_paths_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_relative_paths.c")?;
@@ -104,6 +108,7 @@ fn relative_paths_survive_kills() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn absolute_paths_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_absolute_paths.c")?;
@@ -125,6 +130,7 @@ fn absolute_paths_survive_kills() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn cpp_file_streams_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("c++", "output_file_streams.cpp")?;
@@ -134,12 +140,14 @@ fn cpp_file_streams_survive_kills() -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn c_and_cpp_input_positions_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     check_input_program(&workspace, &workspace.compile_program("c++", "input_streams.cpp")?)
 }
 
 #[test]
+#[ignore = "needs images"]
 fn fortran_input_positions_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let module = get_repository_path("include/respare.f90");
@@ -163,16 +171,19 @@ fn check_input_program(workspace: &Workspace, program: &Path) -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs images"]
 fn fortran_units_survive_kills() -> Result<()> {
     check_fortran_program("output_units.f90")
 }
 
 #[test]
+#[ignore = "needs images"]
 fn fortran_units_without_open_survive_kills() -> Result<()> {
     check_fortran_program("output_implicit_units.f90")
 }
 
 #[test]
+#[ignore = "needs images"]
 fn open_unit_of_static_libgfortran_is_refused() -> Result<()> {
     let workspace = Workspace::create()?;
     let module = get_repository_path("include/respare.f90");

@@ -15,13 +15,15 @@ use tempfile::TempDir;
 
 /// Defines a module with one test per MPI family for each named function.
 macro_rules! test_both_families {
-    ($($name:ident),* $(,)?) => {$(
+    ($($(#[$attribute:meta])? $name:ident),* $(,)?) => {$(
         mod $name {
             #[test]
+            $(#[$attribute])?
             fn mpich() -> anyhow::Result<()> {
                 super::$name(crate::support::Family::Mpich)
             }
             #[test]
+            $(#[$attribute])?
             fn open_mpi() -> anyhow::Result<()> {
                 super::$name(crate::support::Family::OpenMpi)
             }

@@ -1,0 +1,112 @@
+//! The output of a rank whose snapshot is its registered regions.
+//!
+//! Such a rank repeats its initialization after a restore, and nothing else in its process is
+//! saved. So its stdout is flushed at every checkpoint call, and `audit` refuses a cut at which the
+//! kernel holds other state for it.
+
+mod append_file;
+mod audit;
+
+use std::path::PathBuf;
+use std::{env, io};
+
+use respare_types::{Epoch, Generation};
+
+pub use self::append_file::AppendFile;
+use self::audit::Audit;
+use crate::protocol::LAUNCH_DIRECTORY_VARIABLE;
+use crate::symbols::find_symbol;
+use crate::{OutputClient, OutputMode, StdoutFlusher};
+
+/// A checkpoint call runs [`Self::enter_step`], and at a cut also [`Self::mark_cut`] and
+/// [`Self::wait_for_files`].
+pub struct RegionsOutput {
+    client: OutputClient,
+    flusher: StdoutFlusher,
+    is_rust_api: bool,
+    /// `None` before the first checkpoint call of a generation.
+    audit: Option<Audit>,
+}
+
+impl RegionsOutput {
+    /// Connects to the agent that started this process.
+    pub fn connect(is_rust_api: bool) -> io::Result<Self> {
+        let client = OutputClient::connect()?;
+        if env::var_os(LAUNCH_DIRECTORY_VARIABLE).is_some()
+            && find_symbol(c"respare_preload_marker").is_none()
+        {
+            client.report_unprotected(
+                "is static or runs without respare's LD_PRELOAD, so its files cannot be staged; \
+                 link it dynamically and keep that variable, or write files only through \
+                 respare_get_output_path and pass --no-stage-relative-paths",
+            )?;
+        }
+        append_file::adopt_redirected_streams()?;
+        Ok(Self { client, flusher: StdoutFlusher::find_streams(), is_rust_api, audit: None })
+    }
+
+    /// Rolls back in place. Output up to the next [`Self::enter_step`] is discarded.
+    pub fn begin_generation(&mut self, generation: Generation) -> io::Result<()> {
+        self.flusher.flush_stdout()?;
+        self.audit = None;
+        self.client.begin_generation(generation)
+    }
+
+    /// Attributes later stdout to `step`. It makes no system call if nothing was printed.
+    #[inline]
+    pub fn enter_step(&mut self, step: u64) -> io::Result<()> {
+        self.flusher.flush_stdout()?;
+        self.client.enter_step(step)?;
+        if self.audit.is_none() { self.finish_initialization() } else { Ok(()) }
+    }
+
+    #[cold]
+    fn finish_initialization(&mut self) -> io::Result<()> {
+        self.audit = Some(Audit::record_initial_state(self.is_rust_api)?);
+        if !self.client.is_reinitializing() {
+            return Ok(());
+        }
+        append_file::reopen_in_generation(self.client.get_generation())?;
+        self.client.report_reinitialization_finished()?;
+        self.client.note_open_files()?;
+        self.client.wait_for_files()
+    }
+
+    /// Discards stdout until [`Self::resume_stdout`] or [`Self::enter_step`]. What a program
+    /// prints while it writes restart files depends on where the epochs fall.
+    pub fn discard_stdout(&mut self) -> io::Result<()> {
+        self.flusher.flush_stdout()?;
+        self.client.discard_stdout()
+    }
+
+    /// Ends [`Self::discard_stdout`].
+    pub fn resume_stdout(&mut self) -> io::Result<()> {
+        self.flusher.flush_stdout()?;
+        self.client.resume_stdout()
+    }
+
+    /// Ends the output of `epoch`, or ends the job if a restore of this cut could be wrong.
+    pub fn mark_cut(&mut self, epoch: Epoch) -> io::Result<()> {
+        self.flusher.flush_stdout()?;
+        let audit = self.audit.as_ref().expect("a cut follows `enter_step`");
+        if let Some(obstacle) = audit.find_obstacle(&self.client)? {
+            return self.client.report_unprotected(&obstacle);
+        }
+        self.client.mark_cut(epoch)
+    }
+
+    /// See [`OutputClient::wait_for_files`].
+    pub fn wait_for_files(&mut self) -> io::Result<()> {
+        self.client.wait_for_files()
+    }
+
+    /// See [`OutputClient::get_output_path`].
+    pub fn get_output_path(
+        &self,
+        name: &str,
+        mode: OutputMode,
+        is_shared: bool,
+    ) -> io::Result<PathBuf> {
+        self.client.get_output_path(name, mode, is_shared)
+    }
+}
