@@ -164,6 +164,7 @@ pub struct EpochStatistics {
     pub state_bytes: u64,
     pub max_node_state_bytes: u64,
     pub max_part_bytes: u64,
+    pub snapshot: respare_types::ranks::SnapshotKind,
     pub max_node_sent_bytes: u64,
     pub stall: Duration,
     pub save_time: Duration,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::ranks::CheckpointMode;
+use crate::ranks::{CheckpointMode, SnapshotKind};
 use crate::{Epoch, Generation, NodeId, Rank, Step};
 
 /// One line of the event log.
@@ -65,6 +65,11 @@ pub enum Event {
         epoch: Epoch,
         step: Step,
         state_bytes: u64,
+        /// The part of `state_bytes` that differs from the previous epoch, or is not known to equal it.
+        #[serde(default)]
+        changed_bytes: u64,
+        #[serde(default)]
+        snapshot: SnapshotKind,
         stall_seconds: f64,
         save_seconds: f64,
         max_node_sent_bytes: u64,

@@ -36,6 +36,18 @@ impl CheckpointMode {
     }
 }
 
+/// What a rank's snapshot holds.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "lowercase")]
+pub enum SnapshotKind {
+    /// Registered memory and restart files.
+    #[default]
+    Regions,
+    /// The whole process.
+    Image,
+}
+
 #[derive(Clone, Debug)]
 pub enum RankCommand<S> {
     /// Starts the ranks, or rolls them back. Unsaved output of earlier generations is discarded.
@@ -93,6 +105,7 @@ pub struct GenerationPlan {
 pub struct ResumePoint {
     pub epoch: Epoch,
     pub step: Step,
+    pub snapshot: SnapshotKind,
     /// Whether the program learned at `step` that it should stop.
     pub stop_requested: bool,
 }
@@ -187,6 +200,7 @@ pub struct SnapshotSummary {
     pub manifest_digest: u64,
     /// The bytes of protected regions and restart files of all local ranks.
     pub state_bytes: u64,
+    pub snapshot: SnapshotKind,
     /// The length of the largest snapshot or restart file, from which spares size their buffers.
     pub max_part_bytes: u64,
     /// How long the slowest local rank was held, up to this event.

@@ -156,6 +156,7 @@ impl<'a> Components<'a> {
             step_timeout: config.step_timeout,
             memory_budget_bytes: config.resources.memory_budget_bytes,
             checkpoint_mode: config.job.checkpoint_mode,
+            snapshot: config.snapshot,
             is_single_stepping: false,
             rank_niceness: if is_oversubscribed { RANK_NICENESS } else { 0 },
             is_oversubscribed,

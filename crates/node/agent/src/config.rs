@@ -41,6 +41,8 @@ pub struct AgentConfig {
     pub program: OsString,
     pub arguments: Vec<OsString>,
     pub mpi: MpiSettings,
+    /// `None` lets the program decide.
+    pub snapshot: Option<respare_types::ranks::SnapshotKind>,
     pub step_timeout: Option<Duration>,
     /// An absolute path.
     pub output_directory: PathBuf,

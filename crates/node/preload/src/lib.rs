@@ -19,13 +19,18 @@ impl PreloadLibrary {
         file.write_all(bytes).map(|()| Self(file))
     }
 
+    /// Returns the path by which other processes can open the library.
+    pub fn get_path(&self) -> String {
+        format!("/proc/{}/fd/{}", process::id(), self.0.as_raw_fd())
+    }
+
     /// Appends the library to those that `command` already preloads.
     pub fn add_to_command(&self, command: &mut Command) {
         let configured = command.get_envs().find(|(name, _)| *name == PRELOAD_VARIABLE);
         let mut list = configured
             .map_or_else(|| std::env::var_os(PRELOAD_VARIABLE), |(_, value)| value.map(Into::into))
             .unwrap_or_default();
-        list.push(format!(" /proc/{}/fd/{}", process::id(), self.0.as_raw_fd()));
+        list.push(format!(" {}", self.get_path()));
         command.env(PRELOAD_VARIABLE, list);
     }
 }

@@ -148,7 +148,7 @@ pub(crate) fn find_pmix_library(mapped_files: &[PathBuf]) -> Option<&PathBuf> {
 
 /// Returns the direct and indirect dependencies of `program`, as its own dynamic loader resolves
 /// them. The program does not run.
-fn list_libraries(program: &Path) -> Option<Vec<PathBuf>> {
+pub fn list_libraries(program: &Path) -> Option<Vec<PathBuf>> {
     // The loader expands $ORIGIN from the path that it is given.
     let program = which::which(program).ok()?.canonicalize().ok()?;
     let file = File::open(&program).ok()?;

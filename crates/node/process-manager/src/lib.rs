@@ -15,7 +15,7 @@ mod pmi;
 mod pmix;
 
 pub use cleanup::remove_orphaned_segments;
-pub use detection::{MpiKind, MpiSettings, SelectionError};
+pub use detection::{MpiKind, MpiSettings, SelectionError, list_libraries};
 pub use launcher::proxy::run_launcher_proxy;
 pub use manager::{ProcessManager, ProcessManagerConfig};
 pub use pmix::server::run_pmix_server;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use respare_process_manager::MpiSettings;
 use respare_staging::StdoutSink;
-use respare_types::ranks::CheckpointMode;
+use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{JobId, Layout, NodeId, Rank};
 
 /// Adjusts the command of one rank before it starts: for example its CPU binding.
@@ -39,6 +39,8 @@ pub struct SupervisorConfig {
     pub memory_budget_bytes: u64,
     /// The mode that the user has chosen; `None` for `auto`.
     pub checkpoint_mode: Option<CheckpointMode>,
+    /// The kind that the user has chosen; `None` for `auto`.
+    pub snapshot: Option<SnapshotKind>,
     /// For exact control of where epochs fall: after an epoch, ranks wait in their next checkpoint
     /// call for the next epoch, and every generation relaunches all of them.
     pub is_single_stepping: bool,

@@ -23,7 +23,9 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::connection::NewConnection;
 use crate::descendants::kill_descendants;
+use crate::epoch::CutVote;
 use crate::generation::Worker;
+use crate::images::LaunchRuns;
 use crate::rank::RankProcess;
 use crate::{SharedShard, SupervisorConfig};
 
@@ -63,12 +65,13 @@ pub(crate) enum TaskResult {
         result: Result<OwnedFd, String>,
     },
     /// The ranks of all nodes have finished their initialization.
-    JobComputing,
+    JobComputing(LaunchRuns),
+    LaunchesOffered(LaunchRuns),
     RestartFilesCopied(Rank, Result<TempDir, ReadError>),
     RestartFilesChecksummed(Epoch, Rank, io::Result<Vec<Part>>),
     CutAgreed {
         epoch: Epoch,
-        is_unanimous: bool,
+        vote: CutVote,
     },
     /// The task has no result.
     Finished,
@@ -91,6 +94,8 @@ pub(crate) struct Context {
     pub pool: BufferPool,
 
     pub output: RefCell<OutputService>,
+    /// Created for the first rank that may need it.
+    pub image_runtime: RefCell<Option<respare_image_launcher::ImageRuntime>>,
     pub dialer: Dialer,
     pub socket_name: String,
     /// This node's subdirectory of `config.ram_directory`, created on demand.
@@ -106,6 +111,11 @@ impl Context {
 
     pub fn emit_node_fault(&self, problem: impl std::fmt::Display) {
         self.emit_event(RankEvent::NodeFault(problem.to_string()));
+    }
+
+    /// Ends the job with a `problem` that every node would have.
+    pub fn emit_misconfiguration(&self, problem: String) {
+        self.emit_event(RankEvent::Fatal(respare_types::event::Outcome::Misconfigured(problem)));
     }
 
     /// Runs `operation` on a helper thread, and passes its result to the loop.

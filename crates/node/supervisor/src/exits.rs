@@ -52,7 +52,13 @@ impl Worker {
             (Some(0), _) if rank.stage == Stage::Finalized => return rank.stage = Stage::Exited,
             (Some(0), _) if process.session.is_none() => {
                 let description = "exited without initializing respare; the program must call \
-                                   respare_init and respare_finalize, or respare::run";
+                                   MPI_Init of a shared MPI library with images enabled, \
+                                   respare_init, or respare::run";
+                (RankFailureKind::Errored, description.into())
+            }
+            (Some(0), _) if rank.uses_images => {
+                let description = "exited with status 0 without finalizing; it must call \
+                                   respare_finalize after respare_init, and otherwise MPI_Finalize";
                 (RankFailureKind::Errored, description.into())
             }
             (Some(0), _) => {

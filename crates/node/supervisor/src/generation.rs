@@ -6,15 +6,20 @@ use std::rc::Rc;
 
 use respare_net::exchange::Exchange;
 use respare_process_manager::{ProcessManager, ProcessManagerConfig};
-use respare_rank_ipc::{ControlBlock, Greeting, LINK_VERSION, RankIdentity, RankMessage};
+use respare_rank_ipc::{
+    ControlBlock, Greeting, LINK_VERSION, RankIdentity, RankMessage, SupervisorMessage,
+};
 use respare_types::Rank;
-use respare_types::ranks::{GenerationPlan, RankCommand, RankEvent, RankFailure, RankFailureKind};
+use respare_types::ranks::{
+    GenerationPlan, RankCommand, RankEvent, RankFailure, RankFailureKind, SnapshotKind,
+};
 use tokio::task::JoinSet;
 
 use crate::SharedShard;
 use crate::connection::NewConnection;
 use crate::epoch::Checkpoints;
 use crate::event_loop::{Context, Input, ProcessInput, TaskResult};
+use crate::images::{JobLaunches, LaunchRuns};
 use crate::rank::{LocalRank, RankProcess, Stage};
 use crate::watchdog::Watchdog;
 
@@ -38,6 +43,7 @@ pub(crate) struct Worker {
     pub process_manager: Option<Rc<RefCell<ProcessManager>>>,
     /// False while the process manager starts, and after a launch has failed.
     pub can_launch: bool,
+    pub job_launches: JobLaunches,
     pub has_reported_computing: bool,
     has_reported_finalizing: bool,
     has_reported_exit: bool,
@@ -62,6 +68,7 @@ impl Worker {
             stderr_tasks: JoinSet::new(),
             process_manager: None,
             can_launch: !context.config.mpi.is_enabled(),
+            job_launches: JobLaunches::default(),
             has_reported_computing: false,
             has_reported_finalizing: false,
             has_reported_exit: false,
@@ -70,6 +77,9 @@ impl Worker {
         };
         if let Some(previous) = previous {
             worker.inherit_ranks(previous);
+        }
+        if worker.resumes_images() {
+            worker.exchange_launches();
         }
         if !worker.can_launch {
             worker.start_process_manager();
@@ -80,6 +90,7 @@ impl Worker {
     fn inherit_ranks(&mut self, previous: Self) {
         assert_eq!(previous.plan.worker_index, self.plan.worker_index, "the worker index changed");
         self.stderr_tasks = previous.stderr_tasks;
+        self.job_launches = previous.job_launches;
         self.replaced_processes = previous.replaced_processes;
         self.watchdog.is_stalled = previous.watchdog.is_stalled;
         // A start from the beginning repeats the initialization, which can write output.
@@ -90,7 +101,7 @@ impl Worker {
                 old_rank.stage,
                 Stage::RollingBack | Stage::Initializing | Stage::Computing
             );
-            rank.next_buffer = old_rank.next_buffer;
+            (rank.next_buffer, rank.launch) = (old_rank.next_buffer, old_rank.launch);
             let Some(process) = old_rank.process else { continue };
             let session = process.session.as_ref();
             let is_capable = session.is_some_and(|session| session.can_roll_back_in_place);
@@ -188,14 +199,16 @@ impl Worker {
             TaskResult::ChannelDialed { source, destination, result } => {
                 self.finish_dialing(source, destination, result);
             }
-            TaskResult::JobComputing => self.watchdog.is_job_computing = true,
+            TaskResult::JobComputing(launches) => {
+                self.watchdog.is_job_computing = true;
+                self.store_job_launches(launches);
+            }
+            TaskResult::LaunchesOffered(launches) => self.accept_launches(&launches),
             TaskResult::RestartFilesCopied(rank, result) => self.finish_copying_files(rank, result),
             TaskResult::RestartFilesChecksummed(epoch, rank, result) => {
                 self.store_restart_files(epoch, rank, result);
             }
-            TaskResult::CutAgreed { epoch, is_unanimous } => {
-                self.finish_agreement(epoch, is_unanimous)
-            }
+            TaskResult::CutAgreed { epoch, vote } => self.finish_agreement(epoch, vote),
             TaskResult::Finished => {}
         }
     }
@@ -208,19 +221,47 @@ impl Worker {
             Greeting::Abort { exit_status, message, .. } => {
                 format!("aborted with status {exit_status}: {message}")
             }
-            Greeting::Join { version, .. } if version != LINK_VERSION => format!(
-                "uses version {version} of the rank interface, but the agent uses version \
-                 {LINK_VERSION}; build the program against this installation of respare"
-            ),
-            Greeting::Join { .. } if process.session.is_some() => {
+            Greeting::Unsupported { cause, .. } => {
+                self.ranks[index].stage = Stage::Failed;
+                return self
+                    .context
+                    .emit_misconfiguration(format!("rank {} {cause}", identity.rank));
+            }
+            Greeting::CannotRestore { cause, .. } => {
+                self.ranks[index].stage = Stage::Failed;
+                return self.report_unrestorable(index, &cause);
+            }
+            Greeting::Join { version, .. } | Greeting::JoinWithImage { version, .. }
+                if version != LINK_VERSION =>
+            {
+                format!(
+                    "uses version {version} of the rank interface, but the agent uses version \
+                     {LINK_VERSION}; build the program against this installation of respare"
+                )
+            }
+            _ if process.session.is_some() => {
                 "initialized respare twice; only one process of a rank may do so, once".to_owned()
             }
-            Greeting::JoinWithImage { .. }
-            | Greeting::Unsupported { .. }
-            | Greeting::CannotRestore { .. } => "needs an agent that supports images".to_owned(),
-            Greeting::Join { can_roll_back_in_place, .. } => {
-                match process.open_session(&self.context, connection, can_roll_back_in_place) {
-                    Ok(()) => return process.start_generation(&self.plan),
+            Greeting::Join { .. } if self.context.config.snapshot == Some(SnapshotKind::Image) => {
+                return self.context.emit_misconfiguration(format!(
+                    "rank {} is static, uses the Rust API or runs without respare's LD_PRELOAD, so \
+                     it has no image; use --snapshot regions or auto",
+                    identity.rank
+                ));
+            }
+            Greeting::Join { .. } | Greeting::JoinWithImage { .. } => {
+                let is_in_place =
+                    matches!(greeting, Greeting::Join { can_roll_back_in_place: true, .. });
+                match process.open_session(&self.context, connection, is_in_place) {
+                    Ok(()) => {
+                        process.start_generation(&self.plan);
+                        let rank = &mut self.ranks[index];
+                        rank.uses_images = matches!(greeting, Greeting::JoinWithImage { .. });
+                        if let (Some(launch), Some(_)) = (rank.launch.clone(), self.plan.resume) {
+                            rank.send(&SupervisorMessage::Relaunch(launch), None);
+                        }
+                        return;
+                    }
                     Err(error) => format!("cannot join its agent: {error}"),
                 }
             }
@@ -252,8 +293,15 @@ impl Worker {
                 }
             }
             (Stage::Launching | Stage::RollingBack | Stage::Exited | Stage::Failed, _)
-            | (_, RankMessage::GenerationStarted(_) | RankMessage::Computing)
-            | (_, RankMessage::CutPrepared { .. } | RankMessage::CutRefused { .. }) => {}
+            | (_, RankMessage::GenerationStarted(_)) => {}
+            (_, RankMessage::Launched(launch)) => rank.launch = Some(launch),
+            (_, RankMessage::Computing) => self.record_computing(index),
+            (_, RankMessage::CutPrepared { step, size, held_since }) => {
+                self.finish_preparation(index, step, size, held_since);
+            }
+            (_, RankMessage::CutRefused { obstacle, is_transient }) => {
+                self.handle_refusal(index, &obstacle, is_transient);
+            }
             (_, RankMessage::RestoreFailed) => self.reject_lent_snapshot(index),
             (_, RankMessage::RequestChannel { peer }) => self.open_channel(index, peer),
             (_, RankMessage::ChannelBroken { description }) => {
@@ -261,12 +309,10 @@ impl Worker {
             }
             (_, RankMessage::ArrivedAtLimit(arrival)) => {
                 tracing::debug!(rank = rank.rank.0, "arrived at call {}", arrival.call);
-                rank.stage = Stage::Computing;
                 rank.uses_restart_files = Some(arrival.uses_restart_files);
-                rank.size = arrival.size;
+                rank.size = if rank.uses_images { rank.size } else { arrival.size };
                 rank.arrival = Some(arrival);
-                rank.finish_restore();
-                self.set_rank_limit(index, self.ranks[index].get_limit());
+                self.record_computing(index);
             }
             (_, RankMessage::RestartFilesWritten { is_valid, size }) => {
                 rank.size = size;
@@ -290,8 +336,17 @@ impl Worker {
         }
     }
 
+    fn record_computing(&mut self, index: usize) {
+        self.ranks[index].stage = Stage::Computing;
+        self.ranks[index].finish_restore();
+        self.set_rank_limit(index, self.ranks[index].get_limit());
+    }
+
     /// Does whatever the current state allows.
     pub fn advance_state(&mut self) {
+        if self.resumes_images() {
+            self.read_missing_launches();
+        }
         self.launch_missing_processes();
         self.offer_saved_snapshots();
         if !self.has_reported_computing && self.ranks.iter().all(LocalRank::is_initialized) {
@@ -321,7 +376,7 @@ impl Worker {
         }
     }
 
-    /// Learns when all ranks of the job compute, and checks that they agree on restart files.
+    /// Learns when all ranks of the job compute, and checks that they save the same kind of state.
     fn wait_for_job_computing(&mut self) {
         let mut sessions =
             self.ranks.iter().flat_map(|rank| rank.process.as_ref()?.session.as_ref());
@@ -329,23 +384,32 @@ impl Worker {
         if is_safe_interface && self.context.config.step_timeout.is_none() {
             return;
         }
+        let ranks = self.ranks.iter().filter(|rank| rank.stage == Stage::Computing);
         let usages: BTreeSet<_> =
-            self.ranks.iter().flat_map(|rank| rank.uses_restart_files).collect();
+            ranks.map(|rank| (rank.uses_images, rank.uses_restart_files == Some(true))).collect();
+        let data = postcard::to_stdvec(&(usages, self.list_local_launches()));
         let (exchange, rank) = (self.exchange.clone(), self.ranks[0].rank);
         self.spawn_task(async move {
-            let data = usages.into_iter().map(u8::from).collect();
-            let usages = exchange.allgather("computing", data).await.unwrap_or_default().concat();
-            if usages.contains(&0) && usages.contains(&1) {
-                let description = "runs in a job where only some ranks call begin_checkpoint; \
-                                   call it on every rank, even one that writes no restart file";
-                let kind = RankFailureKind::Errored;
-                return TaskResult::Failed(RankFailure {
-                    rank,
-                    kind,
-                    description: description.into(),
-                });
+            let data = data.expect("a report is serializable");
+            let reports = exchange.allgather("computing", data).await.unwrap_or_default();
+            let (mut usages, mut launches) = (BTreeSet::<(bool, bool)>::new(), Vec::new());
+            for report in reports.iter().flat_map(|report| postcard::from_bytes(report)) {
+                let (worker_usages, worker_launches): (Vec<(bool, bool)>, LaunchRuns) = report;
+                usages.extend(worker_usages);
+                launches.extend(worker_launches);
             }
-            TaskResult::JobComputing
+            let description = match usages.len() {
+                0 | 1 => return TaskResult::JobComputing(launches),
+                _ if usages.contains(&(true, false)) => {
+                    "runs in a job where only some ranks can have images; use --snapshot regions"
+                }
+                _ => {
+                    "runs in a job where only some ranks call begin_checkpoint; call it on every \
+                     rank, even one that writes no restart file"
+                }
+            };
+            let (kind, description) = (RankFailureKind::Errored, description.into());
+            TaskResult::Failed(RankFailure { rank, kind, description })
         });
     }
 

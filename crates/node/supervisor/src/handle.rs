@@ -58,6 +58,7 @@ impl Supervisor {
         let context = Context {
             output: spawn_output_service(&config, inputs.clone())?.into(),
             ram_directory: config.ram_directory.join(incarnation.to_string()),
+            image_runtime: Default::default(),
             config,
             pool,
             dialer,

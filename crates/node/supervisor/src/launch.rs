@@ -37,10 +37,13 @@ impl Worker {
 
     fn try_launch_missing_processes(&mut self) -> io::Result<()> {
         let (context, generation) = (&self.context, self.plan.generation);
-        for rank in &mut self.ranks {
+        let (resumed_kind, needs_launch) =
+            (self.plan.resume.map(|resume| resume.snapshot), self.resumes_images());
+        for rank in self.ranks.iter_mut().filter(|rank| !needs_launch || rank.launch.is_some()) {
             if rank.stage == Stage::Launching && rank.process.is_none() {
                 let identity = RankIdentity { rank: rank.rank, launch_generation: generation };
                 let mut command = build_command(context, identity);
+                context.configure_images(&mut command, resumed_kind, rank.launch.as_ref())?;
                 if let Some(manager) = &self.process_manager {
                     manager.borrow_mut().configure_rank(rank.rank, &mut command);
                 }

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use respare_process_manager::ProcessManager;
 use respare_rank_ipc::{
-    CallArrival, ControlBlock, NO_LIMIT, RankIdentity, ResumeState, SharedControlBlock,
-    SnapshotSize, SupervisorMessage,
+    CallArrival, ControlBlock, LaunchRecord, NO_LIMIT, RankIdentity, ResumeState,
+    SharedControlBlock, SnapshotSize, SupervisorMessage,
 };
 use respare_shard::{Buffer, Part};
 use respare_types::ranks::GenerationPlan;
@@ -53,6 +53,9 @@ pub(crate) struct LocalRank {
     pub final_call_count: u64,
     /// `None` before the first checkpoint call.
     pub uses_restart_files: Option<bool>,
+    pub uses_images: bool,
+    /// Images: known once the rank has computed, in this generation or an earlier one.
+    pub launch: Option<LaunchRecord>,
     /// The sizes at the latest call at which the rank stopped.
     pub size: SnapshotSize,
     pub restart_file_bytes: usize,
@@ -73,6 +76,8 @@ impl LocalRank {
             arrival: None,
             final_call_count: 0,
             uses_restart_files: None,
+            uses_images: false,
+            launch: None,
             size: SnapshotSize::default(),
             restart_file_bytes: 0,
             next_buffer: NextBuffer::Absent,

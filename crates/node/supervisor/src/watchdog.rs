@@ -100,7 +100,8 @@ impl Worker {
             && self.plan.resume.is_some()
             && !matches!(rank.restore, RestoreProgress::Offered { .. });
         let next_call = rank.get_control().map(|control| control.get_next_call());
-        let position = Some((rank.stage, next_call.unwrap_or(0)));
+        let progress_count = rank.get_control().map_or(0, |control| control.get_progress_count());
+        let position = Some((rank.stage, next_call.unwrap_or(0) + progress_count));
         let activity = &mut rank.activity;
         next_call.inspect(|&next_call| activity.sample_call(next_call));
         let is_idle = std::mem::replace(&mut activity.position, position) == position;

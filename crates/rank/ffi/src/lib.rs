@@ -18,6 +18,16 @@ use crate::boundary::{Lifecycle, catch_errors, with_lifecycle, with_session};
 
 const OUTPUT_SHARED: c_int = 0x100;
 
+/// It precedes `MPI_Init`, so that the first epoch waits for the first checkpoint call.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = {
+    extern "C" fn announce_library() {
+        rank_library::raw::announce_library();
+    }
+    announce_library
+};
+
 #[unsafe(no_mangle)]
 pub extern "C" fn respare_init() -> c_int {
     with_lifecycle("respare_init", |lifecycle| {

@@ -14,6 +14,7 @@ pub struct Handshake<'a> {
     pub lower_half: Option<&'static &'static dyn LowerHalf>,
     /// The result of [`compute_process_digest`] when the process started.
     pub process_digest: u64,
+    pub started_at: std::time::SystemTime,
     /// The value of `LD_PRELOAD` in the upper half.
     pub preload_list: &'a CStr,
 }
@@ -37,7 +38,7 @@ pub struct SuspendedProcess {
 
 pub struct OutputPathRequest<'a> {
     pub name: &'a str,
-    /// `RESPARE_OUTPUT_CREATE`, `RESPARE_OUTPUT_APPEND` or `RESPARE_OUTPUT_UPDATE`.
+    /// The discriminant of an `OutputMode`.
     pub mode: c_int,
     pub is_shared: bool,
 }
@@ -53,7 +54,7 @@ pub trait LowerHalf: Sync {
 
     /// Returns the current values of the variables that differ between generations, as
     /// `NAME=VALUE`. Needs no thread pointer of the lower half.
-    fn get_generation_variables(&self) -> &'static [CString];
+    fn get_generation_variables(&self) -> &[CString];
 
     /// Returns whether the job resumes from an image. Needs no thread pointer of the lower half.
     fn is_resuming(&self) -> bool;
@@ -69,7 +70,10 @@ pub trait LowerHalf: Sync {
 
     /// Replaces the upper half by the saved one, whose other threads must have exited. It runs on
     /// `IMAGE_STACK`.
-    fn restore_image(&self) -> !;
+    ///
+    /// # Safety
+    /// No thread uses the upper half any more.
+    unsafe fn restore_image(&self) -> !;
 
     /// Reports that the image cannot continue on this host.
     fn fail_restore(&self, cause: &str) -> !;
@@ -94,7 +98,7 @@ pub trait LowerHalf: Sync {
     fn refuse_cut(&self, obstacle: &str, is_transient: bool);
 
     /// Returns a path or an error, whose bytes are valid until the next call.
-    fn get_output_path(&self, request: &OutputPathRequest<'_>) -> Result<&[u8], (i32, &str)>;
+    fn get_output_path(&self, request: &OutputPathRequest<'_>) -> Result<&[u8], (i32, &[u8])>;
 
     /// Records that MPI may no longer be called.
     fn finish_mpi(&self);

@@ -128,7 +128,7 @@ unsafe extern "C" fn get_output_path(
     let request = OutputPathRequest { name: &name, mode, is_shared };
     let (error, bytes) = match with_lower_half(|lower_half| lower_half.get_output_path(&request)) {
         Ok(path) => (0, path),
-        Err((error, message)) => (error, message.as_bytes()),
+        Err((error, message)) => (error, message),
     };
     *length = bytes.len().min(*length);
     // SAFETY: the caller passes `length` writable bytes.

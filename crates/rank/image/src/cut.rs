@@ -78,6 +78,10 @@ fn announce_computing() {
     }
 }
 
+pub(crate) fn is_computing() -> bool {
+    IS_COMPUTING.load(Relaxed)
+}
+
 /// Records that the arrival at a checkpoint call has told the agent the same.
 pub(crate) fn record_computing() {
     IS_COMPUTING.store(true, Relaxed);

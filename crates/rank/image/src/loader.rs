@@ -31,7 +31,7 @@ pub(crate) struct PreparedLowerHalf {
 
 impl PreparedLowerHalf {
     /// Does all that needs the upper half's loader or allocator.
-    pub fn prepare(process_digest: u64) -> io::Result<Self> {
+    pub fn prepare(process_digest: u64, started_at: std::time::SystemTime) -> io::Result<Self> {
         let read_variable = |name| {
             find_initial_value(name).ok_or_else(|| io::Error::other(format!("{name} is not set")))
         };
@@ -40,6 +40,7 @@ impl PreparedLowerHalf {
             context: Default::default(),
             lower_half: None,
             process_digest,
+            started_at,
             preload_list,
         });
         for stack in [START_STACK, IMAGE_STACK] {

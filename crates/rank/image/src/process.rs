@@ -3,8 +3,10 @@
 use std::ffi::{CStr, CString, c_int};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI32};
+use std::time::SystemTime;
 
 use respare_image_abi::context::call_with_context;
 use respare_image_abi::system_call::get_process_id;
@@ -30,7 +32,8 @@ const GPU_LIBRARIES: [&CStr; 6] = [
     c"libze_loader.so.1",
 ];
 
-static PROCESS_DIGEST: AtomicU64 = AtomicU64::new(0);
+/// The digest of the process, and when it started.
+static PROCESS_START: OnceLock<(u64, SystemTime)> = OnceLock::new();
 /// Distinguishes the rank from its forked children. It is 0 until the process is a rank.
 static RANK_PROCESS_ID: AtomicI32 = AtomicI32::new(0);
 static IS_DISABLED: AtomicBool = AtomicBool::new(false);
@@ -48,7 +51,7 @@ pub fn initialize_process<'a>(arguments: impl Iterator<Item = &'a CStr>) {
     record_process_cpus();
     let executable = std::fs::read_link("/proc/self/exe").unwrap_or_default();
     let digest = compute_process_digest(executable.as_os_str().as_bytes(), arguments);
-    PROCESS_DIGEST.store(digest, Relaxed);
+    PROCESS_START.get_or_init(|| (digest, SystemTime::now()));
     let restored_digest = environment::find_initial_value(RESTORED_PROCESS);
     if restored_digest.is_some_and(|text| text.to_bytes() == digest.to_string().as_bytes()) {
         become_rank(None);
@@ -89,6 +92,9 @@ pub fn start_mpi(
     layer: &'static dyn MpiLayer,
 ) -> c_int {
     let library = CString::new(library.as_os_str().as_bytes()).expect("a path has no zero byte");
+    if cut::is_computing() {
+        fail_unsupported("calls MPI_Init after its first checkpoint call; call it before");
+    }
     let mut environment_changes = environment::list_changes();
     environment_changes.extend(layer.list_required_variables().into_iter().map(|(name, value)| {
         let convert = |text| CString::new(text).expect("a variable has no zero byte");
@@ -124,7 +130,8 @@ pub(crate) fn become_rank(launch: Option<&MpiLaunch>) -> c_int {
         crate::staging::find_library();
         signals::wrap_handlers().unwrap_or_else(|error| fail(error));
         get_thread_storage().is_lower_main_thread.store(true, Relaxed);
-        PreparedLowerHalf::prepare(PROCESS_DIGEST.load(Relaxed)).unwrap_or_else(|error| fail(error))
+        let &(digest, started_at) = PROCESS_START.get().expect("the constructor has run");
+        PreparedLowerHalf::prepare(digest, started_at).unwrap_or_else(|error| fail(error))
     });
     record_rank_process();
     let suspension = Suspension::begin();
@@ -163,7 +170,7 @@ fn replace_process(suspension: &Suspension, is_main_thread: bool) -> ! {
         });
     }
     suspension.terminate_threads();
-    // SAFETY: only this thread uses the stack.
+    // SAFETY: only this thread runs, and it leaves its stack.
     with_lower_half(|lower_half| unsafe {
         call_with_context(Some(IMAGE_STACK.end), |_| lower_half.restore_image())
     });

@@ -15,10 +15,13 @@ pub use connection::{AgentAddress, AgentConnection};
 pub use control_block::{ControlBlock, NO_LIMIT, SharedControlBlock};
 pub use image::{ImageTrailer, LaunchRecord, MpiLaunch};
 pub use image_functions::ImageFunctions;
-pub use mapping_cache::MappingCache;
+pub use mapping_cache::{MappingCache, choose_copy_thread_count};
 pub use message::{
     BufferDescription, CallArrival, Greeting, LINK_VERSION, LiveSnapshot, MonotonicTime,
     RankIdentity, RankMessage, ResumeState, SnapshotSize, SnapshotSource, SupervisorMessage,
 };
 pub use region_table::{RegionTable, encode_header};
 pub use socket::{FrameReader, FrameWriter};
+
+/// The executable of a program contains these bytes if it uses the Rust API.
+pub const RUST_API_MARKER: &[u8] = b"respare::run restores regions in place";

@@ -41,3 +41,13 @@ impl MappingCache {
         Ok(&self.map_buffer(source.buffer, file)?[..source.snapshot_bytes])
     }
 }
+
+/// Returns the number of threads, at most `max_count`, with which to fill a buffer of `length` bytes.
+pub fn choose_copy_thread_count(length: usize, max_count: usize) -> usize {
+    const MIN_BYTES_PER_THREAD: usize = 16 << 20;
+    match max_count.min(length / MIN_BYTES_PER_THREAD) {
+        0 | 1 => 1,
+        // New threads inherit the CPU binding of this one.
+        count => count.min(std::thread::available_parallelism().map_or(1, usize::from)),
+    }
+}

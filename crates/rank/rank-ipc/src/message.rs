@@ -97,6 +97,8 @@ pub enum RankMessage {
     },
     /// The rank makes no more checkpoint calls.
     Finalizing,
+    /// Images: precedes `Computing` or the first `ArrivedAtLimit`.
+    Launched(LaunchRecord),
     /// Images: the rank computes, and has made no checkpoint call.
     Computing,
     /// Images: answers `PrepareCut` or the control block's request. No thread of the program runs,
@@ -105,7 +107,6 @@ pub enum RankMessage {
         step: Step,
         size: SnapshotSize,
         held_since: MonotonicTime,
-        launch: LaunchRecord,
     },
     /// Images: replaces `CutPrepared`, and the rank continues. `obstacle` completes "rank N ...".
     CutRefused {

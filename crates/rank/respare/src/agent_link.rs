@@ -1,63 +1,19 @@
 //! The connection from a rank to the supervisor in its agent.
 
-use std::env;
-use std::io::{self, Read};
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixStream};
-use std::str::FromStr;
+use std::os::unix::net::UnixStream;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use respare_communicator::{Channel, ChannelProvider, ChannelSocket};
 use respare_rank_ipc::{
-    FrameReader, FrameWriter, Greeting, LINK_VERSION, RankIdentity, RankMessage, ResumeState,
-    SharedControlBlock, SnapshotSource, SupervisorMessage, environment,
+    AgentAddress, AgentConnection, FrameReader, FrameWriter, Greeting, LINK_VERSION, RankMessage,
+    ResumeState, SharedControlBlock, SnapshotSource, SupervisorMessage,
 };
 use respare_types::{Generation, Rank};
 use rustix::net::RecvFlags;
 
 use crate::{Error, Result, termination};
-
-/// Where this process finds its agent.
-pub(crate) struct AgentAddress {
-    socket_name: String,
-    pub identity: RankIdentity,
-}
-
-impl AgentAddress {
-    /// Returns `None` if no agent started this process.
-    pub fn read_environment() -> Result<Option<Self>> {
-        let Ok(socket_name) = env::var(environment::SOCKET) else { return Ok(None) };
-        let identity = RankIdentity {
-            rank: Rank(parse_variable(environment::RANK)?),
-            launch_generation: Generation(parse_variable(environment::GENERATION)?),
-        };
-        Ok(Some(Self { socket_name, identity }))
-    }
-
-    fn connect(&self, greeting: &Greeting) -> io::Result<UnixStream> {
-        let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&self.socket_name)?)?;
-        FrameWriter::new(greeting, Vec::new()).write_message(&socket)?;
-        Ok(socket)
-    }
-
-    /// Returns once the supervisor has recorded the abort, so that it precedes the exit status.
-    pub fn report_abort(&self, exit_status: i32, message: &str) -> io::Result<()> {
-        let (identity, message) = (self.identity, message.to_owned());
-        let mut socket = self.connect(&Greeting::Abort { identity, exit_status, message })?;
-        socket.read_to_end(&mut Vec::new()).map(drop)
-    }
-}
-
-fn parse_variable<T: FromStr>(name: &str) -> Result<T> {
-    env::var(name).ok().and_then(|value| value.parse().ok()).ok_or_else(|| {
-        Error::Usage(format!(
-            "{} is set, but {name} is not a number; a wrapper script must pass on all RESPARE_ \
-             variables",
-            environment::SOCKET
-        ))
-    })
-}
 
 /// The messages that have been read and not yet consumed.
 #[derive(Default)]
@@ -82,16 +38,7 @@ impl AgentLink {
     pub fn join(address: &AgentAddress, can_roll_back_in_place: bool) -> io::Result<&'static Self> {
         let identity = address.identity;
         let greeting = Greeting::Join { identity, version: LINK_VERSION, can_roll_back_in_place };
-        let socket = address.connect(&greeting)?;
-        let (message, descriptors) =
-            FrameReader::default().read_message(&socket, RecvFlags::empty())?;
-        let (SupervisorMessage::Welcome { rank_count }, Ok([control_file, death_pipe])) =
-            (message, <[_; 2]>::try_from(descriptors))
-        else {
-            return Err(io::ErrorKind::InvalidData.into());
-        };
-        termination::die_when_closed(death_pipe)?;
-        let control = SharedControlBlock::map(control_file)?;
+        let AgentConnection { socket, control, rank_count } = address.join(&greeting, 0)?;
         let (mailbox, rank) = (Mutex::default(), identity.rank);
         let link = Box::leak(Box::new(Self { socket, mailbox, control, rank, rank_count }));
         termination::record_exit_in(&link.control);

@@ -11,6 +11,7 @@
 
 mod agent_link;
 mod error;
+mod image_rank;
 mod output;
 mod process;
 mod protected;

@@ -72,10 +72,17 @@ pub(crate) fn get_output_path(
     mode: OutputMode,
     is_shared: bool,
 ) -> Result<PathBuf> {
-    check_output_name(name).map_err(Error::Usage)?;
-    let result = match protected {
+    check_request(name, || match protected {
         Some(protected) => protected.output.get_output_path(name, mode, is_shared),
         None => unprotected.get_path(Path::new(name), mode, is_shared),
-    };
-    result.map_err(Error::wrap_io(&format!("get a path for output {name:?}")))
+    })
+}
+
+/// Calls `get_path` if `name` is valid.
+pub(crate) fn check_request(
+    name: &str,
+    get_path: impl FnOnce() -> io::Result<PathBuf>,
+) -> Result<PathBuf> {
+    check_output_name(name).map_err(Error::Usage)?;
+    get_path().map_err(Error::wrap_io(&format!("get a path for output {name:?}")))
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use respare_communicator::{Communicator, CommunicatorError};
-use respare_rank_ipc::RankMessage;
+use respare_rank_ipc::{ImageFunctions, RankMessage};
 
 use crate::agent_link::ChannelClient;
 use crate::output::UnprotectedOutput;
@@ -33,6 +33,11 @@ pub fn run<S: State>(
     create_state: impl FnOnce(RankInfo) -> ProgramResult<S>,
     compute: impl FnMut(&mut Process, &mut S) -> ProgramResult,
 ) -> ExitCode {
+    // Only a program that instantiates this function contains the constant.
+    std::hint::black_box(respare_rank_ipc::RUST_API_MARKER);
+    if ImageFunctions::find().is_some_and(|functions| !(functions.disable_images)()) {
+        abort(2, "the Rust API needs --snapshot regions behind a wrapper script that uses MPI");
+    }
     match run_generations(create_state, compute) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => abort(1, &error.to_string()),

@@ -6,18 +6,19 @@ use std::path::PathBuf;
 
 use respare_output_client::regions::RegionsOutput;
 use respare_rank_ipc::{
-    CallArrival, MonotonicTime, RankMessage, RegionTable, ResumeState, SnapshotSource,
-    SupervisorMessage,
+    AgentAddress, CallArrival, MappingCache, MonotonicTime, RankMessage, RegionTable, ResumeState,
+    SnapshotSource, SupervisorMessage,
 };
 use respare_types::ranks::MessageCount;
 use respare_types::{Generation, Step};
 
-use crate::agent_link::{AgentAddress, AgentLink};
-use crate::snapshot::{LiveState, MappingCache, RegionView, match_regions, scatter_regions};
+use crate::agent_link::AgentLink;
+use crate::snapshot::{LiveState, RegionView, match_regions, scatter_regions};
 use crate::{Error, Result};
 
 /// Completes "cannot ..." for the errors of [`RegionsOutput`].
 const STAGE_OUTPUT: &str = "stage the program's output";
+const MAP_BUFFER: &str = "map a snapshot buffer";
 
 /// A saved snapshot whose region table has been verified.
 struct SavedSnapshot {
@@ -53,7 +54,7 @@ pub(crate) struct ProtectedRank {
 impl ProtectedRank {
     /// Joins the job and starts the first generation. Returns `None` outside respare.
     pub fn join(can_roll_back_in_place: bool) -> Result<Option<Self>> {
-        let Some(address) = AgentAddress::read_environment()? else {
+        let Some(address) = AgentAddress::read_environment().map_err(Error::Usage)? else {
             eprintln!("respare: running unprotected; start with `respare run` to survive failures");
             return Ok(None);
         };
@@ -109,7 +110,8 @@ impl ProtectedRank {
         }
         while self.timeline.resume.is_some() && self.timeline.saved.is_none() {
             let (source, file) = self.link.wait_for_snapshot_source()?;
-            let snapshot = self.mappings.map_snapshot(&source, &file)?;
+            let snapshot =
+                self.mappings.map_snapshot(&source, &file).map_err(Error::wrap_io(MAP_BUFFER))?;
             match RegionTable::read(snapshot, &source.checksums) {
                 Ok(table) => self.timeline.saved = Some(SavedSnapshot { source, file, table }),
                 Err(_) => self.link.send(&RankMessage::RestoreFailed)?,
@@ -149,7 +151,8 @@ impl ProtectedRank {
             && let Some(SavedSnapshot { source, file, table }) = &self.timeline.saved
         {
             let ordered_regions = match_regions(table, regions)?;
-            let snapshot = self.mappings.map_snapshot(source, file)?;
+            let snapshot =
+                self.mappings.map_snapshot(source, file).map_err(Error::wrap_io(MAP_BUFFER))?;
             self.timeline.has_restored_regions =
                 scatter_regions(table, snapshot, &source.checksums, &ordered_regions).is_ok();
             if self.timeline.has_restored_regions {
@@ -259,8 +262,12 @@ impl ProtectedRank {
                 ) => {
                     self.output.mark_cut(epoch).map_err(Error::wrap_io(STAGE_OUTPUT))?;
                     let started_at = MonotonicTime::now();
-                    let checksums = state
-                        .gather_regions(self.mappings.map_buffer(buffer, &file)?, thread_count);
+                    let checksums = state.gather_regions(
+                        self.mappings
+                            .map_buffer(buffer, &file)
+                            .map_err(Error::wrap_io(MAP_BUFFER))?,
+                        thread_count,
+                    );
                     let finished_at = MonotonicTime::now();
                     let message =
                         RankMessage::SnapshotCopied { checksums, started_at, finished_at };

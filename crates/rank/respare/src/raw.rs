@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use crate::image_rank::ImageRank;
 pub use crate::output::OutputMode;
 use crate::output::UnprotectedOutput;
 use crate::protected::ProtectedRank;
@@ -14,8 +15,10 @@ use crate::{Error, Result, output};
 
 /// The connection of this process to its agent.
 pub struct Session {
-    /// `None` outside respare.
+    /// `None` outside respare, and with images.
     protected: Option<ProtectedRank>,
+    /// Such a rank never starts again, so to it every start is fresh and no restart file is due.
+    image: Option<ImageRank>,
     unprotected_output: UnprotectedOutput,
     regions: RegisteredRegions,
     /// Whether the program calls `begin_checkpoint`; `None` before the first checkpoint call.
@@ -37,20 +40,28 @@ impl RegisteredRegions {
     }
 }
 
+/// Tells the image runtime, if there is one, that the program can make checkpoint calls.
+pub fn announce_library() {
+    respare_rank_ipc::ImageFunctions::find().inspect(|functions| (functions.record_library)());
+}
+
 impl Session {
     /// Connects to the agent, once per process. Outside respare the program runs unprotected.
     pub fn initialize() -> Result<Self> {
-        let protected = ProtectedRank::join(false)?;
+        let image = ImageRank::join();
+        let protected = if image.is_some() { None } else { ProtectedRank::join(false)? };
         let (unprotected_output, regions) = Default::default();
-        Ok(Self { protected, unprotected_output, regions, uses_restart_files: None })
+        Ok(Self { protected, image, unprotected_output, regions, uses_restart_files: None })
     }
 
     pub fn get_rank(&self) -> u32 {
-        self.protected.as_ref().map_or(0, |protected| protected.link.rank.0)
+        let rank = self.image.as_ref().map_or(0, |image| image.rank);
+        self.protected.as_ref().map_or(rank, |protected| protected.link.rank.0)
     }
 
     pub fn get_rank_count(&self) -> u32 {
-        self.protected.as_ref().map_or(1, |protected| protected.link.rank_count)
+        let count = self.image.as_ref().map_or(1, |image| image.rank_count);
+        self.protected.as_ref().map_or(count, |protected| protected.link.rank_count)
     }
 
     /// Sets a function that flushes the program's buffered output before a cut.
@@ -128,6 +139,9 @@ impl Session {
             return Err(Error::Usage(message.into()));
         }
         self.check_checkpoint_completed()?;
+        if let Some(image) = &self.image {
+            return image.checkpoint(step).map(|()| false).map_err(Error::wrap_io("flush stdout"));
+        }
         let Some(protected) = &mut self.protected else {
             return self.unprotected_output.finish_step().map(|()| false);
         };
@@ -169,6 +183,7 @@ impl Session {
     /// in the same checkpoint call.
     pub fn is_stop_requested(&self) -> bool {
         self.protected.as_ref().is_some_and(ProtectedRank::is_stop_requested)
+            || self.image.as_ref().is_some_and(|image| (image.functions.is_stop_requested)())
     }
 
     /// Returns the path to write output file `name` to, valid until the next checkpoint call.
@@ -178,6 +193,9 @@ impl Session {
         mode: OutputMode,
         is_shared: bool,
     ) -> Result<PathBuf> {
+        if let Some(image) = &self.image {
+            return output::check_request(name, || image.get_output_path(name, mode, is_shared));
+        }
         output::get_output_path(
             self.protected.as_ref(),
             &mut self.unprotected_output,
@@ -191,6 +209,7 @@ impl Session {
     pub fn finalize(mut self) -> Result<()> {
         self.check_checkpoint_completed()?;
         self.unprotected_output.finish_step()?;
+        self.image.inspect(|image| (image.functions.finalize)());
         self.protected.as_mut().map_or(Ok(()), ProtectedRank::announce_finalization)
     }
 }

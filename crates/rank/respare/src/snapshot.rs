@@ -1,24 +1,17 @@
 //! The copies between a snapshot and a rank's regions.
 
-use std::collections::VecDeque;
 use std::iter::once;
 use std::marker::PhantomData;
-use std::os::fd::OwnedFd;
-use std::{slice, thread};
+use std::slice;
 
 use respare_coding::{ChecksumMismatch, SegmentHasher, gather_in_parallel, scatter_verified};
 use respare_rank_ipc::{
-    BufferDescription, LiveSnapshot, MonotonicTime, RegionTable, SnapshotSize, SnapshotSource,
-    encode_header,
+    LiveSnapshot, MonotonicTime, RegionTable, SnapshotSize, choose_copy_thread_count, encode_header,
 };
-use respare_shard::Mapping;
 
 use crate::{Error, Result};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-const MIN_BYTES_PER_COPY_THREAD: usize = 16 << 20;
-/// The saved buffer, the next one, and one that was used in an exchange with another rank.
-const MAX_MAPPING_COUNT: usize = 3;
 
 /// Named memory that is valid, and not accessed otherwise, during `'a`. Regions can overlap, so at
 /// most one is borrowed as a mutable slice at a time.
@@ -93,11 +86,7 @@ impl<'a> LiveState<'a> {
 
     /// Writes the snapshot to `buffer` and returns its checksums.
     pub fn gather_regions(&self, buffer: &mut [u8], max_thread_count: usize) -> Vec<u64> {
-        let thread_count = match max_thread_count.min(buffer.len() / MIN_BYTES_PER_COPY_THREAD) {
-            0 | 1 => 1,
-            // New threads inherit the CPU binding of this one.
-            count => count.min(thread::available_parallelism().map_or(1, usize::from)),
-        };
+        let thread_count = choose_copy_thread_count(buffer.len(), max_thread_count);
         gather_in_parallel(self.get_pieces(), buffer, thread_count)
     }
 
@@ -161,32 +150,4 @@ pub(crate) fn scatter_regions(
         .iter()
         .map(|region| unsafe { slice::from_raw_parts_mut(region.address, region.size) });
     scatter_verified(snapshot, checksums, once(&mut header[..]).chain(slices))
-}
-
-/// The most recently used buffers, which stay mapped because filling page tables is slow.
-#[derive(Default)]
-pub(crate) struct MappingCache {
-    entries: VecDeque<(BufferDescription, Mapping)>,
-}
-
-impl MappingCache {
-    /// Returns the bytes of `buffer`, which the supervisor has lent to this rank.
-    pub fn map_buffer(&mut self, buffer: BufferDescription, file: &OwnedFd) -> Result<&mut [u8]> {
-        let index = self.entries.iter().position(|(cached, _)| cached.id == buffer.id);
-        let cached = index.and_then(|index| self.entries.remove(index));
-        let mapping = match cached.filter(|(cached, _)| *cached == buffer) {
-            Some((_, mapping)) => mapping,
-            // SAFETY: the supervisor neither resizes nor reuses a buffer before the rank returns
-            // it, and the slice does not outlive the caller's use of the loan.
-            None => unsafe { Mapping::new(file, buffer.length) }
-                .map_err(Error::wrap_io("map a snapshot buffer"))?,
-        };
-        self.entries.truncate(MAX_MAPPING_COUNT - 1);
-        self.entries.push_front((buffer, mapping));
-        Ok(&mut self.entries[0].1)
-    }
-
-    pub fn map_snapshot(&mut self, source: &SnapshotSource, file: &OwnedFd) -> Result<&[u8]> {
-        Ok(&self.map_buffer(source.buffer, file)?[..source.snapshot_bytes])
-    }
 }

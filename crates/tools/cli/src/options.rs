@@ -13,7 +13,7 @@ use respare_agent::{AgentConfig, HostResources, Reporter};
 use respare_net::Secret;
 use respare_process_manager::{MpiKind, MpiSettings};
 use respare_protocol::{CheckpointInterval, Fingerprint, JobConfig};
-use respare_types::ranks::CheckpointMode;
+use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,16 @@ pub enum ModeOption {
     Blocking,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum SnapshotOption {
+    /// An image, unless the program uses the Rust API or cannot be imaged.
+    Auto,
+    /// The whole process. The program needs no change.
+    Image,
+    /// The memory and the restart files that the program registers.
+    Regions,
+}
+
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 pub struct JobOptions {
     #[command(flatten)]
@@ -58,6 +68,9 @@ pub struct JobOptions {
     /// `auto`, a duration such as `500ms` or `2m`, or `never`.
     #[arg(long, value_name = "D", default_value = "auto", value_parser = parse_interval)]
     pub checkpoint_interval: CheckpointInterval,
+    /// What a checkpoint holds of a rank.
+    #[arg(long, value_name = "KIND", default_value = "auto", ignore_case = true)]
+    pub snapshot: SnapshotOption,
     /// How a checkpoint is taken.
     #[arg(long, value_name = "MODE", default_value = "auto", ignore_case = true)]
     pub checkpoint_mode: ModeOption,
@@ -138,6 +151,8 @@ pub struct Program {
     /// `Fingerprint::host`.
     host_properties: BTreeMap<String, String>,
     pub mpi: MpiSettings,
+    /// `None` if only the running program can tell.
+    snapshot: Option<SnapshotKind>,
 }
 
 fn truncate_digest(digest: blake3::Hash) -> u64 {
@@ -173,20 +188,41 @@ impl JobOptions {
         let path = which::which(name).ok().with_context(|| {
             format!("the program {} is not an executable file, here or on PATH", name.display())
         })?;
-        let mut hasher = blake3::Hasher::new();
-        std::fs::File::open(&path)
-            .and_then(|file| hasher.update_reader(file).map(drop))
+        let binary = std::fs::read(&path)
             .with_context(|| format!("cannot read the program {}", path.display()))?;
         let mpi = MpiSettings::select_for_program(&path, self.mpi, self.mpi_launcher.clone())?;
-        Ok(Program {
-            path: std::path::absolute(path)?,
-            digest: truncate_digest(hasher.finalize()),
-            host_properties: BTreeMap::from([(
-                "architecture".into(),
-                std::env::consts::ARCH.into(),
-            )]),
-            mpi,
-        })
+        let libraries = respare_process_manager::list_libraries(&path);
+        let snapshot = self.select_snapshot(&binary, libraries.is_some())?;
+        let mut host_properties = match snapshot {
+            Some(SnapshotKind::Regions) => BTreeMap::new(),
+            _ => respare_image_launcher::describe_host(&libraries.unwrap_or_default())
+                .context("cannot describe this host")?,
+        };
+        host_properties.insert("architecture".into(), std::env::consts::ARCH.into());
+        let digest = truncate_digest(blake3::hash(&binary));
+        Ok(Program { path: std::path::absolute(path)?, digest, host_properties, mpi, snapshot })
+    }
+
+    fn select_snapshot(
+        &self,
+        binary: &[u8],
+        is_dynamic: bool,
+    ) -> anyhow::Result<Option<SnapshotKind>> {
+        let obstacle = if !respare_image_launcher::IS_SUPPORTED {
+            Some("images need x86-64")
+        } else if binary.starts_with(b"\x7fELF") && !is_dynamic {
+            Some("the program is not dynamically linked")
+        } else {
+            respare_image_launcher::uses_rust_api(binary).then_some("the program uses the Rust API")
+        };
+        match (self.snapshot, obstacle) {
+            (SnapshotOption::Image, Some(obstacle)) => {
+                anyhow::bail!("--snapshot image is not possible: {obstacle}; use auto or regions")
+            }
+            (SnapshotOption::Image, None) => Ok(Some(SnapshotKind::Image)),
+            (SnapshotOption::Auto, None) => Ok(None),
+            _ => Ok(Some(SnapshotKind::Regions)),
+        }
     }
 
     fn create_job_config(&self, expected_node_count: u32) -> JobConfig {
@@ -209,7 +245,8 @@ impl JobOptions {
     fn compute_options_digest(&self) -> anyhow::Result<u64> {
         let mut job = self.create_job_config(0);
         job.layout.spare_count = 0;
-        let bytes = postcard::to_stdvec(&(job, self.step_timeout, &self.command[1..]))?;
+        let bytes =
+            postcard::to_stdvec(&(job, self.snapshot, self.step_timeout, &self.command[1..]))?;
         Ok(truncate_digest(blake3::hash(&bytes)))
     }
 
@@ -234,6 +271,7 @@ impl JobOptions {
             program: node.program.path.into(),
             arguments: self.command[1..].to_vec(),
             mpi: node.program.mpi,
+            snapshot: node.program.snapshot,
             step_timeout: self.step_timeout,
             output_directory: std::path::absolute(&self.output_directory)?,
             allow_continuation: self.allow_continuation,

@@ -193,6 +193,7 @@ fn create_supervisor_config(
         step_timeout: options.step_timeout,
         memory_budget_bytes: resources.memory_budget_bytes,
         checkpoint_mode: None,
+        snapshot: Some(Default::default()),
         is_single_stepping: true,
         rank_niceness: 0,
         is_oversubscribed: resources.is_oversubscribed,

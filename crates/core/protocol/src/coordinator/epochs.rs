@@ -316,6 +316,7 @@ fn compute_statistics(
         state_bytes: snapshots.iter().map(|snapshot| snapshot.state_bytes).sum(),
         max_node_state_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.state_bytes)),
         max_part_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.max_part_bytes)),
+        snapshot: snapshots[0].snapshot,
         max_node_sent_bytes: get_maximum(acknowledgements.clone().map(|ack| ack.sent_bytes)),
         stall,
         save_time,

@@ -84,6 +84,8 @@ impl JobState {
             epoch,
             step,
             state_bytes: statistics.state_bytes,
+            changed_bytes: statistics.state_bytes,
+            snapshot: statistics.snapshot,
             stall_seconds: statistics.stall.as_secs_f64(),
             save_seconds: statistics.save_time.as_secs_f64(),
             max_node_sent_bytes: statistics.max_node_sent_bytes,

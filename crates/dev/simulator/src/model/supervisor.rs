@@ -277,6 +277,7 @@ fn describe_snapshot(
         manifest_digest: shard.manifest.checksum,
         state_bytes: length,
         max_part_bytes: length,
+        snapshot: Default::default(),
         stall: Duration::from_millis(1),
         age: Duration::from_millis(1),
     };

@@ -12,13 +12,16 @@ impl Worker {
     pub(crate) fn commit_snapshot(&mut self, epoch: Epoch, is_stop_requested: bool) {
         let Some(open) = self.checkpoints.find_open_epoch(epoch) else { return };
         let Phase::Ready(shard) = &open.phase else { return };
+        let (shard, is_requested) = (shard.clone(), open.is_requested);
+        self.record_commit(is_requested);
+        let open = self.get_open_epoch();
         if open.mode == CheckpointMode::Blocking {
             let record = shard.find_part(&PartLabel::Output).expect("a shard has a record").clone();
             open.phase = Phase::Committing { is_stop_requested, is_lost: false, record };
             open.ranks.iter_mut().for_each(|cut| cut.progress = CutProgress::AwaitingBuffer);
             return;
         }
-        let (shard, is_final) = (shard.clone(), open.ranks.is_empty());
+        let is_final = open.ranks.is_empty();
         if let Some(control) = self.ranks[0].get_control() {
             let last_call = control.get_next_call().saturating_sub(1);
             self.checkpoints

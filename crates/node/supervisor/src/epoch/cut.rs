@@ -1,7 +1,7 @@
 //! Chooses the checkpoint call at which an epoch is taken, and abandons an epoch.
 //!
-//! A program can write its restart files with collective operations, so all its ranks must be told
-//! to write them, or none. An abort reaches the nodes at different calls. Therefore the workers first
+//! Ranks prepare images, and can write restart files, with collective operations. So all ranks must be
+//! told to do so, or none. An abort reaches the nodes at different calls. Therefore the workers first
 //! agree that all of them have received the cut, and then honor it even if the epoch is aborted.
 
 use std::time::Duration;
@@ -19,6 +19,14 @@ use crate::rank::{LocalRank, Stage};
 const MAX_MARGIN_CALLS: u64 = 256;
 /// A longer decision was delayed by a failure, which predicts nothing.
 const MAX_DECISION_DELAY: Duration = Duration::from_millis(250);
+
+/// A worker's answer to a cut. The smallest of all answers decides.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CutVote {
+    NoCut,
+    AtAnyMpiCall,
+    AtCheckpointCall,
+}
 
 impl Worker {
     pub(crate) fn hold_ranks(&mut self, epoch: Epoch) {
@@ -64,7 +72,7 @@ impl Worker {
         limit
     }
 
-    fn set_all_limits(&mut self, limit: u64) {
+    pub(super) fn set_all_limits(&mut self, limit: u64) {
         (0..self.ranks.len()).for_each(|index| self.set_rank_limit(index, limit));
     }
 
@@ -107,21 +115,28 @@ impl Worker {
             self.free_unused_buffers();
         }
         self.prepare_buffers_for_next_epoch();
-        if self.uses_restart_files() {
+        if self.has_collective_cuts() {
             self.get_open_epoch().phase = Phase::Agreeing { is_abandoned: false };
-            self.start_agreement(epoch, true);
+            let vote = match self.has_checkpoint_calls() {
+                true => CutVote::AtCheckpointCall,
+                false => CutVote::AtAnyMpiCall,
+            };
+            self.start_agreement(epoch, vote);
         }
     }
 
     /// Every worker that has reported `CallLimit` contributes once, and all have if one has the cut.
-    fn start_agreement(&mut self, epoch: Epoch, has_cut: bool) {
+    fn start_agreement(&mut self, epoch: Epoch, vote: CutVote) {
         let (exchange, rank) = (self.exchange.clone(), self.ranks[0].rank);
         self.spawn_task(async move {
-            match exchange.allgather(&format!("cut-{epoch}"), vec![has_cut.into()]).await {
+            match exchange.allgather(&format!("cut-{epoch}"), vec![vote as u8]).await {
                 Ok(votes) => {
-                    TaskResult::CutAgreed { epoch, is_unanimous: !votes.concat().contains(&0) }
+                    let votes = votes.concat();
+                    let mut options = [CutVote::NoCut, CutVote::AtAnyMpiCall].into_iter();
+                    let vote = options.find(|&option| votes.contains(&(option as u8)));
+                    TaskResult::CutAgreed { epoch, vote: vote.unwrap_or(CutVote::AtCheckpointCall) }
                 }
-                Err(_) if !has_cut => TaskResult::CutAgreed { epoch, is_unanimous: false },
+                Err(_) if vote == CutVote::NoCut => TaskResult::CutAgreed { epoch, vote },
                 Err(error) => TaskResult::Failed(RankFailure {
                     rank,
                     kind: RankFailureKind::Crashed,
@@ -131,13 +146,16 @@ impl Worker {
         });
     }
 
-    pub(crate) fn finish_agreement(&mut self, epoch: Epoch, is_unanimous: bool) {
+    pub(crate) fn finish_agreement(&mut self, epoch: Epoch, vote: CutVote) {
         let Some(open) = self.checkpoints.find_open_epoch(epoch) else { return };
         match open.phase {
-            Phase::Agreeing { .. } if !is_unanimous => self.close_epoch(false),
+            Phase::Agreeing { .. } if vote == CutVote::NoCut => return self.close_epoch(false),
             Phase::Agreeing { is_abandoned: true } => open.phase = Phase::Draining,
             Phase::Agreeing { is_abandoned: false } => open.phase = Phase::Snapshotting,
-            _ => {}
+            _ => return,
+        }
+        if vote == CutVote::AtAnyMpiCall {
+            self.request_cuts();
         }
     }
 
@@ -158,13 +176,13 @@ impl Worker {
 
     /// Ends the open epoch without saving it, as soon as the ranks allow.
     pub(super) fn abandon_epoch(&mut self) {
-        let uses_restart_files = self.uses_restart_files();
+        let has_collective_cuts = self.has_collective_cuts();
         let open = self.get_open_epoch();
         match open.phase {
-            Phase::Holding if uses_restart_files => {
+            Phase::Holding if has_collective_cuts => {
                 let epoch = open.epoch;
                 self.close_epoch(false);
-                self.start_agreement(epoch, false);
+                self.start_agreement(epoch, CutVote::NoCut);
             }
             Phase::Agreeing { .. } => open.phase = Phase::Agreeing { is_abandoned: true },
             Phase::Holding => self.close_epoch(false),
@@ -178,15 +196,17 @@ impl Worker {
         let mut is_drained = true;
         for index in 0..self.get_open_epoch().ranks.len() {
             let rank = &self.ranks[index];
-            let (is_computing, uses_files) =
-                (rank.stage == Stage::Computing, rank.uses_restart_files == Some(true));
+            let is_computing = rank.stage == Stage::Computing;
+            let is_collective = rank.uses_images || rank.uses_restart_files == Some(true);
             match self.get_open_epoch().ranks[index].progress {
                 _ if !is_computing => {}
-                CutProgress::Approaching if uses_files => {
+                CutProgress::Approaching if is_collective => {
                     self.admit_rank(index);
                     is_drained = false;
                 }
-                CutProgress::WritingFiles(_) | CutProgress::Busy => is_drained = false,
+                CutProgress::WritingFiles(_) | CutProgress::Preparing | CutProgress::Busy => {
+                    is_drained = false
+                }
                 _ => self.release_rank(index, false),
             }
         }

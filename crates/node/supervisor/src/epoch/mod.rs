@@ -2,6 +2,7 @@
 
 mod commit;
 mod cut;
+mod image_cut;
 mod slowdown;
 mod snapshot;
 
@@ -13,6 +14,7 @@ use respare_types::ranks::{CheckpointMode, GenerationPlan, MessageCount};
 use respare_types::{Epoch, Step};
 use tempfile::TempDir;
 
+pub(crate) use self::cut::CutVote;
 use crate::SharedShard;
 use crate::generation::Worker;
 
@@ -30,6 +32,9 @@ pub(crate) struct Checkpoints {
     slowdown: slowdown::SlowdownMeter,
     pub latest_mode: Option<CheckpointMode>,
     pub has_saved_shard: bool,
+    /// Whether a saved epoch holds any of the program's work.
+    has_useful_epoch: bool,
+    refusals: Option<image_cut::Refusals>,
 }
 
 impl Checkpoints {
@@ -42,6 +47,8 @@ impl Checkpoints {
             slowdown: Default::default(),
             latest_mode: None,
             has_saved_shard: plan.resume.is_some(),
+            has_useful_epoch: plan.resume.is_some(),
+            refusals: None,
         }
     }
 
@@ -59,6 +66,8 @@ struct OpenEpoch {
     background_fits: bool,
     /// The cut, known from `Phase::Agreeing` on.
     call: u64,
+    /// Whether the cut is at any MPI call instead.
+    is_requested: bool,
     mode: CheckpointMode,
     /// Whether ranks wait for the log's decision.
     must_wait: bool,
@@ -78,6 +87,7 @@ impl OpenEpoch {
             opened_at: MonotonicTime::now(),
             background_fits: true,
             call: 0,
+            is_requested: false,
             mode: CheckpointMode::Background,
             must_wait: false,
             first_step: None,
@@ -91,12 +101,12 @@ impl OpenEpoch {
 enum Phase {
     /// `CallLimit` is reported.
     Holding,
-    /// Restart files only: the workers find out whether all of them have received the cut.
+    /// Collective cuts only: the workers find out whether all of them have received the cut.
     Agreeing {
         is_abandoned: bool,
     },
     Snapshotting,
-    /// Restart files only: the epoch will not be saved, but every rank still writes its files.
+    /// The epoch will not be saved, but every rank still takes its part in a collective cut.
     Draining,
     Sealing,
     /// `SnapshotReady` is reported.
@@ -126,6 +136,8 @@ enum CutProgress {
     #[default]
     Approaching,
     WritingFiles(TempDir),
+    /// The rank makes MPI quiescent together with the others, and lists its state.
+    Preparing,
     AwaitingBuffer,
     /// The rank copies or checksums its regions.
     Busy,
@@ -186,7 +198,8 @@ impl Worker {
         self.checkpoints.open.as_mut().expect("an epoch is open")
     }
 
-    fn uses_restart_files(&self) -> bool {
-        self.ranks.iter().any(|rank| rank.uses_restart_files == Some(true))
+    /// Returns whether ranks may communicate in a cut, so that all must take it or none.
+    fn has_collective_cuts(&self) -> bool {
+        self.ranks.iter().any(|rank| rank.uses_images || rank.uses_restart_files == Some(true))
     }
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use respare_rank_ipc::{LiveSnapshot, MonotonicTime, SupervisorMessage};
 use respare_shard::{LiveMemory, Part, PartLabel, Shard};
-use respare_types::ranks::{CheckpointMode, RankEvent, RankFailureKind, SnapshotSummary};
+use respare_types::ranks::{
+    CheckpointMode, RankEvent, RankFailureKind, SnapshotKind, SnapshotSummary,
+};
 use respare_types::{Epoch, Rank, Step};
 
 use super::{CutProgress, OpenEpoch, Phase, RankCut};
@@ -18,7 +20,9 @@ use crate::restart_files;
 impl Worker {
     pub(super) fn advance_snapshots(&mut self) {
         for index in 0..self.ranks.len() {
-            if let CutProgress::Approaching = self.get_open_epoch().ranks[index].progress {
+            if let CutProgress::Approaching | CutProgress::Preparing =
+                self.get_open_epoch().ranks[index].progress
+            {
                 self.admit_rank(index);
             }
             let open = self.get_open_epoch();
@@ -52,19 +56,33 @@ impl Worker {
         open.message_counts.extend(arrival.message_counts);
         open.ranks[index].held_since = Some(arrival.arrived_at.max(open.opened_at));
         open.ranks[index].progress = CutProgress::AwaitingBuffer;
-        let (first_index, first_step) = *open.first_step.get_or_insert((index, arrival.step));
-        if arrival.step != first_step {
-            let description = format!(
-                "is at step {} in its checkpoint call {}, but rank {} is at step {first_step}; \
-                 every rank must make the same checkpoint calls with the same steps",
-                arrival.step, arrival.call, self.ranks[first_index].rank
-            );
-            self.fail_at_cut(index, description);
+        if !self.check_step(index, arrival.step) {
+            return;
+        }
+        if self.ranks[index].uses_images {
+            self.get_open_epoch().ranks[index].progress = CutProgress::Preparing;
+            self.ranks[index].send(&SupervisorMessage::PrepareCut, None);
         } else if arrival.uses_restart_files {
             self.request_restart_files(index);
         } else {
             self.get_open_epoch().ranks[index].restart_files = Some(Vec::new());
         }
+    }
+
+    /// Fails the rank, and returns `false`, unless all local ranks at the cut are at `step`.
+    pub(super) fn check_step(&mut self, index: usize, step: Step) -> bool {
+        let open = self.get_open_epoch();
+        let (call, (first_index, first_step)) =
+            (open.call, *open.first_step.get_or_insert((index, step)));
+        if step != first_step {
+            let description = format!(
+                "is at step {step} in its checkpoint call {call}, but rank {} is at step \
+                 {first_step}; every rank must make the same checkpoint calls with the same steps",
+                self.ranks[first_index].rank
+            );
+            self.fail_at_cut(index, description);
+        }
+        step == first_step
     }
 
     /// Leaves the rank in its call, so that the epoch cannot complete.
@@ -237,6 +255,7 @@ impl Worker {
         output_stall: std::time::Duration,
         record: Vec<u8>,
     ) {
+        let snapshot = if self.uses_images() { SnapshotKind::Image } else { SnapshotKind::Regions };
         let is_sealed =
             |open: &&mut OpenEpoch| open.epoch == epoch && matches!(open.phase, Phase::Sealing);
         let Some(open) = self.checkpoints.open.as_mut().filter(is_sealed) else { return };
@@ -255,6 +274,7 @@ impl Worker {
             state_bytes: ranks
                 .map(|rank| (rank.size.region_bytes + rank.restart_file_bytes) as u64)
                 .sum(),
+            snapshot,
             max_part_bytes: part_lengths.max().unwrap_or(0) as u64,
             stall: stalls.max().unwrap_or_default() + output_stall,
             age: now.duration_since(first_copy_at),

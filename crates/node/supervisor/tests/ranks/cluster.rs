@@ -110,6 +110,7 @@ impl Cluster {
             step_timeout: None,
             memory_budget_bytes: u64::MAX,
             checkpoint_mode: None,
+            snapshot: None,
             is_single_stepping: false,
             rank_niceness: 0,
             is_oversubscribed: false,
@@ -218,7 +219,8 @@ impl Cluster {
             let shard = wait_for!(node, RankEvent::SnapshotCommitted { shard, .. } => shard);
             assert_eq!(shard.get_digest(), digest);
             let (epoch, step) = (self.epoch, shard.get_step());
-            self.resume = Some(ResumePoint { epoch, step, stop_requested });
+            self.resume =
+                Some(ResumePoint { epoch, step, snapshot: Default::default(), stop_requested });
             node.saved_shard = Some(shard.clone());
             node.supervisor.send(RankCommand::Publish {
                 epoch,

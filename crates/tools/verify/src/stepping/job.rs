@@ -154,7 +154,12 @@ impl Job {
         let step = shard.get_step();
         (self.first_call, self.has_exited) = (call, false);
         self.plan.generation.0 += 1;
-        self.plan.resume = Some(ResumePoint { epoch: self.epoch, step, stop_requested: false });
+        self.plan.resume = Some(ResumePoint {
+            epoch: self.epoch,
+            step,
+            snapshot: Default::default(),
+            stop_requested: false,
+        });
         self.supervisor.send(RankCommand::StartGeneration(self.plan.clone()));
         self.supervisor.send(RankCommand::Restore { generation: self.plan.generation, shard });
         step

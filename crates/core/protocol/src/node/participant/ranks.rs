@@ -79,6 +79,7 @@ impl<S: Clone> Participant<S> {
                 resume: state.saved.map(|saved| ResumePoint {
                     epoch: saved.epoch,
                     step: saved.step,
+                    snapshot: saved.statistics.snapshot,
                     stop_requested: saved.stop_requested,
                 }),
                 hold_first_call,

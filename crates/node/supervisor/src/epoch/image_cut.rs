@@ -1,0 +1,98 @@
+//! The part of a cut that only images have: the ranks prepare it together, and can refuse it.
+
+use std::time::{Duration, Instant};
+
+use respare_rank_ipc::{MonotonicTime, NO_LIMIT, SnapshotSize};
+use respare_types::Step;
+
+use super::{CutProgress, Phase};
+use crate::generation::Worker;
+
+/// How long an obstacle may last in a job that has no useful epoch, by whether it usually passes.
+const TRANSIENT_OBSTACLE_TIMEOUT: Duration = Duration::from_secs(10);
+const LASTING_OBSTACLE_TIMEOUT: Duration = Duration::from_millis(300);
+const MIN_REFUSAL_COUNT: u32 = 3;
+
+/// The cuts that local ranks have refused since the last saved epoch.
+pub(super) struct Refusals {
+    first_at: Instant,
+    count: u32,
+    /// The age of `first_at` at the last warning.
+    warned_age: Duration,
+}
+
+impl Worker {
+    /// Returns whether the cut can be a checkpoint call, as far as the local ranks are concerned.
+    pub(super) fn has_checkpoint_calls(&self) -> bool {
+        self.ranks.iter().all(|rank| {
+            !rank.uses_images
+                || rank.get_control().is_none_or(|control| control.get_next_call() > 0)
+        })
+    }
+
+    /// Asks every rank for a cut at any MPI call. They agree on one among themselves.
+    pub(super) fn request_cuts(&mut self) {
+        self.set_all_limits(NO_LIMIT);
+        let open = self.get_open_epoch();
+        open.is_requested = true;
+        open.ranks.iter_mut().for_each(|cut| cut.progress = CutProgress::Preparing);
+        let processes = self.ranks.iter().flat_map(|rank| &rank.process);
+        processes.flat_map(|process| process.get_control()).for_each(|control| {
+            control.set_cut_requested(true);
+        });
+    }
+
+    pub(crate) fn finish_preparation(
+        &mut self,
+        index: usize,
+        step: Step,
+        size: SnapshotSize,
+        held_since: MonotonicTime,
+    ) {
+        self.ranks[index].size = size;
+        let open = self.get_open_epoch();
+        let cut = &mut open.ranks[index];
+        cut.held_since = Some(held_since.max(open.opened_at));
+        cut.progress = CutProgress::AwaitingBuffer;
+        cut.restart_files = Some(Vec::new());
+        self.check_step(index, step);
+    }
+
+    pub(crate) fn handle_refusal(&mut self, index: usize, obstacle: &str, is_transient: bool) {
+        let open = self.get_open_epoch();
+        open.ranks[index].progress = CutProgress::Released;
+        if !matches!(open.phase, Phase::Snapshotting) {
+            return;
+        }
+        let reason = format!("rank {} {obstacle}", self.ranks[index].rank);
+        let refusals = self.checkpoints.refusals.get_or_insert_with(|| Refusals {
+            first_at: Instant::now(),
+            count: 0,
+            warned_age: Duration::ZERO,
+        });
+        refusals.count += 1;
+        let age = refusals.first_at.elapsed();
+        let timeout =
+            if is_transient { TRANSIENT_OBSTACLE_TIMEOUT } else { LASTING_OBSTACLE_TIMEOUT };
+        if refusals.count >= MIN_REFUSAL_COUNT && age >= timeout.max(2 * refusals.warned_age) {
+            refusals.warned_age = age;
+            if !self.checkpoints.has_useful_epoch {
+                return self
+                    .context
+                    .emit_misconfiguration(format!("no image can be saved: {reason}"));
+            }
+            (self.context.config.stderr_sink)(format!(
+                "respare: WARNING: protection is aging; every checkpoint of the last {age:.1?} was \
+                 refused, and a failure would repeat all work since the last saved epoch: {reason}"
+            ));
+        }
+        self.refuse_snapshot(reason);
+    }
+
+    /// The first epoch of a program without checkpoint calls directly follows `MPI_Init`. It saves
+    /// no work, and says nothing about the state that the program holds while it computes.
+    pub(super) fn record_commit(&mut self, is_requested: bool) {
+        self.checkpoints.refusals = None;
+        self.checkpoints.has_useful_epoch |= !is_requested || self.checkpoints.has_saved_shard;
+    }
+}

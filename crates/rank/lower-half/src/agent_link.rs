@@ -1,0 +1,82 @@
+//! The connection to the supervisor. A rank with images lives for one generation, so any error of
+//! the connection ends the process.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use respare_image_abi::CONTROL_BLOCK_ADDRESS;
+use respare_rank_ipc::{
+    AgentAddress, AgentConnection, FrameReader, FrameWriter, Greeting, LINK_VERSION, RankMessage,
+    ResumeState, SupervisorMessage,
+};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::net::RecvFlags;
+
+pub(crate) type Received = (SupervisorMessage, Option<OwnedFd>);
+
+pub(crate) struct AgentLink(AgentConnection);
+
+/// Ends the job with status 2. `cause` completes "rank N ...".
+pub(crate) fn fail_unsupported(cause: &str) -> ! {
+    AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::Unsupported {
+        identity,
+        cause,
+    })
+}
+
+/// Reports that the saved image does not fit this host.
+pub(crate) fn fail_restore(cause: &str) -> ! {
+    AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::CannotRestore {
+        identity,
+        cause,
+    })
+}
+
+/// Ends the process if it cannot do `action`. Its agent has then ended the job or the generation,
+/// or does so now.
+pub(crate) fn require_success<T>(action: &str, result: io::Result<T>) -> T {
+    result.unwrap_or_else(|error| {
+        AgentAddress::exit_with_failure(
+            &format!("cannot {action}: {error}"),
+            |identity, message| Greeting::Abort { identity, exit_status: 1, message },
+        )
+    })
+}
+
+impl AgentLink {
+    /// Joins the job, and starts the generation.
+    pub fn join() -> (Self, Option<ResumeState>) {
+        let address =
+            AgentAddress::read_environment().unwrap_or_else(|error| fail_unsupported(&error));
+        let address =
+            address.unwrap_or_else(|| fail_unsupported("has removed its RESPARE_ variables"));
+        let greeting =
+            Greeting::JoinWithImage { identity: address.identity, version: LINK_VERSION };
+        let connection = address.join(&greeting, CONTROL_BLOCK_ADDRESS);
+        let link = Self(require_success("join the agent", connection));
+        assert_eq!(&raw const *link.0.control as usize, CONTROL_BLOCK_ADDRESS);
+        let (SupervisorMessage::StartGeneration { generation, resume }, _) = link.receive() else {
+            unreachable!("a connection starts with its generation");
+        };
+        link.send(&RankMessage::GenerationStarted(generation));
+        (link, resume)
+    }
+
+    pub fn send(&self, message: &RankMessage) {
+        let result = FrameWriter::new(message, Vec::new()).write_message(&self.0.socket);
+        require_success("write to the agent", result);
+    }
+
+    pub fn receive(&self) -> Received {
+        let result = FrameReader::default().read_message(&self.0.socket, RecvFlags::empty());
+        let (message, mut descriptors) = require_success("read from the agent", result);
+        (message, descriptors.pop())
+    }
+
+    pub fn receive_within(&self, timeout: Duration) -> Option<Received> {
+        let descriptors = &mut [PollFd::new(&self.0.socket, PollFlags::IN)];
+        let is_readable = poll(descriptors, timeout.try_into().ok().as_ref()) == Ok(1);
+        is_readable.then(|| self.receive())
+    }
+}

@@ -1,0 +1,193 @@
+//! Saves an image at a cut, and restores one.
+
+use std::thread;
+use std::time::Duration;
+
+use respare_coding::{SegmentHasher, gather_in_parallel};
+use respare_image_abi::SuspendedProcess;
+use respare_kernel_state::{KernelState, ProcessAudit};
+use respare_output_client::OutputClient;
+use respare_rank_ipc::{
+    ImageTrailer, LaunchRecord, LiveSnapshot, MappingCache, MonotonicTime, RankMessage,
+    SnapshotSize, SupervisorMessage, choose_copy_thread_count,
+};
+use respare_types::Step;
+use serde::{Deserialize, Serialize};
+
+use crate::agent_link::{AgentLink, Received, fail_restore, fail_unsupported, require_success};
+use crate::memory::{AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, capture_memory};
+use crate::mpi::{MpiLibrary, apply_environment_changes};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(1);
+/// Completes "cannot ..." for the errors of [`OutputClient`].
+pub(crate) const STAGE_OUTPUT: &str = "stage the program's output";
+
+/// The `process` of an [`ImageTrailer`].
+#[derive(Serialize, Deserialize)]
+struct ProcessDescription<Space> {
+    space: Space,
+    kernel_state: KernelState,
+    resume_address: usize,
+}
+
+/// What cuts and restores use.
+pub(crate) struct Imager {
+    pub link: &'static AgentLink,
+    pub audit: ProcessAudit,
+    pub catalog: FileCatalog,
+    pub buffers: MappingCache,
+    pub launch: LaunchRecord,
+    /// `None` unless MPI is initialized and not finalized.
+    pub mpi: Option<MpiLibrary>,
+}
+
+impl Imager {
+    /// Takes this rank's part in a cut. Returns whether the program should stop.
+    pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) -> bool {
+        let (memory, trailer) = match self.capture_process(output, process) {
+            Ok(image) => image,
+            Err(refusal) => {
+                self.link.send(&refusal);
+                return false;
+            }
+        };
+        let page_bytes = memory.iterate_pieces().map(<[u8]>::len).sum();
+        let size =
+            SnapshotSize { total_bytes: page_bytes + trailer.len(), region_bytes: page_bytes };
+        let (step, held_since) = (Step(process.step), process.held_since);
+        self.link.send(&RankMessage::CutPrepared { step, size, held_since });
+        let iterate_pieces = || memory.iterate_pieces().chain([&trailer[..]]);
+        let is_stop_requested = loop {
+            let request = self.wait_for_request();
+            let started_at = MonotonicTime::now();
+            match request {
+                (SupervisorMessage::Continue { is_stop_requested }, _) => break is_stop_requested,
+                (
+                    SupervisorMessage::CopySnapshot { epoch, buffer, must_wait, thread_count },
+                    Some(file),
+                ) => {
+                    require_success(STAGE_OUTPUT, output.mark_cut(epoch));
+                    let buffer =
+                        require_success("map a buffer", self.buffers.map_buffer(buffer, &file));
+                    let thread_count = choose_copy_thread_count(size.total_bytes, thread_count);
+                    let checksums = gather_in_parallel(iterate_pieces(), buffer, thread_count);
+                    let finished_at = MonotonicTime::now();
+                    self.link.send(&RankMessage::SnapshotCopied {
+                        checksums,
+                        started_at,
+                        finished_at,
+                    });
+                    if !must_wait {
+                        break false;
+                    }
+                }
+                (SupervisorMessage::DescribeSnapshot { epoch }, _) => {
+                    require_success(STAGE_OUTPUT, output.mark_cut(epoch));
+                    let mut hasher = SegmentHasher::default();
+                    iterate_pieces().for_each(|piece| hasher.update(piece));
+                    let ranges = iterate_pieces().map(|piece| {
+                        piece.as_ptr_range().start as usize..piece.as_ptr_range().end as usize
+                    });
+                    self.link.send(&RankMessage::SnapshotDescribed(LiveSnapshot {
+                        header: Vec::new(),
+                        ranges: ranges.collect(),
+                        checksums: hasher.finish(),
+                        started_at,
+                    }));
+                }
+                (message, _) => unreachable!("{message:?} is no answer in a cut"),
+            }
+        };
+        require_success(STAGE_OUTPUT, output.wait_for_files());
+        is_stop_requested
+    }
+
+    /// Returns the memory and the trailer of the image, or the message that refuses the cut.
+    fn capture_process(
+        &mut self,
+        output: &OutputClient,
+        process: SuspendedProcess,
+    ) -> Result<(CapturedMemory, Vec<u8>), RankMessage> {
+        let kernel_state = self.audit.capture().map_err(|obstacle| RankMessage::CutRefused {
+            obstacle: obstacle.to_string(),
+            is_transient: obstacle.is_transient,
+        })?;
+        let memory = capture_memory(&mut self.catalog, output.list_mappings())
+            .map_err(|obstacle| RankMessage::CutRefused { obstacle, is_transient: false })?;
+        let resume_address = process.resume as usize;
+        let description = ProcessDescription { space: &memory.space, kernel_state, resume_address };
+        let process = &postcard::to_stdvec(&description).expect("a description is serializable");
+        let trailer = ImageTrailer { launch: self.launch.clone(), process }.encode();
+        Ok((memory, trailer))
+    }
+
+    fn wait_for_request(&self) -> Received {
+        let Some(mpi) = self.mpi else { return self.link.receive() };
+        loop {
+            match self.link.receive_within(PROGRESS_INTERVAL) {
+                Some(received) => return received,
+                None => mpi.make_progress(),
+            }
+        }
+    }
+
+    /// Starts MPI and replaces the upper half. Returns the address of its `resume` function.
+    ///
+    /// # Safety
+    /// No thread uses the upper half any more.
+    pub unsafe fn restore_image(&mut self, output: &mut OutputClient) -> usize {
+        let (SupervisorMessage::Relaunch(launch), _) = self.link.receive() else {
+            unreachable!("a resumed generation starts with the launch record");
+        };
+        self.launch = launch;
+        self.launch.mpi.as_ref().inspect(|launch| apply_environment_changes(launch));
+        // SAFETY: the caller's obligation is the same.
+        let restorer = unsafe { MemoryRestorer::new(output.list_mappings()) }
+            .unwrap_or_else(|error| fail_restore(&format!("cannot clear its memory: {error}")));
+        let Self { link, audit, catalog, buffers, launch, mpi } = self;
+        let mut restore_memory = || {
+            let description = receive_memory(link, &restorer, catalog, buffers);
+            require_success(STAGE_OUTPUT, output.finish_reinitialization());
+            description
+        };
+        let description = audit.run_mpi_initialization(|| {
+            thread::scope(|scope| {
+                let memory_thread = thread::Builder::new().spawn_scoped(scope, &mut restore_memory);
+                let memory_thread = require_success("create a thread", memory_thread);
+                let library = launch.mpi.as_ref().map(MpiLibrary::initialize).transpose();
+                *mpi = library.unwrap_or_else(|cause| fail_unsupported(&cause));
+                memory_thread.join().expect("a panic aborts the process")
+            })
+        });
+        let description = description.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        restorer.finish(&description.space).unwrap_or_else(|cause| fail_restore(&cause));
+        let result = self.audit.restore(&description.kernel_state);
+        result.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        description.resume_address
+    }
+}
+
+/// Waits for an intact image, and fills the upper half from it.
+fn receive_memory(
+    link: &AgentLink,
+    restorer: &MemoryRestorer,
+    catalog: &FileCatalog,
+    buffers: &mut MappingCache,
+) -> ProcessDescription<AddressSpace> {
+    loop {
+        let (SupervisorMessage::Restore(source), Some(file)) = link.receive() else {
+            unreachable!("a resumed rank receives only its snapshot");
+        };
+        let image = require_success("map a buffer", buffers.map_snapshot(&source, &file));
+        if let Ok(trailer) = ImageTrailer::read(image, &source.checksums) {
+            let description: ProcessDescription<AddressSpace> =
+                postcard::from_bytes(trailer.process).expect("a verified trailer is well formed");
+            let space = &description.space;
+            restorer.create_mappings(space, catalog).unwrap_or_else(|cause| fail_restore(&cause));
+            if restorer.fill_mappings(space, image, &source.checksums).is_ok() {
+                return description;
+            }
+        }
+        link.send(&RankMessage::RestoreFailed);
+    }
+}

@@ -1,0 +1,15 @@
+//! The lower half of a rank's process. It hosts the MPI library, talks to the agent, and saves and
+//! restores the upper half. Nothing in it is saved.
+
+#![cfg(target_arch = "x86_64")]
+
+mod agent_link;
+mod confinement;
+mod image;
+mod memory;
+mod mpi;
+mod runtime;
+mod thread_pointers;
+
+pub use confinement::redirect_heap;
+pub use runtime::start_runtime;

@@ -1,0 +1,198 @@
+//! Decides what an image holds of each mapping. Memory is saved unless it is known to be the lower
+//! half's, or to be in a file that other hosts have.
+
+use std::collections::HashMap;
+use std::ffi::{c_int, c_void};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, FileTypeExt};
+
+use respare_image_abi::system_call::invoke;
+use respare_image_abi::{PAGE_BYTES, WINDOW};
+
+use super::maps::{MapsEntry, PageMap, iterate_entries, list_untouched_mappings, read_proc_file};
+use super::process_layout::ProcessLayout;
+use super::{AddressSpace, Backing, FileCatalog, SavedMapping, subtract_ranges};
+
+/// The page map of a larger mapping is read only if `smaps` shows a private page in it.
+const MAX_SCANNED_BYTES: usize = 16 << 30;
+const SHARED_ZEROS_NAME: &[u8] = b"/dev/zero (deleted)";
+
+/// The upper half at a cut. While it exists, all saved pages are readable.
+pub(crate) struct CapturedMemory {
+    pub space: AddressSpace,
+}
+
+impl CapturedMemory {
+    pub fn iterate_pieces(&self) -> impl Iterator<Item = &[u8]> {
+        // SAFETY: the pages are readable, and no thread of the upper half runs.
+        self.space.extents.iter().map(|extent| unsafe {
+            std::slice::from_raw_parts(extent.start as *const u8, extent.len())
+        })
+    }
+
+    fn protect_unreadable_mappings(&self, added_protection: i32) {
+        for mapping in &self.space.mappings {
+            if mapping.saved_bytes > 0 && mapping.protection & libc::PROT_READ == 0 {
+                let protection = (mapping.protection | added_protection) as usize;
+                let arguments = [mapping.range.start, mapping.range.len(), protection];
+                // SAFETY: the mapping has its own protection again before the upper half runs.
+                unsafe { invoke(libc::SYS_mprotect, arguments) };
+            }
+        }
+    }
+}
+
+impl Drop for CapturedMemory {
+    fn drop(&mut self) {
+        self.protect_unreadable_mappings(0);
+    }
+}
+
+/// Lists the upper half's memory. `runtime_ranges` are mappings of the lower half that can lie
+/// outside the window. An error completes "rank N ...".
+pub(crate) fn capture_memory(
+    catalog: &mut FileCatalog,
+    runtime_ranges: impl Iterator<Item = Range<usize>>,
+) -> Result<CapturedMemory, String> {
+    let describe_error = |error: io::Error| format!("cannot have its memory saved: {error}");
+    let mut lower_ranges = list_lower_objects();
+    lower_ranges.extend(runtime_ranges.chain([WINDOW]));
+    lower_ranges.sort_by_key(|range| range.start);
+    let maps = read_proc_file("maps").map_err(describe_error)?;
+    let layout = ProcessLayout::capture(&maps).map_err(describe_error)?;
+    let mut scan = Scan {
+        space: AddressSpace {
+            mappings: Vec::new(),
+            files: Vec::new(),
+            extents: Vec::new(),
+            layout,
+        },
+        catalog,
+        file_indexes: HashMap::new(),
+        page_map: PageMap::open().map_err(describe_error)?,
+        untouched_ranges: None,
+    };
+    for entry in iterate_entries(&maps).filter(|entry| !entry.is_kernel_mapping()) {
+        for range in subtract_ranges(entry.range.clone(), &lower_ranges) {
+            let offset = entry.offset + (range.start - entry.range.start) as u64;
+            let entry = MapsEntry { range, offset, ..entry };
+            let backing = scan.find_backing(&entry)?;
+            scan.add_mapping(&entry, backing).map_err(describe_error)?;
+        }
+    }
+    let memory = CapturedMemory { space: scan.space };
+    memory.protect_unreadable_mappings(libc::PROT_READ);
+    Ok(memory)
+}
+
+struct Scan<'a> {
+    space: AddressSpace,
+    catalog: &'a mut FileCatalog,
+    /// By inode and name.
+    file_indexes: HashMap<(u64, &'a [u8]), Option<usize>>,
+    page_map: PageMap,
+    untouched_ranges: Option<Vec<Range<usize>>>,
+}
+
+impl<'a> Scan<'a> {
+    /// Returns `None` if the image must hold every page of the mapping.
+    fn find_backing(&mut self, entry: &MapsEntry<'a>) -> Result<Option<Backing>, String> {
+        match entry.name {
+            b"[stack]" => return Ok(Some(Backing::Stack)),
+            b"" | b"[heap]" | b"/dev/zero" if !entry.is_shared => return Ok(Some(Backing::Zeros)),
+            name if name.starts_with(b"[anon:") => return Ok(Some(Backing::Zeros)),
+            // Only a child process could share it, and a child refuses the cut.
+            SHARED_ZEROS_NAME => return Ok(None),
+            _ => {}
+        }
+        let path = entry.get_path();
+        let is_device = entry.name.starts_with(b"/dev/")
+            && path.metadata().is_ok_and(|metadata| metadata.file_type().is_char_device());
+        if is_device || !entry.name.starts_with(b"/") {
+            return Err(format!("has mapped {}, which an image cannot hold", path.display()));
+        }
+        let index = *self.file_indexes.entry((entry.inode, entry.name)).or_insert_with(|| {
+            self.space.files.push(self.catalog.identify_file(entry)?);
+            Some(self.space.files.len() - 1)
+        });
+        if entry.is_shared && (index.is_none() || entry.protection & libc::PROT_WRITE != 0) {
+            let path = path.display();
+            return Err(format!(
+                "has a shared mapping of {path}, which can change outside its image"
+            ));
+        }
+        Ok(index.map(|index| Backing::File { index, offset: entry.offset }))
+    }
+
+    fn add_mapping(&mut self, entry: &MapsEntry<'_>, backing: Option<Backing>) -> io::Result<()> {
+        let range = entry.range.clone();
+        let extents = match backing {
+            None => vec![find_readable_prefix(&range)?],
+            Some(_) if entry.is_shared || self.is_large_and_untouched(&range)? => Vec::new(),
+            Some(_) => self.page_map.list_private_pages(range.clone())?,
+        };
+        self.space.mappings.push(SavedMapping {
+            range,
+            protection: entry.protection,
+            is_shared: entry.is_shared,
+            backing: backing.unwrap_or(Backing::Zeros),
+            saved_bytes: extents.iter().map(Range::len).sum(),
+        });
+        self.space.extents.extend(extents.into_iter().filter(|extent| !extent.is_empty()));
+        Ok(())
+    }
+
+    fn is_large_and_untouched(&mut self, range: &Range<usize>) -> io::Result<bool> {
+        if range.len() <= MAX_SCANNED_BYTES {
+            return Ok(false);
+        }
+        if self.untouched_ranges.is_none() {
+            self.untouched_ranges = Some(list_untouched_mappings()?);
+        }
+        Ok(self.untouched_ranges.iter().flatten().any(|untouched| untouched == range))
+    }
+}
+
+/// Returns the pages of a mapping up to the end of its file. An access to a later one is a SIGBUS.
+fn find_readable_prefix(range: &Range<usize>) -> io::Result<Range<usize>> {
+    let memory = File::open("/proc/self/mem")?;
+    let (mut readable_count, mut page_count) = (0, range.len() / PAGE_BYTES);
+    while readable_count < page_count {
+        let index = (readable_count + page_count) / 2;
+        match memory.read_at(&mut [0], (range.start + index * PAGE_BYTES) as u64) {
+            Ok(1) => readable_count = index + 1,
+            _ => page_count = index,
+        }
+    }
+    Ok(range.start..range.start + readable_count * PAGE_BYTES)
+}
+
+/// Returns the lower half's libraries outside the window: those that MPI has loaded after its start.
+fn list_lower_objects() -> Vec<Range<usize>> {
+    unsafe extern "C" fn add_object(
+        object: *mut libc::dl_phdr_info,
+        _size: usize,
+        ranges: *mut c_void,
+    ) -> c_int {
+        // SAFETY: the loader passes a valid object, and the address of `ranges`.
+        let (base, segments, ranges) = unsafe {
+            let segments =
+                std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum as _);
+            ((*object).dlpi_addr as usize, segments, &mut *ranges.cast::<Vec<Range<usize>>>())
+        };
+        let mut segments = segments.iter().filter(|segment| segment.p_type == libc::PT_LOAD);
+        if let Some(first) = segments.next().filter(|_| !WINDOW.contains(&base)) {
+            let last = segments.next_back().unwrap_or(first);
+            let start = base + first.p_vaddr as usize / PAGE_BYTES * PAGE_BYTES;
+            let end = base + (last.p_vaddr + last.p_memsz) as usize;
+            ranges.push(start..end.next_multiple_of(PAGE_BYTES));
+        }
+        0
+    }
+    let mut ranges = Vec::new();
+    // SAFETY: the callback matches its argument.
+    unsafe { libc::dl_iterate_phdr(Some(add_object), (&raw mut ranges).cast()) };
+    ranges
+}

@@ -1,0 +1,184 @@
+//! The files that an image refers to instead of holding their bytes: executables, libraries, inputs.
+
+use std::collections::HashMap;
+use std::ffi::{CString, OsStr, OsString};
+use std::fs::{File, Metadata};
+use std::io::{self, Read};
+use std::os::fd::FromRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use elf::abi::PT_NOTE;
+use elf::endian::NativeEndian;
+use elf::file::{Class, FileHeader, parse_ident};
+use elf::note::{Note, NoteIterator};
+use elf::segment::SegmentTable;
+use respare_coding::{SEGMENT_BYTES, SegmentHasher, compute_checksum};
+use respare_image_abi::PAGE_BYTES;
+use respare_image_abi::system_call::{check_result, invoke};
+use serde::{Deserialize, Serialize};
+
+use super::maps::MapsEntry;
+
+/// A larger file without a build id must have the same modification time on every host.
+const MAX_CHECKSUMMED_BYTES: u64 = 64 << 20;
+const PRELOAD_PREFIX: &[u8] = b"/memfd:respare-preload";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct MappedFile {
+    path: OsString,
+    length: u64,
+    modified_at: Option<SystemTime>,
+    digest: Digest,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Digest {
+    BuildId(u64),
+    Content(u64),
+    Unknown,
+}
+
+/// Identifies mapped files, and finds them again in another process.
+pub(crate) struct FileCatalog {
+    /// The libraries that the agent preloads. They are memfds, whose paths differ between agents.
+    preload_paths: Vec<PathBuf>,
+    /// When the process started. A file that has changed since is the job's own work.
+    started_at: SystemTime,
+    /// By inode and time of change.
+    digests: HashMap<(u64, SystemTime), Digest>,
+}
+
+impl FileCatalog {
+    pub fn new(preload_list: &[u8], started_at: SystemTime) -> Self {
+        let paths = preload_list.split(|byte| b" :".contains(byte));
+        let paths = paths.filter(|path| path.starts_with(b"/proc/"));
+        let preload_paths = paths.map(|path| OsStr::from_bytes(path).into()).collect();
+        Self { preload_paths, started_at, digests: HashMap::new() }
+    }
+
+    /// Returns `None` unless other hosts can be expected to have the file of `entry`.
+    pub(super) fn identify_file(&mut self, entry: &MapsEntry<'_>) -> Option<MappedFile> {
+        let is_preload = entry.name.starts_with(PRELOAD_PREFIX);
+        let (file, metadata) = self.iterate_candidates(entry.get_path()).find_map(|path| {
+            let file = open_unstaged(path).ok()?;
+            let metadata = file.metadata().ok()?;
+            (metadata.is_file() && metadata.ino() == entry.inode).then_some((file, metadata))
+        })?;
+        let change_time = Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
+        let changed_at = SystemTime::UNIX_EPOCH + change_time;
+        let is_staged = entry.get_path().components().any(|name| name.as_os_str() == ".respare");
+        if is_staged || changed_at > self.started_at && !is_preload {
+            return None;
+        }
+        let digest = *self.digests.entry((entry.inode, changed_at)).or_insert_with(|| {
+            read_build_id(&file).unwrap_or_else(|| hash_content(&file, &metadata))
+        });
+        let (path, modified_at) = (entry.get_path().into(), metadata.modified().ok());
+        Some(MappedFile { path, length: metadata.len(), modified_at, digest })
+    }
+
+    fn iterate_candidates<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = &'a Path> {
+        let is_preload = path.as_os_str().as_bytes().starts_with(PRELOAD_PREFIX);
+        let preloads = self.preload_paths.iter().filter(move |_| is_preload);
+        preloads.map(PathBuf::as_path).chain((!is_preload).then_some(path))
+    }
+
+    /// Opens this host's copy of `saved`. An error completes "cannot restore rank N: ...".
+    pub(super) fn open_file(&self, saved: &MappedFile) -> Result<File, String> {
+        let path = Path::new(&saved.path);
+        let mut problem = "differs from the file that the saved process had mapped".to_owned();
+        for candidate in self.iterate_candidates(path) {
+            match open_unstaged(candidate).and_then(|file| Ok((file.metadata()?, file))) {
+                Ok((metadata, file)) if saved.is_same_file(&file, &metadata) => return Ok(file),
+                Ok(_) => {}
+                Err(error) => problem = format!("cannot be opened: {error}"),
+            }
+        }
+        Err(format!("{} {problem}", path.display()))
+    }
+}
+
+impl MappedFile {
+    fn is_same_file(&self, file: &File, metadata: &Metadata) -> bool {
+        metadata.len() == self.length
+            && match self.digest {
+                Digest::BuildId(_) => read_build_id(file) == Some(self.digest),
+                _ if metadata.modified().ok() == self.modified_at => true,
+                Digest::Content(_) => hash_content(file, metadata) == self.digest,
+                Digest::Unknown => false,
+            }
+    }
+}
+
+/// Bypasses the staging library, which would substitute the job's working copy. A FIFO or a device
+/// does not block the call.
+fn open_unstaged(path: &Path) -> io::Result<File> {
+    let path = CString::new(path.as_os_str().as_bytes())?;
+    let flags = (libc::O_RDONLY | libc::O_CLOEXEC | libc::O_NONBLOCK | libc::O_NOCTTY) as usize;
+    // SAFETY: `path` is a string, and the new descriptor has no other owner.
+    unsafe {
+        let descriptor = check_result(invoke(libc::SYS_open, [path.as_ptr() as usize, flags]))?;
+        Ok(File::from_raw_fd(descriptor as i32))
+    }
+}
+
+/// Linkers put the note into the first page.
+fn read_build_id(file: &File) -> Option<Digest> {
+    let mut page = [0; PAGE_BYTES];
+    file.read_exact_at(&mut page, 0).ok()?;
+    let (identification, tail) = page.split_at(elf::abi::EI_NIDENT);
+    let header =
+        FileHeader::<NativeEndian>::parse_tail(parse_ident(identification).ok()?, tail).ok()?;
+    let table = SegmentTable::new(NativeEndian, Class::ELF64, page.get(header.e_phoff as usize..)?);
+    let segments = table.iter().take(header.e_phnum.into());
+    segments.filter(|segment| segment.p_type == PT_NOTE).find_map(|segment| {
+        let bytes = page.get(segment.p_offset as usize..)?.get(..segment.p_filesz as usize)?;
+        let mut notes = NoteIterator::new(NativeEndian, Class::ELF64, segment.p_align as _, bytes);
+        notes.find_map(|note| match note {
+            Note::GnuBuildId(identifier) => Some(Digest::BuildId(compute_checksum(identifier.0))),
+            _ => None,
+        })
+    })
+}
+
+fn hash_content(mut file: &File, metadata: &Metadata) -> Digest {
+    if metadata.len() > MAX_CHECKSUMMED_BYTES {
+        return Digest::Unknown;
+    }
+    let (mut hasher, mut buffer) = (SegmentHasher::default(), vec![0; SEGMENT_BYTES]);
+    loop {
+        match file.read(&mut buffer) {
+            Ok(0) => break,
+            Ok(length) => hasher.update(&buffer[..length]),
+            Err(_) => return Digest::Unknown,
+        }
+    }
+    let checksums: Vec<_> = hasher.finish().into_iter().flat_map(u64::to_le_bytes).collect();
+    Digest::Content(compute_checksum(&checksums))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_with_another_time_is_accepted_only_with_equal_content() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("input");
+        std::fs::write(&path, "first").unwrap();
+        let line =
+            format!("0-1000 r--p 0 0:0 {} {}", path.metadata().unwrap().ino(), path.display());
+        let entry = MapsEntry::parse(line.as_bytes()).unwrap();
+        assert!(FileCatalog::new(b"", SystemTime::UNIX_EPOCH).identify_file(&entry).is_none());
+        let mut catalog = FileCatalog::new(b"", SystemTime::now() + Duration::from_secs(1));
+        let saved = catalog.identify_file(&entry).unwrap();
+        for (content, is_accepted) in [("first", true), ("other", false)] {
+            std::fs::write(&path, content).unwrap();
+            File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            assert_eq!(catalog.open_file(&saved).is_ok(), is_accepted, "{content}");
+        }
+    }
+}

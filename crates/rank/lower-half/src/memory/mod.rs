@@ -1,0 +1,73 @@
+//! The upper half's address space: what an image records of it, and how it is rebuilt.
+
+mod capture;
+mod mapped_file;
+mod maps;
+mod process_layout;
+mod restore;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use capture::{CapturedMemory, capture_memory};
+pub(crate) use mapped_file::FileCatalog;
+pub(crate) use restore::MemoryRestorer;
+
+/// Everything but the bytes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AddressSpace {
+    /// In the order of their addresses.
+    mappings: Vec<SavedMapping>,
+    files: Vec<mapped_file::MappedFile>,
+    /// The pages whose bytes the image holds, in its order. Each lies within one mapping.
+    extents: Vec<Range<usize>>,
+    layout: process_layout::ProcessLayout,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedMapping {
+    range: Range<usize>,
+    protection: i32,
+    is_shared: bool,
+    backing: Backing,
+    /// The part of `range` that is in `extents`.
+    saved_bytes: usize,
+}
+
+/// What a page holds unless it is in an extent.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Backing {
+    Zeros,
+    /// Zeros, in a mapping that grows downwards.
+    Stack,
+    File {
+        index: usize,
+        offset: u64,
+    },
+}
+
+/// Returns the parts of `range` that are in none of `holes`, which are sorted by their starts.
+fn subtract_ranges(range: Range<usize>, holes: &[Range<usize>]) -> Vec<Range<usize>> {
+    let (mut parts, mut start) = (Vec::new(), range.start);
+    for hole in holes.iter().filter(|hole| hole.start < range.end) {
+        if hole.start > start {
+            parts.push(start..hole.start);
+        }
+        start = start.max(hole.end);
+    }
+    parts.extend((start < range.end).then_some(start..range.end));
+    parts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subtraction_handles_overlapping_and_outlying_holes() {
+        assert_eq!(subtract_ranges(10..50, &[0..12, 20..30, 22..25, 48..60]), [12..20, 30..48]);
+        assert_eq!(subtract_ranges(10..50, &[0..5, 20..20, 50..60]), [10..20, 20..50]);
+        assert_eq!(subtract_ranges(10..50, &[0..20, 20..70]), []);
+    }
+}

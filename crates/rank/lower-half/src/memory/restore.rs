@@ -1,0 +1,158 @@
+//! Replaces the upper half's memory by that of an image.
+//!
+//! MPI starts meanwhile on another thread, and its libraries must fall into the window. So the upper
+//! addresses stay reserved throughout, and saved mappings replace parts of the reservation.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, PROT_READ, PROT_WRITE};
+use respare_coding::{ChecksumMismatch, scatter_verified};
+use respare_image_abi::WINDOW;
+use respare_image_abi::system_call::{check_result, invoke};
+
+use super::maps::read_proc_file;
+use super::process_layout::KernelMappings;
+use super::{AddressSpace, Backing, FileCatalog, SavedMapping, subtract_ranges};
+
+/// `vm.mmap_min_addr` protects the first pages.
+const UPPER_ADDRESSES: Range<usize> = 0x1_0000..0x7fff_ffff_f000;
+const MIN_HUGE_MAPPING_BYTES: usize = 4 << 20;
+/// The call blocks MPI's own mappings, so it takes at most this much at once.
+const POPULATE_BYTES: usize = 1 << 20;
+
+pub(crate) struct MemoryRestorer {
+    kernel_mappings: KernelMappings,
+    /// The addresses that the upper half can use.
+    upper_ranges: Vec<Range<usize>>,
+}
+
+impl MemoryRestorer {
+    /// # Safety
+    /// No thread uses the upper half any more.
+    pub unsafe fn new(runtime_ranges: impl Iterator<Item = Range<usize>>) -> io::Result<Self> {
+        let kernel_mappings = KernelMappings::find(&read_proc_file("maps")?);
+        let mut holes = kernel_mappings.ranges.clone();
+        holes.extend(runtime_ranges.chain([WINDOW]));
+        holes.sort_by_key(|range| range.start);
+        let restorer =
+            Self { kernel_mappings, upper_ranges: subtract_ranges(UPPER_ADDRESSES, &holes) };
+        restorer
+            .upper_ranges
+            .iter()
+            .try_for_each(|range| map_range(range, 0, MAP_PRIVATE, None))?;
+        Ok(restorer)
+    }
+
+    /// Creates the mappings of `space`. An error completes "cannot restore rank N: ...".
+    pub fn create_mappings(
+        &self,
+        space: &AddressSpace,
+        catalog: &FileCatalog,
+    ) -> Result<(), String> {
+        space.layout.check_kernel_mappings(&self.kernel_mappings)?;
+        // The mappings of one file are adjacent, so one descriptor at a time suffices.
+        let mut open_file = None;
+        for mapping in &space.mappings {
+            let source = match mapping.backing {
+                Backing::File { index, offset } => {
+                    let file = match open_file.take() {
+                        Some((open_index, file)) if open_index == index => file,
+                        _ => catalog.open_file(&space.files[index])?,
+                    };
+                    Some((&open_file.insert((index, file)).1, offset))
+                }
+                _ => None,
+            };
+            mapping.create(source).map_err(|error| mapping.describe_error(error))?;
+        }
+        Ok(())
+    }
+
+    /// Copies the saved pages into the mappings, and verifies every byte of `image`.
+    pub fn fill_mappings(
+        &self,
+        space: &AddressSpace,
+        image: &[u8],
+        checksums: &[u64],
+    ) -> Result<(), ChecksumMismatch> {
+        let page_bytes: usize = space.extents.iter().map(Range::len).sum();
+        let mut trailer = vec![0; image.len() - page_bytes];
+        let chunks = space.extents.iter().flat_map(|extent| {
+            let starts = extent.clone().step_by(POPULATE_BYTES);
+            starts.map(|start| start..extent.end.min(start + POPULATE_BYTES))
+        });
+        let pieces = chunks.map(|chunk| {
+            advise_range(&chunk, libc::MADV_POPULATE_WRITE);
+            // SAFETY: the pages are mapped for writing, and nothing else refers to them.
+            unsafe { std::slice::from_raw_parts_mut(chunk.start as *mut u8, chunk.len()) }
+        });
+        scatter_verified(image, checksums, pieces.chain([&mut trailer[..]]))
+    }
+
+    /// Completes the address space, once MPI has started.
+    pub fn finish(self, space: &AddressSpace) -> Result<(), String> {
+        for mapping in &space.mappings {
+            if mapping.get_initial_protection() != mapping.protection {
+                let (range, protection) = (&mapping.range, mapping.protection as usize);
+                // SAFETY: the mapping had this protection.
+                let result =
+                    unsafe { invoke(libc::SYS_mprotect, [range.start, range.len(), protection]) };
+                check_result(result).map_err(|error| mapping.describe_error(error))?;
+            }
+        }
+        let mapped: Vec<_> = space.mappings.iter().map(|mapping| mapping.range.clone()).collect();
+        for gap in self.upper_ranges.into_iter().flat_map(|range| subtract_ranges(range, &mapped)) {
+            // SAFETY: the range is a part of the reservation.
+            unsafe { invoke(libc::SYS_munmap, [gap.start, gap.len()]) };
+        }
+        space.layout.restore().map_err(|error| format!("cannot move its heap: {error}"))
+    }
+}
+
+impl SavedMapping {
+    fn get_initial_protection(&self) -> i32 {
+        if self.saved_bytes > 0 { PROT_READ | PROT_WRITE } else { self.protection }
+    }
+
+    fn create(&self, source: Option<(&File, u64)>) -> io::Result<()> {
+        let sharing = if self.is_shared { libc::MAP_SHARED } else { MAP_PRIVATE };
+        let growth = if self.backing == Backing::Stack { libc::MAP_GROWSDOWN } else { 0 };
+        map_range(&self.range, self.get_initial_protection(), sharing | growth, source)?;
+        // Huge pages are several times faster to allocate, but fill the holes between saved pages.
+        let hole_bytes = self.range.len() - self.saved_bytes;
+        if self.saved_bytes >= MIN_HUGE_MAPPING_BYTES && hole_bytes <= self.saved_bytes / 128 {
+            advise_range(&self.range, libc::MADV_HUGEPAGE);
+        }
+        Ok(())
+    }
+
+    fn describe_error(&self, error: io::Error) -> String {
+        format!("cannot map {} bytes at {:#x}: {error}", self.range.len(), self.range.start)
+    }
+}
+
+/// Replaces `range`, which lies outside the window.
+fn map_range(
+    range: &Range<usize>,
+    protection: i32,
+    flags: i32,
+    source: Option<(&File, u64)>,
+) -> io::Result<()> {
+    let (descriptor, offset) = source.map_or((-1, 0), |(file, offset)| (file.as_raw_fd(), offset));
+    let flags =
+        flags | MAP_FIXED | MAP_NORESERVE | if source.is_none() { MAP_ANONYMOUS } else { 0 };
+    let (protection, flags) = (protection as usize, flags as usize);
+    let arguments =
+        [range.start, range.len(), protection, flags, descriptor as usize, offset as usize];
+    // SAFETY: a `MemoryRestorer` exists, so no thread uses the range.
+    check_result(unsafe { invoke(libc::SYS_mmap, arguments) }).map(drop)
+}
+
+/// The advice affects only speed, so a refusal by the kernel is not an error.
+fn advise_range(range: &Range<usize>, advice: i32) {
+    // SAFETY: no advice of this module changes a byte.
+    unsafe { invoke(libc::SYS_madvise, [range.start, range.len(), advice as usize]) };
+}

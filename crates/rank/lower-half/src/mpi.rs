@@ -1,0 +1,81 @@
+//! Loads and initializes the MPI library.
+
+use std::ffi::{CStr, c_int, c_void};
+
+use respare_rank_ipc::MpiLaunch;
+
+/// `MPI_COMM_WORLD` in the ABI that MPICH and its derivatives share.
+const MPICH_COMM_WORLD: usize = 0x4400_0000;
+
+type InitThreadFunction = unsafe extern "C" fn(usize, usize, c_int, &mut c_int) -> c_int;
+type ProbeFunction = unsafe extern "C" fn(c_int, c_int, usize, &mut c_int, &mut [u64; 8]) -> c_int;
+
+/// An initialized MPI library.
+#[derive(Clone, Copy)]
+pub(crate) struct MpiLibrary {
+    probe: ProbeFunction,
+    world: usize,
+    pub thread_level: c_int,
+}
+
+/// Returns the address of a global symbol, or 0.
+pub(crate) fn find_symbol(name: &CStr) -> usize {
+    // SAFETY: `name` is a string.
+    unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) as usize }
+}
+
+/// No other thread of the lower half may use the environment.
+pub(crate) fn apply_environment_changes(launch: &MpiLaunch) {
+    for (name, value) in &launch.environment_changes {
+        // SAFETY: the arguments are strings, and the caller excludes other threads.
+        unsafe {
+            match value {
+                Some(value) => libc::setenv(name.as_ptr(), value.as_ptr(), 1),
+                None => libc::unsetenv(name.as_ptr()),
+            };
+        }
+    }
+}
+
+impl MpiLibrary {
+    /// An error completes "rank N ...".
+    pub fn initialize(launch: &MpiLaunch) -> Result<Self, String> {
+        let (library, dependencies) = launch.libraries.split_last().ok_or("has no MPI library")?;
+        // SAFETY: the application has loaded the same libraries. Both functions have these
+        // signatures in every MPI, since a handle is passed in one integer register.
+        unsafe {
+            // The MPI library's own search then finds each dependency by its SONAME. One that
+            // needs symbols of a sibling fails here, and is loaded with the MPI library.
+            for path in dependencies {
+                libc::dlopen(path.as_ptr(), libc::RTLD_LAZY);
+            }
+            if libc::dlopen(library.as_ptr(), libc::RTLD_LAZY | libc::RTLD_GLOBAL).is_null() {
+                let error = CStr::from_ptr(libc::dlerror()).to_string_lossy();
+                return Err(format!("cannot load its MPI library a second time: {error}"));
+            }
+            let find_function = |name: &CStr| match find_symbol(name) {
+                0 => Err(format!("uses {library:?}, which lacks {name:?}")),
+                address => Ok(address as *mut c_void),
+            };
+            let init_thread: InitThreadFunction =
+                std::mem::transmute(find_function(c"PMPI_Init_thread")?);
+            let probe: ProbeFunction = std::mem::transmute(find_function(c"PMPI_Iprobe")?);
+            let mut thread_level = 0;
+            let error = init_thread(0, 0, launch.thread_level, &mut thread_level);
+            if error != 0 {
+                return Err(format!("cannot initialize MPI: error code {error}"));
+            }
+            let world = match find_symbol(c"ompi_mpi_comm_world") {
+                0 => MPICH_COMM_WORLD,
+                address => address,
+            };
+            Ok(Self { probe, world, thread_level })
+        }
+    }
+
+    /// Lets the library send what it has queued, for which other ranks may wait.
+    pub fn make_progress(&self) {
+        // SAFETY: the call receives nothing, and a status has at most 64 bytes.
+        unsafe { (self.probe)(0, 0, self.world, &mut 0, &mut [0; 8]) };
+    }
+}
