@@ -62,12 +62,24 @@ pub fn initialize_process<'a>(arguments: impl Iterator<Item = &'a CStr>) {
 pub fn is_enabled() -> bool {
     let Some(snapshot) = environment::find_initial_value(SNAPSHOT) else { return false };
     let has_alternative = || {
-        checkpoint_calls::is_library_loaded() && GPU_LIBRARIES.into_iter().any(libraries::is_loaded)
+        checkpoint_calls::is_library_loaded()
+            && (is_mpi_running_natively() || GPU_LIBRARIES.into_iter().any(libraries::is_loaded))
     };
     find_lower_half().is_some()
         || environment::is_started_by_agent()
             && !IS_DISABLED.load(Relaxed)
             && (snapshot != c"auto" || !has_alternative())
+}
+
+/// An MPI library that is linked into the executable starts without the wrappers.
+fn is_mpi_running_natively() -> bool {
+    let mut flag = 0;
+    // SAFETY: the function has this signature in every MPI, and may be called at any time.
+    unsafe {
+        let address = libc::dlsym(libc::RTLD_DEFAULT, c"PMPI_Initialized".as_ptr());
+        let query: Option<extern "C" fn(&mut c_int) -> c_int> = std::mem::transmute(address);
+        query.is_some_and(|query| query(&mut flag) == 0 && flag != 0)
+    }
 }
 
 /// Leaves the snapshots to the rank library. Returns `false` if it is too late for that.

@@ -197,7 +197,10 @@ unsafe extern "C" fn make_system_call(
             libc::SYS_mremap => remap_memory(first, second, third, fourth as _, fifth),
             libc::SYS_shmat => attach_segment(first as _, second, third as _),
             libc::SYS_brk => HEAP_END.load(Relaxed) as isize,
-            _ => store_error(invoke(number, [first, second, third, fourth, fifth, sixth])),
+            _ => store_error(respare_kernel_state::invoke_and_record(
+                number,
+                [first, second, third, fourth, fifth, sixth],
+            )),
         }
     }
 }
