@@ -63,6 +63,8 @@ pub struct Program {
     mpi: Mpi,
     directory: TempDir,
     pub arguments: Vec<OsString>,
+    /// Further options of `respare run`.
+    pub options: Vec<(&'static str, String)>,
     pub rank_count: u32,
     pub kill_count: u32,
 }
@@ -77,7 +79,14 @@ impl Program {
         compiler.args(["-O1", "-g", "-pthread", "-o", "program", "-I"]).arg(get_program_path(""));
         run_command(compiler.arg(source).args(options).current_dir(&directory))?;
         let kill_count = std::env::var(KILL_COUNT_VARIABLE).map_or(Ok(3), |text| text.parse())?;
-        Ok(Self { mpi, directory, arguments: Vec::new(), rank_count: 4, kill_count })
+        Ok(Self {
+            mpi,
+            directory,
+            arguments: Vec::new(),
+            options: Vec::new(),
+            rank_count: 4,
+            kill_count,
+        })
     }
 
     pub fn with_argument(mut self, argument: impl Into<OsString>) -> Self {
@@ -85,7 +94,8 @@ impl Program {
         self
     }
 
-    fn get_path(&self, name: &str) -> PathBuf {
+    /// Returns the path of `name` in the directory of the executable, `program`.
+    pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }
 
@@ -96,6 +106,10 @@ impl Program {
     /// Returns a job with a short checkpoint interval that runs in an empty directory.
     pub fn create_job(&self) -> Result<JobCommand> {
         let command = JobCommand::new(get_binary("respare"), self.get_path("program"));
+        let command = self
+            .options
+            .iter()
+            .fold(command, |command, (name, value)| command.with_option(name, value));
         let working_directory = Some(self.create_empty_directory("launch")?);
         Ok(JobCommand { working_directory, ..command }
             .with_arguments(&self.arguments)
