@@ -22,6 +22,7 @@ use respare_types::event::Outcome;
 
 pub use config::{AgentConfig, HostResources, Reporter};
 use incarnation::{Exit, History, run_incarnation};
+pub use respare_supervisor::ChildCommand;
 
 /// Why an agent stops.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

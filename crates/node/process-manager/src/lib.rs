@@ -8,7 +8,6 @@ mod context;
 mod detection;
 mod environment;
 mod fence;
-mod inheritance;
 mod launcher;
 mod manager;
 mod pmi;

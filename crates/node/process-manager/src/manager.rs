@@ -1,6 +1,7 @@
 //! The process manager of one node in one generation.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
@@ -143,27 +144,27 @@ impl ProcessManager {
         self.context.is_closed.load(Ordering::Relaxed)
     }
 
-    /// Adds the environment and the inherited file descriptors of the local `rank`, once per rank.
-    pub fn configure_rank(&mut self, rank: Rank, command: &mut Command) {
+    /// Adds the environment of the local `rank`, once per rank. Returns the descriptors that the
+    /// rank must inherit under the same numbers.
+    pub fn configure_rank(&mut self, rank: Rank, command: &mut Command) -> Vec<OwnedFd> {
         environment::remove_launcher_variables(command);
         environment::configure_libraries(&self.context, command);
-        match &mut self.server {
+        let descriptors = match &mut self.server {
             Server::BuiltIn { pmi, pmix } => {
                 if pmi.is_some() && pmix.is_some() {
                     // MPICH 5 aborts if it finds both. A build without PMI-1 falls back to PMIx.
                     command.env("MPIR_CVAR_PMI_VERSION", "1");
                 }
-                if let Some(server) = pmi {
-                    server.configure_rank(&self.context, rank, command);
-                }
                 if let Some(server) = pmix {
                     server.configure_rank(&self.context, rank, command);
                 }
+                pmi.iter_mut().map(|pmi| pmi.configure_rank(&self.context, rank, command)).collect()
             }
             Server::Launcher(proxies) => proxies.configure_rank(rank, command),
-        }
+        };
         command.env(MARKER_DIRECTORY_VARIABLE, self.context.directory.join(MARKER_DIRECTORY));
         self.preload_libraries.iter().for_each(|library| library.add_to_command(command));
+        descriptors
     }
 
     /// Records the process that was started for a local rank, before the runtime runs again.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
@@ -14,7 +14,6 @@ use tokio::task::JoinSet;
 
 use crate::cleanup::{get_segment_name, record_segment};
 use crate::context::GenerationContext;
-use crate::inheritance::inherit_descriptor;
 
 /// The limits that MPICH's own process manager announces.
 const LIMITS: &str = "kvsname_max=256 keylen_max=64 vallen_max=1024";
@@ -61,21 +60,22 @@ impl PmiServer {
         Ok(Self { rank_sockets })
     }
 
+    /// Returns the socket that the rank must inherit.
     pub fn configure_rank(
         &mut self,
         context: &GenerationContext,
         rank: Rank,
         command: &mut Command,
-    ) {
+    ) -> OwnedFd {
         let socket = self.rank_sockets.remove(&rank).expect("each local rank is configured once");
-        let descriptor = inherit_descriptor(command, socket);
         let local_ranks = context.get_local_ranks();
         command
-            .env("PMI_FD", descriptor.to_string())
+            .env("PMI_FD", socket.as_raw_fd().to_string())
             .env("PMI_RANK", rank.to_string())
             .env("PMI_SIZE", context.layout.rank_count.to_string())
             .env("MPI_LOCALRANKID", (rank.0 - local_ranks.start).to_string())
             .env("MPI_LOCALNRANKS", local_ranks.len().to_string());
+        socket
     }
 }
 

@@ -156,13 +156,18 @@ impl OutputService {
         self.sender.send(Command::StartGeneration { plan: plan.clone(), ranks });
     }
 
-    /// Sets the stdout and environment of a new process for `rank`, and fences the previous one.
-    pub fn configure_rank(&mut self, rank: Rank, command: &mut process::Command) -> io::Result<()> {
+    /// Sets the environment of a new process for `rank`, fences the previous one, and returns the
+    /// stdout of the new one.
+    pub fn configure_rank(
+        &mut self,
+        rank: Rank,
+        command: &mut process::Command,
+    ) -> io::Result<std::os::fd::OwnedFd> {
         let (client, stdout) = Client::create(rank, self.generation, self.is_resumed)?;
         self.client_count += 1;
         let stdout_inode = rustix::fs::fstat(&stdout)?.st_ino;
         command.env(respare_rank_ipc::environment::STDOUT_INODE, stdout_inode.to_string());
-        command.stdout(stdout).env(SOCKET_VARIABLE, &self.socket_name);
+        command.env(SOCKET_VARIABLE, &self.socket_name);
         command.env(CLIENT_VARIABLE, self.client_count.to_string());
         command.env(UNPROTECTED_DIRECTORIES_VARIABLE, &self.unprotected_list);
         if let Some((library, variables)) = &self.preload {
@@ -170,7 +175,7 @@ impl OutputService {
             command.envs(variables.clone());
         }
         self.sender.send(Command::AddClient { client_id: self.client_count, client });
-        Ok(())
+        Ok(stdout.into())
     }
 
     /// Seals `epoch`, once every local rank has marked its cut or, if `is_final`, has exited.

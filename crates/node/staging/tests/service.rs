@@ -55,8 +55,8 @@ impl Node {
         let mut command = Command::new("sh");
         command.args(["-c", script]).current_dir(&self.launch_directory);
         command.stdin(Stdio::piped()).stderr(Stdio::piped());
-        self.service.configure_rank(Rank(0), &mut command).unwrap();
-        command.spawn().unwrap()
+        let stdout = self.service.configure_rank(Rank(0), &mut command).unwrap();
+        command.stdout(stdout).spawn().unwrap()
     }
 
     fn receive_event(&self) -> OutputEvent {

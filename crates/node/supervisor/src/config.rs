@@ -2,7 +2,6 @@
 
 use std::ffi::OsString;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{JobId, Layout, NodeId, Rank};
 
 /// Adjusts the command of one rank before it starts: for example its CPU binding.
-pub type RankConfigurator = Arc<dyn Fn(Rank, &mut Command) + Send + Sync>;
+pub type RankConfigurator = Arc<dyn Fn(Rank, &mut crate::ChildCommand) + Send + Sync>;
 
 /// The settings of a supervisor. Its incarnation is that of its `Dialer`.
 #[derive(Clone)]

@@ -1,18 +1,14 @@
 //! Starts the processes of the ranks.
 
+use std::fs::File;
 use std::io;
-use std::os::unix::process::CommandExt;
-use std::process::{Command, ExitStatus, Stdio};
+use std::process::Command;
 
 use respare_rank_ipc::{RankIdentity, environment};
 use respare_types::ranks::RankEvent;
-use rustix::process::{
-    Resource, Rlimit, Signal, getpid, getppid, getrlimit, set_parent_process_death_signal,
-    setrlimit,
-};
+use rustix::process::{Resource, Rlimit, getrlimit};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::net::unix::pipe;
-use tokio::process::Child;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -20,6 +16,7 @@ use crate::descendants::compute_tag;
 use crate::event_loop::{Context, Input, ProcessInput};
 use crate::generation::Worker;
 use crate::rank::{RankProcess, Stage};
+use crate::spawn::{Child, ChildCommand};
 
 /// A longer line of stderr is split.
 const MAX_LINE_BYTES: u64 = 16 << 10;
@@ -42,17 +39,20 @@ impl Worker {
         for rank in self.ranks.iter_mut().filter(|rank| !needs_launch || rank.launch.is_some()) {
             if rank.stage == Stage::Launching && rank.process.is_none() {
                 let identity = RankIdentity { rank: rank.rank, launch_generation: generation };
-                let mut command = build_command(context, identity);
-                context.configure_images(&mut command, resumed_kind, rank.launch.as_ref())?;
+                let mut child = build_command(context, identity)?;
+                let command = &mut child.command;
+                context.configure_images(command, resumed_kind, rank.launch.as_ref())?;
                 if let Some(manager) = &self.process_manager {
-                    manager.borrow_mut().configure_rank(rank.rank, &mut command);
+                    child.inherited_descriptors =
+                        manager.borrow_mut().configure_rank(rank.rank, command);
                 }
-                context.output.borrow_mut().configure_rank(rank.rank, &mut command)?;
+                child.stdout =
+                    Some(context.output.borrow_mut().configure_rank(rank.rank, command)?);
                 let (stderr_writer, stderr) = pipe::pipe()?;
                 let stderr_inode = rustix::fs::fstat(&stderr)?.st_ino;
                 command.env(environment::STDERR_INODE, stderr_inode.to_string());
-                command.stderr(stderr_writer.into_blocking_fd()?);
-                let child = tokio::process::Command::from(command).spawn()?;
+                child.stderr = Some(stderr_writer.into_blocking_fd()?);
+                let child = child.spawn()?;
                 let mut process =
                     watch_process(context, identity, child, stderr, &mut self.stderr_tasks);
                 let pid = process.pid;
@@ -69,7 +69,7 @@ impl Worker {
 }
 
 /// Returns the command of a rank, without the settings of MPI and of the output.
-fn build_command(context: &Context, identity: RankIdentity) -> Command {
+fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildCommand> {
     let config = &context.config;
     let mut command = Command::new(&config.program);
     command
@@ -77,57 +77,29 @@ fn build_command(context: &Context, identity: RankIdentity) -> Command {
         .env(environment::SOCKET, &context.socket_name)
         .env(environment::RANK, identity.rank.to_string())
         .env(environment::RANK_COUNT, config.layout.rank_count.to_string())
-        .env(environment::GENERATION, identity.launch_generation.to_string())
-        .stdin(Stdio::null());
-    let (agent_pid, niceness) = (getpid(), config.rank_niceness);
-    let open_file_limit = config
-        .open_file_limit
-        .map(|limit| Rlimit { current: Some(limit), ..getrlimit(Resource::Nofile) });
-    let tag = compute_tag(&context.socket_name, identity);
-    let prepare_child = move || {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        if getppid() != Some(agent_pid) {
-            return Err(io::ErrorKind::BrokenPipe.into());
-        }
-        if niceness != 0 {
-            rustix::process::nice(niceness)?;
-        }
-        open_file_limit.map_or(Ok(()), |limit| setrlimit(Resource::Nofile, limit))?;
-        setrlimit(Resource::Locks, tag)?;
-        reset_signals();
-        Ok(())
-    };
-    // SAFETY: the closure makes only async-signal-safe calls and does not allocate.
-    unsafe { command.pre_exec(prepare_child) };
+        .env(environment::GENERATION, identity.launch_generation.to_string());
+    let mut child = ChildCommand::new(command);
+    child.stdin = Some(File::open("/dev/null")?.into());
+    child.niceness = config.rank_niceness;
+    child.limits.push((Resource::Locks, compute_tag(&context.socket_name, identity)));
+    if let current @ Some(_) = config.open_file_limit {
+        child.limits.push((Resource::Nofile, Rlimit { current, ..getrlimit(Resource::Nofile) }));
+    }
     if let Some(configure_rank) = &config.configure_rank {
-        configure_rank(identity.rank, &mut command);
+        configure_rank(identity.rank, &mut child);
     }
-    command
-}
-
-/// Ignored and blocked signals survive `exec`. Under `nohup` SIGHUP stays ignored, because a shell
-/// sends it to the whole process group of the agent.
-fn reset_signals() {
-    // SAFETY: the calls are async-signal-safe, and zeros are a valid signal set.
-    unsafe {
-        for signal in (1..=libc::SIGRTMAX()).filter(|&signal| signal != libc::SIGHUP) {
-            libc::signal(signal, libc::SIG_DFL);
-        }
-        let mut signals = std::mem::zeroed();
-        libc::sigemptyset(&mut signals);
-        libc::sigprocmask(libc::SIG_SETMASK, &signals, std::ptr::null_mut());
-    }
+    Ok(child)
 }
 
 /// Starts the tasks that report the exit of `child` and forward its stderr.
 fn watch_process(
     context: &Context,
     identity: RankIdentity,
-    mut child: Child,
+    child: Child,
     stderr: pipe::Receiver,
     stderr_tasks: &mut JoinSet<()>,
 ) -> RankProcess {
-    let pid = child.id().expect("the child has not been awaited");
+    let pid = child.pid.as_raw_pid() as u32;
     let (kill_sender, kill_receiver) = oneshot::channel::<()>();
     let process = RankProcess::new(identity, pid, kill_sender);
     let (sink, generation) = (context.config.stderr_sink.clone(), process.generation.clone());
@@ -136,11 +108,7 @@ fn watch_process(
     }));
     let inputs = context.inputs.clone();
     tokio::spawn(async move {
-        tokio::select! {
-            _ = child.wait() => {}
-            _ = kill_receiver => drop(child.start_kill()),
-        }
-        let status: ExitStatus = child.wait().await.expect("only this task reaps the child");
+        let status = child.wait(kill_receiver).await;
         inputs.send(Input::Process(identity, ProcessInput::Exited(status)));
     });
     process

@@ -20,10 +20,12 @@ mod output;
 mod rank;
 mod restart_files;
 mod restore;
+mod spawn;
 mod watchdog;
 
 pub use config::{RankConfigurator, SupervisorConfig};
 pub use handle::Supervisor;
+pub use spawn::ChildCommand;
 
 /// The handle by which commands and events refer to a shard.
 pub type SharedShard = std::sync::Arc<respare_shard::Shard>;

@@ -2,9 +2,8 @@
 
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode};
+use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -16,7 +15,7 @@ use respare_net::Secret;
 use respare_staging::{OutputError, StdoutUpdate, get_staged_logs_path, has_job_succeeded};
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::{JobId, NodeId, Rank};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::CpuSet;
 
 use crate::binding::{Binding, adopt_allocated_cpus, plan_binding};
 use crate::domains::DomainOptions;
@@ -201,7 +200,7 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     };
     let mut config = options.create_agent_config(settings, reporter.clone())?;
     config.configure_rank =
-        Some(Arc::new(move |rank, command| configure_rank(rank, &rank_cpus, command)));
+        Some(Arc::new(move |rank, child| configure_rank(rank, &rank_cpus, child)));
     let cleanup = crate::run::Cleanup::spawn(ram_directory)?;
     let exit = respare_agent::run_agent(&config, &listener)?;
     drop(cleanup);
@@ -262,17 +261,12 @@ fn warn_about_step(step: SlurmStep, is_oversubscribed: bool) {
     });
 }
 
-fn configure_rank(rank: Rank, rank_cpus: &[CpuSet], command: &mut Command) {
+fn configure_rank(rank: Rank, rank_cpus: &[CpuSet], child: &mut respare_agent::ChildCommand) {
     for name in slurm::list_step_variables() {
-        command.env_remove(name);
+        child.command.env_remove(name);
     }
-    let cpus = (rank.0 as usize).checked_rem(rank_cpus.len()).map(|index| rank_cpus[index]);
-    let prepare_child = move || {
-        crate::ignore_stop_signal();
-        Ok(cpus.map_or(Ok(()), |cpus| sched_setaffinity(None, &cpus))?)
-    };
-    // SAFETY: the closure makes two async-signal-safe calls and does not allocate.
-    unsafe { command.pre_exec(prepare_child) };
+    child.cpus = (rank.0 as usize).checked_rem(rank_cpus.len()).map(|index| rank_cpus[index]);
+    child.ignored_signal = Some(libc::SIGUSR1);
 }
 
 impl AgentArguments {

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::SocketAddr;
 use std::process::{Command, Stdio};
@@ -28,7 +28,6 @@ use tokio::process::Child;
 use tokio::task::JoinSet;
 
 use crate::context::GenerationContext;
-use crate::inheritance::inherit_descriptor;
 use crate::{LAUNCHER_PROXY_SUBCOMMAND, environment};
 
 const MAX_DESCRIPTOR_COUNT: usize = 16;
@@ -163,7 +162,8 @@ impl Proxies {
         Ok(proxies)
     }
 
-    pub fn configure_rank(&mut self, rank: Rank, command: &mut Command) {
+    /// Returns the descriptors that the rank must inherit.
+    pub fn configure_rank(&mut self, rank: Rank, command: &mut Command) -> Vec<OwnedFd> {
         let (handover, descriptors) =
             self.handovers.remove(&rank).expect("each local rank is configured once");
         let explicit_names: Vec<OsString> =
@@ -171,9 +171,9 @@ impl Proxies {
         command.envs(
             handover.variables.into_iter().filter(|(name, _)| !explicit_names.contains(name)),
         );
-        for (name, descriptor) in handover.descriptor_variables.into_iter().zip(descriptors) {
-            let number = inherit_descriptor(command, descriptor);
-            command.env(name, number.to_string());
+        for (name, descriptor) in handover.descriptor_variables.into_iter().zip(&descriptors) {
+            command.env(name, descriptor.as_raw_fd().to_string());
         }
+        descriptors
     }
 }

@@ -39,8 +39,8 @@ impl<'a> Runner<'a> {
         // File times come from a coarser clock than `SystemTime::now`.
         let start_time = File::create(&write_log_path)?.metadata()?.modified()?;
         let log_path = write_log_path.clone();
-        config.configure_rank = Some(Arc::new(move |_, command| {
-            command.env(WRITE_LOG_VARIABLE, &log_path);
+        config.configure_rank = Some(Arc::new(move |_, child| {
+            child.command.env(WRITE_LOG_VARIABLE, &log_path);
         }));
         let unprotected_directories = config.unprotected_directories.clone();
         // The report lists all unstaged writes, instead of ending at the first.

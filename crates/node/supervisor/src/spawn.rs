@@ -1,0 +1,229 @@
+//! Starts a child process without `fork`.
+//!
+//! `fork` copies the agent's page tables while it holds the lock on the agent's memory map, and
+//! `posix_spawn` cannot set limits, priority or a parent death signal. So the child shares the
+//! agent's memory until `exec`, as it does inside `posix_spawn`.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ffi::{CString, OsStr, c_char, c_int, c_void};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, ExitStatus};
+use std::{io, mem, ptr};
+
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
+use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
+use rustix::thread::{CpuSet, sched_setaffinity};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Without the copy of the arguments that `execvpe` makes for a script.
+const STACK_BYTES: usize = 64 << 10;
+
+/// The description of a child. The kernel kills it when the thread that started it ends.
+pub struct ChildCommand {
+    /// Only its program, its arguments and its changes to the environment are used.
+    pub command: Command,
+    /// `None` inherits the agent's, like `stdout` and `stderr`.
+    pub stdin: Option<OwnedFd>,
+    pub stdout: Option<OwnedFd>,
+    pub stderr: Option<OwnedFd>,
+    /// The child gets them under the same numbers.
+    pub inherited_descriptors: Vec<OwnedFd>,
+    /// Relative to the calling thread.
+    pub niceness: i32,
+    pub limits: Vec<(Resource, Rlimit)>,
+    pub cpus: Option<CpuSet>,
+    pub ignored_signal: Option<c_int>,
+}
+
+/// What the child reads and writes in the agent's memory.
+struct ChildState<'a> {
+    description: &'a ChildCommand,
+    arguments: &'a [*const c_char],
+    variables: &'a [*const c_char],
+    parent_pid: Pid,
+    error: Option<io::Error>,
+}
+
+fn list_pointers(strings: &[CString]) -> Vec<*const c_char> {
+    strings.iter().map(|string| string.as_ptr()).chain([ptr::null()]).collect()
+}
+
+impl ChildCommand {
+    pub(crate) fn new(command: Command) -> Self {
+        let (stdin, stdout, stderr, inherited_descriptors) = Default::default();
+        let (niceness, limits, cpus, ignored_signal) = Default::default();
+        Self {
+            command,
+            stdin,
+            stdout,
+            stderr,
+            inherited_descriptors,
+            niceness,
+            limits,
+            cpus,
+            ignored_signal,
+        }
+    }
+
+    fn list_variables(&self) -> io::Result<Vec<CString>> {
+        let mut variables: BTreeMap<_, _> = std::env::vars_os().collect();
+        for (name, value) in self.command.get_envs() {
+            match value {
+                Some(value) => variables.insert(name.into(), value.into()),
+                None => variables.remove(name),
+            };
+        }
+        let entries =
+            variables.iter().map(|(name, value)| [name.as_bytes(), value.as_bytes()].join(&b'='));
+        Ok(entries.map(CString::new).collect::<Result<_, _>>()?)
+    }
+
+    /// Returns once the child has executed the program. Call it within a tokio runtime.
+    pub(crate) fn spawn(self) -> io::Result<Child> {
+        let words = [self.command.get_program()].into_iter().chain(self.command.get_args());
+        let arguments =
+            words.map(OsStr::as_bytes).map(CString::new).collect::<Result<Vec<_>, _>>()?;
+        let variables = self.list_variables()?;
+        let exits = signal(SignalKind::child())?;
+        let mut state = ChildState {
+            description: &self,
+            arguments: &list_pointers(&arguments),
+            variables: &list_pointers(&variables),
+            parent_pid: process::getpid(),
+            error: None,
+        };
+        let stack_bytes = STACK_BYTES + size_of_val(state.arguments);
+        let mut stack = Vec::<u128>::with_capacity(stack_bytes / size_of::<u128>());
+        let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD;
+        // SAFETY: this thread is suspended until the child executes or exits, so `state` and `stack`
+        // outlive their use. Signals are blocked, so no handler of the agent runs in the child.
+        let result = unsafe {
+            let (mut all_signals, mut previous_signals) = mem::zeroed();
+            libc::sigfillset(&mut all_signals);
+            libc::pthread_sigmask(libc::SIG_SETMASK, &all_signals, &mut previous_signals);
+            let stack_top = stack.spare_capacity_mut().as_mut_ptr_range().end;
+            let pid = libc::clone(run_child, stack_top.cast(), flags, (&raw mut state).cast());
+            let result = if pid < 0 { Err(io::Error::last_os_error()) } else { Ok(pid) };
+            libc::pthread_sigmask(libc::SIG_SETMASK, &previous_signals, ptr::null_mut());
+            result
+        };
+        let pid = Pid::from_raw(result?).expect("the parent gets a positive pid");
+        if let Some(error) = state.error {
+            let _ = process::waitpid(Some(pid), WaitOptions::empty());
+            return Err(error);
+        }
+        Ok(Child { pid, exits })
+    }
+}
+
+extern "C" fn run_child(state: *mut c_void) -> c_int {
+    // SAFETY: `spawn` passes its `ChildState`, and does not run meanwhile.
+    let state = unsafe { &mut *state.cast::<ChildState>() };
+    let Err(error) = execute_program(state);
+    state.error = Some(error);
+    127
+}
+
+/// Runs in the child, so it makes only system calls and does not allocate.
+fn execute_program(state: &ChildState) -> io::Result<Infallible> {
+    let description = state.description;
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if process::getppid() != Some(state.parent_pid) {
+        return Err(io::ErrorKind::BrokenPipe.into());
+    }
+    description.stdin.iter().try_for_each(dup2_stdin)?;
+    description.stdout.iter().try_for_each(dup2_stdout)?;
+    description.stderr.iter().try_for_each(dup2_stderr)?;
+    for descriptor in &description.inherited_descriptors {
+        fcntl_setfd(descriptor, FdFlags::empty())?;
+    }
+    for &(resource, limit) in &description.limits {
+        process::setrlimit(resource, limit)?;
+    }
+    description.cpus.iter().try_for_each(|cpus| sched_setaffinity(None, cpus))?;
+    if description.niceness != 0 {
+        process::nice(description.niceness)?;
+    }
+    // SAFETY: the child has its own signal dispositions, zeros are a valid signal set, and both
+    // arrays are null-terminated arrays of C strings.
+    unsafe {
+        // Ignored and blocked signals survive `exec`. Under `nohup` SIGHUP stays ignored, because
+        // a shell sends it to the whole process group of the agent.
+        for number in 1..=libc::SIGRTMAX() {
+            let previous_handler = libc::signal(number, libc::SIG_IGN);
+            let is_kept = number == libc::SIGHUP && previous_handler == libc::SIG_IGN;
+            if !is_kept && description.ignored_signal != Some(number) {
+                libc::signal(number, libc::SIG_DFL);
+            }
+        }
+        libc::sigprocmask(libc::SIG_SETMASK, &mem::zeroed(), ptr::null_mut());
+        libc::execvpe(state.arguments[0], state.arguments.as_ptr(), state.variables.as_ptr());
+    }
+    Err(io::Error::last_os_error())
+}
+
+/// A child that nobody has reaped, so its pid cannot be reused.
+pub(crate) struct Child {
+    pub pid: Pid,
+    exits: tokio::signal::unix::Signal,
+}
+
+impl Child {
+    /// Reaps the child, and kills it first if `kill_request` completes before it exits.
+    pub async fn wait(mut self, kill_request: impl Future) -> ExitStatus {
+        let (mut kill_request, mut is_killed) = (std::pin::pin!(kill_request), false);
+        loop {
+            let result = process::waitpid(Some(self.pid), WaitOptions::NOHANG);
+            if let Some((_, status)) = result.expect("only this task reaps the child") {
+                return ExitStatus::from_raw(status.as_raw());
+            }
+            tokio::select! {
+                _ = self.exits.recv() => {}
+                _ = &mut kill_request, if !is_killed => {
+                    is_killed = true;
+                    let _ = process::kill_process(self.pid, Signal::KILL);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn child_gets_its_settings_and_only_the_listed_descriptors() {
+        let (mut reader, writer) = io::pipe().unwrap();
+        let (inherited, private) = (writer.try_clone().unwrap(), writer.try_clone().unwrap());
+        let script = format!(
+            "kill -USR1 $$; echo $VALUE ${{HOME-unset}} $(ulimit -Sn); echo inherited >&{}; \
+             [ -e /proc/$$/fd/{} ] || exit 3",
+            inherited.as_raw_fd(),
+            private.as_raw_fd()
+        );
+        let mut child = ChildCommand::new(Command::new("bash"));
+        child.command.args(["-c", &script]).env("VALUE", "a=b").env_remove("HOME");
+        (child.stdout, child.inherited_descriptors) = (Some(writer.into()), vec![inherited.into()]);
+        child.limits.push((Resource::Nofile, Rlimit { current: Some(500), maximum: Some(500) }));
+        child.ignored_signal = Some(libc::SIGUSR1);
+        let status = child.spawn().unwrap().wait(std::future::pending::<()>()).await;
+        drop(private);
+        let mut output = String::new();
+        reader.read_to_string(&mut output).unwrap();
+        assert_eq!((status.code(), &*output), (Some(3), "a=b unset 500\ninherited\n"));
+    }
+
+    #[tokio::test]
+    async fn missing_program_is_an_error() {
+        let error = ChildCommand::new(Command::new("/nonexistent")).spawn().err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::NotFound);
+    }
+}
