@@ -8,6 +8,7 @@ pub mod open_files;
 pub mod page;
 pub mod protocol;
 pub mod regions;
+pub mod stdin;
 pub mod symbols;
 mod write_detector;
 

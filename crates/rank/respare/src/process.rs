@@ -53,6 +53,7 @@ fn run_generations<S: State>(
     let mut process = Process { protected, unprotected_output: Default::default(), communicator };
     let info = RankInfo { rank: process.get_rank(), rank_count: process.get_rank_count() };
     let mut state = create_state(info)?;
+    respare_output_client::stdin::close_if_exhausted()?;
     let working_directory = env::current_dir()?;
     loop {
         let result = (|| {

@@ -26,6 +26,7 @@ use crate::network::{ListenOptions, resolve_address};
 use crate::options::{JobOptions, NodeSettings};
 use crate::slurm::rendezvous::Rendezvous;
 use crate::slurm::{self, SlurmStep, lifetime};
+use crate::stdin::{Scope, Spool};
 use crate::values::parse_duration_or_zero;
 
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -76,6 +77,8 @@ struct DirectReporter {
     output_directory: PathBuf,
     founding_step: Option<SlurmStep>,
     generated_secret: Option<Vec<u8>>,
+    /// `None` if this agent has its stdin from the output directory.
+    stdin: Option<Spool>,
     job: OnceLock<JobId>,
     node: OnceLock<NodeId>,
     /// Only the coordinator reports the end of the job.
@@ -125,6 +128,9 @@ impl Reporter for DirectReporter {
         if let Some(step) = &self.founding_step {
             warn_on_error(lifetime::record_owner(directory, job, step));
         }
+        if let Some(stdin) = &self.stdin {
+            warn_on_error(stdin.save_for_joining_agents(directory).context("cannot save stdin"));
+        }
         if let Some(secret) = &self.generated_secret {
             warn_on_error(crate::write_private_file(&crate::get_secret_path(directory), secret));
         }
@@ -168,7 +174,14 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         std::thread::spawn(|| warn_on_error(watcher.watch_time_limit()));
     }
 
+    let ram_directory = options.create_ram_directory()?;
+    let stdin = match arguments.join {
+        true => Spool::from_running_job(ram_directory.path(), &options.output_directory),
+        false => Spool::from_stdin(ram_directory.path(), Scope::Node),
+    };
+    let stdin = stdin.context("cannot copy stdin")?;
     let reporter = Arc::new(DirectReporter {
+        stdin: (!arguments.join).then(|| stdin.clone()),
         events: Mutex::new(EventWriter::open(options.events.as_deref())?),
         output_directory: options.output_directory.clone(),
         generated_secret: (founding_step.is_some() && arguments.secret_file.is_none())
@@ -178,7 +191,6 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         node: OnceLock::new(),
         has_reported_end: AtomicBool::new(false),
     });
-    let ram_directory = options.create_ram_directory()?;
     // Spares serve as the voters that stripe 0 is too small to supply.
     let node_count =
         layout.get_member_count() + layout.spare_count.max(layout.get_extra_voter_count());
@@ -197,10 +209,14 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         ram_directory: ram_directory.path().to_owned(),
         resources,
         program,
+        stdin,
     };
     let mut config = options.create_agent_config(settings, reporter.clone())?;
-    config.configure_rank =
-        Some(Arc::new(move |rank, child| configure_rank(rank, &rank_cpus, child)));
+    let configure_stdin = config.configure_rank.take();
+    config.configure_rank = Some(Arc::new(move |rank, child| {
+        configure_stdin.iter().for_each(|configure| configure(rank, child));
+        configure_rank(rank, &rank_cpus, child);
+    }));
     let cleanup = crate::run::Cleanup::spawn(ram_directory)?;
     let exit = respare_agent::run_agent(&config, &listener)?;
     drop(cleanup);

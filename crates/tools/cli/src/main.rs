@@ -13,6 +13,7 @@ mod plan;
 mod report;
 mod run;
 mod slurm;
+mod stdin;
 mod table;
 mod values;
 mod verify;

@@ -17,6 +17,7 @@ use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::stdin::{self, Spool};
 use crate::values::{parse_duration, parse_interval, parse_rate, parse_size};
 
 const MINIMUM_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -141,6 +142,7 @@ pub struct NodeSettings {
     pub ram_directory: PathBuf,
     pub resources: HostResources,
     pub program: Program,
+    pub stdin: Spool,
 }
 
 /// What is derived once from the program's binary.
@@ -255,12 +257,16 @@ impl JobOptions {
         node: NodeSettings,
         reporter: Arc<dyn Reporter>,
     ) -> anyhow::Result<AgentConfig> {
+        let mut host_properties = node.program.host_properties;
+        host_properties.insert("stdin".into(), node.stdin.description.clone());
+        let configure_rank = stdin::create_configurator(node.stdin, &node.ram_directory)
+            .context("cannot prepare stdin for rank 0")?;
         Ok(AgentConfig {
             job: self.create_job_config(node.expected_node_count),
             fingerprint: Fingerprint {
                 options: self.compute_options_digest()?,
                 program: node.program.digest,
-                host: node.program.host_properties,
+                host: host_properties,
             },
             secret: Secret::from_bytes(&node.secret),
             address: node.address,
@@ -283,7 +289,7 @@ impl JobOptions {
             scrub_interval: self.scrub_interval,
             max_encoding_rate: self.max_encoding_rate.and_then(NonZeroU64::new),
             resources: node.resources,
-            configure_rank: None,
+            configure_rank: Some(configure_rank),
             reporter,
         })
     }

@@ -12,8 +12,8 @@ use rustix::io::Errno;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 
 use super::append_file::lock_descriptors;
-use crate::OutputClient;
 use crate::open_files::{Descriptor, list_descriptors, list_open_files, parse_path};
+use crate::{OutputClient, stdin};
 
 /// The start of the paths of anonymous memory, and of the databases that glibc's name service holds
 /// open.
@@ -86,8 +86,15 @@ impl Audit {
         for descriptor in list_descriptors(process::id())? {
             let Some((file_type, offset)) = inspect_descriptor(&descriptor) else { continue };
             let is_stdin = descriptor.number == libc::STDIN_FILENO;
-            if is_stdin && (file_type == FileType::Fifo || offset > 0) {
-                let remedy = "read a named file instead, and close it before the first call";
+            let is_in_use = || match stdin::get_position() {
+                Ok(None) => file_type == FileType::Fifo || offset > 0,
+                position => !matches!(position, Ok(Some(0))),
+            };
+            if is_stdin && is_in_use() {
+                let remedy = match self.is_rust_api {
+                    true => "redirect it from a file, and read all of it in create_state",
+                    false => "read a named file instead, and close it before the first call",
+                };
                 return Ok(Some(("has a position in stdin".into(), remedy)));
             }
             let path = descriptor.path.as_os_str().as_bytes();

@@ -29,6 +29,7 @@ use super::{Cleanup, RunArguments};
 use crate::events::EventWriter;
 use crate::host::{HostLoad, divide_host};
 use crate::options::{NodeSettings, Program};
+use crate::stdin::{Scope, Spool};
 
 /// The first nodes, any of which can found the job.
 const SEED_COUNT: u32 = 3;
@@ -100,6 +101,8 @@ impl<'a> Launcher<'a> {
             ram_directory: ram_directory.path().to_owned(),
             resources,
             program,
+            stdin: Spool::from_stdin(ram_directory.path(), Scope::Job)
+                .context("cannot copy stdin")?,
         };
         // The ranks of a dead agent become children of this process, which reaps them.
         process::set_child_subreaper(Some(process::getpid()))?;
@@ -290,7 +293,9 @@ impl<'a> Launcher<'a> {
             }
             // The printer stops early if stdout is closed.
             AgentMessage::Stdout(update) => drop(self.stdout.send(update)),
-            AgentMessage::Claimed(job) if self.job.replace(job).is_none() => self.write_secret()?,
+            AgentMessage::Claimed(job) if self.job.replace(job).is_none() => {
+                self.write_join_files()?
+            }
             AgentMessage::Exit(AgentExit::JobEnded(outcome)) => self.outcome = Some(outcome),
             // An agent outside the job knows neither the lost nodes nor the saved epoch.
             AgentMessage::Exit(AgentExit::GaveUp(outcome))
@@ -309,7 +314,8 @@ impl<'a> Launcher<'a> {
     }
 
     /// Lets the job's owner run `respare status`, and add spares with `respare agent`.
-    fn write_secret(&self) -> anyhow::Result<()> {
+    fn write_join_files(&self) -> anyhow::Result<()> {
+        self.settings.stdin.save_for_joining_agents(&self.arguments.job.output_directory)?;
         let path = crate::get_secret_path(&self.arguments.job.output_directory);
         crate::write_private_file(&path, &self.settings.secret)
     }

@@ -1,0 +1,52 @@
+//! Gives rank 0 the command's stdin from its first byte, in every generation and on every node.
+
+mod feeder;
+mod spool;
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use respare_output_client::stdin::{IDENTITY_VARIABLE, SOCKET_VARIABLE, format_identity};
+use respare_supervisor::{ChildCommand, RankConfigurator};
+use respare_types::Rank;
+
+use self::feeder::Feeder;
+pub use self::spool::{Scope, Spool};
+
+/// Returns the function that sets the stdin of rank 0. `ram_directory` gets a socket.
+pub fn create_configurator(spool: Spool, ram_directory: &Path) -> io::Result<RankConfigurator> {
+    let feeder = (!spool.is_final()).then(|| Feeder::spawn(&spool, ram_directory)).transpose()?;
+    let set_stdin = move |child: &mut ChildCommand| -> io::Result<()> {
+        let descriptor = match feeder.as_ref().filter(|_| !spool.is_final()) {
+            Some(feeder) => {
+                child.command.env(SOCKET_VARIABLE, &feeder.socket_path);
+                feeder.create_pipe()?
+            }
+            None if spool.get_length()? == 0 => return Ok(()),
+            None => File::open(spool.get_data_path())?.into(),
+        };
+        child.command.env(IDENTITY_VARIABLE, format_identity(&descriptor)?);
+        child.stdin = Some(descriptor);
+        Ok(())
+    };
+    Ok(Arc::new(move |rank, child| {
+        if rank == Rank(0) {
+            set_stdin(child).unwrap_or_else(|error| exit_after_error(&error));
+        }
+    }))
+}
+
+/// Handles the result of a thread. The RAM directory disappears when the job has ended.
+fn exit_on_error(result: io::Result<()>) {
+    if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+        exit_after_error(&error);
+    }
+}
+
+/// Ends this process, because rank 0 must not take a missing part of stdin for its end.
+fn exit_after_error(error: &io::Error) -> ! {
+    crate::print_diagnostic(&format!("cannot keep stdin for rank 0 in --ram-directory: {error}"));
+    std::process::exit(2)
+}
