@@ -98,7 +98,7 @@ fn wait_for_cut(step: u64) -> Option<MonotonicTime> {
     if get_control_block().enter_call(call) {
         return None;
     }
-    let arrived_at = MonotonicTime::now();
+    let arrived_at = crate::interpose::read_host_time();
     cut::record_computing();
     with_lower_half(|lower_half| lower_half.announce_arrival(call, step, arrived_at));
     loop {

@@ -138,7 +138,7 @@ pub fn take_requested_cut() {
     // Steps also grow in a program without collectives.
     let step = WORLD_COLLECTIVE_COUNT.load(Relaxed).max(MIN_CUT_STEP.load(Relaxed));
     MIN_CUT_STEP.store(step + 1, Relaxed);
-    if take_cut(step, MonotonicTime::now()) {
+    if take_cut(step, interpose::read_host_time()) {
         announce_computing();
     }
 }
@@ -157,10 +157,15 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     let (layer, suspension) = (find_mpi_layer(), crate::staging::suspend_outside_calls());
     let mpi_obstacle = layer.and_then(|layer| layer.save_state().err());
     let actions = SignalActions::read();
-    interpose::prepare_cut();
+    let libc_obstacle = interpose::prepare_cut();
     let process = SuspendedProcess { step, held_since, resume: resume_process };
     let is_restored = suspension.run_as_suspended(|_, thread_obstacle| {
         let transient_obstacle = suspension.obstacle.as_deref().or(mpi_obstacle.as_deref());
+        let (thread_obstacle, transient_obstacle) = match libc_obstacle {
+            Some((obstacle, true)) => (thread_obstacle, transient_obstacle.or(Some(obstacle))),
+            Some((obstacle, false)) => (Some(obstacle), transient_obstacle),
+            None => (thread_obstacle, transient_obstacle),
+        };
         let is_finalized = IS_FINALIZED.load(Relaxed);
         with_lower_half(|lower_half| match (thread_obstacle, transient_obstacle) {
             _ if is_finalized => {}

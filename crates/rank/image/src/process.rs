@@ -139,6 +139,7 @@ pub(crate) fn become_rank(launch: Option<&MpiLaunch>) -> c_int {
     let mut prepared = find_lower_half().is_none().then(|| {
         thread_pointer::detect_write_instruction();
         thread_state::find_libc_layout();
+        crate::interpose::initialize();
         crate::staging::find_library();
         signals::wrap_handlers().unwrap_or_else(|error| fail(error));
         get_thread_storage().is_lower_main_thread.store(true, Relaxed);

@@ -147,6 +147,9 @@ extern "C-unwind" fn dispatch_signal(
     context: *mut c_void,
 ) {
     let handler = HANDLERS[signal as usize].load(Relaxed);
+    if !WINDOW.contains(&thread_pointer::get()) {
+        crate::interpose::record_signal_handler();
+    }
     // SAFETY: the application has installed the handler.
     unsafe { call_handler(handler, signal, information, context) }
 }

@@ -91,6 +91,7 @@ pub(crate) struct ThreadState {
 impl ThreadState {
     /// Also keeps the kernel from writing to the thread's rseq area, until [`Self::resume`].
     pub fn capture() -> Self {
+        crate::interpose::suspend_thread();
         // SAFETY: zeros are a valid value, and each call writes only to its field.
         unsafe {
             let mut state: Self = zeroed();
@@ -149,6 +150,7 @@ impl ThreadState {
     /// old and the new process.
     pub fn restore(&self, old_cpus: &CpuSet, new_cpus: &CpuSet) {
         get_thread_storage().lower_pointer.store(0, Relaxed);
+        crate::interpose::restore_thread();
         let affinity = self.affinity.translate(old_cpus, new_cpus);
         let ss_flags = self.alternate_stack.ss_flags & !libc::SS_ONSTACK;
         let alternate_stack = libc::stack_t { ss_flags, ..self.alternate_stack };

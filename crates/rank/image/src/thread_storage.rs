@@ -17,6 +17,7 @@ pub(crate) struct ThreadStorage {
     pub suspension_count: AtomicU32,
     /// Whether the thread has loaded the lower half, and is its main thread.
     pub is_lower_main_thread: AtomicBool,
+    pub interposition: crate::interpose::ThreadRecord,
 }
 
 global_asm!(

@@ -210,6 +210,13 @@ pub struct LiveSnapshot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MonotonicTime(Duration);
 
+impl From<Duration> for MonotonicTime {
+    /// `time` is a value of `CLOCK_MONOTONIC`.
+    fn from(time: Duration) -> Self {
+        Self(time)
+    }
+}
+
 impl MonotonicTime {
     pub fn now() -> Self {
         let time = clock_gettime(ClockId::Monotonic);

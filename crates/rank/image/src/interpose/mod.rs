@@ -1,7 +1,163 @@
 //! The functions of libc that would show the application that it was suspended or restored.
+//!
+//! Their frames hold nothing to drop across a blocking call, because `pthread_cancel` and
+//! `longjmp` leave through them.
 
-/// Runs before the image is saved, while the other threads are suspended.
-pub(crate) fn prepare_cut() {}
+/// Exports C functions. Each body calls the definition that it hides as `$next`.
+macro_rules! interpose {
+    ($(
+        fn $name:ident($($parameter:ident: $type:ty),* $(,)?) -> $result:ty
+        $(, version $version:literal)? = |$next:ident| $body:expr;
+    )*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C-unwind" fn $name($($parameter: $type),*) -> $result {
+            type Function = unsafe extern "C-unwind" fn($($type),*) -> $result;
+            static NEXT: super::NextDefinition = super::NextDefinition::new(
+                concat!(stringify!($name), "\0"),
+                concat!($($version,)? "\0"),
+            );
+            // The loader cannot be called in a signal handler, or while threads are suspended.
+            #[used]
+            #[unsafe(link_section = ".init_array.00200")]
+            static RESOLVE: extern "C" fn() = {
+                extern "C" fn resolve_definition() {
+                    NEXT.get_address();
+                }
+                resolve_definition
+            };
+            // SAFETY: the hidden definition has this signature, and the application keeps the
+            // function's contract.
+            unsafe {
+                let $next = std::mem::transmute::<usize, Function>(NEXT.get_address());
+                $body
+            }
+        }
+    )*};
+}
+
+mod children;
+mod clocks;
+mod deadlines;
+mod identity;
+mod lock_owners;
+mod unsupported;
+mod waits;
+
+use std::ffi::c_int;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+
+pub(crate) use self::clocks::read_host_time;
+use crate::thread_storage::get_thread_storage;
+
+static RESTORE_COUNT: AtomicU32 = AtomicU32::new(0);
+
+/// What the replaced functions keep for one thread. It starts as zeros.
+pub(crate) struct ThreadRecord {
+    /// How many of the application's signal handlers the thread has run.
+    handler_count: AtomicU32,
+    cpu_clock: clocks::ThreadClock,
+    deadline: deadlines::HostDeadline,
+    identity: identity::ThreadIdentity,
+    locks: lock_owners::HeldLocks,
+}
+
+fn get_record() -> &'static ThreadRecord {
+    &get_thread_storage().interposition
+}
+
+#[inline]
+fn get_restore_count() -> u32 {
+    RESTORE_COUNT.load(Relaxed)
+}
+
+struct NextDefinition {
+    name: &'static str,
+    version: &'static str,
+    address: AtomicUsize,
+}
+
+impl NextDefinition {
+    /// Both strings end with a zero byte.
+    const fn new(name: &'static str, version: &'static str) -> Self {
+        Self { name, version, address: AtomicUsize::new(0) }
+    }
+
+    #[inline(always)]
+    fn get_address(&self) -> usize {
+        match self.address.load(Relaxed) {
+            0 => self.resolve_address(),
+            address => address,
+        }
+    }
+
+    #[cold]
+    fn resolve_address(&self) -> usize {
+        extern "C" fn report_missing_function() -> isize {
+            errno::set_errno(errno::Errno(libc::ENOSYS));
+            -1
+        }
+        let (name, version) = (self.name.as_ptr().cast(), self.version.as_ptr().cast());
+        // SAFETY: both are strings.
+        let address = unsafe {
+            match self.version {
+                "\0" => libc::dlsym(libc::RTLD_NEXT, name),
+                _ => libc::dlvsym(libc::RTLD_NEXT, name, version),
+            }
+        };
+        let fallback = report_missing_function as *const () as usize;
+        let address = if address.is_null() { fallback } else { address as usize };
+        self.address.store(address, Relaxed);
+        address
+    }
+}
+
+fn get_errno() -> c_int {
+    errno::errno().0
+}
+
+/// Runs once when the process becomes a rank, before any thread is suspended.
+pub(crate) fn initialize() {
+    lock_owners::find_loader_state();
+    // SAFETY: the handler only stores to atomics.
+    unsafe { libc::pthread_atfork(None, None, Some(clocks::reset_cpu_clocks)) };
+}
+
+/// Runs before each of the application's signal handlers.
+pub(crate) fn record_signal_handler() {
+    get_record().handler_count.fetch_add(1, Relaxed);
+}
+
+/// Runs on each thread when it is suspended.
+pub(crate) fn suspend_thread() {
+    get_record().cpu_clock.save();
+    get_record().identity.save();
+}
+
+/// Runs on each recreated thread, before it continues.
+pub(crate) fn restore_thread() {
+    let record = get_record();
+    record.cpu_clock.restore();
+    record.deadline.expire();
+    let (old_id, new_id) = record.identity.restore();
+    record.locks.replace_owner(old_id, new_id);
+}
+
+/// Runs before the image is saved, while the other threads are suspended. Returns what refuses the
+/// cut, which completes "rank N ...", and whether that is transient.
+pub(crate) fn prepare_cut() -> Option<(&'static str, bool)> {
+    clocks::save_process_clocks();
+    identity::save_process_id();
+    let permanent_obstacle = unsupported::find_obstacle().map(|obstacle| (obstacle, false));
+    permanent_obstacle.or_else(|| lock_owners::find_obstacle().map(|obstacle| (obstacle, true)))
+}
 
 /// Runs after a cut, before the other threads continue.
-pub(crate) fn resume(_is_restored: bool) {}
+pub(crate) fn resume(is_restored: bool) {
+    if is_restored {
+        clocks::restore_process_clocks();
+        identity::restore_process_id();
+        children::record_generation_variables();
+        RESTORE_COUNT.fetch_add(1, Relaxed);
+    }
+}

@@ -1,0 +1,118 @@
+//! Absolute timeouts on the monotonic clocks, whose values differ between the application and the
+//! kernel after a restore.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+
+use libc::{clockid_t, itimerspec, timespec};
+
+use super::clocks::{NANOSECONDS_PER_SECOND, convert_timespec, create_timespec, get_offset};
+use super::{get_record, get_restore_count};
+use crate::CriticalSection;
+
+/// No host is up for 31 years, and `CLOCK_REALTIME` passed this value in 2001.
+const MAX_UPTIME_SECONDS: i64 = 1_000_000_000;
+
+/// The deadline of the thread's current wait. The kernel reads it again when the wait continues.
+pub struct HostDeadline(Cell<timespec>);
+
+impl HostDeadline {
+    /// Ends a wait whose deadline belongs to the clock of the previous host.
+    pub fn expire(&self) {
+        self.0.set(create_timespec(0));
+    }
+}
+
+fn is_monotonic(deadline: &timespec) -> bool {
+    (0..MAX_UPTIME_SECONDS).contains(&deadline.tv_sec)
+        && (0..NANOSECONDS_PER_SECOND).contains(&deadline.tv_nsec)
+}
+
+fn convert_to_host(clock: clockid_t, deadline: timespec) -> timespec {
+    // 0 would disarm a timer.
+    create_timespec((convert_timespec(deadline) - get_offset(clock)).max(1))
+}
+
+/// Calls `wait` with the kernel's equivalent of `deadline`. Returns its result, and whether a
+/// restore can have ended it early. A deadline of `CLOCK_REALTIME` is recognized by its value.
+pub unsafe fn wait_once<R>(
+    clock: clockid_t,
+    deadline: *const timespec,
+    wait: impl FnOnce(*const timespec) -> R,
+) -> (R, bool) {
+    // SAFETY: the caller provides null or a valid pointer.
+    let Some(&value) = unsafe { deadline.as_ref() }.filter(|value| is_monotonic(value)) else {
+        return (wait(deadline), false);
+    };
+    let slot = &get_record().deadline.0;
+    let section = CriticalSection::enter();
+    // A signal handler can wait while the thread that it has interrupted does.
+    let outer_deadline = slot.replace(convert_to_host(clock, value));
+    let restore_count = get_restore_count();
+    drop(section);
+    let result = wait(slot.as_ptr());
+    let _section = CriticalSection::enter();
+    let is_restored = get_restore_count() != restore_count;
+    if !is_restored {
+        slot.set(outer_deadline);
+    }
+    (result, is_restored)
+}
+
+/// Repeats [`wait_once`] while a restore has made it time out.
+pub unsafe fn wait_until<R: Copy>(
+    clock: clockid_t,
+    deadline: *const timespec,
+    wait: impl Fn(*const timespec) -> R,
+    is_timeout: impl Fn(R) -> bool,
+) -> R {
+    loop {
+        // SAFETY: the caller's obligation is the same.
+        let (result, is_restored) = unsafe { wait_once(clock, deadline, &wait) };
+        if !(is_restored && is_timeout(result)) {
+            return result;
+        }
+    }
+}
+
+/// Calls `set` with the kernel's equivalent of a timer's `setting`.
+unsafe fn set_timer(
+    flags: c_int,
+    setting: *const itimerspec,
+    set: impl FnOnce(*const itimerspec) -> c_int,
+) -> c_int {
+    let _section = CriticalSection::enter();
+    // SAFETY: the caller provides null or a valid pointer.
+    match unsafe { setting.as_ref() } {
+        Some(&itimerspec { it_value, it_interval })
+            if flags & libc::TIMER_ABSTIME != 0
+                && is_monotonic(&it_value)
+                && convert_timespec(it_value) != 0 =>
+        {
+            let it_value = convert_to_host(libc::CLOCK_MONOTONIC, it_value);
+            set(&itimerspec { it_value, it_interval })
+        }
+        _ => set(setting),
+    }
+}
+
+interpose! {
+    fn timerfd_settime(timer: c_int, flags: c_int, new: *const itimerspec, old: *mut c_void) -> c_int
+        = |next| set_timer(flags, new, |new| next(timer, flags, new, old));
+
+    fn timer_settime(timer: usize, flags: c_int, new: *const itimerspec, old: *mut c_void) -> c_int,
+        version "GLIBC_2.3.3" = |next| set_timer(flags, new, |new| next(timer, flags, new, old));
+
+    fn pthread_clockjoin_np(
+        thread: usize, result: *mut c_void, clock: clockid_t, deadline: *const timespec,
+    ) -> c_int = |next| {
+        let wait = |deadline| next(thread, result, clock, deadline);
+        wait_until(clock, deadline, wait, |error| error == libc::ETIMEDOUT)
+    };
+
+    fn pthread_rwlock_clockrdlock(lock: usize, clock: clockid_t, deadline: *const timespec) -> c_int
+        = |next| {
+        let wait = |deadline| next(lock, clock, deadline);
+        wait_until(clock, deadline, wait, |error| error == libc::ETIMEDOUT)
+    };
+}
