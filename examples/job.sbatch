@@ -14,7 +14,11 @@
 logs="logs-$SLURM_JOB_ID"
 mkdir -p "$logs"
 
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none --mpi=none --output="$logs/%t-%N.log" \
+# Only Slurm 24.11 and later have this option.
+oom_option=$(srun --help | grep -q -e --oom-kill-step && echo --oom-kill-step=0)
+
+srun --no-kill --kill-on-bad-exit=0 --wait=0 ${oom_option:+"$oom_option"} \
+    --cpu-bind=none --mpi=none --output="$logs/%t-%N.log" \
     respare agent --ranks 8 --ranks-per-node 2 --output-directory ocean-output --continue \
     --events "$logs/events.jsonl" "$@" -- \
     respare-ocean --state-size 256KiB --steps "${STEP_COUNT:-100000}" --output-interval 1000 --restart

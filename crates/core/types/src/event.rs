@@ -37,6 +37,17 @@ pub enum Event {
         pid: u32,
         address: SocketAddr,
     },
+    /// Written by `respare run`, and by each `respare agent`, once the job has claimed its output.
+    JobIdentified {
+        job: String,
+        command: Vec<String>,
+        slurm_job: Option<u32>,
+    },
+    /// Written by each `respare agent`. Under Slurm, `host` is the node's name there.
+    HostIdentified {
+        node: NodeId,
+        host: String,
+    },
     RoleAssigned {
         node: NodeId,
         role: Role,

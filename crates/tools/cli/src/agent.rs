@@ -12,6 +12,9 @@ use anyhow::{Context, ensure};
 use respare_agent::admin::AdminRequest;
 use respare_agent::{AgentExit, Reporter, addresses};
 use respare_net::Secret;
+use respare_slurm::failure_options::find_missing_options;
+use respare_slurm::rendezvous::Rendezvous;
+use respare_slurm::{SlurmStep, launcher, lifetime};
 use respare_staging::{OutputError, StdoutUpdate, get_staged_logs_path, has_job_succeeded};
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::{JobId, NodeId, Rank};
@@ -19,16 +22,15 @@ use rustix::thread::CpuSet;
 
 use crate::binding::{Binding, adopt_allocated_cpus, plan_binding};
 use crate::domains::DomainOptions;
-use crate::events::EventWriter;
+use crate::events::{EventWriter, create_job_record};
 use crate::host::{HostLoad, divide_host, get_host_name};
 use crate::monitor::JobLocation;
 use crate::network::{ListenOptions, resolve_address};
 use crate::options::{JobOptions, NodeSettings};
-use crate::slurm::rendezvous::Rendezvous;
-use crate::slurm::{self, SlurmStep, lifetime};
 use crate::stdin::{Scope, Spool};
 use crate::values::parse_duration_or_zero;
 
+pub const SRUN_SUBCOMMAND: &str = "srun-step";
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -62,18 +64,20 @@ pub struct AgentArguments {
 }
 
 /// How this agent reaches its job, and how the job reaches it.
-struct Contact {
+struct Endpoint {
     secret: Vec<u8>,
     seeds: Vec<SocketAddr>,
     listener: TcpListener,
     address: SocketAddr,
-    /// The step whose agents start the job, if they met through the output directory.
+    /// The step whose agents start the job, if they found each other through the output directory.
     founding_step: Option<SlurmStep>,
 }
 
 /// Writes this node's events to the log, and the published stdout of its ranks to stdout.
 struct DirectReporter {
     events: Mutex<EventWriter>,
+    host_name: String,
+    command: Vec<std::ffi::OsString>,
     output_directory: PathBuf,
     founding_step: Option<SlurmStep>,
     generated_secret: Option<Vec<u8>>,
@@ -106,6 +110,8 @@ impl Reporter for DirectReporter {
     fn report_event(&self, record: EventRecord) {
         if let Event::NodeStarted { node, .. } = record.event {
             let _ = self.node.set(node);
+            let event = Event::HostIdentified { node, host: self.host_name.clone() };
+            self.report_event(EventRecord::create_now(event, None));
         }
         self.has_reported_end
             .fetch_or(matches!(record.event, Event::JobFinished { .. }), Ordering::Relaxed);
@@ -123,7 +129,9 @@ impl Reporter for DirectReporter {
     }
 
     fn report_claim(&self, job: JobId) {
-        let _ = self.job.set(job);
+        if self.job.set(job).is_ok() {
+            self.report_event(create_job_record(job, &self.command));
+        }
         let directory = &self.output_directory;
         if let Some(step) = &self.founding_step {
             warn_on_error(lifetime::record_owner(directory, job, step));
@@ -144,22 +152,33 @@ fn warn_on_error(result: anyhow::Result<()>) {
 pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let options = &arguments.job;
     let layout = options.get_layout();
-    let program = options.validate()?;
+    let mut program = options.validate()?;
     let step = SlurmStep::from_environment(arguments.step_per_node)?;
     let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
     let failure_domain = arguments.domain.find_label(&host_name)?;
     let owns_cpus = step.as_ref().map(|step| adopt_allocated_cpus(step.cpu_count)).transpose()?;
     let load = HostLoad { rank_count: layout.ranks_per_node, member_count: 1, spare_count: 0 };
     let resources = divide_host(options, &load)?;
-    if let Some(step) = step
-        .as_ref()
-        .filter(|step| step.task_index == 0 && (!step.is_one_per_node || step.step_id == 0))
-    {
-        warn_about_step(step.clone(), resources.is_oversubscribed);
+    if resources.is_oversubscribed && step.as_ref().is_some_and(SlurmStep::is_first_task) {
+        print_warning(
+            "this agent may use fewer CPUs than --ranks-per-node; pass --exclusive to sbatch and --cpu-bind=none to srun",
+        );
     }
 
-    let Contact { secret, seeds, listener, address, founding_step } =
-        arguments.make_contact(step.as_ref())?;
+    let Endpoint { secret, seeds, listener, address, founding_step } =
+        arguments.discover_job(step.as_ref())?;
+    if let Some(step) = step.clone().filter(|step| founding_step.is_none() && step.is_first_task())
+    {
+        // These agents share no file through which all of them could refuse to start.
+        std::thread::spawn(move || check_failure_options(&step).as_deref().map(print_warning));
+    }
+    if let Some(srun_options) = options.mpi_launcher.as_deref().and_then(launcher::strip_srun) {
+        let step = step.as_ref().filter(|_| !arguments.join).context(
+            "with --mpi-launcher srun, one srun must start all agents: a step cannot span jobs, so --join is not possible",
+        )?;
+        launcher::record_node_name(&options.output_directory, step, address)?;
+        program.mpi.launcher = Some(format_srun_launcher(&options.output_directory, srun_options)?);
+    }
     // Agents on loopback share their host.
     let owns_cpus = owns_cpus.unwrap_or(!address.ip().is_loopback());
     let rank_cpus = plan_binding(arguments.bind, layout.ranks_per_node as usize, owns_cpus)?;
@@ -170,6 +189,7 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             leaves_if_spare: arguments.join,
             secret: Secret::from_bytes(&secret),
             address,
+            print_diagnostic: crate::print_diagnostic,
         };
         std::thread::spawn(|| warn_on_error(watcher.watch_time_limit()));
     }
@@ -183,6 +203,8 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let reporter = Arc::new(DirectReporter {
         stdin: (!arguments.join).then(|| stdin.clone()),
         events: Mutex::new(EventWriter::open(options.events.as_deref())?),
+        host_name,
+        command: options.command.clone(),
         output_directory: options.output_directory.clone(),
         generated_secret: (founding_step.is_some() && arguments.secret_file.is_none())
             .then(|| secret.clone()),
@@ -229,6 +251,7 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
                 warn_on_error(lifetime::release_orphaned_allocation(
                     &options.output_directory,
                     job,
+                    crate::print_diagnostic,
                 ));
             }
             exit_code
@@ -260,25 +283,29 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// Prints what is wrong with the options of `sbatch` and `srun`, without delaying the start.
-fn warn_about_step(step: SlurmStep, is_oversubscribed: bool) {
-    let print_warning = |warning: &str| crate::print_diagnostic(&format!("WARNING: {warning}"));
-    if is_oversubscribed {
-        print_warning(
-            "this agent may use fewer CPUs than --ranks-per-node; pass --exclusive to sbatch and \
-             --cpu-bind=none to srun",
-        );
-    }
-    std::thread::spawn(move || {
-        let warnings = slurm::failure_options::list_warnings(&step);
-        warn_on_error(
-            warnings.map(|warnings| warnings.iter().for_each(|warning| print_warning(warning))),
-        );
-    });
+/// Returns the shell command that runs `srun` through this executable.
+fn format_srun_launcher(output_directory: &Path, srun_options: &str) -> anyhow::Result<String> {
+    let (executable, directory) =
+        (std::env::current_exe()?, std::path::absolute(output_directory)?);
+    let words =
+        [&executable.to_string_lossy(), SRUN_SUBCOMMAND, &directory.to_string_lossy(), "--"];
+    Ok(shlex::try_join(words)? + srun_options)
+}
+
+fn print_warning(warning: &str) {
+    crate::print_diagnostic(&format!("WARNING: {warning}"));
+}
+
+/// Warns of the options that `sbatch` and `srun` lack, and returns why the job must not start.
+fn check_failure_options(step: &SlurmStep) -> Option<String> {
+    let missing =
+        find_missing_options(step).inspect_err(|error| tracing::warn!("{error:#}")).ok()?;
+    missing.warnings.iter().for_each(|warning| print_warning(warning));
+    (!missing.refusals.is_empty()).then(|| missing.refusals.join("; "))
 }
 
 fn configure_rank(rank: Rank, rank_cpus: &[CpuSet], child: &mut respare_agent::ChildCommand) {
-    for name in slurm::list_step_variables() {
+    for name in respare_slurm::list_step_variables() {
         child.command.env_remove(name);
     }
     child.cpus = (rank.0 as usize).checked_rem(rank_cpus.len()).map(|index| rank_cpus[index]);
@@ -286,7 +313,7 @@ fn configure_rank(rank: Rank, rank_cpus: &[CpuSet], child: &mut respare_agent::C
 }
 
 impl AgentArguments {
-    fn make_contact(&self, step: Option<&SlurmStep>) -> anyhow::Result<Contact> {
+    fn discover_job(&self, step: Option<&SlurmStep>) -> anyhow::Result<Endpoint> {
         let directory = &self.job.output_directory;
         if self.join {
             let seeds = self.wait_for_running_job()?;
@@ -294,7 +321,7 @@ impl AgentArguments {
                 self.secret_file.as_ref().unwrap_or(&crate::get_secret_path(directory)),
             )?;
             let (listener, address) = self.listen.bind_listener(0, || Ok(seeds.clone()))?;
-            return Ok(Contact { secret, seeds, listener, address, founding_step: None });
+            return Ok(Endpoint { secret, seeds, listener, address, founding_step: None });
         }
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         // An unfinished job may be the one that this agent is meant to join.
@@ -306,7 +333,7 @@ impl AgentArguments {
             let step = step.context(
                 "this agent cannot find its job; start it with srun, or pass --seeds and --secret-file, or --join",
             )?;
-            return self.meet_agents(step, secret);
+            return self.discover_step_agents(step, secret);
         };
         let seeds = self.seeds.iter().filter(|seed| !seed.trim().is_empty());
         let seeds: Vec<SocketAddr> =
@@ -314,11 +341,15 @@ impl AgentArguments {
         let first_seed = seeds.first().context("--seeds is empty; give at least one HOST:PORT")?;
         let (listener, address) =
             self.listen.bind_listener(first_seed.port(), || Ok(seeds.clone()))?;
-        Ok(Contact { secret, seeds, listener, address, founding_step: None })
+        Ok(Endpoint { secret, seeds, listener, address, founding_step: None })
     }
 
-    /// Meets the other agents of `step`.
-    fn meet_agents(&self, step: &SlurmStep, secret: Option<Vec<u8>>) -> anyhow::Result<Contact> {
+    /// Agrees on seeds and a secret with the other agents of `step`.
+    fn discover_step_agents(
+        &self,
+        step: &SlurmStep,
+        secret: Option<Vec<u8>>,
+    ) -> anyhow::Result<Endpoint> {
         let (directory, layout) = (&self.job.output_directory, self.job.get_layout());
         let agent_count = step.count_agents()?;
         let required_count = layout.get_member_count() + layout.get_extra_voter_count();
@@ -327,6 +358,8 @@ impl AgentArguments {
             "srun started {agent_count} agents, and this layout needs {required_count} before any spare; ask for \
              more --nodes (`respare plan` says how many), or pass --join to add spares to a running job"
         );
+        let rendezvous = Rendezvous::open(directory, step, agent_count)?;
+        rendezvous.share_refusal(step.is_first_task().then_some(|| check_failure_options(step)))?;
         if self.job.allow_continuation {
             lifetime::release_abandoned_output(directory, step)?;
         }
@@ -337,10 +370,9 @@ impl AgentArguments {
             // The route lookup needs a port, and sends nothing to it.
             Ok(vec![resolve_address("Slurm's NodeAddr", &name, Some(1))?])
         })?;
-        let rendezvous = Rendezvous::open(directory, step, agent_count)?;
         let secret = secret.map_or_else(|| rendezvous.agree_on_secret(), Ok)?;
         let seeds = rendezvous.agree_on_seeds(address, self.job.unrecoverable_timeout)?;
-        Ok(Contact {
+        Ok(Endpoint {
             secret,
             seeds,
             listener,
@@ -354,7 +386,16 @@ impl AgentArguments {
         let directory = &self.job.output_directory;
         let location = JobLocation::new(directory.clone(), self.secret_file.clone());
         let deadline = Instant::now() + self.job.unrecoverable_timeout;
+        let mut reported_cause = String::new();
         while let Err(error) = location.send_request(AdminRequest::Status) {
+            let cause = format!("{error:#}");
+            if reported_cause != cause {
+                let timeout = humantime::format_duration(self.job.unrecoverable_timeout);
+                crate::print_diagnostic(&format!(
+                    "--join waits up to {timeout} for a running job: {cause}"
+                ));
+                reported_cause = cause;
+            }
             if Instant::now() >= deadline {
                 return Err(
                     error.context("--join found no running job within --unrecoverable-timeout")

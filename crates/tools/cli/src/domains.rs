@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
+use respare_slurm::host_list::contains_host;
 
 const SEPARATORS: [char; 6] = [',', ';', ':', '=', '|', '\t'];
 
@@ -33,15 +34,9 @@ impl DomainOptions {
                 .with_context(|| format!("--failure-domain-file {}", path.display()));
         }
         if self.failure_domain_from_slurm {
-            let address = std::env::var("SLURM_TOPOLOGY_ADDR").context(
-                "--failure-domain-from-slurm needs SLURM_TOPOLOGY_ADDR; start the agents with srun",
-            )?;
-            let switch = address.rsplit('.').nth(1).filter(|switch| !switch.is_empty());
-            return switch.map(|switch| Some(normalize_label(switch))).with_context(|| {
-                format!(
-                    "Slurm's topology has no switch above {address:?}; use --failure-domain-file"
-                )
-            });
+            let switch = respare_slurm::find_leaf_switch(host_name)
+                .context("--failure-domain-from-slurm finds no label; use --failure-domain-file")?;
+            return Ok(Some(normalize_label(&switch)));
         }
         // An unset shell variable must not put all nodes into one domain.
         let label = self.failure_domain.as_deref().map(normalize_label);
@@ -55,19 +50,19 @@ fn normalize_label(label: &str) -> String {
     label.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase()
 }
 
-/// Returns whether two names are equal, or one is the other without its DNS domain.
-fn is_same_host(left: &str, right: &str) -> bool {
-    let is_prefix = |short: &str, long: &str| {
-        long.split('.').next().is_some_and(|name| name.eq_ignore_ascii_case(short))
-    };
-    left.eq_ignore_ascii_case(right) || is_prefix(left, right) || is_prefix(right, left)
+/// Returns whether `hosts` includes `name`. One of them can lack its DNS domain.
+fn is_listed_host(hosts: &str, name: &str) -> bool {
+    let remove_domain = |name| str::split(name, '.').next().unwrap_or(name);
+    contains_host(hosts, name)
+        || contains_host(hosts, remove_domain(name))
+        || contains_host(remove_domain(hosts), name)
 }
 
 /// Lines that do not name `host_name`, such as a header, are not interpreted.
 fn find_host_label(text: &str, host_name: &str) -> anyhow::Result<String> {
     let is_delimiter =
         |character: char| character.is_whitespace() || SEPARATORS.contains(&character);
-    let mut found: Option<(usize, String)> = None;
+    let mut first_match: Option<(usize, String)> = None;
     for (line_number, line) in (1..).zip(text.replace("\r\n", "\n").split(['\n', '\r'])) {
         // `#` starts a comment unless it is part of a label, as in `rack #4`.
         let is_comment = |&(index, _): &(usize, &str)| {
@@ -82,8 +77,7 @@ fn find_host_label(text: &str, host_name: &str) -> anyhow::Result<String> {
             !is_in_range && is_delimiter(character)
         });
         let (hosts, label) = line.split_at(host_end.unwrap_or(line.len()));
-        let hosts = hostlist_parser::parse(hosts).unwrap_or_default();
-        if !hosts.iter().any(|host| is_same_host(host, host_name)) {
+        if !is_listed_host(hosts, host_name) {
             continue;
         }
         let label = label.trim_matches(is_delimiter);
@@ -92,15 +86,15 @@ fn find_host_label(text: &str, host_name: &str) -> anyhow::Result<String> {
             "line {line_number} is {line:?}; expected two columns: a host and its label"
         );
         let label = normalize_label(label);
-        let (first_line, first_label) = found.get_or_insert((line_number, label.clone()));
+        let (first_line, first_label) = first_match.get_or_insert((line_number, label.clone()));
         if *first_label != label {
             bail!(
                 "{host_name} is in {first_label:?} on line {first_line} and in {label:?} on line {line_number}"
             );
         }
     }
-    let (_, label) =
-        found.with_context(|| format!("no line starts with this host; add `{host_name} LABEL`"))?;
+    let (_, label) = first_match
+        .with_context(|| format!("no line starts with this host; add `{host_name} LABEL`"))?;
     Ok(label)
 }
 
@@ -115,6 +109,7 @@ mod tests {
             "Our racks\r\n\r\nhost;label\r\nNODE02;Rack  2;\r\n",
             "# racks\r  node02.example.org:\track 2  # new\r",
             "\"node02\",\"rack 2\"\nnode02 = RACK 2",
+            "node[02-99999999999] rack 2",
             "node[01,03] rack 1\nnode[02,04-08] rack 2",
         ] {
             assert_eq!(find_host_label(text, "node02").unwrap(), "rack 2", "{text:?}");

@@ -1,5 +1,6 @@
 //! Writes events to the event log, and the important ones as progress lines to stderr.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use respare_types::JobId;
 use respare_types::event::{Event, EventRecord};
 
 /// Saved epochs are shown at most this often.
@@ -73,6 +75,15 @@ impl EventWriter {
             _ => true,
         }
     }
+}
+
+pub fn create_job_record(job: JobId, command: &[OsString]) -> EventRecord {
+    let event = Event::JobIdentified {
+        job: job.to_string(),
+        command: command.iter().map(|word| word.to_string_lossy().into_owned()).collect(),
+        slurm_job: std::env::var("SLURM_JOB_ID").ok().and_then(|text| text.parse().ok()),
+    };
+    EventRecord::create_now(event, None)
 }
 
 /// Returns whether `event` shows that the initial roles have been announced.

@@ -12,13 +12,13 @@ mod options;
 mod plan;
 mod report;
 mod run;
-mod slurm;
 mod stdin;
 mod table;
 mod values;
 mod verify;
 
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -56,6 +56,8 @@ enum Command {
     LocalAgent,
     #[command(hide = true, name = run::CLEANUP_SUBCOMMAND)]
     Cleanup { ram_directory: std::path::PathBuf },
+    #[command(hide = true, name = agent::SRUN_SUBCOMMAND)]
+    SrunStep { output_directory: std::path::PathBuf, arguments: Vec<std::ffi::OsString> },
     #[command(hide = true, name = respare_process_manager::PMIX_SERVER_SUBCOMMAND)]
     PmixServer,
     #[command(hide = true, name = respare_process_manager::LAUNCHER_PROXY_SUBCOMMAND)]
@@ -101,6 +103,10 @@ fn main() -> ExitCode {
         }
         Command::LocalAgent => run::run_local_agent(),
         Command::Cleanup { ram_directory } => run::clean_up_after_launcher(&ram_directory),
+        Command::SrunStep { output_directory, arguments } => {
+            respare_slurm::launcher::create_srun_command(&output_directory, &arguments)
+                .and_then(|mut srun| Err(srun.exec()).context("cannot run srun"))
+        }
         Command::PmixServer => respare_process_manager::run_pmix_server(),
         Command::MpiProxy { namespace, ranks_per_node } => {
             respare_process_manager::run_launcher_proxy(&namespace, ranks_per_node)

@@ -154,7 +154,7 @@ pub struct Program {
     host_properties: BTreeMap<String, String>,
     pub mpi: MpiSettings,
     /// `None` if only the running program can tell.
-    snapshot: Option<SnapshotKind>,
+    pub snapshot: Option<SnapshotKind>,
 }
 
 fn truncate_digest(digest: blake3::Hash) -> u64 {
@@ -181,6 +181,7 @@ impl JobOptions {
     /// Refuses options with which no job can run, and inspects the program.
     pub fn validate(&self) -> anyhow::Result<Program> {
         self.get_layout().validate()?;
+        self.check_paths()?;
         ensure!(
             self.failure_timeout >= MINIMUM_FAILURE_TIMEOUT,
             "--failure-timeout is {:?}; it must be at least {MINIMUM_FAILURE_TIMEOUT:?}",
@@ -203,6 +204,26 @@ impl JobOptions {
         host_properties.insert("architecture".into(), std::env::consts::ARCH.into());
         let digest = truncate_digest(blake3::hash(&binary));
         Ok(Program { path: std::path::absolute(path)?, digest, host_properties, mpi, snapshot })
+    }
+
+    /// Agents exchange and record these paths as text.
+    fn check_paths(&self) -> anyhow::Result<()> {
+        let current_directory =
+            std::env::current_dir().context("cannot find the current directory")?;
+        let program = PathBuf::from(&self.command[0]);
+        let paths = [
+            ("the current directory", &current_directory),
+            ("the program", &program),
+            ("--output-directory", &self.output_directory),
+            ("--ram-directory", &self.ram_directory),
+        ];
+        let events = self.events.iter().map(|path| ("--events", path));
+        let unprotected =
+            self.unprotected_directory.iter().map(|path| ("--unprotected-directory", path));
+        for (name, path) in paths.into_iter().chain(events).chain(unprotected) {
+            ensure!(path.to_str().is_some(), "{name} {path:?} is not valid UTF-8; rename it");
+        }
+        Ok(())
     }
 
     fn select_snapshot(

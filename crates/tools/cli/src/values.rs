@@ -9,12 +9,25 @@ use respare_protocol::CheckpointInterval;
 /// Keeps every multiple of a duration representable.
 const MAXIMUM_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
-pub fn parse_duration_or_zero(text: &str) -> anyhow::Result<Duration> {
-    // Slurm's forms, `HH:MM:SS` and `DAYS-HH:MM:SS`, are accepted too.
-    let text = match text.trim().split(':').collect::<Vec<_>>()[..] {
-        [hours, minutes, seconds] => format!("{}h {minutes}m {seconds}s", hours.replace('-', "d ")),
-        _ => text.trim().to_lowercase(),
+/// Adds the units to Slurm's `M:S`, `H:M:S`, `D-H`, `D-H:M` and `D-H:M:S`.
+fn convert_slurm_time(text: &str) -> Option<String> {
+    let numbers: Vec<_> = text.splitn(2, '-').flat_map(|part| part.split(':')).collect();
+    let has_days = text.split(':').next()?.contains('-');
+    let units = match (has_days, numbers.len()) {
+        (true, 2..=4) => "dhms",
+        (false, 3) if !text.contains('-') => "hms",
+        (false, 2) => "ms",
+        _ => return None,
     };
+    let is_number = |text: &&str| {
+        text.starts_with(|first: char| first.is_ascii_digit()) && text.parse::<f64>().is_ok()
+    };
+    let terms = numbers.iter().zip(units.chars()).map(|(number, unit)| format!("{number}{unit} "));
+    numbers.iter().all(is_number).then(|| terms.collect())
+}
+
+pub fn parse_duration_or_zero(text: &str) -> anyhow::Result<Duration> {
+    let text = convert_slurm_time(text.trim()).unwrap_or_else(|| text.trim().to_lowercase());
     let duration = humantime::parse_duration(&text).map_err(|error| {
         anyhow::anyhow!("{error}; write a duration as `500ms`, `90m` or `01:30:00`")
     })?;
@@ -39,7 +52,13 @@ pub fn parse_interval(text: &str) -> anyhow::Result<CheckpointInterval> {
     }
 }
 
+/// `K`, `M`, `G` and `T` alone are powers of 1,024, as in Slurm. `GB` is 10^9 bytes.
 pub fn parse_size(text: &str) -> anyhow::Result<u64> {
+    let is_prefix_only = text.trim_end().to_lowercase().ends_with(['k', 'm', 'g', 't', 'p']);
+    parse_si_size(&format!("{}{}", text.trim_end(), if is_prefix_only { "iB" } else { "" }))
+}
+
+fn parse_si_size(text: &str) -> anyhow::Result<u64> {
     let size: ByteSize = text.trim().parse().map_err(anyhow::Error::msg)?;
     ensure!(size.as_u64() > 0, "the size must be positive");
     Ok(size.as_u64())
@@ -57,7 +76,7 @@ pub fn parse_rate(text: &str) -> anyhow::Result<u64> {
     let rate = match strip_suffix(&amount, "bit")
         .or_else(|| amount.strip_suffix('b').map(str::to_owned))
     {
-        Some(bits) => parse_size(&bits)? / 8,
+        Some(bits) => parse_si_size(&bits)? / 8,
         None if amount.ends_with('B') => parse_size(&amount)?,
         None => bail!("write the unit in bits, as in `100Gb/s`, or in bytes, as in `12.5GB/s`"),
     };
@@ -84,7 +103,14 @@ mod tests {
         );
         assert_eq!(parse_interval("Never").unwrap(), CheckpointInterval::Never);
         assert_eq!(parse_duration("2-12:00:05").unwrap(), Duration::from_secs(60 * 3600 + 5));
-        assert!(parse_duration("10:00").is_err() && parse_duration("-1:00:00").is_err());
+        for (text, minutes) in [("2-12", 3600), ("2-12:30", 3630), ("90:00", 90), ("01:30:00", 90)]
+        {
+            assert_eq!(parse_duration(text).unwrap(), Duration::from_secs(60 * minutes), "{text}");
+        }
+        for text in ["-1:00:00", "1:2:3:4", "1:2-3", "2-", "1-2-3"] {
+            assert!(parse_duration(text).is_err(), "{text}");
+        }
+        assert_eq!((parse_size("2G").unwrap(), parse_size("512 m").unwrap()), (2 << 30, 512 << 20));
         assert!(parse_duration("0s").is_err() && parse_duration("5").is_err());
     }
 }

@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args};
 use respare_job_control::JobCommand;
 use respare_supervisor::SupervisorConfig;
+use respare_types::ranks::SnapshotKind;
 use respare_types::{JobId, Layout, NodeId};
 use respare_verify::{Filter, Report, RunError, Settings, kills, stepping};
 
@@ -110,8 +111,19 @@ fn create_report(
         &directory,
         settings,
     );
-    if arguments.method == Method::Kill {
-        return runner.verify_program(false);
+    let uses_kills = match (arguments.method, program.snapshot) {
+        (Method::Kill, _) | (Method::Auto, Some(SnapshotKind::Image)) => true,
+        (Method::Step, _) | (Method::Auto, Some(SnapshotKind::Regions)) => false,
+        (Method::Auto, None) => runner.probe_snapshot_kind()? != Some(SnapshotKind::Regions),
+    };
+    if uses_kills {
+        return runner.verify_program();
+    }
+    if program.snapshot == Some(SnapshotKind::Image) {
+        return Err(anyhow!(
+            "--method step cannot compare images; use --method kill or --snapshot regions"
+        )
+        .into());
     }
     let ram_directory = options.create_ram_directory()?;
     let ram_path = ram_directory.path().canonicalize()?;
@@ -193,7 +205,7 @@ fn create_supervisor_config(
         step_timeout: options.step_timeout,
         memory_budget_bytes: resources.memory_budget_bytes,
         checkpoint_mode: None,
-        snapshot: Some(Default::default()),
+        snapshot: Some(SnapshotKind::Regions),
         is_single_stepping: true,
         rank_niceness: 0,
         is_oversubscribed: resources.is_oversubscribed,

@@ -48,6 +48,16 @@ fn survives_all_failures_and_leaves_only_the_requested_picture() {
 }
 
 #[test]
+fn checks_the_picture_path_before_any_run() {
+    let installation = install_binaries(&["respare", "respare-ocean"]);
+    for path in ["absent/picture.png", "."] {
+        let (output, _) = run_demo(installation.path(), &["--picture", path]);
+        assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("--picture {path}")));
+    }
+}
+
+#[test]
 fn names_the_missing_model() {
     let installation = install_binaries(&["respare"]);
     let (output, _) = run_demo(installation.path(), &[]);

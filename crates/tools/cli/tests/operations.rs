@@ -234,3 +234,63 @@ fn report_accounts_for_the_time_and_escapes_text() {
     std::fs::write(&file, "digest 0123\n").unwrap();
     expect_refusal("report --output -", Some(file.path()), "not a respare event log");
 }
+
+#[test]
+fn report_names_the_job_its_failed_hosts_and_its_final_protection() {
+    let mut job = start_until_saved(&create_ocean_command(u64::MAX / 2).with_option("--spares", 0));
+    let node = job.get_cluster().list_workers(0)[1];
+    job.signal_node(node, Signal::KILL).unwrap();
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. })).unwrap();
+    let log = std::fs::read(job.get_directory().join("events.jsonl")).unwrap();
+    // A record that a crash has torn, with another host's record behind it on the same line.
+    let torn_line = format!(
+        r#"{{"event":"epoch_sa{{"event":"host_identified","node":{node},"host":"n<7>","time":1e9}}"#
+    );
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, [torn_line.as_bytes(), b"\n\0\xff\n", &log].concat()).unwrap();
+    let page = read_stdout("report --output -", Some(file.path()));
+    for expected in [
+        "<h1>respare-ocean not finished",
+        "--state-size 256KiB",
+        "Hosts of lost nodes: n&lt;7&gt;",
+        "At the end, stripe 0 had reduced protection",
+        "this page omits: ",
+        "<dt>Failures</dt><dd>1</dd>",
+    ] {
+        assert!(page.contains(expected), "{expected}: {page}");
+    }
+}
+
+#[test]
+fn path_that_is_not_utf8_is_named() {
+    use std::os::unix::ffi::OsStrExt;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join(std::ffi::OsStr::from_bytes(b"caf\xe9"));
+    std::fs::create_dir(&path).unwrap();
+    for (option, expected) in
+        [(Some("--output-directory"), "--output-directory"), (None, "the current directory")]
+    {
+        let mut command = Command::new(get_binary("respare"));
+        command.args(["run", "--ranks", "1"]);
+        match option {
+            Some(option) => command.arg(option).arg(&path),
+            None => command.current_dir(&path),
+        };
+        let stderr = String::from_utf8(command.arg("true").output().unwrap().stderr).unwrap();
+        assert!(
+            stderr.contains(expected) && stderr.contains("caf\\xE9\" is not valid UTF-8"),
+            "{stderr}"
+        );
+    }
+}
+
+#[test]
+fn join_says_what_it_waits_for() {
+    let arguments =
+        "agent --join --ranks 1 --unrecoverable-timeout 1s --output-directory absent -- true";
+    expect_refusal(
+        arguments,
+        None,
+        "--join waits up to 1s for a running job: no job has started in absent",
+    );
+}

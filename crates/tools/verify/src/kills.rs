@@ -8,6 +8,7 @@ use anyhow::Context;
 use respare_job_control::{Event, EventRecord, Job, JobCommand, JobResult, Role, Signal};
 use respare_types::Step;
 use respare_types::event::Outcome;
+use respare_types::ranks::SnapshotKind;
 
 use crate::compare::{Comparison, compare_outputs};
 use crate::report::{Problem, Report};
@@ -41,16 +42,15 @@ impl<'a> Runner<'a> {
         Self { command, directory, settings, run_count: 0 }
     }
 
-    /// Starts the program, ends it at its first saved epoch, and returns that event.
-    pub fn probe_first_epoch(&self) -> anyhow::Result<Option<Event>> {
+    /// Starts the program and ends it at its first saved epoch. Returns `None` if it exits before.
+    pub fn probe_snapshot_kind(&self) -> anyhow::Result<Option<SnapshotKind>> {
         (self.settings.report_progress)("starting the program to find its kind of snapshot");
-        let is_saved = |event: &Event| matches!(event, Event::EpochSaved { .. });
-        let record = self.command.start()?.wait_for_event(Duration::MAX, is_saved);
-        Ok(record.ok().map(|record| record.event))
+        let mut job = self.command.start()?;
+        let record = job.wait_for_event(Duration::MAX, |event| get_snapshot_kind(event).is_some());
+        Ok(record.ok().and_then(|record| get_snapshot_kind(&record.event)))
     }
 
-    /// `saves_images` selects the advice for a difference.
-    pub fn verify_program(mut self, saves_images: bool) -> Result<Report, RunError> {
+    pub fn verify_program(mut self) -> Result<Report, RunError> {
         let Settings { restore_count, filter, .. } = self.settings;
         let plain = self.run_without_kills("plain", None)?;
         let run_time = plain.result.measure_run_time();
@@ -92,6 +92,10 @@ impl<'a> Runner<'a> {
                 comparison = compare(&restored, &repetitions)?;
             }
         }
+        let saves_images = restored
+            .result
+            .count_events(|event| get_snapshot_kind(event) == Some(SnapshotKind::Image))
+            > 0;
         let problem =
             if saves_images { Problem::WrongImageRestore } else { Problem::IncompleteState };
         report.add_differences(problem, &comparison);
@@ -135,6 +139,13 @@ impl<'a> Runner<'a> {
         fs::write(output_directory.with_extension("stderr"), &result.stderr)
             .with_context(|| format!("cannot write to {}", self.directory.display()))?;
         Ok(Run { output_directory, result })
+    }
+}
+
+fn get_snapshot_kind(event: &Event) -> Option<SnapshotKind> {
+    match *event {
+        Event::EpochSaved { snapshot, .. } => Some(snapshot),
+        _ => None,
     }
 }
 

@@ -88,6 +88,10 @@ fn start_launcher(context: &GenerationContext, launcher: &str) -> io::Result<Lau
         .env("RESPARE_RANK_COUNT", context.layout.rank_count.to_string())
         .env("RESPARE_RANKS_PER_NODE", ranks_per_node.to_string())
         .env("RESPARE_HOSTS", hosts.join(","))
+        .env(
+            "RESPARE_WORKERS",
+            Vec::from_iter(workers.iter().map(|peer| peer.address.to_string())).join(","),
+        )
         .env("RESPARE_HOST_FILE", host_file)
         .stdin(Stdio::null())
         .stdout(io::stderr());

@@ -2,7 +2,7 @@
 
 mod observer;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use respare_job_control::{Cluster, JobCommand, JobResult, NodeId, list_published_files};
+use tempfile::NamedTempFile;
 
 use self::observer::Observer;
 
@@ -79,7 +80,17 @@ pub fn run_demo(arguments: &DemoArguments) -> ExitCode {
     )
 }
 
+/// Returns a temporary file beside `path`, so that an unusable path is found before the runs.
+fn create_picture_file(path: &Path) -> Result<NamedTempFile> {
+    let is_directory = path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/");
+    ensure!(!is_directory, "--picture {} is a directory; give a file name", path.display());
+    let directory = std::path::absolute(path)?.with_file_name("");
+    NamedTempFile::new_in(directory)
+        .with_context(|| format!("cannot write --picture {}", path.display()))
+}
+
 fn run_and_compare(arguments: &DemoArguments) -> Result<()> {
+    let picture = arguments.picture.as_deref().map(create_picture_file).transpose()?;
     let demo = Demo::new()?;
     println!(
         "Ocean model on this host: {WORKER_COUNT} workers with {STATE_SIZE} of state each, \
@@ -91,8 +102,9 @@ fn run_and_compare(arguments: &DemoArguments) -> Result<()> {
         (step_count, reference) = demo.run_reference(step_count)?;
         if let Some(result) = demo.run_protected(step_count, reference.measure_run_time())? {
             compare_results(&reference, &result)?;
-            if let Some(path) = &arguments.picture {
-                std::fs::copy(result.output_directory.join(PICTURE_NAME), path)
+            if let Some((file, path)) = picture.zip(arguments.picture.as_ref()) {
+                std::fs::copy(result.output_directory.join(PICTURE_NAME), file.path())
+                    .and_then(|_| Ok(file.persist(path)?))
                     .with_context(|| format!("cannot write the picture to {}", path.display()))?;
                 println!("The picture of the flow is in {}.", path.display());
             }

@@ -1,6 +1,7 @@
 //! The commands for a running job: `status`, `metrics`, `drain` and `stop`.
 
 mod connection;
+mod metrics;
 mod status;
 
 use std::io::IsTerminal;
@@ -14,7 +15,8 @@ use respare_types::NodeId;
 
 pub use connection::JobLocation;
 use connection::JobView;
-use status::{Status, format_metrics};
+use metrics::format_metrics;
+use status::Status;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -92,7 +94,7 @@ pub fn serve_metrics(arguments: &MetricsArguments) -> anyhow::Result<ExitCode> {
         .map_err(|error| anyhow!("cannot listen on {address}: {error}"))?;
     crate::print_diagnostic(&format!("serving metrics on http://{}/metrics", server.server_addr()));
     let content_type: tiny_http::Header =
-        "Content-Type: text/plain; version=0.0.4".parse().expect("the header is valid");
+        format!("Content-Type: {}", metrics::CONTENT_TYPE).parse().expect("the header is valid");
     for request in server.incoming_requests() {
         let text = format_metrics(fetch_status(&arguments.location).ok().as_ref());
         // The scraper may have timed out.

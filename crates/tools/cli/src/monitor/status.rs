@@ -1,6 +1,5 @@
-//! The public summary of a job's state, as JSON, as a table and as Prometheus metrics.
+//! The public summary of a job's state, as JSON and as a table.
 
-use std::fmt::Write;
 use std::net::SocketAddr;
 
 use bytesize::ByteSize;
@@ -15,49 +14,49 @@ use crate::table::{format_seconds, format_table};
 
 #[derive(Serialize)]
 pub struct Status {
-    job: String,
-    phase: &'static str,
-    generation: Generation,
-    coordinator: Option<NodeId>,
-    saved: Option<SavedStatus>,
-    saved_epoch_count: u64,
-    rollback_count: u32,
-    fenced_node_count: usize,
-    spare_count: usize,
-    interval_seconds: Option<f64>,
-    stripes: Vec<StripeStatus>,
-    nodes: Vec<NodeStatus>,
+    pub job: String,
+    pub phase: &'static str,
+    pub generation: Generation,
+    pub coordinator: Option<NodeId>,
+    pub saved: Option<SavedStatus>,
+    pub saved_epoch_count: u64,
+    pub rollback_count: u32,
+    pub fenced_node_count: usize,
+    pub spare_count: usize,
+    pub interval_seconds: Option<f64>,
+    pub stripes: Vec<StripeStatus>,
+    pub nodes: Vec<NodeStatus>,
 }
 
 #[derive(Serialize)]
-struct SavedStatus {
-    epoch: Epoch,
-    step: Step,
-    mode: CheckpointMode,
-    state_bytes: u64,
-    stall_seconds: f64,
-    save_seconds: f64,
+pub struct SavedStatus {
+    pub epoch: Epoch,
+    pub step: Step,
+    pub mode: CheckpointMode,
+    pub state_bytes: u64,
+    pub stall_seconds: f64,
+    pub save_seconds: f64,
 }
 
 #[derive(Serialize)]
-struct StripeStatus {
-    stripe: usize,
-    worker_count: u32,
+pub struct StripeStatus {
+    pub stripe: usize,
+    pub worker_count: u32,
     /// The further failures that the stripe survives now.
-    tolerated_failure_count: usize,
-    is_rebuilding: bool,
+    pub tolerated_failure_count: usize,
+    pub is_rebuilding: bool,
 }
 
 #[derive(Serialize)]
-struct NodeStatus {
-    node: NodeId,
-    role: Role,
-    stripe: Option<u32>,
-    ranks: Vec<u32>,
-    address: SocketAddr,
-    failure_domain: Option<String>,
-    is_voter: bool,
-    is_draining: bool,
+pub struct NodeStatus {
+    pub node: NodeId,
+    pub role: Role,
+    pub stripe: Option<u32>,
+    pub ranks: Vec<u32>,
+    pub address: SocketAddr,
+    pub failure_domain: Option<String>,
+    pub is_voter: bool,
+    pub is_draining: bool,
 }
 
 impl Status {
@@ -179,76 +178,4 @@ impl Status {
         let header = ["Node", "Role", "Stripe", "Ranks", "Address", "Domain", "Notes"];
         format!("{}\n\n{}", format_table(&[], summary), format_table(&header, nodes))
     }
-}
-
-/// Returns the Prometheus text format. Without a `status` it holds only `respare_up 0`.
-pub fn format_metrics(status: Option<&Status>) -> String {
-    let mut text = String::new();
-    let mut add_metric = |name: &str, help: &str, samples: &[(String, f64)]| {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        let lines =
-            samples.iter().map(|(labels, value)| format!("respare_{name}{labels} {value}\n"));
-        let lines: String = lines.collect();
-        write!(text, "# HELP respare_{name} {help}\n# TYPE respare_{name} {kind}\n{lines}")
-            .expect("a string grows");
-    };
-    let get_sample = |value: Option<f64>| Vec::from_iter(value.map(|value| (String::new(), value)));
-    add_metric(
-        "up",
-        "Whether an agent of the job answers.",
-        &get_sample(Some(status.is_some().into())),
-    );
-    let Some(status) = status else { return text };
-    let saved = status.saved.as_ref();
-    for (name, help, value) in [
-        (
-            "recovering",
-            "Whether a recovery is in progress.",
-            Some((status.phase == "recovering").into()),
-        ),
-        ("generation", "The timeline number.", Some(status.generation.0 as f64)),
-        ("saved_epochs_total", "Epochs saved.", Some(status.saved_epoch_count as f64)),
-        ("rollbacks_total", "Rollbacks after a failure.", Some(status.rollback_count.into())),
-        (
-            "fenced_nodes_total",
-            "Incarnations fenced or drained.",
-            Some(status.fenced_node_count as f64),
-        ),
-        ("available_spares", "Spares that can be assigned.", Some(status.spare_count as f64)),
-        (
-            "checkpoint_interval_seconds",
-            "The time from a commit to the next epoch.",
-            status.interval_seconds,
-        ),
-        ("saved_step", "The step of the saved epoch.", saved.map(|saved| saved.step.0 as f64)),
-        (
-            "state_bytes",
-            "The protected state of all ranks.",
-            saved.map(|saved| saved.state_bytes as f64),
-        ),
-        ("stall_seconds", "The stall of the saved epoch.", saved.map(|saved| saved.stall_seconds)),
-        (
-            "save_seconds",
-            "The save time of the saved epoch.",
-            saved.map(|saved| saved.save_seconds),
-        ),
-    ] {
-        add_metric(name, help, &get_sample(value));
-    }
-    let stripes = status.stripes.iter().map(|stripe| {
-        (format!("{{stripe=\"{}\"}}", stripe.stripe), stripe.tolerated_failure_count as f64)
-    });
-    add_metric(
-        "tolerated_failures",
-        "The further failures that a stripe survives.",
-        &Vec::from_iter(stripes),
-    );
-    let roles = [Role::Worker, Role::Parity, Role::Spare, Role::Voter].map(|role| {
-        (
-            format!("{{role=\"{role}\"}}"),
-            status.nodes.iter().filter(|node| node.role == role).count() as f64,
-        )
-    });
-    add_metric("nodes", "Nodes by role.", &roles);
-    text
 }

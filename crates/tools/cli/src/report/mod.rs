@@ -26,14 +26,16 @@ pub struct ReportArguments {
 
 pub fn write_report(arguments: &ReportArguments) -> anyhow::Result<ExitCode> {
     let paths: Vec<&PathBuf> = arguments.files.iter().chain(&arguments.events).collect();
-    let mut records = Vec::new();
+    let (mut records, mut skipped_count) = (Vec::new(), 0);
     for path in &paths {
         ensure!(
             !is_same_file(path, &arguments.output),
             "--output would overwrite the event log {}",
             path.display()
         );
-        records.append(&mut read_events(path)?);
+        let (file_records, file_skipped_count) = read_events(path)?;
+        records.extend(file_records);
+        skipped_count += file_skipped_count;
     }
     ensure!(!records.is_empty(), "{} holds no events", paths[0].display());
     // Sequence numbers repeat from job to job, so the events of two cannot be told apart.
@@ -59,7 +61,7 @@ pub fn write_report(arguments: &ReportArguments) -> anyhow::Result<ExitCode> {
     });
 
     let timeline = timeline::Timeline::from_records(&records);
-    let page = page::render_page(&timeline).into_string();
+    let page = page::render_page(&timeline, skipped_count).into_string();
     if arguments.output == Path::new("-") {
         return crate::print_result(&page);
     }
@@ -74,25 +76,39 @@ fn is_same_file(first: &Path, second: &Path) -> bool {
         .is_ok_and(|first| second.canonicalize().is_ok_and(|second| first == second))
 }
 
-fn read_events(path: &Path) -> anyhow::Result<Vec<EventRecord>> {
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut records = Vec::new();
-    for record in
-        serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}')).into_iter()
-    {
-        match record {
-            Ok(record) => records.push(record),
-            // The job is still writing, or was killed within a line.
-            Err(error) if error.is_eof() => crate::print_diagnostic(&format!(
-                "ignoring the incomplete last line of {}",
-                path.display()
-            )),
-            Err(error) => {
-                return Err(error)
-                    .with_context(|| format!("{} is not a respare event log", path.display()));
+/// Returns the records, and the count of the others: torn by a crash or by two hosts that appended
+/// at once, or written by a later version.
+fn read_events(path: &Path) -> anyhow::Result<(Vec<EventRecord>, usize)> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
+    let (mut records, mut skipped_count, mut first_error) = (Vec::new(), 0, None);
+    let mut rest = text.trim_start();
+    while let Some(first) = rest.chars().next() {
+        let mut stream = serde_json::Deserializer::from_str(rest).into_iter();
+        let length = match stream.next().expect("the text starts with no blank") {
+            Ok(record) => {
+                records.push(record);
+                stream.byte_offset()
             }
-        }
+            Err(error) => {
+                skipped_count += 1;
+                first_error.get_or_insert_with(|| {
+                    (text[..text.len() - rest.len()].matches('\n').count() + 1, error)
+                });
+                // Records have no nested objects, so the next one starts at a brace.
+                rest[first.len_utf8()..]
+                    .find('{')
+                    .map_or(rest.len(), |offset| offset + first.len_utf8())
+            }
+        };
+        rest = rest[length..].trim_start();
     }
-    Ok(records)
+    if let Some((line, error)) = first_error {
+        ensure!(!records.is_empty(), "{} is not a respare event log: {error}", path.display());
+        crate::print_diagnostic(&format!(
+            "ignoring {skipped_count} unreadable records of {}, the first on line {line}",
+            path.display()
+        ));
+    }
+    Ok((records, skipped_count))
 }

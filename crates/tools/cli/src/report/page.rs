@@ -25,7 +25,9 @@ fn describe_activity(activity: Activity) -> (&'static str, &'static str) {
     }
 }
 
-pub fn render_page(timeline: &Timeline) -> Markup {
+pub fn render_page(timeline: &Timeline, skipped_record_count: usize) -> Markup {
+    let program =
+        timeline.command.first().map_or("Job", |path| path.rsplit('/').next().unwrap_or(path));
     let status = timeline
         .outcome
         .as_ref()
@@ -39,12 +41,24 @@ pub fn render_page(timeline: &Timeline) -> Markup {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { "respare report: " (status) }
+                title { "respare report: " (program) " " (status) }
                 style { (PreEscaped(include_str!("page.css"))) }
             }
             body {
-                h1 { "Job " (status) }
-                p { "Started " (humantime::format_rfc3339_seconds(start)) }
+                h1 { (program) " " (status) }
+                p {
+                    @if let Some(name) = &timeline.job_name { code { (timeline.command.join(" ")) } br; "Job " (name) ". " }
+                    "Started " (humantime::format_rfc3339_seconds(start)) "."
+                    @if !timeline.failed_hosts.is_empty() {
+                        br; "Hosts of lost nodes: " (Vec::from_iter(timeline.failed_hosts.iter().cloned()).join(", "))
+                    }
+                }
+                @for (stripe, reason) in &timeline.reduced_stripes {
+                    p.warning { "At the end, stripe " (stripe) " had reduced protection: " (reason) }
+                }
+                @if skipped_record_count > 0 {
+                    p.warning { "Unreadable records of the log, which this page omits: " (skipped_record_count) }
+                }
                 @if let Some((_, message)) = timeline.outcome.as_ref().filter(|(_, message)| !message.is_empty()) {
                     p.error { (message) }
                 }
@@ -62,6 +76,9 @@ pub fn render_page(timeline: &Timeline) -> Markup {
                         @let (class, name) = describe_activity(activity);
                         span class=(class) { (name) }
                     }
+                    span.checkpoint { "Checkpoint" }
+                    span.failure { "Failure" }
+                    span.degraded { "Reduced protection" }
                 }
                 h2 { "Where the time went" }
                 (render_breakdown(timeline))
@@ -162,11 +179,11 @@ fn render_chart(timeline: &Timeline) -> Markup {
                 (render_bar(1, "checkpoint", span.start, span.end, &description))
             }
             @for (time, description) in &timeline.failures {
-                (render_bar(2, "recovery", *time, *time, description))
+                (render_bar(2, "failure", *time, *time, description))
             }
             @for span in &timeline.degraded_stripes {
                 @let description = format!("stripe {} lacks redundancy for {}", span.value, format_seconds(span.end - span.start));
-                (render_bar(3, "lost", span.start, span.end, &description))
+                (render_bar(3, "degraded", span.start, span.end, &description))
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use respare_types::event::{Event, EventRecord, JobStatus};
+use respare_types::event::{Event, EventRecord, JobStatus, Role};
 use respare_types::{NodeId, Step};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,13 @@ pub struct SavedEpoch {
 pub struct Timeline {
     pub start_unix_seconds: f64,
     pub duration: f64,
+    /// The job's identifier, with that of Slurm. The logs of version 0.1 have none.
+    pub job_name: Option<String>,
+    pub command: Vec<String>,
+    /// The names, or else the addresses, of the hosts of lost nodes.
+    pub failed_hosts: BTreeSet<String>,
+    /// Each stripe that lacks its full protection at the last event, with the reason.
+    pub reduced_stripes: BTreeMap<u32, String>,
     pub outcome: Option<(JobStatus, String)>,
     /// Why agents stopped on their own, except those without which the job has continued.
     pub stopped_agents: BTreeMap<NodeId, String>,
@@ -48,6 +55,20 @@ pub struct Timeline {
     pub incidents: Vec<(f64, String)>,
 }
 
+fn list_hosts(records: &[EventRecord]) -> BTreeMap<NodeId, String> {
+    let mut hosts = BTreeMap::new();
+    for record in records {
+        match &record.event {
+            Event::NodeStarted { node, address, .. } => {
+                _ = hosts.entry(*node).or_insert(address.ip().to_string())
+            }
+            Event::HostIdentified { node, host } => _ = hosts.insert(*node, host.clone()),
+            _ => {}
+        }
+    }
+    hosts
+}
+
 impl Timeline {
     /// `records` is sorted by time and not empty.
     pub fn from_records(records: &[EventRecord]) -> Self {
@@ -55,15 +76,42 @@ impl Timeline {
         let duration = records[records.len() - 1].time - start_unix_seconds;
         let mut timeline = Self { start_unix_seconds, duration, ..Self::default() };
         timeline.begin_activity(Activity::Startup, 0.0);
+        let hosts = list_hosts(records);
         let mut node_stripes = BTreeMap::new();
         let mut fenced_nodes = BTreeSet::new();
         let mut degraded_since = BTreeMap::new();
         let mut has_started = false;
         for EventRecord { event, time, .. } in records {
             let time = time - start_unix_seconds;
-            let description = crate::events::describe_event(event);
+            let mut description = crate::events::describe_event(event);
+            if let Event::NodeFenced { node, reason } = event
+                && let Some(host) = hosts.get(node)
+            {
+                description = Some(format!("node {node} on {host} is fenced: {reason}"));
+                timeline.failed_hosts.extend((reason != "drained").then(|| host.clone()));
+            }
             let mut failed_stripe = None;
             match *event {
+                Event::JobIdentified { ref job, ref command, slurm_job }
+                    if timeline.job_name.is_none() =>
+                {
+                    timeline.job_name =
+                        Some(slurm_job.map_or(job.clone(), |id| format!("{job} (Slurm job {id})")));
+                    timeline.command.clone_from(command);
+                }
+                Event::ProtectionReduced { stripe, ref reason } => {
+                    _ = timeline.reduced_stripes.insert(stripe, reason.clone())
+                }
+                // The coordinator reports a reduction again if it outlasts the new member.
+                Event::RoleAssigned {
+                    node,
+                    role: Role::Worker | Role::Parity,
+                    stripe: Some(stripe),
+                    ..
+                } => {
+                    fenced_nodes.remove(&node);
+                    timeline.reduced_stripes.remove(&stripe);
+                }
                 Event::NodeFenced { node, .. } => _ = fenced_nodes.insert(node),
                 Event::RoleAssigned { node, .. } => _ = fenced_nodes.remove(&node),
                 Event::AgentStopped { node, ref message, .. } => {
@@ -115,6 +163,12 @@ impl Timeline {
             timeline.incidents.extend(description.filter(|_| has_started).map(|text| (time, text)));
         }
         timeline.stopped_agents.retain(|node, _| !fenced_nodes.contains(node));
+        for &stripe in degraded_since.keys() {
+            timeline
+                .reduced_stripes
+                .entry(stripe)
+                .or_insert_with(|| "a lost shard was not rebuilt".to_owned());
+        }
         let still_degraded =
             degraded_since.into_iter().map(|(value, start)| Span { start, end: duration, value });
         timeline.degraded_stripes.extend(still_degraded);

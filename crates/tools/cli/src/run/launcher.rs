@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::local_agent::{AgentMessage, Assignment, LOCAL_AGENT_SUBCOMMAND};
 use super::{Cleanup, RunArguments};
-use crate::events::EventWriter;
+use crate::events::{EventWriter, create_job_record};
 use crate::host::{HostLoad, divide_host};
 use crate::options::{NodeSettings, Program};
 use crate::stdin::{Scope, Spool};
@@ -176,13 +176,13 @@ impl<'a> Launcher<'a> {
                 () = sleep_until(exit_deadline.unwrap_or_else(Instant::now)), if exit_deadline.is_some() => return Ok(None),
             }
             // A suspended job waits, unless its running agents have all given up.
-            let has_verdict = self.outcome.is_some()
+            let has_outcome = self.outcome.is_some()
                 || self.fallback_outcome.is_some()
                 || self.is_job_unreachable;
             if self
                 .agents
                 .values()
-                .all(|agent| agent.is_stopped && (has_verdict || self.is_fenced(agent.node)))
+                .all(|agent| agent.is_stopped && (has_outcome || self.is_fenced(agent.node)))
                 || self.outcome == Some(Outcome::Succeeded)
             {
                 return Ok(None);
@@ -294,6 +294,7 @@ impl<'a> Launcher<'a> {
             // The printer stops early if stdout is closed.
             AgentMessage::Stdout(update) => drop(self.stdout.send(update)),
             AgentMessage::Claimed(job) if self.job.replace(job).is_none() => {
+                self.events.write_event(&create_job_record(job, &self.arguments.job.command));
                 self.write_join_files()?
             }
             AgentMessage::Exit(AgentExit::JobEnded(outcome)) => self.outcome = Some(outcome),
@@ -348,9 +349,10 @@ impl<'a> Launcher<'a> {
             self.cleanup.record_group(pid, false);
         }
         loop {
-            let children = std::fs::read_to_string("/proc/thread-self/children")?;
-            let children =
-                children.split_whitespace().filter_map(|word| Pid::from_raw(word.parse().ok()?));
+            let thread =
+                procfs::process::Process::myself().and_then(|process| process.task_main_thread());
+            let children = thread.and_then(|thread| thread.children()).map_err(io::Error::other)?;
+            let children = children.into_iter().filter_map(|pid| Pid::from_raw(pid as i32));
             let children: Vec<Pid> =
                 children.filter(|&child| child != self.cleanup.get_pid()).collect();
             if children.is_empty() {

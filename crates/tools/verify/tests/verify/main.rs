@@ -28,6 +28,7 @@ fn run_verify(options: &str, program: &Path, arguments: &str, expected_status: i
     let output = Command::new(get_binary("respare"))
         .arg("verify")
         .args(options.split_whitespace())
+        .args(if options.contains("--snapshot") { None } else { Some("--snapshot=regions") })
         .arg("--")
         .arg(program)
         .args(arguments.split_whitespace())
@@ -130,7 +131,14 @@ fn write_outside_staging_is_reported() {
 fn empty_temporary_file_is_not_reported() {
     let (launch, temporary) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let output = Command::new(get_binary("respare"))
-        .args(["verify", "--", "sh", "-c", ": > \"$TMPDIR/scratch\"; exec \"$0\" 5"])
+        .args([
+            "verify",
+            "--snapshot=regions",
+            "--",
+            "sh",
+            "-c",
+            ": > \"$TMPDIR/scratch\"; exec \"$0\" 5",
+        ])
         .arg(&*MODEL)
         .current_dir(launch.path())
         .env("TMPDIR", temporary.path())
@@ -176,4 +184,15 @@ fn kills_give_advice_for_each_cause() {
     check_report(options, "400 slow crash", 1, "fails after one");
     check_report("--method kill --ignore-files *", "200 slow", 1, "no output to compare");
     check_report("--method kill --restores 0", "5", 1, "before any epoch was restored");
+}
+
+#[test]
+fn images_are_verified_by_kills_and_need_no_registration() {
+    let options = "--snapshot auto --restores 2 --ranks 2";
+    let report = check_report(options, "400 slow timings forget-counter forget-sum", 0, "\nOK:");
+    assert!(
+        report.starts_with("Restored at steps ") && report.contains("run 2, restored\n"),
+        "{report}"
+    );
+    check_report("--snapshot image --method step", "5", 2, "cannot compare images");
 }

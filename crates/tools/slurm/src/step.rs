@@ -1,13 +1,10 @@
 //! The Slurm job step in which an agent runs.
 
-pub mod failure_options;
-pub mod lifetime;
-pub mod rendezvous;
-
 use std::ffi::OsString;
-use std::process::{Command, Stdio};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
+
+use crate::command::{query_job, run_slurm_command};
 
 /// Prefixes of the variables that describe the agents' step. An MPI library that sees them takes
 /// the agent's task for its own.
@@ -68,6 +65,11 @@ impl SlurmStep {
         }))
     }
 
+    /// Returns whether this is the one agent that checks the job's options.
+    pub fn is_first_task(&self) -> bool {
+        self.task_index == 0 && (!self.is_one_per_node || self.step_id == 0)
+    }
+
     /// Returns the number of agents that start together. Fails if several run on one node, where
     /// they would fail together.
     pub fn count_agents(&self) -> anyhow::Result<u32> {
@@ -103,51 +105,40 @@ pub fn list_step_variables() -> Vec<OsString> {
     std::env::vars_os().map(|(name, _)| name).filter(has_prefix).collect()
 }
 
-/// Returns the trimmed stdout of one of Slurm's commands.
-fn run_slurm_command(program: &str, arguments: &[&str]) -> anyhow::Result<String> {
-    let mut command = Command::new(program);
-    // Variables such as SQUEUE_STATES are the user's filters and formats for interactive use.
-    let prefix = format!("{}_", program.to_uppercase());
-    for (name, _) in std::env::vars_os() {
-        if name.as_encoded_bytes().starts_with(prefix.as_bytes()) {
-            command.env_remove(name);
-        }
-    }
-    let output =
-        command.args(arguments).env("SLURM_TIME_FORMAT", "%s").stdin(Stdio::null()).output();
-    let output =
-        output.with_context(|| format!("cannot run {program}; add Slurm's commands to PATH"))?;
-    if !output.status.success() {
-        bail!("{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
-    }
-    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
+/// Returns the name of the leaf switch or block above this node.
+pub fn find_leaf_switch(node_name: &str) -> anyhow::Result<String> {
+    let read_variable = |name| {
+        std::env::var(name)
+            .with_context(|| format!("{name} is not set; start the agents with srun"))
+    };
+    let address = read_variable("SLURM_TOPOLOGY_ADDR")?;
+    let switch =
+        parse_leaf_switch(&address, &read_variable("SLURM_TOPOLOGY_ADDR_PATTERN")?, node_name);
+    switch
+        .map(str::to_owned)
+        .with_context(|| format!("Slurm's topology has no switch above {address:?}"))
 }
 
-/// Returns the fields `format` of a job, or `None` if the job has left the queue.
-fn query_job(job_id: u32, format: &str) -> anyhow::Result<Option<String>> {
-    let arguments =
-        ["--noheader", "--jobs", &job_id.to_string(), "--format", &format!("%A {format}")];
-    match run_slurm_command("squeue", &arguments) {
-        // The id of an array job also selects its other tasks.
-        Ok(lines) => {
-            let prefix = format!("{job_id} ");
-            Ok(lines.lines().find_map(|line| line.strip_prefix(&prefix)).map(str::to_owned))
-        }
-        Err(error) if error.to_string().contains("Invalid job id") => Ok(None),
-        Err(error) => Err(error),
+/// `pattern` has one word for each name in `address`. A name can contain dots itself.
+fn parse_leaf_switch<'a>(address: &'a str, pattern: &str, node_name: &str) -> Option<&'a str> {
+    let switches = address.strip_suffix(node_name)?.strip_suffix('.')?;
+    // If the names of switches have dots, only their whole path identifies the leaf.
+    let is_unambiguous = switches.split('.').count() + 1 == pattern.split('.').count();
+    let leaf = if is_unambiguous { switches.rsplit('.').next()? } else { switches };
+    Some(leaf).filter(|leaf| !leaf.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dots_in_names_do_not_merge_switches() {
+        let parse =
+            |address, node_name| parse_leaf_switch(address, "switch.switch.node", node_name);
+        assert_eq!(parse("root.s1.n7", "n7"), Some("s1"));
+        assert_eq!(parse("root.s1.n7.example.org", "n7.example.org"), Some("s1"));
+        assert_eq!(parse("root.s1.ib.n7", "n7"), Some("root.s1.ib"));
+        assert_eq!(parse_leaf_switch("n7.example.org", "node", "n7.example.org"), None);
     }
-}
-
-/// Returns what `scontrol` shows of a job, or `None` if `salloc` or `srun` created it.
-fn describe_batch_job(job_id: u32) -> anyhow::Result<Option<String>> {
-    let description = run_slurm_command("scontrol", &["show", "job", &job_id.to_string()])?;
-    // The id of an array job also selects its other tasks.
-    let prefix = format!("JobId={job_id} ");
-    let record = description.split("\n\n").find(|record| record.starts_with(&prefix));
-    Ok(record.filter(|record| find_field(record, "BatchFlag") != Some("0")).map(str::to_owned))
-}
-
-/// Returns the value of `name` in the `NAME=VALUE` words that `scontrol` shows.
-fn find_field<'a>(description: &'a str, name: &str) -> Option<&'a str> {
-    description.split_whitespace().find_map(|word| word.strip_prefix(name)?.strip_prefix('='))
 }

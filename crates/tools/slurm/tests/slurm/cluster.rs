@@ -66,7 +66,7 @@ impl SlurmCluster {
              ProctrackType=proctrack/linuxproc\nMpiDefault=none\nMailProg=/bin/true\n\
              SlurmdParameters=config_overrides\nTopologyPlugin=topology/tree\nMessageTimeout=15\n\
              SchedulerParameters=batch_sched_delay=0,sched_min_interval=0,sched_interval=1\n\
-             KillOnBadExit=1\nWaitTime=1\nPartitionName=all Nodes=ALL Default=YES\n",
+             Epilog={root}/epilog\nKillOnBadExit=1\nWaitTime=1\nPartitionName=all Nodes=ALL Default=YES\n",
             ports.next().context("no free port")?,
         );
         let mut topology = format!("SwitchName=root Switches=s[0-{}]\n", last / 2);
@@ -82,6 +82,10 @@ impl SlurmCluster {
                 );
             }
         }
+        let epilog =
+            format!("#!/bin/sh\nwhile [ -e {root}/hold-epilog ]; do /bin/sleep 0.1; done\n");
+        fs::write(self.get_path("epilog"), epilog)?;
+        self.run_shell("chmod +x epilog")?;
         fs::write(self.get_path("slurm.conf"), configuration)?;
         Ok(fs::write(self.get_path("topology.conf"), topology)?)
     }

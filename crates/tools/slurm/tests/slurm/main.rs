@@ -189,7 +189,7 @@ fn wrong_submissions_are_reported() -> Result<()> {
             "--nodes=3",
             &[
                 "lacks `#SBATCH --no-kill`",
-                "srun lacks --no-kill",
+                "error: srun lacks --no-kill",
                 "lacks --kill-on-bad-exit=0",
                 "lacks --wait=0",
             ],
@@ -200,12 +200,18 @@ fn wrong_submissions_are_reported() -> Result<()> {
     }
 
     // `--continue` takes the directory neither from a running job, nor its secret.
-    submit_example(&cluster, ENDLESS_STEP_COUNT, "", "")?;
+    let running = submit_example(&cluster, ENDLESS_STEP_COUNT, "", "")?;
     wait_for_progress(&cluster, |_| true)?;
     let duplicate = submit_example(&cluster, ENDLESS_STEP_COUNT, "", "")?;
     assert_eq!(cluster.wait_for_job(&duplicate)?, "FAILED");
     cluster.run_shell(&format!("grep -q 'which is running' logs-{duplicate}/*.log"))?;
-    wait_for_progress(&cluster, |_| true)?;
+    let first_job = wait_for_progress(&cluster, |_| true)?["job"].clone();
+
+    // It does take it from a job that has ended, and whose epilog still runs.
+    cluster.run_shell(&format!("touch hold-epilog; scancel {running}"))?;
+    submit_example(&cluster, ENDLESS_STEP_COUNT, "", "")?;
+    wait_for_progress(&cluster, |status| status["job"] != first_job)?;
+    assert_eq!(cluster.run_shell(&format!("squeue -h -j {running} -o %T"))?, "COMPLETING");
     Ok(())
 }
 
@@ -218,7 +224,7 @@ fn ranks_get_cores_limits_and_mpi_and_nodes_get_their_switch() -> Result<()> {
         r#"#!/bin/sh -e
 ulimit -S -n 777
 first_cpu=$(taskset -cp $$ | sed 's/.*: //; s/[-,].*//')
-srun --wait=0 taskset -c "$first_cpu" respare agent --ranks 4 --ranks-per-node 2 --parity 1 \
+srun --no-kill --wait=0 taskset -c "$first_cpu" respare agent --ranks 4 --ranks-per-node 2 --parity 1 \
     --failure-domain-from-slurm --mpi pmix --interface lo -- ./wrapper.sh
 "#,
     )?;
@@ -263,5 +269,42 @@ exec ./model --state-size 64KiB --steps 20
         members.map(|node| node["failure_domain"].as_str().unwrap()).collect();
     domains.sort();
     assert_eq!(domains, ["s0", "s1", "s2"]);
+    Ok(())
+}
+
+#[test]
+fn srun_launches_each_generation_on_its_workers() -> Result<()> {
+    let cluster = SlurmCluster::start(5, "CPUs=2")?;
+    std::fs::write(
+        cluster.get_path("job.sbatch"),
+        r#"#!/bin/sh
+#SBATCH --no-kill --nodes=5 --ntasks-per-node=1 --exclusive
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none --mpi=none --output=agent-%N.log \
+    respare agent --ranks 3 --ranks-per-node 2 --parity 1 --output-directory ocean-output \
+    --checkpoint-interval 300ms --events logs/events.jsonl --mpi-launcher 'srun --mpi=pmi2' -- \
+    sh -c 'echo "rank $RESPARE_RANK $SLURMD_NODENAME $(tr "\0" "\n" </proc/$PPID/environ | grep ^SLURMD_NODENAME=)" >&2
+           exec ./model --state-size 64KiB --steps 20000000'
+"#,
+    )?;
+    cluster.run_shell(
+        "binaries=$(dirname $(command -v respare))
+         mpicc.mpich -I $REPOSITORY/include $REPOSITORY/examples/c/lattice.c \
+            $REPOSITORY/examples/c/registered_arrays.c -L $binaries -lrespare -Wl,-rpath,$binaries -lm -o model
+         sbatch job.sbatch",
+    )?;
+    wait_for_progress(&cluster, |status| status["spare_count"] == 2)?;
+    let node = cluster
+        .run_shell("grep -ho '] rank [02] n[1-9]' agent-*.log | tail -n 1 | grep -o 'n.$'")?;
+    cluster.kill_nodes(std::slice::from_ref(&node));
+    cluster.run_shell(&format!("scontrol update NodeName={node} State=DOWN Reason=killed"))?;
+    wait_for_progress(&cluster, |status| status["spare_count"] == 1 && status["generation"] != 0)?;
+
+    // The first name is that of the launcher's task, and the second that of its agent.
+    let placements = cluster.run_shell("sed -n 's/.*] rank . n/n/p' agent-*.log")?;
+    assert!(placements.lines().count() >= 6, "{placements}");
+    for line in placements.lines() {
+        let (task_node, agent_node) = line.split_once(" SLURMD_NODENAME=").unwrap();
+        assert_eq!(task_node, agent_node, "{placements}");
+    }
     Ok(())
 }

@@ -11,7 +11,9 @@ use respare_staging::OutputError;
 use respare_types::JobId;
 use respare_types::event::{Outcome, Role};
 
-use super::{SlurmStep, describe_batch_job, find_field, query_job, run_slurm_command};
+use crate::SlurmStep;
+use crate::command::{describe_batch_job, find_field, query_job, run_slurm_command};
+use crate::shared_file::{get_slurm_directory, propose_value, read_value};
 
 /// The default margin is a tenth of the time left at the start, and at most this.
 const MAX_DEFAULT_MARGIN: Duration = Duration::from_secs(30 * 60);
@@ -28,6 +30,7 @@ pub struct TimeLimitWatcher {
     pub leaves_if_spare: bool,
     pub secret: Secret,
     pub address: SocketAddr,
+    pub print_diagnostic: fn(&str),
 }
 
 impl TimeLimitWatcher {
@@ -52,7 +55,7 @@ impl TimeLimitWatcher {
             if next_request == request {
                 std::thread::sleep(REQUEST_INTERVAL);
             } else if next_request == AdminRequest::Stop {
-                crate::print_diagnostic(&format!(
+                (self.print_diagnostic)(&format!(
                     "Slurm job {} is near its time limit; asking the program to stop",
                     self.slurm_job_id
                 ));
@@ -95,18 +98,18 @@ fn query_remaining_time(slurm_job_id: u32) -> anyhow::Result<Option<Duration>> {
 }
 
 fn get_owner_path(output_directory: &Path, job: JobId) -> PathBuf {
-    output_directory.join(format!(".respare/slurm/owner-{job}"))
+    get_slurm_directory(output_directory).join(format!("owner-{job}"))
 }
 
 /// Records that `step` started `job`.
 pub fn record_owner(output_directory: &Path, job: JobId, step: &SlurmStep) -> anyhow::Result<()> {
     let content = format!("{} {}\n", step.job_id, step.restart_count);
-    crate::write_private_file(&get_owner_path(output_directory, job), content.as_bytes())
+    propose_value(&get_owner_path(output_directory, job), &content).map(drop)
 }
 
 /// Returns the id and the restart count of the Slurm job that started `job`.
 fn read_owner(output_directory: &Path, job: JobId) -> Option<(u32, u32)> {
-    let content = std::fs::read_to_string(get_owner_path(output_directory, job)).ok()?;
+    let content = read_value(&get_owner_path(output_directory, job)).ok()?;
     let (job_id, restart_count) = content.trim().split_once(' ')?;
     job_id.parse().ok().zip(restart_count.parse().ok())
 }
@@ -122,7 +125,9 @@ pub fn release_abandoned_output(output_directory: &Path, step: &SlurmStep) -> an
     let Some((owner, restart_count)) = read_owner(output_directory, job_id) else { return Ok(()) };
     let has_ended = match owner == step.job_id {
         true => restart_count != step.restart_count,
-        false => query_job(owner, "%T")?.is_none(),
+        // An epilog, or a node that does not answer, can keep an ended job in the queue for long.
+        false => query_job(owner, "%T")?
+            .is_none_or(|state| ["COMPLETING", "STAGE_OUT"].contains(&state.as_str())),
     };
     if has_ended {
         let outcome = Outcome::Failed(format!("Slurm job {owner} ended before the program did"));
@@ -133,7 +138,11 @@ pub fn release_abandoned_output(output_directory: &Path, step: &SlurmStep) -> an
 
 /// Cancels the Slurm job that started `job`, if it has lost its batch host. Slurm would keep its
 /// nodes until the time limit, waiting for the script to exit.
-pub fn release_orphaned_allocation(output_directory: &Path, job: JobId) -> anyhow::Result<()> {
+pub fn release_orphaned_allocation(
+    output_directory: &Path,
+    job: JobId,
+    print_diagnostic: fn(&str),
+) -> anyhow::Result<()> {
     let Some((owner, _)) = read_owner(output_directory, job) else { return Ok(()) };
     let Some(description) = describe_batch_job(owner)? else { return Ok(()) };
     let batch_host =
@@ -143,7 +152,7 @@ pub fn release_orphaned_allocation(output_directory: &Path, job: JobId) -> anyho
         .lines()
         .any(|node| node == batch_host)
     {
-        crate::print_diagnostic(&format!(
+        print_diagnostic(&format!(
             "cancelling Slurm job {owner}, which lost its batch host {batch_host}"
         ));
         run_slurm_command("scancel", &[&owner.to_string()])?;

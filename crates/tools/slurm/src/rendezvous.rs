@@ -3,7 +3,6 @@
 //! Agents listen on ports that the kernel chooses, so jobs that share a host cannot collide. Each
 //! value is a file that the first agent to arrive creates exclusively.
 
-use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -11,9 +10,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use respare_net::Secret;
 
-use super::SlurmStep;
+use crate::SlurmStep;
+use crate::shared_file::{get_slurm_directory, propose_value, read_value};
 
 const SEED_COUNT: u32 = 3;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Rendezvous {
@@ -29,8 +30,8 @@ impl Rendezvous {
     ) -> anyhow::Result<Self> {
         let SlurmStep { job_id, restart_count, step_id, .. } = step;
         let step_id = if step.is_one_per_node { "all".to_owned() } else { step_id.to_string() };
-        let directory =
-            output_directory.join(format!(".respare/slurm/{job_id}.{restart_count}.{step_id}"));
+        let directory = get_slurm_directory(output_directory)
+            .join(format!("{job_id}.{restart_count}.{step_id}"));
         std::fs::create_dir_all(&directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(Self { directory, seed_count: agent_count.min(SEED_COUNT) })
@@ -61,25 +62,29 @@ impl Rendezvous {
         Ok(seeds)
     }
 
-    /// Returns the value that was proposed first. Only the owner can read its file.
-    fn propose_value(&self, name: &str, value: &str) -> anyhow::Result<String> {
-        let path = self.directory.join(name);
-        let propose = || -> io::Result<String> {
-            let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-            file.write_all(value.as_bytes())?;
-            file.as_file().sync_all()?;
-            // NFS can report the failure of a link that it made, so the content decides.
-            let link_result = std::fs::hard_link(file.path(), &path);
-            std::fs::read_to_string(&path).map_err(|error| link_result.err().unwrap_or(error))
+    /// Gives all agents the refusal that `check` returns on one of them. They start without it if
+    /// that agent does not answer.
+    pub fn share_refusal(
+        &self,
+        check: Option<impl FnOnce() -> Option<String>>,
+    ) -> anyhow::Result<()> {
+        let refusal = match check {
+            Some(check) => self.propose_value("refusal", &check().unwrap_or_default())?,
+            None => {
+                self.wait_for_value("refusal", Instant::now() + CHECK_TIMEOUT).unwrap_or_default()
+            }
         };
-        propose().with_context(|| format!("cannot create {}", path.display()))
+        ensure!(refusal.is_empty(), refusal);
+        Ok(())
+    }
+
+    fn propose_value(&self, name: &str, value: &str) -> anyhow::Result<String> {
+        propose_value(&self.directory.join(name), value)
     }
 
     fn wait_for_value(&self, name: &str, deadline: Instant) -> anyhow::Result<String> {
         loop {
-            // Opening the directory makes NFS drop its cached negative lookups.
-            let _ = std::fs::read_dir(&self.directory);
-            if let Ok(value) = std::fs::read_to_string(self.directory.join(name)) {
+            if let Ok(value) = read_value(&self.directory.join(name)) {
                 return Ok(value);
             }
             ensure!(

@@ -1,0 +1,76 @@
+//! `srun` as `--mpi-launcher`: starts a step that has its tasks on the nodes of the current workers.
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Context;
+
+use crate::shared_file::{get_slurm_directory, propose_value, read_value};
+
+/// The variables that `srun` needs to find the job. The others describe the agents' own step, and
+/// `srun` would take them as options of the new one.
+const KEPT_VARIABLES: [&str; 5] =
+    ["SLURM_CONF", "SLURM_CONF_SERVER", "SLURM_JOB_ID", "SLURM_JWT", "SLURM_NETWORK"];
+
+/// Returns the options of `launcher`, if it is an `srun` command.
+pub fn strip_srun(launcher: &str) -> Option<&str> {
+    let options = launcher.trim_start().strip_prefix("srun")?;
+    (options.is_empty() || options.starts_with(char::is_whitespace)).then_some(options)
+}
+
+fn get_node_path(output_directory: &Path, slurm_job_id: &str, address: &str) -> PathBuf {
+    get_slurm_directory(output_directory).join(format!("nodes-{slurm_job_id}/{address}"))
+}
+
+/// Records the Slurm name of the agent on `address`, since `srun` accepts no addresses.
+pub fn record_node_name(
+    output_directory: &Path,
+    step: &crate::SlurmStep,
+    address: SocketAddr,
+) -> anyhow::Result<()> {
+    let path = get_node_path(output_directory, &step.job_id.to_string(), &address.to_string());
+    propose_value(&path, &step.node_name).map(drop)
+}
+
+/// Returns the `srun` command for the generation that the variables of `--mpi-launcher` describe.
+pub fn create_srun_command(
+    output_directory: &Path,
+    arguments: &[OsString],
+) -> anyhow::Result<Command> {
+    let read_variable = |name| std::env::var(name).with_context(|| format!("{name} is not set"));
+    let slurm_job_id = read_variable("SLURM_JOB_ID")?;
+    let rank_count: usize = read_variable("RESPARE_RANK_COUNT")?.parse()?;
+    let ranks_per_node: usize = read_variable("RESPARE_RANKS_PER_NODE")?.parse()?;
+    let mut lines = Vec::new();
+    for address in read_variable("RESPARE_WORKERS")?.split(',') {
+        let name = read_value(&get_node_path(output_directory, &slurm_job_id, address))
+            .with_context(|| {
+                format!("the worker on {address} is not a node of Slurm job {slurm_job_id}")
+            })?;
+        lines.extend(std::iter::repeat_n(name + "\n", ranks_per_node));
+    }
+    lines.truncate(rank_count);
+    let node_file = Path::new(&read_variable("RESPARE_HOST_FILE")?).with_extension("slurm");
+    std::fs::write(&node_file, lines.concat())?;
+
+    let mut command = Command::new("srun");
+    for (name, _) in std::env::vars_os() {
+        if name.as_encoded_bytes().starts_with(b"SLURM_")
+            && !KEPT_VARIABLES.iter().any(|kept| name == *kept)
+        {
+            command.env_remove(name);
+        }
+    }
+    // The agents' step holds the job's CPUs; without `--overlap` this one waits for them.
+    command.args([
+        "--overlap",
+        "--distribution=arbitrary",
+        "--cpu-bind=none",
+        "--export=ALL",
+        "--wait=0",
+    ]);
+    command.arg(format!("--ntasks={rank_count}")).env("SLURM_HOSTFILE", node_file).args(arguments);
+    Ok(command)
+}

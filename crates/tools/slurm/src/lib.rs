@@ -1,0 +1,13 @@
+//! What an agent needs under Slurm: its step, its peers, the checks of `--no-kill`, the job's time
+//! limit, and `srun` as the launcher of MPI ranks.
+
+mod command;
+pub mod failure_options;
+pub mod host_list;
+pub mod launcher;
+pub mod lifetime;
+pub mod rendezvous;
+mod shared_file;
+mod step;
+
+pub use step::{SlurmStep, find_leaf_switch, list_step_variables};
