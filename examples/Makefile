@@ -11,7 +11,9 @@ examples := registered_arrays restart_files
 libraries := -L$(LIBRARY_DIRECTORY) -Wl,-rpath,$(LIBRARY_DIRECTORY) -lrespare
 
 .PHONY: all
-all: $(examples:%=$(BUILD_DIRECTORY)/c_%) $(examples:%=$(BUILD_DIRECTORY)/fortran_%)
+all: $(BUILD_DIRECTORY)/c_unmodified $(examples:%=$(BUILD_DIRECTORY)/c_%) $(examples:%=$(BUILD_DIRECTORY)/fortran_%)
+
+$(BUILD_DIRECTORY)/c_unmodified: libraries :=
 
 $(BUILD_DIRECTORY)/c_%: c/%.c c/lattice.c c/lattice.h ../include/respare.h
 	mkdir -p $(@D)

@@ -45,8 +45,11 @@ Lattice create_lattice(int argc, char **argv) {
             lattice.step_count = parse_quantity(argv[index + 1]);
         else if (index + 1 < argc && strcmp(argv[index], "--state-size") == 0)
             lattice.cell_count = parse_quantity(argv[index + 1]) / sizeof(double);
+        else if (index + 1 < argc && strcmp(argv[index], "--initialization-seconds") == 0)
+            nanosleep(&(struct timespec){.tv_sec = parse_quantity(argv[index + 1])}, NULL);
         else
-            abort_with_message("options: --state-size SIZE (per rank), --steps N");
+            abort_with_message("options: --state-size SIZE (per rank), --steps N, "
+                               "--initialization-seconds N");
     }
     if (lattice.cell_count == 0) abort_with_message("--state-size must be at least 8");
     lattice.cells = malloc(lattice.cell_count * sizeof(double));

@@ -15,7 +15,8 @@ typedef struct {
     double global_maximum;
 } Lattice;
 
-/* Initializes MPI, parses `--state-size SIZE --steps N` and allocates the cells. */
+/* Initializes MPI, parses `--state-size SIZE --steps N` and allocates the cells. The sleep of
+ * `--initialization-seconds N` stands for reading a grid. */
 Lattice create_lattice(int argc, char **argv);
 void set_initial_state(Lattice *lattice);
 /* Prints on rank 0's stderr how long MPI_Init took, and the time since it was called. */
