@@ -67,6 +67,8 @@ pub(crate) enum TaskResult {
     /// The ranks of all nodes have finished their initialization.
     JobComputing(LaunchRuns),
     LaunchesOffered(LaunchRuns),
+    AllWorkersWaited,
+    HangDecided(Option<u8>),
     RestartFilesCopied(Rank, Result<TempDir, ReadError>),
     RestartFilesChecksummed(Epoch, Rank, io::Result<Vec<Part>>),
     CutAgreed {

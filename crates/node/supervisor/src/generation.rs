@@ -19,6 +19,7 @@ use crate::SharedShard;
 use crate::connection::NewConnection;
 use crate::epoch::Checkpoints;
 use crate::event_loop::{Context, Input, ProcessInput, TaskResult};
+use crate::hang::HangDetector;
 use crate::images::{JobLaunches, LaunchRuns};
 use crate::rank::{LocalRank, RankProcess, Stage};
 use crate::watchdog::Watchdog;
@@ -43,6 +44,7 @@ pub(crate) struct Worker {
     pub process_manager: Option<Rc<RefCell<ProcessManager>>>,
     /// False while the process manager starts, and after a launch has failed.
     pub can_launch: bool,
+    pub hang: HangDetector,
     pub job_launches: JobLaunches,
     pub has_reported_computing: bool,
     has_reported_finalizing: bool,
@@ -68,6 +70,7 @@ impl Worker {
             stderr_tasks: JoinSet::new(),
             process_manager: None,
             can_launch: !context.config.mpi.is_enabled(),
+            hang: HangDetector::default(),
             job_launches: JobLaunches::default(),
             has_reported_computing: false,
             has_reported_finalizing: false,
@@ -90,6 +93,7 @@ impl Worker {
     fn inherit_ranks(&mut self, previous: Self) {
         assert_eq!(previous.plan.worker_index, self.plan.worker_index, "the worker index changed");
         self.stderr_tasks = previous.stderr_tasks;
+        self.hang = previous.hang.create_successor();
         self.job_launches = previous.job_launches;
         self.replaced_processes = previous.replaced_processes;
         self.watchdog.is_stalled = previous.watchdog.is_stalled;
@@ -203,6 +207,8 @@ impl Worker {
                 self.watchdog.is_job_computing = true;
                 self.store_job_launches(launches);
             }
+            TaskResult::AllWorkersWaited => self.confirm_waiting(),
+            TaskResult::HangDecided(earlier_count) => self.finish_hang_round(earlier_count),
             TaskResult::LaunchesOffered(launches) => self.accept_launches(&launches),
             TaskResult::RestartFilesCopied(rank, result) => self.finish_copying_files(rank, result),
             TaskResult::RestartFilesChecksummed(epoch, rank, result) => {

@@ -14,6 +14,7 @@ mod event_loop;
 mod exits;
 mod generation;
 mod handle;
+mod hang;
 mod images;
 mod launch;
 mod output;

@@ -88,6 +88,7 @@ impl Worker {
             self.enforce_timeouts(index);
         }
         self.report_stall();
+        self.observe_waiting(elapsed);
         while self.tasks.try_join_next().is_some() || self.stderr_tasks.try_join_next().is_some() {}
     }
 

@@ -116,11 +116,14 @@ pub(crate) fn enter_step(step: u64) {
     with_lower_half(|lower_half| lower_half.enter_step(step));
 }
 
-/// Records whether the rank waits in MPI.
+/// Records whether the calling thread waits in MPI. The end of a wait counts as progress.
 #[inline]
 pub fn report_waiting(is_waiting: bool) {
     let control = get_control_block();
-    control.set_waiting(is_waiting);
+    // Another thread may wait for a message during the whole run.
+    if crate::thread_storage::get_thread_storage().is_lower_main_thread.load(Relaxed) {
+        control.set_waiting(is_waiting);
+    }
     if !is_waiting {
         control.record_progress();
     }

@@ -63,6 +63,14 @@ impl AgentLink {
         (link, resume)
     }
 
+    /// Shows the agent that the rank waits for other ranks while `wait` runs.
+    pub fn report_waiting<R>(&self, wait: impl FnOnce() -> R) -> R {
+        self.0.control.set_waiting(true);
+        let result = wait();
+        self.0.control.set_waiting(false);
+        result
+    }
+
     pub fn send(&self, message: &RankMessage) {
         let result = FrameWriter::new(message, Vec::new()).write_message(&self.0.socket);
         require_success("write to the agent", result);

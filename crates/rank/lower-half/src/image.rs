@@ -154,7 +154,8 @@ impl Imager {
             thread::scope(|scope| {
                 let memory_thread = thread::Builder::new().spawn_scoped(scope, &mut restore_memory);
                 let memory_thread = require_success("create a thread", memory_thread);
-                let library = launch.mpi.as_ref().map(MpiLibrary::initialize).transpose();
+                let library = link
+                    .report_waiting(|| launch.mpi.as_ref().map(MpiLibrary::initialize).transpose());
                 *mpi = library.unwrap_or_else(|cause| fail_unsupported(&cause));
                 memory_thread.join().expect("a panic aborts the process")
             })
