@@ -5,10 +5,12 @@
 
 use std::io::{self, BufRead, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::{env, fs};
 
-use rustix::fs::{FileType, SeekFrom, fstat, seek};
+use rustix::fs::{FileType, SeekFrom, fstat, seek, tell};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 /// The environment variable with the device and inode of the descriptor that the agent provides.
@@ -27,49 +29,52 @@ pub enum PipeRequest {
 pub type PipeReply = Result<u64, String>;
 
 /// Returns the value of [`IDENTITY_VARIABLE`] for `descriptor`.
-pub fn format_identity(descriptor: impl std::os::fd::AsFd) -> io::Result<String> {
+pub fn format_identity(descriptor: impl AsFd) -> io::Result<String> {
     let status = fstat(descriptor)?;
     Ok(format!("{}:{}", status.st_dev, status.st_ino))
 }
 
-/// Returns the number of bytes read, or `None` if descriptor 0 is not the job's stdin.
-pub fn get_position() -> io::Result<Option<u64>> {
-    match get_file_type() {
-        None => Ok(None),
-        Some(FileType::Fifo) => send_request(&PipeRequest::GetPosition).map(Some),
-        Some(_) => Ok(Some(seek(io::stdin(), SeekFrom::Current(0))?)),
+/// Returns whether `descriptor` refers to what the agent has given this process as its stdin.
+pub fn is_job_stdin(descriptor: impl AsFd) -> bool {
+    env::var(IDENTITY_VARIABLE)
+        .is_ok_and(|expected| format_identity(descriptor).is_ok_and(|actual| actual == expected))
+}
+
+/// Returns the number of bytes that were read from `stdin`, for which [`is_job_stdin`] holds.
+pub fn get_position(stdin: impl AsFd) -> io::Result<u64> {
+    match tell(stdin) {
+        Err(Errno::SPIPE) => send_request(&PipeRequest::GetPosition),
+        position => Ok(position?),
     }
 }
 
-/// Makes the next read of descriptor 0 continue at `position`, a result of [`get_position`].
-pub fn set_position(position: u64) -> io::Result<()> {
-    match get_file_type() {
-        Some(FileType::Fifo) => send_request(&PipeRequest::SetPosition(position)).map(drop),
-        Some(_) if position <= fs::metadata("/proc/self/fd/0")?.len() => {
-            Ok(seek(io::stdin(), SeekFrom::Start(position)).map(drop)?)
-        }
-        None if position == 0 => Ok(()),
-        _ => Err(io::Error::other(format!(
-            "had read {position} bytes of stdin, but the stdin on its new node is shorter"
-        ))),
+/// Makes the next read of `stdin` continue at `position`, a result of [`get_position`].
+pub fn set_position(stdin: impl AsFd, position: u64) -> io::Result<()> {
+    let status = fstat(&stdin)?;
+    if FileType::from_raw_mode(status.st_mode) == FileType::Fifo && is_job_stdin(&stdin) {
+        send_request(&PipeRequest::SetPosition(position))?;
+    } else if position <= status.st_size as u64 {
+        seek(stdin, SeekFrom::Start(position))?;
+    } else {
+        return Err(io::Error::other(format!(
+            "the rank had read {position} bytes of stdin, but stdin on this node has {}",
+            status.st_size
+        )));
     }
+    Ok(())
 }
 
 /// Replaces descriptor 0 with `/dev/null` if it is a file that Rust's `stdin` has read to its end.
 /// It then has no position that a snapshot of regions would lose.
 pub fn close_if_exhausted() -> io::Result<()> {
-    if get_file_type() == Some(FileType::RegularFile)
-        && get_position()? == Some(fs::metadata("/proc/self/fd/0")?.len())
-        && io::stdin().lock().fill_buf()?.is_empty()
+    let stdin = io::stdin();
+    if is_job_stdin(&stdin)
+        && tell(&stdin) == Ok(fstat(&stdin)?.st_size as u64)
+        && stdin.lock().fill_buf()?.is_empty()
     {
         rustix::stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
     }
     Ok(())
-}
-
-fn get_file_type() -> Option<FileType> {
-    let is_provided = env::var(IDENTITY_VARIABLE).ok()? == format_identity(io::stdin()).ok()?;
-    Some(FileType::from_raw_mode(fstat(io::stdin()).ok()?.st_mode)).filter(|_| is_provided)
 }
 
 fn send_request(request: &PipeRequest) -> io::Result<u64> {

@@ -7,6 +7,7 @@ mod locks;
 mod pipe;
 mod scratch_file;
 mod socket;
+mod stdin;
 
 use std::collections::HashMap;
 use std::ffi::OsString;
@@ -15,6 +16,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
+use respare_output_client::stdin::is_job_stdin;
 use rustix::fs::{FileType, OFlags, SeekFrom, Stat, fcntl_getfl, fcntl_setfl};
 use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,7 @@ use self::locks::Lock;
 use self::pipe::Pipe;
 use self::scratch_file::ScratchFile;
 use self::socket::SocketPair;
+use self::stdin::Stdin;
 use crate::error::{Context, Error, Obstacle};
 use crate::locations::Locations;
 use crate::ownership::{
@@ -118,6 +121,7 @@ fn reopen_descriptor(descriptor: impl AsFd, flags: OFlags) -> io::Result<OwnedFd
 enum Object {
     /// The pipe to the agent: 0 for stdout, 1 for stderr.
     Stream(usize),
+    Stdin(Stdin),
     File(NamedFile),
     ScratchFile(ScratchFile),
     Directory(Directory),
@@ -303,6 +307,7 @@ fn capture_object(
         return EventObject::capture(first, all_descriptors).map(Object::Event);
     }
     match first.get_type() {
+        _ if is_job_stdin(first) => Stdin::capture(first).map(Object::Stdin),
         FileType::RegularFile | FileType::CharacterDevice => {
             match NamedFile::capture(group, &locks, locations)? {
                 Some(file) => Ok(Object::File(file)),
@@ -333,6 +338,7 @@ fn restore_object(
         Object::Stream(index) => {
             pipe::restore_stream(locations.stream_inodes[*index], descriptions, inherited)
         }
+        Object::Stdin(stdin) => stdin.restore(descriptions, inherited),
         Object::File(file) => file.restore(descriptions, inherited),
         Object::ScratchFile(file) => file.restore(descriptions),
         Object::Directory(directory) => directory.restore(descriptions),

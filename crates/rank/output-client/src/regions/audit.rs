@@ -86,9 +86,9 @@ impl Audit {
         for descriptor in list_descriptors(process::id())? {
             let Some((file_type, offset)) = inspect_descriptor(&descriptor) else { continue };
             let is_stdin = descriptor.number == libc::STDIN_FILENO;
-            let is_in_use = || match stdin::get_position() {
-                Ok(None) => file_type == FileType::Fifo || offset > 0,
-                position => !matches!(position, Ok(Some(0))),
+            let is_in_use = || match stdin::is_job_stdin(io::stdin()) {
+                true => !matches!(stdin::get_position(io::stdin()), Ok(0)),
+                false => file_type == FileType::Fifo || offset > 0,
             };
             if is_stdin && is_in_use() {
                 let remedy = match self.is_rust_api {
