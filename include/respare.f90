@@ -5,9 +5,12 @@
 ! are padded with blanks. A step is a 32-bit or 64-bit integer. Call the checkpoint functions and
 ! respare_finalize outside I/O statements, because they flush units.
 !
-! Beyond Fortran 2008, respare_protect needs the assumed rank and the C descriptors of TS 29113.
+! The module needs Fortran 2008 and the assumed rank of TS 29113: gfortran 8 or flang 19. With
+! --snapshot regions, respare_protect fails unless the compiler passes correct C descriptors, as
+! gfortran 12 and flang 19 do.
 module respare
   use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: compiler_version, output_unit
   implicit none
   private
 
@@ -26,6 +29,8 @@ module respare
 
   ! Units up to this number are flushed with any compiler; with gfortran, all units are.
   integer, parameter :: MAX_FLUSHED_UNIT = 9999
+  ! gfortran does not buffer a pipe.
+  logical, parameter :: IS_STDOUT_BUFFERED = index(compiler_version(), "GCC") /= 1
 
   abstract interface
     integer(c_int) function plain_function() bind(c)
@@ -73,14 +78,21 @@ module respare
       character(kind=c_char), intent(inout) :: path(*)
       integer(c_size_t), value :: capacity
     end function
-    integer(c_int) function c_protect(name, array, element_count, contiguous) &
-        bind(c, name="respare_fortran_protect")
+    ! Registers a scalar or a contiguous array of any type and rank, which should have the TARGET
+    ! attribute. A derived type must not have allocatable or pointer components. name is a string.
+    !
+    ! Without BIND(C), gfortran passes a temporary copy of a section such as cells%depth, which looks
+    ! contiguous. With it, gfortran rejects or warns about CHARACTER(LEN=*), so name has an assumed type.
+    integer(c_int) function respare_protect(name, array) &
+        bind(c, name="respare_fortran_protect_descriptor")
       import
       type(*), dimension(..), intent(in) :: name
       type(*), dimension(..), target, intent(inout) :: array
-      integer(c_int64_t), value :: element_count
-      logical(c_bool), value :: contiguous
     end function
+    subroutine c_probe_descriptors(name, array) bind(c, name="respare_fortran_probe_descriptors")
+      type(*), dimension(..), intent(in) :: name
+      type(*), dimension(..), target, intent(inout) :: array
+    end subroutine
     integer(c_int) function c_get_saved_size(name, size) bind(c, name="respare_get_saved_size")
       import
       character(kind=c_char), intent(in) :: name(*)
@@ -134,21 +146,16 @@ module respare
 contains
 
   integer(c_int) function respare_init() result(status)
+    type :: pair
+      integer(c_int32_t) :: first, second
+    end type
+    type(pair), target :: pairs(3, 5)
+    character(len=8) :: prefix
+    ! The library knows these arguments, and so learns whether it can read their descriptors.
+    prefix = "probe"
+    call c_probe_descriptors(trim(prefix) // " name", pairs%second)
     status = c_init()
     if (status >= 0) status = respare_add_flush_function(flush_units)
-  end function
-
-  ! Registers a scalar or a contiguous array of any type and rank, which should have the TARGET
-  ! attribute. A derived type must not have allocatable or pointer components. name is a string.
-  !
-  ! Without BIND(C), gfortran passes a temporary copy of a section such as cells%depth, which looks
-  ! contiguous. With it, gfortran 12 warns about CHARACTER(LEN=*), so name has an assumed type.
-  integer(c_int) function respare_protect(name, array) result(status) &
-      bind(c, name="respare_fortran_protect_array")
-    type(*), dimension(..), intent(in) :: name
-    type(*), dimension(..), target, intent(inout) :: array
-    status = c_protect(name, array, size(array, kind=c_int64_t), &
-      logical(is_contiguous(array), c_bool))
   end function
 
   ! size is in bytes.
@@ -160,21 +167,25 @@ contains
 
   integer(c_int) function checkpoint_32(step) result(status)
     integer(c_int32_t), intent(in) :: step
+    call flush_stdout()
     status = c_checkpoint(int(step, c_int64_t))
   end function
 
   integer(c_int) function checkpoint_64(step) result(status)
     integer(c_int64_t), intent(in) :: step
+    call flush_stdout()
     status = c_checkpoint(step)
   end function
 
   integer(c_int) function begin_checkpoint_32(step) result(status)
     integer(c_int32_t), intent(in) :: step
+    call flush_stdout()
     status = c_begin_checkpoint(int(step, c_int64_t))
   end function
 
   integer(c_int) function begin_checkpoint_64(step) result(status)
     integer(c_int64_t), intent(in) :: step
+    call flush_stdout()
     status = c_begin_checkpoint(step)
   end function
 
@@ -269,6 +280,11 @@ contains
   subroutine pad_path(path)
     character(len=*), intent(inout) :: path
     if (len(path) > 0) path(index(path, c_null_char):) = ""
+  end subroutine
+
+  subroutine flush_stdout()
+    integer :: status
+    if (IS_STDOUT_BUFFERED) flush (output_unit, iostat=status)
   end subroutine
 
   subroutine flush_units() bind(c, name="respare_fortran_flush_units")

@@ -64,6 +64,11 @@ impl Session {
         self.protected.as_ref().map_or(count, |protected| protected.link.rank_count)
     }
 
+    /// Returns whether the registered regions are this rank's snapshot.
+    pub fn saves_regions(&self) -> bool {
+        self.protected.is_some()
+    }
+
     /// Sets a function that flushes the program's buffered output before a cut.
     pub fn set_flush_hook(&mut self, hook: fn()) {
         if let Some(protected) = &mut self.protected {
