@@ -2,7 +2,13 @@
 
 use std::path::PathBuf;
 
-const SOURCES: [&str; 2] = ["preload/forward.c", "preload/wrappers.c"];
+const SOURCES: [&str; 5] = [
+    "preload/attributes.c",
+    "preload/forward.c",
+    "preload/programs.c",
+    "preload/tree_walk.c",
+    "preload/wrappers.c",
+];
 
 fn main() {
     println!("cargo::rerun-if-changed=preload");

@@ -10,13 +10,11 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/un.h>
 #include <unistd.h>
-
-#define SOCKET_VARIABLE "RESPARE_OUTPUT_SOCKET"
-#define CLIENT_VARIABLE "RESPARE_OUTPUT_CLIENT"
 
 /* Operation::Path, and the variants of Reply. */
 enum { OPERATION_PATH };
@@ -45,32 +43,51 @@ static void set_agent(const char *socket_name, const char *client) {
     agent_address_length = offsetof(struct sockaddr_un, sun_path) + 1 + length;
 }
 
+char *agent_entries[MAX_AGENT_ENTRY_COUNT + 1];
+
+/* Returns the value of the variable whose entry starts with `prefix`, and keeps that entry in
+ * `agent_entries`. Without such an entry it returns the value that it has kept, or "". */
+static const char *read_variable(const char *prefix) {
+    size_t length = strlen(prefix);
+    char **slot = agent_entries;
+    while (*slot && strncmp(*slot, prefix, length) != 0) slot++;
+    for (char **entry = environ; entry && *entry; entry++)
+        if (strncmp(*entry, prefix, length) == 0) *slot = *entry;
+    return *slot ? *slot + length : "";
+}
+
 /* Also called on demand, since the constructors of other libraries can run first. */
 __attribute__((constructor)) static void read_environment(void) {
-    const char *name = getenv(SOCKET_VARIABLE), *client = getenv(CLIENT_VARIABLE);
-    if (!name || !client) return;
-    launch_directory = getenv("RESPARE_STAGED_LAUNCH_DIRECTORY") ?: "";
-    output_directory = getenv("RESPARE_STAGED_OUTPUT_DIRECTORY") ?: "";
-    unprotected_directories = getenv("RESPARE_UNPROTECTED_DIRECTORIES") ?: "";
+    if (agent_address_length || !getenv("RESPARE_OUTPUT_SOCKET")) return;
+    launch_directory = read_variable("RESPARE_STAGED_LAUNCH_DIRECTORY=");
+    output_directory = read_variable("RESPARE_STAGED_OUTPUT_DIRECTORY=");
+    unprotected_directories = read_variable("RESPARE_UNPROTECTED_DIRECTORIES=");
     write_log_path = getenv("RESPARE_WRITE_LOG");
-    set_agent(name, client);
+    respare_staging_reconnect(getenv("RESPARE_OUTPUT_SOCKET"), getenv("RESPARE_OUTPUT_CLIENT") ?: "");
 }
 
 enum { MAX_ENTRY_BYTES = 160 };
 
-/* Makes `entry` the environment entry that starts with `prefix`, and gives it `value`. */
-static void replace_variable(char entry[MAX_ENTRY_BYTES], const char *prefix, const char *value) {
+/* Formats `entry`, and keeps it in `agent_entries`. */
+static void keep_entry(char entry[MAX_ENTRY_BYTES], const char *prefix, const char *value) {
     if (strlen(prefix) + strlen(value) >= MAX_ENTRY_BYTES) return;
     strcpy(stpcpy(entry, prefix), value);
-    for (char **cursor = environ; cursor && *cursor; cursor++)
-        if (strncmp(*cursor, prefix, strlen(prefix)) == 0) *cursor = entry;
+    char **slot = agent_entries;
+    while (*slot && *slot != entry) slot++;
+    *slot = entry;
 }
 
 void respare_staging_reconnect(const char *socket_name, const char *client) {
     static char socket_entry[MAX_ENTRY_BYTES], client_entry[MAX_ENTRY_BYTES];
+    keep_entry(socket_entry, "RESPARE_OUTPUT_SOCKET=", socket_name);
+    keep_entry(client_entry, "RESPARE_OUTPUT_CLIENT=", client);
+    read_variable("LD_PRELOAD=");
     set_agent(socket_name, client);
-    replace_variable(socket_entry, SOCKET_VARIABLE "=", socket_name);
-    replace_variable(client_entry, CLIENT_VARIABLE "=", client);
+}
+
+bool has_agent(void) {
+    read_environment();
+    return agent_address_length != 0;
 }
 
 static void put_integer(struct message *message, unsigned value) {
@@ -102,7 +119,7 @@ static bool is_inside(const char *path, const char *directory) {
     return has_ancestor(path, directory, strlen(directory));
 }
 
-bool is_in_output_directory(const char *path) { return is_inside(path, output_directory); }
+static bool is_in_output_directory(const char *path) { return is_inside(path, output_directory); }
 
 static bool is_unprotected(const char *path) {
     for (const char *entry = unprotected_directories; *entry; entry += *entry == ':') {
@@ -152,6 +169,14 @@ static bool needs_agent(char *path, bool is_change) {
     return is_change && !is_inside(resolved, "/dev") && !is_unprotected(resolved);
 }
 
+/* Writes the path of `descriptor` to a buffer of PATH_MAX bytes, or "" if it has none. */
+static void read_descriptor_path(int descriptor, char *path) {
+    char link[32];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    long length = syscall(SYS_readlinkat, AT_FDCWD, link, path, PATH_MAX - 1);
+    path[length < 0 ? 0 : length] = 0;
+}
+
 /* Appends a ProgramPath. Returns 1 if the agent must see it, 0 if not, and -1 if it does not fit. */
 static int put_path(struct message *message, int directory, const char *path, bool is_change) {
     char base[PATH_MAX];
@@ -159,10 +184,7 @@ static int put_path(struct message *message, int directory, const char *path, bo
     if (path[0] != '/' && directory == AT_FDCWD) {
         if (syscall(SYS_getcwd, base, sizeof base) <= 0) base[0] = 0;
     } else if (path[0] != '/') {
-        char link[32];
-        snprintf(link, sizeof link, "/proc/self/fd/%d", directory);
-        long length = syscall(SYS_readlinkat, AT_FDCWD, link, base, sizeof base - 1);
-        base[length < 0 ? 0 : length] = 0;
+        read_descriptor_path(directory, base);
     }
     if (!put_text(message, base) || !put_text(message, path)) return -1;
     if (path[0] != '/' && base[0] != '/') return 0;
@@ -177,12 +199,12 @@ static int put_path(struct message *message, int directory, const char *path, bo
 }
 
 static bool start_request(struct message *message, enum call_kind kind) {
-    if (!agent_address_length) read_environment();
+    if (!has_agent()) return false;
     message->length = 0;
     put_integer(message, client_id);
     put_integer(message, OPERATION_PATH);
     put_integer(message, kind);
-    return agent_address_length != 0;
+    return true;
 }
 
 static bool exchange_message(struct message *message) {
@@ -193,7 +215,7 @@ static bool exchange_message(struct message *message) {
         TEMP_FAILURE_RETRY(connect(connection, address, agent_address_length)) == 0 &&
         TEMP_FAILURE_RETRY(send(connection, message->bytes, message->length, MSG_NOSIGNAL)) > 0 &&
         TEMP_FAILURE_RETRY(recv(connection, message->bytes, sizeof message->bytes - 1, 0)) > 0;
-    close(connection);
+    syscall(SYS_close, connection);
     errno = EIO;
     return is_answered;
 }
@@ -210,14 +232,14 @@ static bool move_reader(int descriptor, const char *path) {
     return is_moved;
 }
 
-static enum verdict call_agent(struct message *message, const char **path) {
+static enum forward_result call_agent(struct message *message, const char **path) {
     int saved_errno = errno;
-    if (!exchange_message(message)) return VERDICT_FAILED;
+    if (!exchange_message(message)) return FORWARD_FAILED;
     errno = saved_errno;
     unsigned char *cursor = message->bytes;
     unsigned variant = take_integer(&cursor);
-    if (variant == REPLY_UNCHANGED) return VERDICT_PROCEED;
-    if (variant == REPLY_DONE) return VERDICT_DONE;
+    if (variant == REPLY_UNCHANGED) return FORWARD_PROCEED;
+    if (variant == REPLY_DONE) return FORWARD_DONE;
     int error = variant == REPLY_ERROR ? (int)take_integer(&cursor) : ENAMETOOLONG;
     unsigned reader_count = variant == REPLY_COPIED_PATH ? take_integer(&cursor) : 0;
     unsigned char *readers = cursor;
@@ -227,20 +249,20 @@ static enum verdict call_agent(struct message *message, const char **path) {
         cursor[length] = 0;
         *path = (const char *)cursor;
         while (reader_count-- > 0)
-            if (!move_reader(take_integer(&readers), *path)) return VERDICT_FAILED;
-        return VERDICT_PROCEED;
+            if (!move_reader(take_integer(&readers), *path)) return FORWARD_FAILED;
+        return FORWARD_PROCEED;
     }
     if (variant == REPLY_ERROR && length > 0 && length < PATH_MAX) {
         struct iovec line[] = {{"respare: ", 9}, {cursor, length}, {"\n", 1}};
         (void)!writev(STDERR_FILENO, line, 3);
     }
     errno = error;
-    return VERDICT_FAILED;
+    return FORWARD_FAILED;
 }
 
-static enum verdict fail_for_length(void) {
+static enum forward_result fail_for_length(void) {
     errno = ENAMETOOLONG;
-    return VERDICT_FAILED;
+    return FORWARD_FAILED;
 }
 
 /* Appends `path`, made absolute and terminated by a zero byte, to the write log if there is one. */
@@ -253,40 +275,79 @@ static void log_unstaged_write(int directory, const char *path) {
     int log = syscall(SYS_openat, AT_FDCWD, write_log_path, O_WRONLY | O_APPEND | O_CLOEXEC);
     struct iovec entry[] = {{base, length}, {"/", length > 0}, {(char *)path, strlen(path) + 1}};
     if (log >= 0 && length >= 0) (void)!writev(log, entry, 3);
-    if (log >= 0) close(log);
+    if (log >= 0) syscall(SYS_close, log);
     errno = saved_errno;
 }
 
-static enum verdict resolve_call(struct message *message, const char **path, enum call_kind kind,
+static enum forward_result resolve_call(struct message *message, const char **path, enum call_kind kind,
                                  int directory, int flags) {
-    if (!*path || **path == 0 || !start_request(message, kind)) return VERDICT_PROCEED;
-    bool is_change = kind == CALL_REMOVE_FILE ||
+    if (!*path || **path == 0 || !start_request(message, kind)) return FORWARD_PROCEED;
+    bool is_change = kind == CALL_REMOVE_FILE || kind == CALL_CHANGE_ATTRIBUTES ||
+                     kind == CALL_RUN_STATIC ||
                      (kind == CALL_OPEN && flags & (O_ACCMODE | O_CREAT | O_TRUNC));
     int is_candidate = put_path(message, directory, *path, is_change);
-    if (is_candidate <= 0) return is_candidate ? fail_for_length() : VERDICT_PROCEED;
-    if (kind == CALL_OPEN || kind == CALL_INSPECT) put_integer(message, flags);
+    if (is_candidate <= 0) return is_candidate ? fail_for_length() : FORWARD_PROCEED;
+    if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES)
+        put_integer(message, flags);
     return call_agent(message, path);
 }
 
-enum verdict forward_call(struct message *message, const char **path, enum call_kind kind,
+enum forward_result forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags) {
-    enum verdict verdict = resolve_call(message, path, kind, directory, flags);
+    enum forward_result status = resolve_call(message, path, kind, directory, flags);
     bool is_write = kind == CALL_OPEN && (flags & O_ACCMODE) != O_RDONLY;
-    if (verdict == VERDICT_PROCEED && is_write) log_unstaged_write(directory, *path);
-    return verdict;
+    if (status == FORWARD_PROCEED && is_write) log_unstaged_write(directory, *path);
+    return status;
 }
 
-enum verdict forward_pair(enum call_kind kind, int source_directory, const char *source,
+enum forward_result forward_descriptor(struct message *message, const char **path,
+                                       enum call_kind kind, int descriptor) {
+    char own_path[PATH_MAX];
+    int saved_errno = errno;
+    read_descriptor_path(descriptor, own_path);
+    const char *staged_path = own_path;
+    enum forward_result status = FORWARD_PROCEED;
+    if (has_agent() && (is_inside(own_path, launch_directory) || is_in_output_directory(own_path)))
+        status = resolve_call(message, &staged_path, kind, AT_FDCWD, 0);
+    /* A removed file has no name to stage. */
+    if (status == FORWARD_FAILED && errno != ENOENT) return status;
+    if (staged_path != own_path) *path = staged_path;
+    errno = saved_errno;
+    return FORWARD_PROCEED;
+}
+
+/* Its buffers stay off the stack of a caller that closes something else. */
+__attribute__((noinline)) static void check_file_reader(int descriptor) {
+    char own_path[PATH_MAX];
+    read_descriptor_path(descriptor, own_path);
+    const char *path = own_path;
+    if ((!is_inside(path, launch_directory) && !is_in_output_directory(path)) ||
+        strstr(path, "/.respare/"))
+        return;
+    DECLARE_MESSAGE(message);
+    resolve_call(&message, &path, CALL_CLOSE_READER, AT_FDCWD, 0);
+}
+
+void check_reader(int descriptor) {
+    int saved_errno = errno;
+    struct stat status;
+    if (has_agent() && (syscall(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_PATH)) == O_RDONLY &&
+        syscall(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode))
+        check_file_reader(descriptor);
+    errno = saved_errno;
+}
+
+enum forward_result forward_pair(enum call_kind kind, int source_directory, const char *source,
                           int target_directory, const char *target, unsigned flags) {
     DECLARE_MESSAGE(message);
     if (!source || !target || !*source || !*target || !start_request(&message, kind))
-        return VERDICT_PROCEED;
+        return FORWARD_PROCEED;
     int source_status = put_path(&message, source_directory, source, true);
     int target_status = put_path(&message, target_directory, target, true);
     if (source_status < 0 || target_status < 0) return fail_for_length();
-    if (!source_status && !target_status) return VERDICT_PROCEED;
+    if (!source_status && !target_status) return FORWARD_PROCEED;
     if (kind == CALL_RENAME) put_integer(&message, flags);
-    enum verdict verdict = call_agent(&message, &source);
-    if (verdict != VERDICT_FAILED) log_unstaged_write(target_directory, target);
-    return verdict;
+    enum forward_result status = call_agent(&message, &source);
+    if (status != FORWARD_FAILED) log_unstaged_write(target_directory, target);
+    return status;
 }

@@ -17,12 +17,16 @@ enum call_kind {
     CALL_RENAME,
     CALL_LINK,
     CALL_RESOLVE,
+    CALL_CHANGE_ATTRIBUTES,
+    CALL_CHANGE_EXTENDED_ATTRIBUTE,
+    CALL_CLOSE_READER,
+    CALL_RUN_STATIC,
 };
 
-enum verdict {
-    VERDICT_FAILED = -1, /* errno is set. */
-    VERDICT_DONE = 0,    /* The agent has performed the operation. */
-    VERDICT_PROCEED = 1, /* Call the next definition, with the path that `path` now points to. */
+enum forward_result {
+    FORWARD_FAILED = -1, /* errno is set. */
+    FORWARD_DONE = 0,    /* The agent has performed the operation. */
+    FORWARD_PROCEED = 1, /* Call the next definition, with the path that `path` now points to. */
 };
 
 /* Receives the request and the reply, and holds a replaced path. */
@@ -31,8 +35,8 @@ struct message {
     unsigned length;
 };
 
-/* Connects a restored process, and the children that it starts, to the agent with the abstract
- * address `socket_name`. It neither allocates nor locks. */
+/* Connects a restored process to the agent with the abstract address `socket_name`. Its children
+ * get the agent's variables that `environ` now holds. It neither allocates nor locks. */
 void respare_staging_reconnect(const char *socket_name, const char *client_id);
 
 /* The number of forwarded calls in progress. Each holds a connection or a path of the current
@@ -50,11 +54,20 @@ static inline void end_call(struct message *message) {
     __attribute__((cleanup(end_call))) struct message name
 
 #pragma GCC visibility push(hidden)
-enum verdict forward_call(struct message *message, const char **path, enum call_kind kind,
+enum forward_result forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags);
-enum verdict forward_pair(enum call_kind kind, int source_directory, const char *source,
+enum forward_result forward_pair(enum call_kind kind, int source_directory, const char *source,
                           int target_directory, const char *target, unsigned flags);
-bool is_in_output_directory(const char *path);
+/* Sets `*path` to the working copy if `descriptor` refers to a staged name. */
+enum forward_result forward_descriptor(struct message *message, const char **path,
+                                       enum call_kind kind, int descriptor);
+/* Lets the agent check that `descriptor`, if it reads an input, has missed no write. */
+void check_reader(int descriptor);
+bool has_agent(void);
+
+enum { MAX_AGENT_ENTRY_COUNT = 8 };
+/* The entries of the environment that a child process needs, and a null pointer. */
+extern char *agent_entries[MAX_AGENT_ENTRY_COUNT + 1];
 #pragma GCC visibility pop
 
 #endif

@@ -1,46 +1,20 @@
 /* Replaces the glibc functions that take a path. */
-#include "forward.h"
+#include "wrap.h"
 
-#include <dlfcn.h>
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <glob.h>
 #include <stdarg.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/random.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/types.h>
-
-/* Defines the symbol `name` under another C name, so that glibc's prototypes do not interfere. */
-#define DEFINE(type, name, parameters)                                                             \
-    type wrap_##name parameters __asm__(#name);                                                    \
-    type wrap_##name parameters
-
-/* The definition of `name` that this library hides. */
-#define NEXT(name)                                                                                 \
-    ({                                                                                             \
-        static void *next;                                                                         \
-        if (!next) next = dlsym(RTLD_NEXT, #name);                                                 \
-        (__typeof__(&wrap_##name))next;                                                            \
-    })
-
-/* Returns from the function unless the call must proceed, possibly with another `path`. The other
- * arguments are the kind of call, the directory descriptor and the open flags. */
-#define FORWARD(type, ...)                                                                         \
-    DECLARE_MESSAGE(message);                                                                      \
-    enum verdict verdict = forward_call(&message, &path, __VA_ARGS__);                             \
-    if (verdict != VERDICT_PROCEED) return _Generic((type)0, void *: NULL, default: verdict)
-
-#define WRAP(type, name, parameters, arguments, ...)                                               \
-    DEFINE(type, name, parameters) {                                                               \
-        FORWARD(type, __VA_ARGS__);                                                                \
-        return NEXT(name) arguments;                                                               \
-    }
-
-/* Also wraps the large-file twin of `name`. */
-#define WRAP_BOTH(type, name, ...) WRAP(type, name, __VA_ARGS__) WRAP(type, name##64, __VA_ARGS__)
+#include <unistd.h>
 
 #define WRAP_OPEN(name, parameters, arguments, directory)                                          \
     DEFINE(int, name, parameters) {                                                                \
@@ -55,12 +29,10 @@
 
 #define WRAP_PAIR(name, parameters, arguments, kind, source_directory, target_directory, flags)    \
     DEFINE(int, name, parameters) {                                                                \
-        enum verdict verdict =                                                                     \
+        enum forward_result status =                                                                     \
             forward_pair(kind, source_directory, source, target_directory, target, flags);         \
-        return verdict == VERDICT_PROCEED ? NEXT(name) arguments : verdict;                        \
+        return status == FORWARD_PROCEED ? NEXT(name) arguments : status;                        \
     }
-
-typedef const char *text;
 
 static int parse_stream_mode(text mode) {
     int flags = mode[0] == 'r' ? 0 : O_CREAT | (mode[0] == 'a' ? O_APPEND : O_TRUNC);
@@ -87,26 +59,10 @@ WRAP_BOTH(void *, freopen, (text path, text mode, void *stream), (path, mode, st
 WRAP(void *, opendir, (text path), (path), CALL_OPEN, AT_FDCWD, O_RDONLY)
 WRAP_BOTH(int, scandir, (text path, void *list, void *filter, void *compare),
           (path, list, filter, compare), CALL_OPEN, AT_FDCWD, O_RDONLY)
-
-/* Calls that change an existing file need its working copy. */
+WRAP_BOTH(int, scandirat, (int at, text path, void *list, void *filter, void *compare),
+          (at, path, list, filter, compare), CALL_OPEN, at, O_RDONLY)
 WRAP_BOTH(int, truncate, (text path, off_t length), (path, length), CALL_OPEN, AT_FDCWD, O_WRONLY)
-WRAP(int, chmod, (text path, mode_t mode), (path, mode), CALL_OPEN, AT_FDCWD, O_WRONLY)
-WRAP(int, fchmodat, (int at, text path, mode_t mode, int flags), (at, path, mode, flags),
-     CALL_OPEN, at, O_WRONLY)
-WRAP(int, chown, (text path, uid_t user, gid_t group), (path, user, group),
-     CALL_OPEN, AT_FDCWD, O_WRONLY)
-WRAP(int, lchown, (text path, uid_t user, gid_t group), (path, user, group),
-     CALL_OPEN, AT_FDCWD, O_WRONLY)
-WRAP(int, fchownat, (int at, text path, uid_t user, gid_t group, int flags),
-     (at, path, user, group, flags), CALL_OPEN, at, O_WRONLY)
-WRAP(int, utime, (text path, void *times), (path, times), CALL_OPEN, AT_FDCWD, O_WRONLY)
-WRAP(int, utimes, (text path, void *times), (path, times), CALL_OPEN, AT_FDCWD, O_WRONLY)
-WRAP(int, utimensat, (int at, text path, void *times, int flags), (at, path, times, flags),
-     CALL_OPEN, at, O_WRONLY)
 
-#define INSPECT CALL_INSPECT, AT_FDCWD, 0
-#define INSPECT_AT CALL_INSPECT, at, flags
-#define INSPECT_LINK CALL_INSPECT, AT_FDCWD, AT_SYMLINK_NOFOLLOW
 WRAP_BOTH(int, stat, (text path, void *result), (path, result), INSPECT)
 WRAP_BOTH(int, lstat, (text path, void *result), (path, result), INSPECT_LINK)
 WRAP_BOTH(int, statfs, (text path, void *result), (path, result), INSPECT)
@@ -132,6 +88,10 @@ WRAP(ssize_t, getxattr, (text path, text key, void *result, size_t size), (path,
      INSPECT)
 WRAP(ssize_t, lgetxattr, (text path, text key, void *result, size_t size),
      (path, key, result, size), INSPECT_LINK)
+WRAP(ssize_t, listxattr, (text path, char *result, size_t size), (path, result, size), INSPECT)
+WRAP(ssize_t, llistxattr, (text path, char *result, size_t size), (path, result, size),
+     INSPECT_LINK)
+WRAP(long, pathconf, (text path, int key), (path, key), INSPECT)
 
 WRAP(int, chdir, (text path), (path), CALL_CHANGE_DIRECTORY, AT_FDCWD, 0)
 WRAP(int, mkdir, (text path, mode_t mode), (path, mode), CALL_MAKE_DIRECTORY, AT_FDCWD, 0)
@@ -168,7 +128,7 @@ static char *return_path(text path, char *result, size_t size) {
 DEFINE(char *, realpath, (text path, char *result)) {
     text original_path = path;
     DECLARE_MESSAGE(message);
-    if (forward_call(&message, &path, CALL_RESOLVE, AT_FDCWD, 0) != VERDICT_PROCEED) return NULL;
+    if (forward_call(&message, &path, CALL_RESOLVE, AT_FDCWD, 0) != FORWARD_PROCEED) return NULL;
     if (path != original_path) return return_path(path, result, result ? PATH_MAX : 0);
     /* Without a version, dlsym can return glibc's old definition, which needs `result`. */
     char resolved[PATH_MAX];
@@ -200,31 +160,43 @@ DEFINE(char *, get_current_dir_name, (void)) {
     return wrap_getcwd(NULL, 0);
 }
 
-/* Runs a program that the job has written. Any other keeps its path, which a script sees as $0. */
-#define WRAP_EXEC(name, parameters, arguments)                                                     \
-    DEFINE(int, name, parameters) {                                                                \
-        struct message message;                                                                    \
-        text staged_path = path;                                                                   \
-        if (path && strchr(path, '/') &&                                                           \
-            forward_call(&message, &staged_path, INSPECT) == VERDICT_PROCEED &&                    \
-            is_in_output_directory(staged_path))                                                   \
-            path = staged_path;                                                                    \
-        return NEXT(name) arguments;                                                               \
-    }
+DEFINE(int, close, (int descriptor)) {
+    check_reader(descriptor);
+    return NEXT(close)(descriptor);
+}
 
-WRAP_EXEC(execv, (text path, void *words), (path, words))
-WRAP_EXEC(execvp, (text path, void *words), (path, words))
-WRAP_EXEC(execve, (text path, void *words, void *variables), (path, words, variables))
+DEFINE(int, fclose, (FILE *stream)) {
+    int saved_errno = errno;
+    check_reader(fileno(stream));
+    errno = saved_errno;
+    return NEXT(fclose)(stream);
+}
+
+__attribute__((destructor)) static void check_open_readers(void) {
+    DIR *descriptors = NEXT(opendir)("/proc/self/fd");
+    for (struct dirent *entry; descriptors && (entry = readdir(descriptors));)
+        if (entry->d_name[0] != '.') check_reader(atoi(entry->d_name));
+    if (descriptors) closedir(descriptors);
+}
+
+/* Before version 2.33, glibc exports no `stat`, so these call the kernel. */
+static int stat_at(text path, void *result, int flags) {
+    FORWARD(int, CALL_INSPECT, AT_FDCWD, flags);
+    return syscall(SYS_newfstatat, AT_FDCWD, path, result, flags);
+}
+
+int stat_target(text path, void *result) { return stat_at(path, result, 0); }
+int stat_link(text path, void *result) { return stat_at(path, result, AT_SYMLINK_NOFOLLOW); }
 
 /* Makes `glob` list directories through this library. glob_t and glob64_t have the same layout. */
 #define WRAP_GLOB(name)                                                                            \
     DEFINE(int, name, (text pattern, int flags, void *on_error, glob_t *result)) {                 \
         if (!(flags & GLOB_ALTDIRFUNC)) {                                                          \
             result->gl_opendir = wrap_opendir;                                                     \
-            result->gl_readdir = dlsym(RTLD_DEFAULT, "readdir64");                                 \
-            result->gl_closedir = dlsym(RTLD_DEFAULT, "closedir");                                 \
-            result->gl_stat = (void *)stat;                                                        \
-            result->gl_lstat = (void *)lstat;                                                      \
+            result->gl_readdir = (void *)readdir64;                                                 \
+            result->gl_closedir = (void *)closedir;                                                 \
+            result->gl_stat = (void *)stat_target;                                                 \
+            result->gl_lstat = (void *)stat_link;                                                  \
         }                                                                                          \
         return NEXT(name)(pattern, flags | GLOB_ALTDIRFUNC, on_error, result);                     \
     }

@@ -1,6 +1,7 @@
 //! Runs syncing, publishing and clean-up on threads that exist only while there is work.
 
 use std::io::ErrorKind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -85,8 +86,7 @@ impl Background {
             ))
         };
         let mut publisher = self.publisher.take().unwrap_or_else(create);
-        let sender = self.sender.clone();
-        spawn_thread(move || {
+        spawn_thread(&self.sender, move |sender| {
             let record = postcard::from_bytes(&bytes).map_err(|error| {
                 OutputError::Other(format!(
                     "the output record of epoch {epoch} is malformed: {error}"
@@ -126,8 +126,7 @@ impl Background {
             self.sender.send(Command::FinishSealing(Ok(event)));
             return Ok(());
         }
-        let sender = self.sender.clone();
-        spawn_thread(move || {
+        spawn_thread(&self.sender, move |sender| {
             let sync_file = |path: &PathBuf| match sync_path(path) {
                 // The file belongs to an earlier epoch, and was published meanwhile.
                 Err(error) if error.get_io_kind() == Some(ErrorKind::NotFound) => Ok(()),
@@ -147,7 +146,7 @@ impl Background {
             return;
         }
         let staging = self.directory.staging.clone();
-        let _ = spawn_thread(move || {
+        let _ = spawn_thread(&self.sender, move |_| {
             for (other, path) in list_generations(&staging).unwrap_or_default() {
                 if other < generation
                     && let Err(error) = remove_tree_if_present(&path)
@@ -165,8 +164,16 @@ impl Drop for Background {
     }
 }
 
-fn spawn_thread(work: impl FnOnce() + Send + 'static) -> Result<()> {
-    let result = thread::Builder::new().name("publisher".into()).spawn(work);
+fn spawn_thread(
+    sender: &CommandSender,
+    work: impl FnOnce(&CommandSender) + Send + 'static,
+) -> Result<()> {
+    let sender = sender.clone();
+    let result = thread::Builder::new().name("publisher".into()).spawn(move || {
+        if catch_unwind(AssertUnwindSafe(|| work(&sender))).is_err() {
+            sender.send(Command::ReportPanic);
+        }
+    });
     result.map(drop).map_err(|error| {
         OutputError::Other(format!("cannot start a thread to publish output: {error}"))
     })

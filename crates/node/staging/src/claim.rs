@@ -1,19 +1,24 @@
 //! Gives an output directory to one job, and releases it.
 
-use std::fs;
-use std::io::ErrorKind;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use respare_output_client::open_files::FILES_DIRECTORY;
 use respare_types::event::Outcome;
 use respare_types::{JobId, Rank};
 
+use crate::attributes::open_for_reading;
 use crate::directory::{
-    HIDDEN_DIRECTORY, OutputDirectory, STDOUT_DIRECTORY, UNPUBLISHED_DIRECTORY, find_metadata,
-    generate_unique_name, get_log_name, list_directory, list_generations, remove_file_if_present,
-    remove_tree_if_present, report_damage, sync_path,
+    ATTRIBUTES_DIRECTORY, HIDDEN_DIRECTORY, OutputDirectory, STDOUT_DIRECTORY,
+    TOMBSTONES_DIRECTORY, UNPUBLISHED_DIRECTORY, find_metadata, generate_unique_name, get_log_name,
+    is_present, list_directory, list_generations, read_attributes_marker, remove_file_if_present,
+    remove_tree_if_present, rename_path, report_damage, sync_path,
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::file_system::{check_operations, check_sharing};
+use crate::nfs;
 
 /// The content of the finished marker of a job that succeeded.
 const SUCCEEDED_MARKER: &str = "succeeded\n";
@@ -25,6 +30,7 @@ struct Claim {
 
 /// Fails if a new job could not claim `path`. Changes nothing.
 pub fn check_output_directory(path: &Path, allow_continuation: bool) -> Result<()> {
+    nfs::detect_mount(path);
     // A job claims before it publishes, so in this order its logs are never seen without its claim.
     let has_logs =
         find_metadata(&path.join(STDOUT_DIRECTORY).join(get_log_name(Rank(0))))?.is_some();
@@ -45,7 +51,7 @@ pub fn claim_output_directory(path: &Path, job_id: JobId, allow_continuation: bo
     loop {
         let claims = read_claims(path)?;
         if let Some(claim) = claims.iter().find(|claim| claim.job_id == job_id) {
-            return Ok(claim.token);
+            return check_sharing(&directory).map(|()| claim.token);
         }
         if let Err(error) = check_last_claim(path, claims.last(), allow_continuation) {
             // Other nodes of this job may be removing it too.
@@ -66,6 +72,7 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
     for subdirectory in [&directory.staging, &directory.root.join(STDOUT_DIRECTORY)] {
         fs::create_dir_all(subdirectory).context("create", subdirectory)?;
     }
+    check_operations(directory)?;
     let temporary = directory.staging.join(generate_unique_name("claim"));
     let content = format!("{} {:016x}\n", directory.job_id, rand::random::<u64>());
     fs::write(&temporary, content).context("write", &temporary)?;
@@ -90,7 +97,8 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
     // These steps go through the staging directory, so they fail once a caller has retired it.
     let marker = directory.staging.join(generate_unique_name("finished"));
     let finished_path = directory.get_finished_path();
-    let result = fs::write(&marker, content).and_then(|()| fs::rename(&marker, &finished_path));
+    let result = nfs::refresh_entry(&directory.staging).and_then(|()| fs::write(&marker, content));
+    let result = result.and_then(|()| fs::rename(&marker, &finished_path));
     result.tolerate(ErrorKind::NotFound).context("write", &finished_path)?;
     let earlier_output = directory.staging.join(generate_unique_name("earlier-job"));
     rename_if_present(&directory.get_unpublished_path(), &earlier_output)?;
@@ -99,6 +107,7 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
     let [staging, retired, discarded] = list_staging_paths(&directory);
     rename_if_present(&staging, &retired)?;
     remove_tombstoned_directories(&directory, &retired)?;
+    apply_directory_attributes(&directory, &retired)?;
     if !has_job_succeeded(path, job_id) {
         keep_unpublished_output(&directory, &retired)?;
     }
@@ -110,7 +119,7 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
 
 /// Returns whether [`mark_job_finished`] has work left to do for `job_id`.
 pub fn has_staged_output(path: &Path, job_id: JobId) -> bool {
-    list_staging_paths(&OutputDirectory::new(path, job_id)).iter().any(|path| path.exists())
+    list_staging_paths(&OutputDirectory::new(path, job_id)).iter().any(|path| is_present(path))
 }
 
 /// Returns the successive paths of the staging directory.
@@ -120,12 +129,21 @@ fn list_staging_paths(directory: &OutputDirectory) -> [PathBuf; 3] {
 }
 
 fn rename_if_present(source: &Path, target: &Path) -> Result<()> {
-    fs::rename(source, target).tolerate(ErrorKind::NotFound).map(drop).context("rename", source)
+    match rename_path(source, target) {
+        Err(OutputError::Io { cause, .. }) => {
+            Err::<(), _>(cause).tolerate(ErrorKind::NotFound).map(drop).context("rename", source)
+        }
+        result => result,
+    }
+}
+
+fn read_text(path: &Path) -> io::Result<String> {
+    open_for_reading(path).and_then(io::read_to_string)
 }
 
 /// Returns whether `path` records that `job_id` has succeeded.
 pub fn has_job_succeeded(path: &Path, job_id: JobId) -> bool {
-    let marker = fs::read_to_string(OutputDirectory::new(path, job_id).get_finished_path());
+    let marker = read_text(&OutputDirectory::new(path, job_id).get_finished_path());
     marker.is_ok_and(|content| content == SUCCEEDED_MARKER)
 }
 
@@ -142,6 +160,7 @@ pub(crate) fn save_unpublished_log(
     bytes: &[u8],
 ) -> Result<()> {
     let write_log = |parent: &Path| {
+        nfs::refresh_entry(&directory.staging)?;
         fs::create_dir(parent).tolerate(ErrorKind::AlreadyExists)?;
         fs::write(parent.join(name), bytes)
     };
@@ -158,13 +177,30 @@ pub(crate) fn save_unpublished_log(
 /// Removes the published directories that the program removed. Publishers cannot, because other
 /// workers may still have to remove the entries.
 fn remove_tombstoned_directories(directory: &OutputDirectory, retired: &Path) -> Result<()> {
-    let tombstones = directory.get_tombstones_path();
-    let tombstones = retired.join(tombstones.file_name().unwrap_or_default());
+    let tombstones = retired.join(TOMBSTONES_DIRECTORY);
     let mut names: Vec<_> = list_directory(&tombstones)?.iter().flat_map(fs::read_link).collect();
     names.sort();
     for name in names.iter().rev() {
         // The name of a removed input is absent, and a directory can hold the user's own files.
-        let _ = fs::remove_dir(directory.root.join(name));
+        let path = directory.root.join(name);
+        let _ = nfs::refresh_entry(&path).and_then(|()| fs::remove_dir(&path));
+    }
+    Ok(())
+}
+
+/// Gives the published directories their final attributes, which may forbid further publishing.
+fn apply_directory_attributes(directory: &OutputDirectory, retired: &Path) -> Result<()> {
+    let mut markers = Vec::new();
+    for path in list_directory(&retired.join(ATTRIBUTES_DIRECTORY))? {
+        markers.extend(read_attributes_marker(&path)?);
+    }
+    markers.sort_by(|(_, left), (_, right)| right.cmp(left));
+    for (attributes, name) in markers {
+        let path = directory.root.join(name);
+        let result = nfs::refresh_entry(&path).and_then(|()| attributes.apply(&File::open(&path)?));
+        // The program has removed the directory, or another caller has made it unreadable.
+        let result = result.tolerate(ErrorKind::NotFound).tolerate(ErrorKind::PermissionDenied);
+        result.context("set the attributes of", &path)?;
     }
     Ok(())
 }
@@ -182,6 +218,13 @@ fn keep_unpublished_output(directory: &OutputDirectory, retired: &Path) -> Resul
     })
 }
 
+/// Returns the file system's time, in seconds, at which the last job claimed `directory`.
+pub fn read_claim_time(directory: &OutputDirectory) -> Result<i64> {
+    let path =
+        get_claim_path(&directory.root, read_claims(&directory.root)?.len().saturating_sub(1));
+    Ok(path.metadata().context("inspect", &path)?.mtime())
+}
+
 fn get_claim_path(path: &Path, index: usize) -> PathBuf {
     let name = if index == 0 { "job".to_owned() } else { format!("job.{index}") };
     path.join(HIDDEN_DIRECTORY).join(name)
@@ -191,7 +234,7 @@ fn read_claims(path: &Path) -> Result<Vec<Claim>> {
     let mut claims = Vec::new();
     loop {
         let claim_path = get_claim_path(path, claims.len());
-        let content = fs::read_to_string(&claim_path).tolerate(ErrorKind::NotFound);
+        let content = read_text(&claim_path).tolerate(ErrorKind::NotFound);
         let Some(content) = content.context("read", &claim_path)? else { return Ok(claims) };
         let mut numbers = content.split_whitespace().map(|word| u64::from_str_radix(word, 16));
         let (Some(Ok(job_id)), Some(Ok(token))) = (numbers.next(), numbers.next()) else {

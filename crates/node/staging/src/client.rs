@@ -1,20 +1,22 @@
 //! The agent's end of one rank process: its stdout pipe, its shared page and its open files.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use respare_output_client::open_files::{list_descriptors, list_open_files};
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage};
 use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::buffer::spare_capacity;
-use rustix::fs::{MemfdFlags, OFlags};
+use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 
 use crate::error::{OutputError, Result};
 use crate::merger::{StdoutChunk, StdoutPosition};
 use crate::name::OutputName;
+use crate::nfs;
 use crate::record::RankState;
 use crate::rounds::{Usage, Usages, add_usage};
 use crate::stdout_publisher::MAX_CHUNK_BYTES;
@@ -216,12 +218,7 @@ impl Client {
     }
 
     /// Adds the working copies that the rank's processes hold open to `usages`.
-    pub fn add_open_files(
-        &mut self,
-        workspace: &Workspace,
-        generation: Generation,
-        usages: &mut Usages,
-    ) {
+    pub fn add_open_files(&mut self, generation: Generation, usages: &mut Usages) {
         if !self.page.uses_files.load(Acquire) {
             return;
         }
@@ -229,14 +226,48 @@ impl Client {
             let Ok(files) = list_open_files(process_id) else { return false };
             for file in files.iter().filter(|file| file.generation == generation.0) {
                 let Some(name) = OutputName::from_path(&file.name) else { continue };
-                if file.is_writable {
-                    // Closing makes an NFS client send its dirty pages, which the owner must see.
-                    drop(OpenOptions::new().write(true).open(workspace.get_staged_path(&name)));
-                }
                 let access = if file.is_writable { Access::Write } else { Access::Read };
                 add_usage(usages, name, Usage { access, is_open: true });
             }
             true
         });
+    }
+
+    /// Fails if the rank writes to a file that is no longer at any of `open_names`, its names at
+    /// the cut. A host learns of another host's rename too late to follow it, or never.
+    pub fn check_renamed_files(
+        &self,
+        workspace: &Workspace,
+        open_names: &[OutputName],
+    ) -> Result<()> {
+        let Some(process_id) = self.rank_process_id.filter(|_| self.page.uses_files.load(Acquire))
+        else {
+            return Ok(());
+        };
+        let files_directory = workspace.get_staged_path(&OutputName::default());
+        for descriptor in list_descriptors(process_id).into_iter().flatten() {
+            let name =
+                descriptor.path.strip_prefix(&files_directory).ok().and_then(OutputName::from_path);
+            let Some(name) = name.filter(|_| descriptor.is_writable) else { continue };
+            let link = format!("/proc/{process_id}/fd/{}", descriptor.number);
+            let fields = StatxFlags::INO | StatxFlags::NLINK;
+            let Ok(file) = statx(CWD, link, AtFlags::STATX_FORCE_SYNC, fields) else { continue };
+            if file.stx_nlink == 0
+                || nfs::is_hidden_name(name.as_path())
+                || name.is_mpi_scratch_file()
+            {
+                continue;
+            }
+            let entry =
+                workspace.find_staged(&name)?.filter(|_| open_names.binary_search(&name).is_ok());
+            if entry.is_none_or(|entry| entry.metadata.ino() != file.stx_ino) {
+                return Err(OutputError::Unprotected(format!(
+                    "rank {} holds \"{name}\" open for writing while another node renames it; \
+                     close the file before the rename",
+                    self.rank
+                )));
+            }
+        }
+        Ok(())
     }
 }

@@ -13,10 +13,12 @@
 //!     worker-W/                the publishing lock of worker W
 //!     writers/                 the rank that writes each name
 //!     removed/                 markers of removed inputs and directories
+//!     directories/             markers with the attributes that directories get at the job's end
 //! ```
 
-use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::fs::{self, Metadata, Permissions};
+use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 pub use respare_output_client::name::STDOUT_DIRECTORY;
@@ -24,10 +26,16 @@ use respare_output_client::open_files::GENERATION_PREFIX;
 pub use respare_output_client::open_files::HIDDEN_DIRECTORY;
 use respare_types::{Generation, JobId, Rank};
 
+use crate::attributes::{Attributes, open_for_reading};
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::name::OutputName;
+use crate::nfs;
 
 pub const UNPUBLISHED_DIRECTORY: &str = "unpublished";
+pub const TOMBSTONES_DIRECTORY: &str = "removed";
+pub const ATTRIBUTES_DIRECTORY: &str = "directories";
+/// The permissions that publishers need on a directory until the job ends.
+pub const OWNER_PERMISSIONS: u32 = 0o700;
 
 #[derive(Clone, Debug)]
 pub struct OutputDirectory {
@@ -40,6 +48,7 @@ pub struct OutputDirectory {
 
 impl OutputDirectory {
     pub fn new(root: &Path, job_id: JobId) -> Self {
+        nfs::detect_mount(root);
         let staging = root.join(HIDDEN_DIRECTORY).join(format!("staging-{job_id}"));
         Self { root: root.into(), staging, job_id }
     }
@@ -64,12 +73,13 @@ impl OutputDirectory {
         self.staging.join("sealed")
     }
 
-    pub fn get_tombstones_path(&self) -> PathBuf {
-        self.staging.join("removed")
+    pub fn get_tombstone_path(&self, name: &OutputName) -> PathBuf {
+        self.staging.join(TOMBSTONES_DIRECTORY).join(name.compute_key())
     }
 
-    pub fn get_tombstone_path(&self, name: &OutputName) -> PathBuf {
-        self.get_tombstones_path().join(name.compute_key())
+    /// Returns the path of the marker `ATTRIBUTES/NAME` of the published directory `name`.
+    pub fn get_attributes_path(&self, name: &OutputName) -> PathBuf {
+        self.staging.join(ATTRIBUTES_DIRECTORY).join(name.compute_key())
     }
 
     pub fn get_published_path(&self, name: &OutputName) -> PathBuf {
@@ -87,6 +97,7 @@ impl OutputDirectory {
         if path == self.staging || create().is_ok() {
             return Ok(());
         }
+        nfs::refresh_entry(&self.staging).context("inspect", &self.staging)?;
         self.create_staging_parents(path)?;
         create().map(drop).context("create", path)
     }
@@ -103,17 +114,22 @@ pub fn generate_unique_name(prefix: &str) -> String {
 
 /// Returns the metadata of `path` itself, or `None` if there is no such entry.
 pub fn find_metadata(path: &Path) -> Result<Option<Metadata>> {
-    let result = fs::symlink_metadata(path).tolerate(ErrorKind::NotADirectory);
+    let result = nfs::refresh_entry(path).and_then(|()| fs::symlink_metadata(path));
+    let result = result.tolerate(ErrorKind::NotADirectory);
     let result = result.tolerate(ErrorKind::NotFound).context("inspect", path)?;
     Ok(result.flatten())
 }
 
+pub fn is_present(path: &Path) -> bool {
+    matches!(find_metadata(path), Ok(Some(_)))
+}
+
 /// Lists the entries of `directory` in the order of their names; none if it does not exist.
 pub fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
-    let entries = fs::read_dir(directory).tolerate(ErrorKind::NotFound);
-    let paths = entries.context("list", directory)?.into_iter().flatten();
-    let paths = paths.map(|entry| entry.map(|entry| entry.path()));
-    let mut paths = paths.collect::<io::Result<Vec<_>>>().context("list", directory)?;
+    let names = nfs::refresh_entry(directory).and_then(|()| nfs::read_names(directory));
+    let names = names.tolerate(ErrorKind::NotFound).context("list", directory)?;
+    let mut paths = Vec::from_iter(names.into_iter().flatten().map(|name| directory.join(name)));
+    paths.retain(|path| !nfs::is_hidden_name(path));
     paths.sort();
     Ok(paths)
 }
@@ -128,16 +144,31 @@ pub fn list_generations(staging: &Path) -> Result<Vec<(Generation, PathBuf)>> {
 }
 
 pub fn remove_file_if_present(path: &Path) -> Result<()> {
-    fs::remove_file(path).tolerate(ErrorKind::NotFound).map(drop).context("remove", path)
+    let result = nfs::refresh_entry(path).and_then(|()| fs::remove_file(path));
+    result.tolerate(ErrorKind::NotFound).map(drop).context("remove", path)
 }
 
+/// Also removes directories whose permissions the program has taken away.
 pub fn remove_tree_if_present(path: &Path) -> Result<()> {
-    fs::remove_dir_all(path).tolerate(ErrorKind::NotFound).map(drop).context("remove", path)
+    let result = nfs::refresh_entry(path).and_then(|()| fs::remove_dir_all(path));
+    if result.tolerate(ErrorKind::NotFound).is_ok() {
+        return Ok(());
+    }
+    // Unlike `remove_dir_all`, this continues after an error, and reads no cached listing.
+    match find_metadata(path)? {
+        None => return Ok(()),
+        Some(metadata) if !metadata.is_dir() => return remove_file_if_present(path),
+        Some(_) => drop(fs::set_permissions(path, Permissions::from_mode(OWNER_PERMISSIONS))),
+    }
+    let results =
+        Vec::from_iter(list_directory(path)?.iter().map(|child| remove_tree_if_present(child)));
+    results.into_iter().collect::<Result<()>>()?;
+    fs::remove_dir(path).tolerate(ErrorKind::NotFound).map(drop).context("remove", path)
 }
 
 /// Writes the content of a file, or the entries of a directory, to stable storage.
 pub fn sync_path(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).context("sync", path)
+    open_for_reading(path).and_then(|file| file.sync_all()).context("sync", path)
 }
 
 pub fn report_damage(path: &Path, reason: impl Into<String>) -> OutputError {
@@ -146,7 +177,17 @@ pub fn report_damage(path: &Path, reason: impl Into<String>) -> OutputError {
 
 /// Returns the target of the symbolic link `path`. Such a link stores a small value atomically.
 pub fn read_marker(path: &Path) -> Result<Option<PathBuf>> {
-    fs::read_link(path).tolerate(ErrorKind::NotFound).context("read", path)
+    let result = nfs::refresh_entry(path).and_then(|()| fs::read_link(path));
+    result.tolerate(ErrorKind::NotFound).context("read", path)
+}
+
+/// Reads a marker of [`OutputDirectory::get_attributes_path`]: the attributes, and the name.
+pub fn read_attributes_marker(path: &Path) -> Result<Option<(Attributes, PathBuf)>> {
+    let Some(value) = read_marker(path)? else { return Ok(None) };
+    let mut components = value.iter();
+    let attributes = components.next().and_then(|text| Attributes::parse(text.to_str()?));
+    let attributes = attributes.ok_or_else(|| report_damage(path, "expected attributes"))?;
+    Ok(Some((attributes, components.as_path().into())))
 }
 
 /// Reads a marker whose value is a number.
@@ -157,5 +198,6 @@ pub fn read_number_marker(path: &Path) -> Result<Option<u64>> {
 }
 
 pub fn rename_path(source: &Path, target: &Path) -> Result<()> {
-    fs::rename(source, target).context("move a file to", target)
+    let result = nfs::refresh_entry(source).and_then(|()| nfs::refresh_entry(target));
+    result.and_then(|()| fs::rename(source, target)).context("move a file to", target)
 }

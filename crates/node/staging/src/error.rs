@@ -29,6 +29,11 @@ pub enum OutputError {
         path.display()
     )]
     UnclaimedOutput { path: PathBuf },
+    #[error(
+        "the file system of the output directory {} {reason}; choose another --output-directory",
+        path.display()
+    )]
+    UnsafeFileSystem { path: PathBuf, reason: String },
     #[error("{} was changed from outside the job: {reason}", path.display())]
     Damaged { path: PathBuf, reason: String },
     /// A request of the program that cannot be served.
@@ -45,6 +50,9 @@ pub enum OutputError {
     /// Another node holds the lock of a shared file, so the request must be tried again.
     #[error("a shared output file is locked")]
     Locked,
+    /// The request needs a staged name, so it must wait until a round has ended.
+    #[error("the staged files are being sealed")]
+    Frozen,
     #[error("{0}")]
     Other(String),
 }
@@ -87,10 +95,21 @@ pub trait IoTolerance<T> {
     fn tolerate(self, kind: ErrorKind) -> io::Result<Option<T>>;
 }
 
+fn is_kind(error: &io::Error, kind: ErrorKind) -> bool {
+    error.kind() == kind
+        || matches!(
+            (kind, error.kind()),
+            // XFS, and any file system through NFS 4, reports a full directory this way.
+            (ErrorKind::DirectoryNotEmpty, ErrorKind::AlreadyExists)
+            // Another NFS client has removed the entry or its directory.
+            | (ErrorKind::NotFound, ErrorKind::StaleNetworkFileHandle)
+        )
+}
+
 impl<T> IoTolerance<T> for io::Result<T> {
     fn tolerate(self, kind: ErrorKind) -> io::Result<Option<T>> {
         match self {
-            Err(error) if error.kind() == kind => Ok(None),
+            Err(error) if is_kind(&error, kind) => Ok(None),
             result => result.map(Some),
         }
     }

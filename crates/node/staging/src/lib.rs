@@ -7,15 +7,20 @@
 //! | An epoch is sealed | `timeline`, `rounds`, `sealer`, `record` |
 //! | A saved epoch is published | `publisher`, `publishing_lock`, `stdout_publisher`, `merger` |
 
+mod attributes;
 mod background;
+mod change_time;
 mod claim;
 mod client;
 mod directory;
 mod error;
+mod file_system;
+mod last_message;
 mod listener;
 mod location;
 mod merger;
 mod name;
+mod nfs;
 mod parallel;
 mod path_calls;
 mod publisher;
@@ -39,5 +44,6 @@ pub use claim::{
     has_staged_output, mark_job_finished,
 };
 pub use error::OutputError;
+pub use last_message::format_last_messages;
 pub use merger::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
 pub use service::{OutputConfig, OutputEvent, OutputService, StdoutSink};

@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX};
-use respare_output_client::protocol::ProgramPath;
+use respare_output_client::protocol::{PathCall, ProgramPath};
 
-use crate::error::{Result, refuse};
+use crate::directory::read_marker;
+use crate::error::{OutputError, Result, refuse};
 use crate::name::OutputName;
-use crate::workspace::Workspace;
+use crate::workspace::{Entry, Layer, Workspace};
 
 const SYSTEM_DIRECTORIES: [&str; 4] = ["/dev", "/proc", "/sys", "/run"];
 const TEMPORARY_DIRECTORIES: [&str; 2] = ["/tmp", "/var/tmp"];
@@ -45,6 +46,21 @@ pub enum Location {
     Unstaged(PathBuf, Policy),
 }
 
+/// Where a path of the program leads, once its symbolic links are followed.
+pub struct ResolvedPath {
+    pub location: Location,
+    /// What the program sees at a staged location.
+    pub entry: Option<Entry>,
+    /// Whether the kernel could resolve the program's path differently, even if it is not staged.
+    pub is_redirected: bool,
+}
+
+pub struct LocatedCall {
+    /// Only a rename and a link have one.
+    pub source: Option<ResolvedPath>,
+    pub target: ResolvedPath,
+}
+
 #[derive(Debug, Default)]
 pub struct UnstagedDirectories {
     unprotected: Vec<PathBuf>,
@@ -68,7 +84,7 @@ impl UnstagedDirectories {
 
 fn resolve_all(paths: impl Iterator<Item = PathBuf>) -> Vec<PathBuf> {
     let paths = paths.filter(|path| path.is_absolute());
-    paths.flat_map(|path| resolve_path("/".into(), &path, true, |_| false)).collect()
+    paths.flat_map(|path| resolve_path("/".into(), &path, |path, _| Ok(read_link(path)))).collect()
 }
 
 /// Returns the length of the longest of `directories` that contains `path`.
@@ -77,13 +93,17 @@ fn find_longest_match(directories: &[impl AsRef<Path>], path: &Path) -> Option<u
     matches.map(|directory| directory.as_ref().as_os_str().len()).max()
 }
 
-/// Applies `path`, which need not exist, to the directory `resolved`. It follows a link for which
-/// `keeps_link` holds only before `..`.
+fn read_link(path: &Path) -> Option<PathBuf> {
+    // The links in `/proc` depend on the process that reads them.
+    (!path.starts_with("/proc")).then(|| fs::read_link(path).ok()).flatten()
+}
+
+/// Applies `path`, which need not exist, to the directory `resolved`. `find_target` gets each
+/// prefix and whether it is the whole path, and returns the target of a link to follow there.
 fn resolve_path(
     mut resolved: PathBuf,
     path: &Path,
-    follows_last_link: bool,
-    keeps_link: impl Fn(&Path) -> bool,
+    mut find_target: impl FnMut(&Path, bool) -> Result<Option<PathBuf>>,
 ) -> Result<PathBuf> {
     let mut components: VecDeque<OsString> = path.iter().map(Into::into).collect();
     let mut link_count = 0;
@@ -93,16 +113,7 @@ fn resolve_path(
         } else if component != "." {
             resolved.push(component);
         }
-        let follows_link = match components.front() {
-            Some(next) if next == ".." => true,
-            None if !follows_last_link => false,
-            _ => !keeps_link(&resolved),
-        };
-        // The links in `/proc` depend on the process that reads them.
-        if follows_link
-            && !resolved.starts_with("/proc")
-            && let Ok(target) = fs::read_link(&resolved)
-        {
+        if let Some(target) = find_target(&resolved, components.is_empty())? {
             link_count += 1;
             if link_count > MAX_LINK_COUNT {
                 return Err(refuse(libc::ELOOP));
@@ -119,7 +130,7 @@ impl Workspace {
         self.launch_directory.as_deref().unwrap_or(Path::new("/"))
     }
 
-    pub fn is_staged_directory(&self, base: &[u8]) -> bool {
+    fn is_staged_directory(&self, base: &[u8]) -> bool {
         Path::new(OsStr::from_bytes(base)).starts_with(&self.directory.staging)
     }
 
@@ -130,26 +141,93 @@ impl Workspace {
             || !matches!(location, Location::Unstaged(_, Policy::Unprotected))
     }
 
-    pub fn locate_path(&self, path: &ProgramPath, follows_last_link: bool) -> Result<Location> {
+    /// Resolves the path of `call`, and the source of a rename or link.
+    pub fn locate_call(&self, call: &PathCall, may_use_files: bool) -> Result<LocatedCall> {
+        let source = match call {
+            PathCall::Rename { source, .. } | PathCall::Link { source, .. } => {
+                Some(self.locate_path(source, false, may_use_files)?)
+            }
+            _ => None,
+        };
+        let (path, follows_last_link) = call.get_path();
+        // In a lookup, a trailing slash makes the kernel follow the last link.
+        let names_directory = (path.path.ends_with(b"/") || path.path.ends_with(b"/."))
+            && matches!(call, PathCall::Open { .. } | PathCall::Inspect { .. });
+        let target = self.locate_path(path, follows_last_link || names_directory, may_use_files)?;
+        if names_directory && target.entry.as_ref().is_some_and(|entry| !entry.metadata.is_dir()) {
+            return Err(refuse(libc::ENOTDIR));
+        }
+        Ok(LocatedCall { source, target })
+    }
+
+    /// Follows the links in `path` as the program sees them. Fails with [`OutputError::Frozen`] if
+    /// that needs a staged name, unless `may_use_files`.
+    fn locate_path(
+        &self,
+        path: &ProgramPath,
+        follows_last_link: bool,
+        may_use_files: bool,
+    ) -> Result<ResolvedPath> {
+        let is_base_staged = self.is_staged_directory(&path.base);
         let [base, path] =
             [&path.base, &path.path].map(|bytes| Path::new(OsStr::from_bytes(bytes)));
-        let roots = [self.get_launch_directory(), &self.directory.root];
-        // The roots are canonical, and a link below them is staged under its own name.
-        let keeps_link =
-            |path: &Path| roots.iter().any(|root| root.starts_with(path) || path.starts_with(root));
-        let base = self.translate_staging_path(base).unwrap_or_else(|| base.into());
-        let resolved = resolve_path(base, path, follows_last_link, keeps_link)?;
-        if !resolved.starts_with(&self.directory.staging) {
-            return Ok(self.classify_path(resolved));
-        }
-        // The paths from `respare_get_output_path` need no translation.
-        Ok(match self.translate_staging_path(&resolved).map(|path| self.classify_path(path)) {
-            Some(Location::Staged { name, is_in_output_directory })
-                if !self.segment_states.contains_key(&name) =>
+        let (mut entry, mut has_followed_staged_link) = (None, false);
+        let mut find_target = |path: &Path, is_last: bool| {
+            let roots = [self.get_launch_directory(), &self.directory.root];
+            let follows_link = follows_last_link || !is_last;
+            // The roots are canonical.
+            if !is_last && roots.iter().any(|root| root.starts_with(path))
+                || path.starts_with(&self.directory.staging)
             {
-                Location::Staged { name, is_in_output_directory }
+                return Ok(None);
             }
-            _ => Location::Unstaged(resolved, Policy::Unprotected),
+            let Location::Staged { name, is_in_output_directory } = self.classify_path(path.into())
+            else {
+                return Ok(follows_link.then(|| read_link(path)).flatten());
+            };
+            if !may_use_files {
+                return Err(OutputError::Frozen);
+            }
+            if is_last {
+                self.complete_working_copy(&name, u64::MAX)?;
+            }
+            entry = self.find_entry(&name)?;
+            let is_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir());
+            entry.take_if(|entry| is_in_output_directory && entry.layer == Layer::Input);
+            match &entry {
+                Some(link) if follows_link && link.metadata.is_symlink() => {
+                    has_followed_staged_link = true;
+                    read_marker(&link.path)?.ok_or(refuse(libc::ENOENT)).map(Some)
+                }
+                _ if is_last || is_directory => Ok(None),
+                Some(_) => Err(refuse(libc::ENOTDIR)),
+                None => Err(refuse(libc::ENOENT)),
+            }
+        };
+        let base = self.translate_staging_path(base).unwrap_or_else(|| base.into());
+        let mut resolved = resolve_path(base, path, &mut find_target)?;
+        if let Some(known_path) = self.translate_staging_path(&resolved)
+            && let Location::Staged { name, .. } = self.classify_path(known_path.clone())
+            // The paths from `respare_get_output_path` need no translation.
+            && !self.segment_states.contains_key(&name)
+        {
+            resolved = resolve_path("/".into(), &known_path, &mut find_target)?;
+        }
+        let location = match self.classify_path(resolved) {
+            Location::Unstaged(path, _) if path.starts_with(&self.directory.staging) => {
+                Location::Unstaged(path, Policy::Unprotected)
+            }
+            // The program takes the target of a link in its own directory for part of its results.
+            Location::Unstaged(path, Policy::Temporary) if has_followed_staged_link => {
+                Location::Unstaged(path, Policy::ReadOnly)
+            }
+            location => location,
+        };
+        let entry = entry.filter(|_| matches!(location, Location::Staged { .. }));
+        Ok(ResolvedPath {
+            location,
+            entry,
+            is_redirected: is_base_staged || has_followed_staged_link,
         })
     }
 

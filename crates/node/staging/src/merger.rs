@@ -1,10 +1,15 @@
 //! Merges the published stdout of all ranks into one stream, ordered by step and then by rank.
+//!
+//! A line belongs to the step in which it ends, so the text of another rank never splits it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 
 use respare_types::{Rank, Step};
 use serde::{Deserialize, Serialize};
+
+/// A longer line, such as binary data, is divided into lines of this length.
+const MAX_LINE_BYTES: usize = 64 << 10;
 
 /// When in the program some stdout was written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,8 +56,28 @@ pub struct StdoutMerger {
     applied_bytes: Vec<u64>,
     /// Updates that overtook bytes which precede them, by worker index.
     early_updates: HashMap<u32, Vec<StdoutUpdate>>,
-    next_offsets: HashMap<Rank, u64>,
+    streams: BTreeMap<Rank, RankStream>,
     unprinted: BTreeMap<(StdoutPosition, Rank, u64), Vec<u8>>,
+}
+
+#[derive(Default)]
+struct RankStream {
+    next_offset: u64,
+    partial_line: Vec<u8>,
+}
+
+impl RankStream {
+    /// Adds `bytes`, and returns the lines that they complete.
+    fn complete_lines(&mut self, bytes: &[u8]) -> Vec<u8> {
+        self.next_offset += bytes.len() as u64;
+        let last_newline = bytes.iter().rposition(|&byte| byte == b'\n');
+        let line_start = last_newline.map_or(0, |index| self.partial_line.len() + index + 1);
+        self.partial_line.extend(bytes);
+        let length = self.partial_line.len();
+        let partial_line =
+            self.partial_line.split_off(length - (length - line_start) % MAX_LINE_BYTES);
+        std::mem::replace(&mut self.partial_line, partial_line)
+    }
 }
 
 impl StdoutMerger {
@@ -62,7 +87,7 @@ impl StdoutMerger {
             worker_counts: [(StdoutPosition::Initialization, worker_count)].into(),
             applied_bytes: vec![0; worker_count as usize],
             early_updates: HashMap::new(),
-            next_offsets: HashMap::new(),
+            streams: BTreeMap::new(),
             unprinted: BTreeMap::new(),
         }
     }
@@ -88,10 +113,15 @@ impl StdoutMerger {
             self.early_updates.insert(worker_index, updates);
         }
         let watermark = self.get_watermark();
-        while let Some(entry) =
-            self.unprinted.first_entry().filter(|entry| entry.key().0 < watermark)
-        {
+        // Nothing can precede the text of rank 0 in the current step, which may last the whole job.
+        let limit = (watermark, Rank(0), u64::MAX);
+        while let Some(entry) = self.unprinted.first_entry().filter(|entry| *entry.key() < limit) {
             writer.write_all(&entry.remove())?;
+        }
+        if self.is_complete() {
+            for stream in self.streams.values_mut() {
+                writer.write_all(&std::mem::take(&mut stream.partial_line))?;
+            }
         }
         writer.flush()
     }
@@ -110,11 +140,13 @@ impl StdoutMerger {
         let mut new_bytes = 0;
         for StdoutChunk { rank, offset, position, bytes } in update.chunks {
             // Every node repeats a chunk with the same bounds.
-            let next_offset = self.next_offsets.entry(rank).or_default();
-            if offset >= *next_offset {
-                *next_offset = offset + bytes.len() as u64;
+            let stream = self.streams.entry(rank).or_default();
+            if offset >= stream.next_offset {
                 new_bytes += bytes.len() as u64;
-                self.unprinted.insert((position, rank, offset), bytes);
+                let lines = stream.complete_lines(&bytes);
+                if !lines.is_empty() {
+                    self.unprinted.insert((position, rank, offset), lines);
+                }
             }
         }
         let watermark = &mut self.watermarks[update.worker_index as usize];

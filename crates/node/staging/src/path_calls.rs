@@ -3,18 +3,23 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
-use respare_output_client::protocol::{PathCall, ProgramPath, Reply};
+use respare_output_client::protocol::{PathCall, Reply};
 use rustix::fs::Access as Permission;
 
+use crate::attributes::copy_file;
+use crate::claim::read_claim_time;
 use crate::directory::{
-    list_directory, remove_file_if_present, remove_tree_if_present, rename_path,
+    generate_unique_name, list_directory, read_marker, remove_file_if_present,
+    remove_tree_if_present, rename_path,
 };
-use crate::error::{IoContext, IoTolerance, OutputError, Result, refuse, refuse_with_message};
-use crate::location::{Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
+use crate::error::{IoContext, IoTolerance, OutputError, Result, refuse};
+use crate::location::{LocatedCall, Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
 use crate::name::OutputName;
-use crate::workspace::{Access, Entry, Layer, Workspace};
+use crate::unstaged::refuse_static_program;
+use crate::workspace::{Access, Entry, Layer, Workspace, forget_cached_content};
 
 /// Returns whether `open` with `flags` can change an existing file.
 pub fn is_write_open(flags: i32) -> bool {
@@ -25,29 +30,29 @@ pub fn reply_with_path(path: PathBuf) -> Reply {
     Reply::Path(path.into_os_string().into_vec())
 }
 
+/// Devices, pipes and sockets hold no results.
+fn is_special_file(Entry { metadata, .. }: &Entry) -> bool {
+    !metadata.is_file() && !metadata.is_dir() && !metadata.is_symlink()
+}
+
 impl Workspace {
     /// While `is_reinitializing`, exclusive creation succeeds on a name that an earlier generation
     /// published, as it did in the first initialization. `process_id` makes the call.
     pub fn serve_path_call(
         &mut self,
         call: &PathCall,
+        LocatedCall { source, target }: LocatedCall,
         is_reinitializing: bool,
         process_id: u32,
     ) -> Result<Reply> {
-        match call {
-            PathCall::Rename { source, target, flags } => {
-                return self.move_or_link(source, target, Some(*flags));
-            }
-            PathCall::Link { source, target } => return self.move_or_link(source, target, None),
-            _ => {}
+        let (location, entry) = (target.location, target.entry);
+        if let Some(source) = source {
+            let flags = if let PathCall::Rename { flags, .. } = call { Some(*flags) } else { None };
+            return self.move_or_link(&source.location, &location, flags);
         }
-        let (path, follows_last_link) = call.get_path();
-        let location = self.locate_and_complete(path, follows_last_link)?;
         let Location::Staged { ref name, is_in_output_directory } = location else {
             return Ok(Reply::Unchanged);
         };
-        let entry = self.find_entry(name)?;
-        let entry = entry.filter(|entry| !is_in_output_directory || entry.layer != Layer::Input);
         match call {
             PathCall::Open { flags, .. } if is_write_open(*flags as i32) => {
                 self.check_name_conflict(&location)?;
@@ -66,22 +71,24 @@ impl Workspace {
         match (call, entry) {
             (PathCall::Resolve { .. }, Some(_)) => {
                 let root = self.get_root(is_in_output_directory);
-                let path: PathBuf = root.iter().chain(name.as_path()).collect();
-                Ok(reply_with_path(path.canonicalize().unwrap_or(path)))
+                Ok(reply_with_path(root.iter().chain(name.as_path()).collect()))
             }
-            // Devices, pipes and sockets hold no results.
-            (_, Some(entry)) if !entry.metadata.is_file() && !entry.metadata.is_dir() => {
-                Ok(reply_with_path(entry.path))
-            }
+            (PathCall::RunStatic { .. }, _) => Err(refuse_static_program(name.as_path())),
+            (_, Some(entry)) if is_special_file(&entry) => Ok(reply_with_path(entry.path)),
             (PathCall::Open { flags, .. }, entry) => {
                 self.open_entry(name, entry, *flags as i32, is_repeatable, process_id)
             }
-            (PathCall::MakeSymbolicLink { .. }, _) => Err(refuse_with_message(
-                libc::EPERM,
-                format!("cannot stage the symbolic link \"{name}\"; create it before the job"),
-            )),
+            (PathCall::MakeSymbolicLink { .. }, entry) => {
+                if let Some(entry) = entry {
+                    if !is_repeatable || !entry.metadata.is_symlink() {
+                        return Err(refuse(libc::EEXIST));
+                    }
+                    self.remove_entry(name, false)?;
+                }
+                self.create_entry(name, false).map(reply_with_path)
+            }
             (PathCall::MakeDirectory { .. }, Some(entry))
-                if !is_repeatable || entry.metadata.is_file() =>
+                if !is_repeatable || !entry.metadata.is_dir() =>
             {
                 Err(refuse(libc::EEXIST))
             }
@@ -89,6 +96,10 @@ impl Workspace {
                 self.create_entry(name, true).map(reply_with_path)
             }
             (_, None) => Err(refuse(libc::ENOENT)),
+            (PathCall::ChangeExtendedAttribute { .. }, Some(_)) => Err(refuse(libc::ENOTSUP)),
+            (PathCall::ChangeAttributes { .. }, Some(entry)) => {
+                self.prepare_attribute_change(name, &entry, process_id)
+            }
             (PathCall::RemoveFile { .. }, Some(_)) => {
                 self.remove_entry(name, false).map(|()| Reply::Done)
             }
@@ -101,21 +112,43 @@ impl Workspace {
             (_, Some(_)) if name.is_root() => {
                 Ok(reply_with_path(self.get_root(is_in_output_directory).into()))
             }
+            (_, Some(entry))
+                if entry.metadata.is_dir()
+                    && entry.layer != Layer::Staged
+                    && self.read_directory_attributes(name)?.is_some() =>
+            {
+                self.stage_directory(name).map(reply_with_path)
+            }
             (_, Some(entry)) => Ok(reply_with_path(entry.path)),
         }
     }
 
-    fn get_root(&self, is_output_directory: bool) -> &Path {
-        if is_output_directory { &self.directory.root } else { self.get_launch_directory() }
+    fn prepare_attribute_change(
+        &mut self,
+        name: &OutputName,
+        entry: &Entry,
+        process_id: u32,
+    ) -> Result<Reply> {
+        // The attributes of the output directory itself are the user's.
+        if !name.is_root() {
+            self.record_access(name, Access::Write)?;
+        }
+        if !entry.metadata.is_dir() {
+            return self.reply_with_copy(name, entry, true, process_id);
+        }
+        let path = self.stage_directory(name)?;
+        self.restore_directory_mode(name).map(|()| reply_with_path(path))
     }
 
-    /// Locates `path`, and brings its working copy up to date.
-    fn locate_and_complete(&self, path: &ProgramPath, follows_last_link: bool) -> Result<Location> {
-        let location = self.locate_path(path, follows_last_link)?;
-        if let Location::Staged { name, .. } = &location {
-            self.complete_working_copy(name, u64::MAX)?;
-        }
-        Ok(location)
+    /// Returns whether this job, rather than an earlier one or the user, has published `entry`.
+    fn is_own_output(&self, entry: &Entry) -> Result<bool> {
+        Ok(self.is_shared_file_system
+            && entry.layer == Layer::Published
+            && entry.metadata.ctime() >= read_claim_time(&self.directory)?)
+    }
+
+    fn get_root(&self, is_output_directory: bool) -> &Path {
+        if is_output_directory { &self.directory.root } else { self.get_launch_directory() }
     }
 
     /// Fails if a change through the output directory would also change an input.
@@ -154,9 +187,25 @@ impl Workspace {
                 self.remove_entry(name, false)?;
                 self.create_entry(name, false)?
             }
+            // The call has `O_NOFOLLOW`, so it fails or opens the link itself.
+            Some(entry) if entry.metadata.is_symlink() => entry.path,
             Some(entry) if entry.metadata.is_dir() && is_writing => self.stage_directory(name)?,
             Some(entry) if entry.metadata.is_dir() => self.update_view(name, false)?,
-            Some(entry) if !is_writing => entry.path,
+            Some(entry) if !is_writing && entry.layer == Layer::Staged => {
+                forget_cached_content(&entry.path).map(|()| entry.path)?
+            }
+            // A reader follows later writes to the job's own file, whenever that was published.
+            Some(entry) if !(is_writing || self.is_own_output(&entry)?) => entry.path,
+            Some(entry) if !is_writing => {
+                self.record_access(name, Access::Write)?;
+                match self.reply_with_copy(name, &entry, true, process_id) {
+                    // The program has made the directory read-only.
+                    Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => {
+                        entry.path
+                    }
+                    result => return result,
+                }
+            }
             // Fortran opens even its inputs for writing, and tries again read-only after these errors.
             Some(_)
                 if !self.is_shared_file_system
@@ -169,11 +218,7 @@ impl Workspace {
             }
             Some(entry) => {
                 self.record_access(name, Access::Write)?;
-                let path = self.copy_up(name, &entry, !has_flags(libc::O_TRUNC))?;
-                if entry.layer != Layer::Staged {
-                    return self.reply_with_copy(name, &entry, path, process_id);
-                }
-                path
+                return self.reply_with_copy(name, &entry, !has_flags(libc::O_TRUNC), process_id);
             }
         };
         Ok(reply_with_path(path))
@@ -194,8 +239,16 @@ impl Workspace {
         }
         self.record_access(name, Access::Write)?;
         self.create_whiteout(name, is_directory)?;
+        if is_directory && entry.layer == Layer::Staged {
+            self.restore_directory_mode(name)?;
+        }
         let path = self.get_staged_path(name);
-        if is_directory { remove_tree_if_present(&path) } else { remove_file_if_present(&path) }
+        if !is_directory {
+            return remove_file_if_present(&path);
+        }
+        // On NFS, a removed file that is still open stays in its directory under a hidden name.
+        remove_tree_if_present(&path)
+            .or_else(|_| rename_path(&path, &self.root.join(generate_unique_name("removed"))))
     }
 
     /// Prefers the input directory, where calls that are not forwarded, such as `exec`, also work.
@@ -207,11 +260,6 @@ impl Workspace {
         self.stage_directory(name)
     }
 
-    fn stage_directory(&self, name: &OutputName) -> Result<PathBuf> {
-        let path = self.get_staged_path(name);
-        self.directory.create_staging_directory(&path).map(|()| path)
-    }
-
     /// Returns a directory with an empty entry of the right type for each entry of `name`.
     fn update_view(&self, name: &OutputName, hides_inputs: bool) -> Result<PathBuf> {
         let prefix = if hides_inputs { OUTPUT_VIEW_PREFIX } else { VIEW_PREFIX };
@@ -221,11 +269,19 @@ impl Workspace {
         let mut stale_paths = std::collections::BTreeSet::from_iter(list_directory(&view)?);
         for (child, entry) in self.list_entries(name)? {
             let path = view_root.join(child.as_path());
-            if (hides_inputs && entry.layer == Layer::Input) || stale_paths.remove(&path) {
+            if hides_inputs && entry.layer == Layer::Input {
                 continue;
+            }
+            if stale_paths.remove(&path) {
+                if path.is_symlink() == entry.metadata.is_symlink() {
+                    continue;
+                }
+                remove_file_if_present(&path)?;
             }
             let result = if entry.metadata.is_dir() {
                 fs::create_dir(&path)
+            } else if entry.metadata.is_symlink() {
+                symlink(&entry.path, &path)
             } else {
                 File::create(&path).map(drop)
             };
@@ -240,15 +296,13 @@ impl Workspace {
     /// Renames `source`, or without `rename_flags` links it. A link is published as a copy.
     fn move_or_link(
         &mut self,
-        source: &ProgramPath,
-        target: &ProgramPath,
+        source: &Location,
+        target: &Location,
         rename_flags: Option<u32>,
     ) -> Result<Reply> {
-        let source = self.locate_and_complete(source, false)?;
-        let target = self.locate_and_complete(target, false)?;
-        self.check_name_conflict(&source)?;
-        self.check_name_conflict(&target)?;
-        let may_replace = match (rename_flags, &source, &target) {
+        self.check_name_conflict(source)?;
+        self.check_name_conflict(target)?;
+        let may_replace = match (rename_flags, source, target) {
             (_, Location::Unstaged(..), Location::Unstaged(..)) => return Ok(Reply::Unchanged),
             (Some(0), ..) => true,
             (Some(libc::RENAME_NOREPLACE), ..)
@@ -256,22 +310,29 @@ impl Workspace {
             (Some(_), ..) => return Err(refuse(libc::EINVAL)),
             (None, ..) => return Err(refuse(libc::EXDEV)),
         };
-        let target_exists = match &target {
+        let target_exists = match target {
             Location::Staged { name, .. } => self.find_entry(name)?.is_some(),
             Location::Unstaged(path, _) => path.symlink_metadata().is_ok(),
         };
         if target_exists && !may_replace {
             return Err(refuse(libc::EEXIST));
         }
-        match (&source, &target) {
+        match (source, target) {
             (Location::Staged { name: source, .. }, Location::Staged { name: target, .. })
                 if rename_flags.is_none() =>
             {
                 let entry = self.find_entry(source)?.ok_or(refuse(libc::ENOENT))?;
+                if entry.metadata.is_dir() || is_special_file(&entry) {
+                    return Err(refuse(libc::EPERM));
+                }
                 let path = self.create_entry(target, false)?;
-                fs::copy(&entry.path, &path).context("copy", &entry.path)?;
+                if entry.metadata.is_symlink() {
+                    self.create_marker(&path, read_marker(&entry.path)?.unwrap_or_default())?;
+                } else {
+                    copy_file(&entry.path, &path).context("copy", &entry.path)?;
+                }
             }
-            _ => self.move_entry(&source, &target)?,
+            _ => self.move_entry(source, target)?,
         }
         Ok(Reply::Done)
     }
@@ -291,7 +352,9 @@ impl Workspace {
                     Location::Staged { name: target, .. } if entry.metadata.is_dir() => {
                         return self.move_directory(name, target);
                     }
-                    _ if !entry.metadata.is_file() => return Err(refuse(libc::EXDEV)),
+                    _ if entry.metadata.is_dir() || is_special_file(&entry) => {
+                        return Err(refuse(libc::EXDEV));
+                    }
                     _ => self.record_access(name, Access::Write)?,
                 }
                 self.copy_up(name, &entry, true)?
@@ -329,6 +392,10 @@ impl Workspace {
                 [child, moved].map(|name| Location::Staged { name, is_in_output_directory: false });
             self.move_entry(&child, &moved)?;
         }
+        let old_path = self.stage_directory(source)?;
+        self.restore_directory_mode(source)?;
+        let permissions = old_path.metadata().context("inspect", &old_path)?.permissions();
+        fs::set_permissions(&path, permissions).context("create", &path)?;
         self.remove_entry(source, true)
     }
 }

@@ -4,9 +4,11 @@
 //! the same result or fenced by the [`PublishingLock`].
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, OpenOptions, Permissions};
-use std::io::{ErrorKind, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::ffi::OsStr;
+use std::fs::{self, File, Permissions};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -17,8 +19,10 @@ use std::time::Duration;
 use respare_coding::compute_checksum;
 use respare_types::Epoch;
 
+use crate::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
 use crate::directory::{
-    OutputDirectory, find_metadata, remove_file_if_present, rename_path, report_damage, sync_path,
+    OWNER_PERMISSIONS, OutputDirectory, find_metadata, is_present, remove_file_if_present,
+    rename_path, report_damage, sync_path,
 };
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::name::OutputName;
@@ -70,7 +74,7 @@ impl Publisher {
         let batches = &record.batches[start..];
         let result = batches.iter().try_for_each(|batch| self.publish_files_with_retries(batch));
         match result.and_then(|()| write_logs(&self.directory, record, batches)) {
-            Err(_) if self.directory.get_finished_path().exists() => return Ok(()),
+            Err(_) if is_present(&self.directory.get_finished_path()) => return Ok(()),
             result => result?,
         }
         if let Some(sink) = &self.sink {
@@ -101,7 +105,7 @@ impl Publisher {
             };
             if !is_contended
                 || attempt_count == MAX_ATTEMPT_COUNT
-                || !self.directory.staging.exists()
+                || !is_present(&self.directory.staging)
             {
                 return Err(error);
             }
@@ -132,7 +136,8 @@ impl Publisher {
         if lock.get_progress()? >= batch.epoch {
             return Ok(());
         }
-        let mut writer = ChangeWriter { directory, lock, changed_directories: BTreeSet::new() };
+        let (checked_directories, changed_directories) = Default::default();
+        let mut writer = ChangeWriter { directory, lock, checked_directories, changed_directories };
         batch.changes.iter().try_for_each(|change| writer.apply_change(change))?;
         process_slices(&batch.changes, SYNCS_PER_THREAD, |changes| {
             changes.iter().try_for_each(|change| writer.replace_file(change))
@@ -150,6 +155,7 @@ pub fn remove_sealed_files(directory: &OutputDirectory, batch: &Batch) -> Result
 struct ChangeWriter<'a> {
     directory: &'a OutputDirectory,
     lock: &'a PublishingLock,
+    checked_directories: BTreeSet<OutputName>,
     changed_directories: BTreeSet<PathBuf>,
 }
 
@@ -159,10 +165,13 @@ impl ChangeWriter<'_> {
         let path = self.directory.get_published_path(name);
         let parent = name.get_parent().unwrap_or_default();
         match kind {
-            ChangeKind::Replace { .. } => self.make_directory(&parent, true),
-            ChangeKind::Patch { content, previous_length, length } => {
-                self.make_directory(&parent, false)?;
-                self.patch_file(name, content, *previous_length, *length)
+            ChangeKind::Replace { .. } => self.change_directory(&parent),
+            ChangeKind::Patch { content, previous_length, length, attributes } => {
+                self.patch_file(name, content, *previous_length, *length, attributes)
+            }
+            ChangeKind::MakeSymbolicLink { target } => {
+                self.change_directory(&parent)?;
+                self.lock.write_marker(OsStr::from_bytes(target).as_ref(), &path)
             }
             ChangeKind::Remove { needs_tombstone } => {
                 if *needs_tombstone {
@@ -171,60 +180,76 @@ impl ChangeWriter<'_> {
                     self.lock.write_marker(name.as_path(), &tombstone)?;
                 }
                 if find_metadata(&path)?.is_some_and(|metadata| !metadata.is_dir()) {
-                    self.make_directory(&parent, true)?;
+                    self.change_directory(&parent)?;
                     self.lock.remove_file(&path)?;
                 }
                 Ok(())
             }
-            ChangeKind::MakeDirectory => {
-                self.make_directory(name, false)?;
+            ChangeKind::MakeDirectory { attributes } => {
+                self.make_directory(name, Some(attributes.mode))?;
+                let marker = self.directory.get_attributes_path(name);
+                self.directory.create_staging_parents(&marker)?;
+                let value = Path::new(&attributes.format()).join(name.as_path());
+                self.lock.write_marker(&value, &marker)?;
                 self.lock.remove_file(&self.directory.get_tombstone_path(name))
             }
         }
     }
 
+    /// Prepares the published directory `name` for a change of its entries.
+    fn change_directory(&mut self, name: &OutputName) -> Result<()> {
+        self.changed_directories.insert(self.directory.get_published_path(name));
+        self.make_directory(name, None)
+    }
+
     /// Creates the published directory `name` and its ancestors, and refuses symbolic links.
-    fn make_directory(&mut self, name: &OutputName, will_change: bool) -> Result<()> {
+    fn make_directory(&mut self, name: &OutputName, mode: Option<u32>) -> Result<()> {
+        let parent = name.get_parent().filter(|_| self.checked_directories.insert(name.clone()));
+        let Some(parent) = parent else { return Ok(()) };
+        self.make_directory(&parent, None)?;
         let path = self.directory.get_published_path(name);
-        if let Some(parent) = name.get_parent() {
-            let metadata = find_metadata(&path)?;
-            self.make_directory(&parent, metadata.is_none())?;
-            if metadata.is_none() {
-                let temporary = self.lock.generate_temporary_path();
-                fs::create_dir(&temporary).context("create", &temporary)?;
-                reach_fault_point()?;
-                // Another worker may have created and filled the directory meanwhile.
-                let result = fs::rename(&temporary, &path).tolerate(ErrorKind::DirectoryNotEmpty);
-                result.context("create", &path)?;
-            } else if metadata.is_some_and(|metadata| !metadata.is_dir()) {
+        match find_metadata(&path)? {
+            Some(metadata) if metadata.is_dir() => return Ok(()),
+            Some(_) => {
                 return Err(report_damage(&path, "expected a directory, not a file or a link"));
             }
+            None => self.change_directory(&parent)?,
         }
-        if will_change {
-            self.changed_directories.insert(path);
+        let temporary = self.lock.generate_temporary_path();
+        fs::create_dir(&temporary).context("create", &temporary)?;
+        if let Some(mode) = mode {
+            let permissions = Permissions::from_mode(mode | OWNER_PERMISSIONS);
+            fs::set_permissions(&temporary, permissions).context("create", &path)?;
         }
-        Ok(())
+        reach_fault_point()?;
+        // Another worker may have created and filled the directory meanwhile.
+        let result = fs::rename(&temporary, &path).tolerate(ErrorKind::DirectoryNotEmpty);
+        result.context("create", &path)?;
+        find_metadata(&path).map(drop)
     }
 
     fn replace_file(&self, change: &Change) -> Result<()> {
-        let ChangeKind::Replace { content, mode } = &change.kind else { return Ok(()) };
+        let ChangeKind::Replace { content, attributes } = &change.kind else { return Ok(()) };
         let path = &self.directory.get_published_path(&change.name);
         let temporary = self.lock.generate_temporary_path();
         self.read_verified(path, content, |_, _| Ok(()))?;
         reach_fault_point()?;
-        match &content.storage {
-            Storage::Inline(bytes) => fs::write(&temporary, bytes),
+        let write = || match &content.storage {
+            Storage::Inline(bytes) => {
+                let mut file = File::create_new(&temporary)?;
+                file.write_all(bytes)?;
+                attributes.apply(&file).and_then(|()| file.sync_all())
+            }
+            // The sealer has given that file its attributes, and synced it.
             Storage::File(name) => {
                 fs::hard_link(self.directory.get_sealed_path().join(name), &temporary)
             }
-        }
-        .context("write", path)?;
-        fs::set_permissions(&temporary, Permissions::from_mode(*mode)).context("write", path)?;
-        sync_path(&temporary)?;
+        };
+        write().context("write", path)?;
         reach_fault_point()?;
         rename_path(&temporary, path)?;
         // A rename between two links to one file leaves both.
-        remove_file_if_present(&temporary)
+        content.get_file_name().map_or(Ok(()), |_| remove_file_if_present(&temporary))
     }
 
     fn patch_file(
@@ -233,23 +258,26 @@ impl ChangeWriter<'_> {
         content: &Content,
         previous_length: u64,
         length: u64,
+        attributes: &Attributes,
     ) -> Result<()> {
         let path = &self.directory.get_published_path(name);
         reach_fault_point()?;
-        let file = OpenOptions::new().write(true).custom_flags(libc::O_NOFOLLOW).open(path);
-        let file = file.context("open the published file", path)?;
-        let actual_length = file.metadata().context("inspect", path)?.len();
-        if actual_length < previous_length.min(length) {
-            let reason = format!("expected {previous_length} bytes, found {actual_length}");
+        let handle = open_handle(path).context("open the published file", path)?;
+        let metadata = handle.metadata().context("inspect", path)?;
+        if !metadata.is_file() || metadata.len() < previous_length.min(length) {
+            let reason =
+                format!("expected a file of {previous_length} bytes, found {}", metadata.len());
             return Err(report_damage(path, reason));
         }
         self.lock.write_in_place(name, || {
+            let file = reopen_handle(&handle, true).context("open the published file", path)?;
             self.read_verified(path, content, |offset, bytes| {
                 reach_fault_point()?;
                 file.write_all_at(bytes, offset).context("write", path)
             })?;
             reach_fault_point()?;
-            file.set_len(length).and_then(|()| file.sync_data()).context("write", path)
+            let result = file.set_len(length).and_then(|()| attributes.apply(&file));
+            result.and_then(|()| file.sync_all()).context("write", path)
         })
     }
 
@@ -265,8 +293,9 @@ impl ChangeWriter<'_> {
             Storage::Inline(bytes) => Box::new(bytes.as_slice()),
             Storage::File(name) => {
                 let sealed = self.directory.get_sealed_path().join(name);
-                let file =
-                    File::open(&sealed).tolerate(ErrorKind::NotFound).context("open", &sealed)?;
+                let file = open_for_reading(&sealed)
+                    .tolerate(ErrorKind::NotFound)
+                    .context("open", &sealed)?;
                 Box::new(file.ok_or_else(|| report("is missing"))?)
             }
         };

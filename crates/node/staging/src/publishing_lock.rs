@@ -4,29 +4,32 @@
 //! worker-W/holder-X/           the only entry; a node acquires the lock by renaming it
 //!     published                a link to the last epoch whose files are published
 //!     work-Y/                  the source or target of every rename into or out of the results
-//!         intent               a link to the name that Y may be writing in place
+//!         intent-Z             a link to the name that Y may be writing in place
 //! ```
 //!
-//! A previous holder's paths no longer resolve, so its renames fail. It can still write through an
-//! open descriptor; the new holder therefore replaces the file named by `intent` with a copy.
+//! The new holder removes all other work directories, so the renames of their owners fail, also on
+//! an NFS client that still resolves the old paths. An owner can still write through an open
+//! descriptor; the new holder therefore first replaces the file named by an intent with a copy.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use respare_types::Epoch;
 
+use crate::attributes::copy_file;
 use crate::directory::{
-    OutputDirectory, find_metadata, generate_unique_name, list_directory, read_marker,
+    OutputDirectory, find_metadata, generate_unique_name, is_present, list_directory, read_marker,
     read_number_marker, remove_file_if_present, remove_tree_if_present, rename_path, sync_path,
 };
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::name::OutputName;
+use crate::nfs;
 use crate::publisher::reach_fault_point;
 
 const PROGRESS_NAME: &str = "published";
-const INTENT_NAME: &str = "intent";
+const INTENT_PREFIX: &str = "intent";
 
 pub struct PublishingLock {
     holder: PathBuf,
@@ -63,25 +66,25 @@ impl PublishingLock {
         Ok(Self { holder, work })
     }
 
-    /// Detaches the files that earlier holders may still write, and removes their work directories,
-    /// which also defeats the directory handles that an NFS client has cached.
+    /// Detaches the files that earlier holders may still write, and removes their work directories.
+    /// Fails with `DirectoryNotEmpty` if one of them has added an entry meanwhile.
     pub fn fence_predecessors(&self, directory: &OutputDirectory) -> Result<()> {
         for work in list_directory(&self.holder)? {
             if work == self.work || work.ends_with(PROGRESS_NAME) {
                 continue;
             }
-            let intent = work.join(INTENT_NAME);
-            for entry in list_directory(&work)?.iter().filter(|entry| **entry != intent) {
+            for entry in list_directory(&work)? {
+                let name = entry.file_name().unwrap_or_default().to_string_lossy();
+                if name.starts_with(INTENT_PREFIX)
+                    && let Some(name) = read_marker(&entry)?
+                {
+                    self.detach_file(&directory.root.join(name))?;
+                    reach_fault_point()?;
+                }
                 // A rename that the predecessor had already started can move the entry.
-                let result = fs::remove_file(entry).or_else(|_| fs::remove_dir(entry));
-                result.tolerate(ErrorKind::NotFound).context("remove", entry)?;
+                remove_file_if_present(&entry).or_else(|_| remove_tree_if_present(&entry))?;
             }
-            if let Some(name) = read_marker(&intent)? {
-                self.detach_file(&directory.root.join(name))?;
-                reach_fault_point()?;
-                remove_file_if_present(&intent)?;
-            }
-            fs::remove_dir(&work).context("remove", &work)?;
+            remove_work_directory(&work).context("remove", &work)?;
         }
         Ok(())
     }
@@ -92,14 +95,13 @@ impl PublishingLock {
         }
         let copy = self.generate_temporary_path();
         reach_fault_point()?;
-        fs::copy(path, &copy).context("copy", path)?;
-        sync_path(&copy)?;
+        copy_file(path, &copy).and_then(|file| file.sync_all()).context("copy", path)?;
         reach_fault_point()?;
         rename_path(&copy, path)
     }
 
     pub fn is_held(&self) -> bool {
-        self.work.exists()
+        is_present(&self.holder) && is_present(&self.work)
     }
 
     /// Returns a new path that stops resolving when another node takes the lock.
@@ -143,13 +145,28 @@ impl PublishingLock {
         name: &OutputName,
         write: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        let intent = self.work.join(INTENT_NAME);
+        let intent = self.work.join(generate_unique_name(INTENT_PREFIX));
         reach_fault_point()?;
         symlink(name.as_path(), &intent).context("create", &intent)?;
         write()?;
         reach_fault_point()?;
         fs::remove_file(&intent).context("remove", &intent)
     }
+}
+
+fn remove_work_directory(work: &Path) -> io::Result<()> {
+    if fs::remove_dir(work).tolerate(ErrorKind::DirectoryNotEmpty)?.is_some() {
+        return Ok(());
+    }
+    let mut is_fenced = false;
+    for name in nfs::read_names(work)? {
+        // Only the client that holds a hidden file open cannot remove it. Its owner then runs on
+        // this host, where the rename of the holder has fenced it.
+        let path = work.join(name);
+        is_fenced |= nfs::is_hidden_name(&path)
+            && fs::remove_file(path).is_err_and(|error| error.kind() == ErrorKind::ResourceBusy);
+    }
+    if is_fenced { Ok(()) } else { Err(ErrorKind::DirectoryNotEmpty.into()) }
 }
 
 fn get_lock_path(directory: &OutputDirectory, worker_index: u32) -> PathBuf {

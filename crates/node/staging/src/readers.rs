@@ -2,6 +2,7 @@
 //! content.
 
 use std::fs;
+use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -10,30 +11,41 @@ use respare_output_client::open_files::list_descriptors;
 use respare_output_client::protocol::Reply;
 use respare_types::Rank;
 
-use crate::directory::read_marker;
-use crate::error::{OutputError, Result};
+use crate::attributes::open_for_reading;
+use crate::change_time::ChangeTime;
+use crate::directory::{is_present, read_marker};
+use crate::error::{IoContext, OutputError, Result};
 use crate::name::OutputName;
-use crate::unstaged::get_version;
-use crate::workspace::{Entry, Workspace};
+use crate::path_calls::reply_with_path;
+use crate::workspace::{Entry, Layer, Workspace, forget_cached_content};
 
 /// Holds a marker with the name of each copied file, under the inode number of the original.
 const COPIED_DIRECTORY: &str = "copied";
 /// The most descriptors that fit into a reply; those that remain fail [`Workspace::check_reader`].
 const MAX_DESCRIPTOR_COUNT: usize = 512;
+const COMPARISON_BYTES: usize = 1 << 20;
 
 impl Workspace {
     fn get_copy_marker_path(&self, inode: u64) -> PathBuf {
         self.root.join(COPIED_DIRECTORY).join(inode.to_string())
     }
 
-    /// Answers process `process_id`, whose open has copied `original` to `path`.
+    /// Answers process `process_id` with the working copy of `original`, which this makes if needed.
     pub fn reply_with_copy(
         &self,
         name: &OutputName,
         original: &Entry,
-        path: PathBuf,
+        keeps_content: bool,
         process_id: u32,
     ) -> Result<Reply> {
+        let path = self.copy_up(name, original, keeps_content)?;
+        if original.metadata.is_symlink() {
+            return Ok(reply_with_path(path));
+        }
+        forget_cached_content(&path)?;
+        if original.layer == Layer::Staged {
+            return Ok(reply_with_path(path));
+        }
         self.create_marker(&self.get_copy_marker_path(original.metadata.ino()), name.as_path())?;
         let original_path = original.path.canonicalize().ok();
         let descriptors = list_descriptors(process_id).into_iter().flatten();
@@ -49,7 +61,7 @@ impl Workspace {
     }
 
     pub fn has_copied_files(&self) -> bool {
-        self.root.join(COPIED_DIRECTORY).exists()
+        is_present(&self.root.join(COPIED_DIRECTORY))
     }
 
     /// Fails if `path`, which `rank` holds open for reading, has a working copy that has changed.
@@ -58,12 +70,14 @@ impl Workspace {
         let Some(metadata) = metadata.filter(fs::Metadata::is_file) else { return Ok(()) };
         let name = read_marker(&self.get_copy_marker_path(metadata.ino()))?;
         let Some(name) = name.as_deref().and_then(OutputName::from_path) else { return Ok(()) };
-        let is_original =
-            [self.find_published(&name)?, self.find_input(&name)?].iter().flatten().any(|entry| {
-                (entry.metadata.dev(), entry.metadata.ino()) == (metadata.dev(), metadata.ino())
-            });
-        let copy = self.find_staged(&name)?.filter(|_| is_original);
-        if copy.is_some_and(|copy| get_version(&copy.metadata) != get_version(&metadata)) {
+        let layers = [self.find_published(&name)?, self.find_input(&name)?];
+        let original = layers.into_iter().flatten().find(|entry| {
+            (entry.metadata.dev(), entry.metadata.ino()) == (metadata.dev(), metadata.ino())
+        });
+        if let Some((copy, original)) = self.find_staged(&name)?.zip(original)
+            && copy.metadata.is_file()
+            && !self.has_same_content(&name, &copy, &original)?
+        {
             return Err(OutputError::Unprotected(format!(
                 "rank {rank} holds {} open for reading, and would not see what another process has \
                  written to \"{name}\" since; open it after the first write, or for reading and \
@@ -72,5 +86,40 @@ impl Workspace {
             )));
         }
         Ok(())
+    }
+
+    /// Compares the working copy of `name` with `original`. Times cannot tell, since some file
+    /// systems round them and programs can set them.
+    pub fn has_same_content(
+        &self,
+        name: &OutputName,
+        copy: &Entry,
+        original: &Entry,
+    ) -> Result<bool> {
+        let mut change_time = ChangeTime::from_metadata(&copy.metadata);
+        let mut copies = self.unchanged_copies.lock().expect("only the output thread locks it");
+        let previous = copies.remove(name);
+        let is_same = copy.metadata.len() == original.metadata.len()
+            && (previous.is_some_and(|previous| change_time.follow(&previous))
+                || compare_files(&copy.path, &original.path).context("read", &copy.path)?);
+        if is_same {
+            copies.insert(name.clone(), change_time);
+        }
+        Ok(is_same)
+    }
+}
+
+/// Returns whether two files of equal length have the same bytes.
+fn compare_files(left: &Path, right: &Path) -> io::Result<bool> {
+    let mut left = BufReader::with_capacity(COMPARISON_BYTES, open_for_reading(left)?);
+    let (mut right, mut buffer) = (open_for_reading(right)?, Vec::new());
+    loop {
+        let bytes = left.fill_buf()?;
+        buffer.clear();
+        (&mut right).take(bytes.len() as u64).read_to_end(&mut buffer)?;
+        if bytes.is_empty() || bytes != buffer {
+            return Ok(bytes.is_empty());
+        }
+        left.consume(buffer.len());
     }
 }

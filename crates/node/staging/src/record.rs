@@ -5,6 +5,7 @@ use std::sync::Arc;
 use respare_types::{Epoch, Rank};
 use serde::{Deserialize, Serialize};
 
+use crate::attributes::Attributes;
 use crate::merger::{StdoutChunk, StdoutPosition};
 use crate::name::OutputName;
 
@@ -52,21 +53,17 @@ pub struct Change {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ChangeKind {
     /// `content` is the whole file.
-    Replace {
-        content: Content,
-        mode: u32,
-    },
+    Replace { content: Content, attributes: Attributes },
     /// Writes `content` into the file, which had `previous_length`, and sets its `length`.
-    Patch {
-        content: Content,
-        previous_length: u64,
-        length: u64,
-    },
+    Patch { content: Content, previous_length: u64, length: u64, attributes: Attributes },
     /// A tombstone hides an input or a published directory from later generations.
-    Remove {
-        needs_tombstone: bool,
+    Remove { needs_tombstone: bool },
+    /// The directory gets `attributes` in full only at the job's end.
+    MakeDirectory { attributes: Attributes },
+    MakeSymbolicLink {
+        #[serde(with = "serde_bytes")]
+        target: Vec<u8>,
     },
-    MakeDirectory,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -91,17 +88,19 @@ pub enum Storage {
     File(String),
 }
 
+impl Content {
+    pub fn get_file_name(&self) -> Option<&str> {
+        if let Storage::File(name) = &self.storage { Some(name) } else { None }
+    }
+}
+
 impl Change {
     pub fn get_sealed_file_name(&self) -> Option<&str> {
         match &self.kind {
             ChangeKind::Replace { content, .. } | ChangeKind::Patch { content, .. } => {
-                if let Storage::File(name) = &content.storage {
-                    Some(name)
-                } else {
-                    None
-                }
+                content.get_file_name()
             }
-            ChangeKind::Remove { .. } | ChangeKind::MakeDirectory => None,
+            _ => None,
         }
     }
 }

@@ -4,21 +4,25 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
 use respare_types::Epoch;
 
-use crate::directory::{generate_unique_name, remove_file_if_present};
+use crate::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
+use crate::directory::{generate_unique_name, read_marker, remove_file_if_present};
 use crate::error::{IoContext, Result};
 use crate::name::OutputName;
+use crate::nfs;
 use crate::parallel::process_slices;
 use crate::record::{BLOCK_BYTES, Change, ChangeKind, Content, Extent, Storage};
 use crate::rounds::{Usage, Usages};
-use crate::workspace::{Access, Entry, Layer, Workspace, overwrite_file};
+use crate::workspace::{Access, Entry, Layer, Workspace};
 
 /// Content up to this size travels in the output record, and needs no sync before the commit.
 const MAX_INLINE_BYTES: u64 = 16 << 10;
@@ -26,31 +30,42 @@ const MAX_INLINE_BYTES_PER_SEAL: u64 = 4 << 20;
 
 /// 16 MiB, which takes milliseconds to read.
 const BLOCKS_PER_THREAD: usize = 256;
-const MAX_TIMESTAMP_GRANULARITY_SECONDS: u64 = 5;
 
 /// What a name will be once every sealed change is published.
 enum Version {
-    Removed,
+    /// Removed, or a symbolic link.
+    NoFile,
     /// `checksums` is `None` if only appended bytes have been read.
-    File {
-        length: u64,
-        checksums: Option<Vec<u64>>,
-    },
+    File { length: u64, checksums: Option<Vec<u64>>, attributes: Attributes },
+}
+
+/// When a working copy is evicted, so that a long job does not store its output twice.
+struct Retention {
+    /// The epoch that must be published first.
+    epoch: Epoch,
+    last_use: Instant,
+    /// Twice the idle time after which the program last came back to the file, so that one which
+    /// it uses periodically is copied only once more.
+    idle_time: Duration,
+}
+
+impl Retention {
+    fn has_expired(&self, published_epoch: Epoch) -> bool {
+        self.epoch <= published_epoch && self.last_use.elapsed() >= self.idle_time
+    }
 }
 
 #[derive(Default)]
 pub struct Sealer {
     /// A name that is absent is up to date in the output directory.
     versions: HashMap<OutputName, Version>,
-    /// Files that were created in one epoch and not used since. Once they are published, their
-    /// working copies are evicted, so that a long job does not store its output twice.
-    new_files: HashMap<OutputName, Epoch>,
+    retentions: HashMap<OutputName, Retention>,
     inline_bytes: u64,
 }
 
 impl Sealer {
     pub fn has_evictions(&self, published_epoch: Epoch) -> bool {
-        self.new_files.values().any(|&epoch| epoch <= published_epoch)
+        self.retentions.values().any(|retention| retention.has_expired(published_epoch))
     }
 
     /// Evicts the working copies that were published by `published_epoch` and are not in `usages`.
@@ -60,11 +75,20 @@ impl Sealer {
         usages: &Usages,
         published_epoch: Epoch,
     ) -> Result<()> {
-        self.new_files.retain(|name, _| !usages.contains_key(name));
-        for (name, _) in self.new_files.extract_if(|_, epoch| *epoch <= published_epoch) {
+        let is_evicted = |name: &OutputName, retention: &mut Retention| {
+            if usages.contains_key(name) {
+                retention.last_use = Instant::now();
+                return false;
+            }
+            retention.has_expired(published_epoch)
+        };
+        for (name, _) in self.retentions.extract_if(is_evicted) {
             workspace.remove_whiteout(&name)?;
-            remove_file_if_present(&workspace.get_staged_path(&name))?;
-            self.versions.remove(&name);
+            match remove_file_if_present(&workspace.get_staged_path(&name)) {
+                // The program has made the directory read-only.
+                Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => {}
+                result => result.map(|()| self.versions.remove(&name)).map(drop)?,
+            }
         }
         Ok(())
     }
@@ -78,15 +102,36 @@ impl Sealer {
     ) -> Result<Vec<Change>> {
         self.inline_bytes = 0;
         let mut changes = Vec::new();
+        let uses_segments = workspace.uses_segments()?;
         for (name, usage) in usages.iter().filter(|(_, usage)| usage.access != Access::Read) {
-            workspace.fold_segments(name, u64::MAX)?;
-            workspace.remove_segments(name)?;
+            if uses_segments {
+                workspace.fold_segments(name, u64::MAX)?;
+                workspace.remove_segments(name)?;
+            }
+            let retention = self.retentions.remove(name);
             let kind = match workspace.find_staged(name)? {
-                Some(entry) if entry.metadata.is_dir() => {
+                Some(Entry { metadata, .. }) if metadata.is_dir() => {
                     self.versions.remove(name);
-                    Some(ChangeKind::MakeDirectory)
+                    let mut attributes = Attributes::from_metadata(&metadata);
+                    // Only a time that the program has set is kept, since entries may follow.
+                    attributes
+                        .modified
+                        .take_if(|time| *time == (metadata.ctime(), metadata.ctime_nsec()));
+                    Some(ChangeKind::MakeDirectory { attributes })
                 }
-                Some(entry) => self.seal_file(workspace, name, &entry, *usage, epoch)?,
+                Some(entry) if entry.metadata.is_symlink() => {
+                    self.versions.insert(name.clone(), Version::NoFile);
+                    let target = read_marker(&entry.path)?.unwrap_or_default();
+                    Some(ChangeKind::MakeSymbolicLink {
+                        target: target.into_os_string().into_vec(),
+                    })
+                }
+                Some(entry) => {
+                    self.retentions.extend(
+                        retention.map(|retention| (name.clone(), Retention { epoch, ..retention })),
+                    );
+                    self.seal_file(workspace, name, &entry, *usage, epoch)?
+                }
                 None => match workspace.find_tail(name)? {
                     Some(tail) => self.seal_tail(workspace, name, &tail)?,
                     None => self.seal_removal(workspace, name)?,
@@ -111,7 +156,7 @@ impl Sealer {
             // A scratch file that lived between two seals.
             return workspace.remove_whiteout(name).map(|()| None);
         }
-        self.versions.insert(name.clone(), Version::Removed);
+        self.versions.insert(name.clone(), Version::NoFile);
         Ok(Some(ChangeKind::Remove { needs_tombstone }))
     }
 
@@ -121,20 +166,22 @@ impl Sealer {
         name: &OutputName,
         tail: &Path,
     ) -> Result<Option<ChangeKind>> {
-        let previous_length = match self.versions.get(name) {
-            Some(Version::File { length, .. }) => *length,
-            _ => workspace.find_published(name)?.map_or(0, |entry| entry.metadata.len()),
-        };
         let source = BlockReader::open(tail)?;
-        let length = source.length;
-        self.versions.insert(name.clone(), Version::File { length, checksums: None });
-        let content =
-            self.copy_ranges(workspace, &source, split_at_blocks(previous_length..length))?;
-        Ok((length > previous_length).then_some(ChangeKind::Patch {
-            content,
-            previous_length,
-            length,
-        }))
+        let (previous_length, attributes) = match self.versions.get(name) {
+            Some(Version::File { length, attributes, .. }) => (*length, *attributes),
+            _ => {
+                let published = workspace.directory.get_published_path(name);
+                let metadata = open_handle(&published).and_then(|handle| handle.metadata());
+                let metadata = metadata.context("inspect", &published)?;
+                (metadata.len(), Attributes::from_metadata(&metadata))
+            }
+        };
+        let (length, attributes) = (source.length, Attributes { modified: None, ..attributes });
+        self.versions.insert(name.clone(), Version::File { length, checksums: None, attributes });
+        let ranges = split_at_blocks(previous_length..length);
+        let content = self.copy_ranges(workspace, &source, ranges, None)?;
+        let patch = ChangeKind::Patch { content, previous_length, length, attributes };
+        Ok((length > previous_length).then_some(patch))
     }
 
     fn seal_file(
@@ -146,40 +193,48 @@ impl Sealer {
         epoch: Epoch,
     ) -> Result<Option<ChangeKind>> {
         let source = BlockReader::open(&entry.path)?;
-        let (length, mode) = (source.length, entry.metadata.permissions().mode() & 0o777 | 0o600);
-        let mut unchanged_block_count = 0;
+        let (length, attributes) = (source.length, Attributes::from_metadata(&entry.metadata));
+        let (mut unchanged_block_count, mut idle_time) = (0, Duration::ZERO);
         let previous = match self.versions.remove(name) {
-            Some(Version::Removed) => None,
-            Some(Version::File { length, checksums: Some(checksums) }) => {
+            Some(Version::NoFile) => None,
+            Some(Version::File { length, checksums: Some(checksums), attributes }) => {
                 if usage.access == Access::Append && length <= source.length {
                     unchanged_block_count = (length / BLOCK_BYTES) as usize;
                 }
-                Some((length, checksums))
+                Some((length, checksums, attributes))
             }
             // Only appends are pending, so the published file is a prefix of the sealed version.
-            Some(Version::File { length, checksums: None }) => Some((
-                length,
-                compute_file_checksums(&workspace.directory.get_published_path(name))?,
-            )),
+            Some(Version::File { length, checksums: None, attributes }) => {
+                let published = workspace.directory.get_published_path(name);
+                Some((length, compute_file_checksums(&published)?, attributes))
+            }
             None => match workspace.find_lower(name)?.filter(|lower| lower.metadata.is_file()) {
-                Some(lower) if lower.layer == Layer::Published => {
-                    Some((lower.metadata.len(), compute_file_checksums(&lower.path)?))
+                Some(Entry { layer: Layer::Published, path, metadata }) => {
+                    let idle_seconds = entry.metadata.ctime().abs_diff(metadata.ctime()) + 1;
+                    idle_time = Duration::from_secs(2 * idle_seconds);
+                    let attributes = Attributes::from_metadata(&metadata);
+                    Some((metadata.len(), compute_file_checksums(&path)?, attributes))
                 }
-                Some(input) if is_unchanged_copy(entry, &input)? => return Ok(None),
-                _ => {
-                    if !usage.is_open {
-                        self.new_files.insert(name.clone(), epoch);
-                    }
-                    None
+                // Fortran opens its inputs for writing.
+                Some(input)
+                    if has_same_attributes(entry, &input)
+                        && workspace.has_same_content(name, entry, &input)? =>
+                {
+                    return Ok(None);
                 }
+                _ => None,
             },
         };
-        let Some((previous_length, previous_checksums)) = previous else {
-            let content = self.copy_ranges(workspace, &source, split_at_blocks(0..length))?;
+        let retention = Retention { epoch, last_use: Instant::now(), idle_time };
+        self.retentions.entry(name.clone()).or_insert(retention);
+        let create_version =
+            |checksums| Version::File { length, checksums: Some(checksums), attributes };
+        let Some((previous_length, previous_checksums, previous_attributes)) = previous else {
+            let ranges = split_at_blocks(0..length);
+            let content = self.copy_ranges(workspace, &source, ranges, Some(&attributes))?;
             let checksums = content.extents.iter().map(|extent| extent.checksum).collect();
-            self.versions
-                .insert(name.clone(), Version::File { length, checksums: Some(checksums) });
-            return Ok(Some(ChangeKind::Replace { content, mode }));
+            self.versions.insert(name.clone(), create_version(checksums));
+            return Ok(Some(ChangeKind::Replace { content, attributes }));
         };
         let mut checksums = previous_checksums[..unchanged_block_count].to_vec();
         checksums.extend(source.compute_checksums(unchanged_block_count as u64 * BLOCK_BYTES)?);
@@ -189,26 +244,33 @@ impl Sealer {
             let index = (range.start / BLOCK_BYTES) as usize;
             previous_checksums.get(index) != Some(&checksums[index])
         });
-        self.versions.insert(name.clone(), Version::File { length, checksums: Some(checksums) });
-        if ranges.is_empty() && length == previous_length {
+        self.versions.insert(name.clone(), create_version(checksums));
+        if ranges.is_empty() && length == previous_length && attributes == previous_attributes {
             return Ok(None);
         }
         // A replacement is atomic for readers, so it is preferred where it costs about the same.
         Ok(Some(if 2 * ranges.len() > block_count {
-            let content = self.copy_ranges(workspace, &source, split_at_blocks(0..length))?;
-            ChangeKind::Replace { content, mode }
+            let content = self.copy_ranges(
+                workspace,
+                &source,
+                split_at_blocks(0..length),
+                Some(&attributes),
+            )?;
+            ChangeKind::Replace { content, attributes }
         } else {
-            let content = self.copy_ranges(workspace, &source, ranges)?;
-            ChangeKind::Patch { content, previous_length, length }
+            let content = self.copy_ranges(workspace, &source, ranges, None)?;
+            ChangeKind::Patch { content, previous_length, length, attributes }
         }))
     }
 
-    /// Copies, because a rank that is fenced or careless can still write to the original.
+    /// Copies, because a rank that is fenced or careless can still write to the original. A
+    /// file that will itself be published gets its `attributes`.
     fn copy_ranges(
         &mut self,
         workspace: &Workspace,
         source: &BlockReader,
         ranges: Vec<Range<u64>>,
+        attributes: Option<&Attributes>,
     ) -> Result<Content> {
         let byte_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
         let file_name = generate_unique_name("content");
@@ -230,7 +292,12 @@ impl Sealer {
             Storage::Inline(bytes)
         } else {
             workspace.directory.create_staging_parents(&path)?;
-            copy_to(&mut File::create_new(&path).context("create", &path)?)?;
+            let mut file = File::create_new(&path).context("create", &path)?;
+            copy_to(&mut file)?;
+            nfs::flush_writes(&file).context("write", &path)?;
+            attributes
+                .map_or(Ok(()), |attributes| attributes.apply(&file))
+                .context("write", &path)?;
             Storage::File(file_name)
         };
         Ok(Content { extents, storage })
@@ -243,30 +310,35 @@ pub fn reset_names(workspace: &Workspace, usages: &Usages) -> Result<()> {
         workspace.remove_segments(name)?;
         workspace.remove_tail(name)?;
         workspace.remove_whiteout(name)?;
-        let Some(entry) = workspace.find_staged(name)?.filter(|entry| entry.metadata.is_file())
+        let Some(entry) = workspace.find_staged(name)?.filter(|entry| !entry.metadata.is_dir())
         else {
             continue;
         };
-        if usage.is_open {
-            let lower = workspace.find_lower(name)?.filter(|lower| lower.metadata.is_file());
-            overwrite_file(&entry.path, lower.as_ref())?;
-        } else {
+        if !usage.is_open || entry.metadata.is_symlink() {
             remove_file_if_present(&entry.path)?;
+            continue;
         }
+        let lower = workspace.find_lower(name)?.filter(|lower| lower.metadata.is_file());
+        let restore = || {
+            let mut file = reopen_handle(&open_handle(&entry.path)?, true)?;
+            file.set_len(0)?;
+            let Some(lower) = &lower else { return Ok(()) };
+            std::io::copy(&mut open_for_reading(&lower.path)?, &mut file)?;
+            nfs::flush_writes(&file)?;
+            Attributes::from_metadata(&lower.metadata).apply(&file)
+        };
+        restore().context("restore", &entry.path)?;
     }
     Ok(())
 }
 
-/// Whether `copy` was opened for writing but never written, as Fortran does with its inputs.
-fn is_unchanged_copy(copy: &Entry, input: &Entry) -> Result<bool> {
-    if copy.metadata.len() != input.metadata.len()
-        || copy.metadata.modified().ok() != input.metadata.modified().ok()
-    {
-        return Ok(false);
-    }
-    // A write gives both times the same value, which can equal that of a very recent input.
-    Ok(copy.metadata.ctime().abs_diff(copy.metadata.mtime()) > MAX_TIMESTAMP_GRANULARITY_SECONDS
-        || compute_file_checksums(&copy.path)? == compute_file_checksums(&input.path)?)
+/// Whether `copy` has the mode and time of `input`, as far as its file system can store that time.
+fn has_same_attributes(
+    Entry { metadata: copy, .. }: &Entry,
+    Entry { metadata: input, .. }: &Entry,
+) -> bool {
+    let is_same_fraction = [0, input.mtime_nsec() / 1000].contains(&(copy.mtime_nsec() / 1000));
+    (copy.mode() ^ input.mode()) & 0o777 == 0 && copy.mtime() == input.mtime() && is_same_fraction
 }
 
 fn compute_file_checksums(path: &Path) -> Result<Vec<u64>> {
@@ -286,7 +358,7 @@ struct BlockReader<'a> {
 
 impl<'a> BlockReader<'a> {
     fn open(path: &'a Path) -> Result<Self> {
-        let file = File::open(path).context("open", path)?;
+        let file = open_for_reading(path).context("open", path)?;
         Ok(Self { path, length: file.metadata().context("inspect", path)?.len(), file })
     }
 

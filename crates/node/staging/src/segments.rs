@@ -5,8 +5,8 @@
 //! published file needs no working copy: the new bytes go to a sparse tail file, at their offsets.
 //!
 //! ```text
-//! markers/KEY.segments/CALL-INDEX-MODE-FILE_NAME
-//! markers/KEY.tail, KEY.tail-start     the tail file, and the length of its hole
+//! segments/KEY/CALL-INDEX-MODE-FILE_NAME
+//! segments/KEY.tail, KEY.tail-start     the tail file, and the length of its hole
 //! ```
 
 use std::fs::{File, OpenOptions};
@@ -16,14 +16,17 @@ use std::path::{Path, PathBuf};
 use respare_output_client::OutputMode;
 use respare_types::Rank;
 
+use crate::attributes::{Attributes, open_for_reading};
 use crate::directory::{
     find_metadata, list_directory, read_marker, read_number_marker, remove_file_if_present,
     remove_tree_if_present, rename_path, report_damage,
 };
 use crate::error::{IoContext, OutputError, Result, refuse_with_message};
 use crate::name::OutputName;
-use crate::workspace::{Access, Layer, Workspace};
+use crate::nfs;
+use crate::workspace::{Access, Layer, Workspace, forget_cached_content};
 
+const SEGMENTS_DIRECTORY: &str = "segments";
 const CREATE_TAG: &str = "create";
 const APPEND_TAG: &str = "append";
 const SHARED_WRITER: &str = "all ranks";
@@ -69,14 +72,17 @@ impl Workspace {
         if mode == OutputMode::Update {
             self.complete_working_copy(name, call)?;
             return match self.find_output(name)? {
-                Some(entry) => self.copy_up(name, &entry, true),
+                Some(entry) => {
+                    let path = self.copy_up(name, &entry, true)?;
+                    forget_cached_content(&path).map(|()| path)
+                }
                 None => self.prepare_new_entry(name, false),
             };
         }
         if writer.is_some() && previous.is_some_and(|previous| previous.call < call) {
             self.fold_segments(name, call - 1)?;
         }
-        let directory = self.get_marker_path(name, "segments");
+        let directory = self.get_segment_path(name, "");
         self.directory.create_staging_directory(&directory)?;
         let tag = if is_append { APPEND_TAG } else { CREATE_TAG };
         Ok(directory.join(format!("{call:020}-{index:010}-{tag}-{}", get_name_suffix(name))))
@@ -104,21 +110,18 @@ impl Workspace {
             let message = format!("cannot write output \"{name}\": \"{conflict}\" is {kind}");
             Err(refuse_with_message(errno, message))
         };
-        if self.find_output(name)?.is_some_and(|entry| entry.metadata.is_dir()) {
-            return refuse_kind(name, libc::EISDIR, "a directory");
+        let refuse_link =
+            |link| refuse_kind(link, libc::ELOOP, "a symbolic link in the output directory");
+        match self.find_output(name)?.map(|entry| entry.metadata.file_type()) {
+            Some(kind) if kind.is_dir() => return refuse_kind(name, libc::EISDIR, "a directory"),
+            Some(kind) if kind.is_symlink() => return refuse_link(name),
+            _ => {}
         }
         let ancestors = std::iter::successors(name.get_parent(), OutputName::get_parent);
         for ancestor in ancestors.collect::<Vec<_>>().iter().rev().skip(1) {
-            let published = find_metadata(&self.directory.get_published_path(ancestor))?;
-            if published.is_some_and(|metadata| metadata.is_symlink()) {
-                return refuse_kind(
-                    ancestor,
-                    libc::ELOOP,
-                    "a symbolic link in the output directory",
-                );
-            }
             match self.find_output(ancestor)? {
                 Some(entry) if entry.metadata.is_dir() => {}
+                Some(entry) if entry.metadata.is_symlink() => return refuse_link(ancestor),
                 None if !self.has_segments(ancestor)? => {
                     let path = self.prepare_new_entry(ancestor, true)?;
                     self.record_access(ancestor, Access::Write)?;
@@ -130,14 +133,23 @@ impl Workspace {
         Ok(())
     }
 
+    fn get_segment_path(&self, name: &OutputName, suffix: &str) -> PathBuf {
+        self.root.join(SEGMENTS_DIRECTORY).join(name.compute_key() + suffix)
+    }
+
+    /// Returns whether any name has had a segment in this generation.
+    pub fn uses_segments(&self) -> Result<bool> {
+        Ok(find_metadata(&self.root.join(SEGMENTS_DIRECTORY))?.is_some())
+    }
+
     fn has_segments(&self, name: &OutputName) -> Result<bool> {
-        Ok(!list_directory(&self.get_marker_path(name, "segments"))?.is_empty())
+        Ok(!list_directory(&self.get_segment_path(name, ""))?.is_empty())
     }
 
     /// Makes the working copy hold the tail file and the segments up to `last_call`, if any.
     pub fn complete_working_copy(&self, name: &OutputName, last_call: u64) -> Result<()> {
         // Folding creates the tail file before it removes a segment, so this order misses neither.
-        if !self.has_segments(name)? && self.find_tail(name)?.is_none() {
+        if !self.uses_segments()? || !self.has_segments(name)? && self.find_tail(name)?.is_none() {
             return Ok(());
         }
         self.run_locked(name, || {
@@ -148,7 +160,7 @@ impl Workspace {
     /// Applies and removes the segments up to `last_call`.
     pub fn fold_segments(&self, name: &OutputName, last_call: u64) -> Result<()> {
         let suffix = get_name_suffix(name);
-        for segment in list_directory(&self.get_marker_path(name, "segments"))? {
+        for segment in list_directory(&self.get_segment_path(name, ""))? {
             let file_name = segment.file_name().unwrap_or_default().to_string_lossy();
             // The program may have put files of its own beside a segment.
             let [call, _, tag, rest] = file_name.splitn(4, '-').collect::<Vec<_>>()[..] else {
@@ -175,19 +187,25 @@ impl Workspace {
             None => return rename_path(segment, &self.prepare_new_entry(name, false)?),
             Some(entry) if entry.layer == Layer::Staged => (entry.path, 0),
             Some(entry) => {
-                let start_path = self.get_marker_path(name, "tail-start");
+                let start_path = self.get_segment_path(name, ".tail-start");
                 self.create_marker(&start_path, entry.metadata.len().to_string())?;
-                (self.get_marker_path(name, "tail"), read_number_marker(&start_path)?.unwrap_or(0))
+                (
+                    self.get_segment_path(name, ".tail"),
+                    read_number_marker(&start_path)?.unwrap_or(0),
+                )
             }
         };
         let append = || {
+            nfs::refresh_entry(&target)?;
             let mut file =
                 OpenOptions::new().write(true).create(true).truncate(false).open(&target)?;
             if file.metadata()?.len() < hole_length {
                 file.set_len(hole_length)?;
             }
+            nfs::drop_cached_data(&file)?;
             file.seek(SeekFrom::End(0))?;
-            io::copy(&mut File::open(segment)?, &mut file)
+            io::copy(&mut open_for_reading(segment)?, &mut file)?;
+            nfs::flush_writes(&file)
         };
         append().context("append to", &target)?;
         remove_file_if_present(segment)
@@ -195,7 +213,7 @@ impl Workspace {
 
     /// Returns the path of the tail file, if `name` has one.
     pub fn find_tail(&self, name: &OutputName) -> Result<Option<PathBuf>> {
-        let path = self.get_marker_path(name, "tail");
+        let path = self.get_segment_path(name, ".tail");
         Ok(find_metadata(&path)?.map(|_| path))
     }
 
@@ -203,11 +221,16 @@ impl Workspace {
     fn fill_tail_hole(&self, name: &OutputName) -> Result<()> {
         let Some(tail) = self.find_tail(name)? else { return Ok(()) };
         let hole_length =
-            read_number_marker(&self.get_marker_path(name, "tail-start"))?.unwrap_or(0);
+            read_number_marker(&self.get_segment_path(name, ".tail-start"))?.unwrap_or(0);
         let published = self.directory.get_published_path(name);
         let fill = || {
-            let mut reader = File::open(&published)?.take(hole_length);
-            io::copy(&mut reader, &mut OpenOptions::new().write(true).open(&tail)?)
+            let (reader, mut writer) =
+                (open_for_reading(&published)?, File::options().write(true).open(&tail)?);
+            let attributes = Attributes::from_metadata(&reader.metadata()?);
+            nfs::drop_cached_data(&writer)?;
+            let byte_count = io::copy(&mut reader.take(hole_length), &mut writer)?;
+            Attributes { modified: None, ..attributes }.apply(&writer)?;
+            nfs::flush_writes(&writer).map(|()| byte_count)
         };
         if fill().context("make a working copy of", &published)? != hole_length {
             return Err(report_damage(&published, format!("expected {hole_length} bytes")));
@@ -217,12 +240,12 @@ impl Workspace {
     }
 
     pub fn remove_tail(&self, name: &OutputName) -> Result<()> {
-        remove_file_if_present(&self.get_marker_path(name, "tail"))?;
-        remove_file_if_present(&self.get_marker_path(name, "tail-start"))
+        remove_file_if_present(&self.get_segment_path(name, ".tail"))?;
+        remove_file_if_present(&self.get_segment_path(name, ".tail-start"))
     }
 
     pub fn remove_segments(&self, name: &OutputName) -> Result<()> {
-        remove_tree_if_present(&self.get_marker_path(name, "segments"))
+        remove_tree_if_present(&self.get_segment_path(name, ""))
     }
 }
 

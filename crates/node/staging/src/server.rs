@@ -1,14 +1,17 @@
 //! The output thread: drains stdout, answers the ranks' requests and executes commands.
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::mpsc::Receiver;
 
-use respare_output_client::protocol::{Operation, Reply};
+use respare_output_client::protocol::{Operation, PathCall, Reply};
 use respare_types::event::Outcome;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Rank};
@@ -41,6 +44,7 @@ pub enum Command {
     FinishPublishing(PublishResult),
     FinishSealing(Result<OutputEvent>),
     CompleteAllgather { generation: Generation, results: Vec<Vec<u8>> },
+    ReportPanic,
     Stop { keeps_logs: bool },
 }
 
@@ -93,6 +97,14 @@ impl Server {
     }
 
     pub fn run(mut self, commands: &Receiver<Command>) {
+        if catch_unwind(AssertUnwindSafe(|| self.serve_until_stopped(commands))).is_err() {
+            (self.on_event)(OutputEvent::Panicked);
+            // The ranks keep waiting, since a failed call could make them end the job.
+            commands.iter().find(|command| matches!(command, Command::Stop { .. }));
+        }
+    }
+
+    fn serve_until_stopped(&mut self, commands: &Receiver<Command>) {
         loop {
             let result = self.wait_for_input();
             self.report_failure(result);
@@ -190,6 +202,7 @@ impl Server {
                     (self.on_event)(OutputEvent::Published { epoch });
                 }
             }
+            (Command::ReportPanic, _) => (self.on_event)(OutputEvent::Panicked),
             (Command::FinishSealing(result), _) => (self.on_event)(result?),
             (Command::Seal { epoch, is_final }, Some(timeline)) => {
                 timeline.request_seal(epoch, is_final, &mut self.clients)?;
@@ -252,9 +265,9 @@ impl Server {
         self.is_waiting_for_lock = false;
         for call in std::mem::take(&mut self.calls) {
             let (errno, error) = match self.serve_call(&call) {
-                Ok(true) => continue,
-                result @ (Ok(false) | Err(OutputError::Locked)) => {
-                    self.is_waiting_for_lock |= result.is_err();
+                Ok(()) => continue,
+                Err(error @ (OutputError::Frozen | OutputError::Locked)) => {
+                    self.is_waiting_for_lock |= matches!(error, OutputError::Locked);
                     self.calls.push(call);
                     continue;
                 }
@@ -281,8 +294,8 @@ impl Server {
         }
     }
 
-    /// Returns `false` if `call` must wait for a round.
-    fn serve_call(&mut self, call: &Call) -> Result<bool> {
+    /// Fails with [`OutputError::Frozen`] if `call` must wait for a round.
+    fn serve_call(&mut self, call: &Call) -> Result<()> {
         let rank = self.ranks_by_client_id.get(&call.request.client_id);
         let client = rank.and_then(|rank| self.clients.get_mut(rank));
         let Some((client, timeline)) = client.zip(self.timeline.as_mut()) else {
@@ -301,25 +314,17 @@ impl Server {
             OutputError::Locked if !is_current => refuse(libc::ESTALE),
             error => error,
         };
-        // A call that concerns no staged name does not wait for a round.
-        if let Operation::Path(path_call) = &call.request.operation
-            && let label = client.page.label.load(Acquire)
-            && let Some(reply) = client.unstaged_files.serve_call(workspace, path_call, label)?
-        {
-            call.reply(&reply, &[]);
-            return Ok(true);
-        }
         let reply = match &call.request.operation {
             Operation::Attach => {
                 client.rank_process_id = Some(call.process_id);
                 call.reply(&Reply::Done, &[&client.page_file, &client.pipe]);
-                return Ok(true);
+                return Ok(());
             }
             Operation::DrainMarks => {
                 client.drain_stdout();
                 Reply::Done
             }
-            Operation::FinishInitialization => return Ok(true),
+            Operation::FinishInitialization => return Ok(()),
             Operation::ReportUnprotected { cause } => {
                 return Err(OutputError::Unprotected(format!("rank {} {cause}", client.rank)));
             }
@@ -327,13 +332,26 @@ impl Server {
                 let path = paths.iter().find(|path| workspace.is_protected_path(path));
                 path.cloned().map_or(Reply::Done, Reply::Path)
             }
-            _ if must_wait => return Ok(false),
-            Operation::WaitForFiles => Reply::Done,
-            Operation::Path(path_call) => {
-                let reply =
-                    workspace.serve_path_call(path_call, is_reinitializing, call.process_id);
-                reply.map_err(refuse_old_lock)?
+            Operation::Path(PathCall::CloseReader { path }) => {
+                if is_current && workspace.has_copied_files() {
+                    workspace.check_reader(OsStr::from_bytes(&path.path).as_ref(), client.rank)?;
+                }
+                Reply::Unchanged
             }
+            // A call that concerns no staged name does not wait for a round.
+            Operation::Path(path_call) => {
+                let located =
+                    workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
+                let label = client.page.label.load(Acquire);
+                match client.unstaged_files.serve_call(path_call, &located, label)? {
+                    Some(reply) => reply,
+                    None => workspace
+                        .serve_path_call(path_call, located, is_reinitializing, call.process_id)
+                        .map_err(refuse_old_lock)?,
+                }
+            }
+            _ if must_wait => return Err(OutputError::Frozen),
+            Operation::WaitForFiles => Reply::Done,
             Operation::GetOutputPath { name, mode, is_shared, call } => {
                 let writer = (!is_shared).then_some(client.rank);
                 let path =
@@ -346,7 +364,7 @@ impl Server {
             client.page.uses_files.store(true, Release);
         }
         call.reply(&reply, &[]);
-        Ok(true)
+        Ok(())
     }
 
     /// Keeps the stdout that was not published, since it holds the program's error message.

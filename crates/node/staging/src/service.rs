@@ -68,6 +68,8 @@ pub enum OutputEvent {
         message: String,
     },
     Fatal(Outcome),
+    /// A thread of the service has panicked, so this node seals and publishes nothing more.
+    Panicked,
 }
 
 #[derive(Clone)]

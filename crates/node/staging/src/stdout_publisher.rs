@@ -11,6 +11,7 @@ use respare_types::Rank;
 use crate::directory::{OutputDirectory, STDOUT_DIRECTORY, generate_unique_name, get_log_name};
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
+use crate::nfs;
 use crate::publisher::reach_fault_point;
 use crate::record::{Batch, OutputRecord};
 use crate::service::StdoutSink;
@@ -60,7 +61,13 @@ pub fn get_chunks(batch: &Batch, rank: Rank) -> &[StdoutChunk] {
 
 /// Fails after the job's end, and creates the log only by way of the staging directory.
 fn open_log(directory: &OutputDirectory, path: &Path) -> io::Result<File> {
-    let open = || OpenOptions::new().write(true).custom_flags(libc::O_NOFOLLOW).open(path);
+    let open = || {
+        nfs::refresh_entry(path)?;
+        let file = OpenOptions::new().write(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
+        // A client writes whole cached pages, which may lack what another node has written.
+        nfs::drop_cached_data(&file).map(|()| file)
+    };
+    nfs::refresh_entry(&directory.staging)?;
     if let Some(file) = open().tolerate(ErrorKind::NotFound)? {
         return fs::metadata(&directory.staging).map(|_| file);
     }

@@ -12,6 +12,7 @@ use crate::directory::find_metadata;
 use crate::error::{OutputError, Result};
 use crate::merger::StdoutPosition;
 use crate::name::OutputName;
+use crate::nfs;
 use crate::record::{Batch, Change, OutputRecord, RankState, encode};
 use crate::rounds::{Action, Contribution, Round, Rounds, Usage, Usages};
 use crate::sealer::{Sealer, reset_names};
@@ -46,7 +47,7 @@ pub struct Timeline {
     /// The changes of the round in progress.
     changes: Vec<Change>,
     /// The files that were open for writing at the start of the round in progress.
-    open_accesses: Vec<(OutputName, Access)>,
+    open_names: Vec<OutputName>,
     exchange_count: u64,
     /// The epoch whose record is complete, until the server takes it.
     pub sealed_epoch: Option<Epoch>,
@@ -69,7 +70,7 @@ impl Timeline {
             sealer: Sealer::default(),
             pending_seals: BTreeMap::new(),
             changes: Vec::new(),
-            open_accesses: Vec::new(),
+            open_names: Vec::new(),
             exchange_count: 0,
             sealed_epoch: None,
             events: Vec::new(),
@@ -125,7 +126,7 @@ impl Timeline {
             let usages = if is_abstention || round == Round::Start {
                 Usages::new()
             } else {
-                self.collect_usages(clients)
+                self.collect_usages(clients)?
             };
             let has_evictions = self.sealer.has_evictions(self.published_epoch);
             self.start_exchange(
@@ -148,19 +149,22 @@ impl Timeline {
         }
     }
 
-    fn collect_usages(&mut self, clients: &mut Clients) -> Usages {
+    fn collect_usages(&mut self, clients: &mut Clients) -> Result<Usages> {
         let accesses = self.workspace.accesses.iter();
-        let mut usages = accesses
+        let mut usages: Usages = accesses
             .map(|(name, &access)| (name.clone(), Usage { access, is_open: false }))
             .collect();
         for client in clients.values_mut() {
-            client.add_open_files(&self.workspace, self.generation, &mut usages);
+            client.add_open_files(self.generation, &mut usages);
         }
         let open_usages =
             usages.iter().filter(|(_, usage)| usage.is_open && usage.access == Access::Write);
-        self.open_accesses =
-            open_usages.map(|(name, usage)| (name.clone(), usage.access)).collect();
-        usages
+        self.open_names = open_usages.map(|(name, _)| name.clone()).collect();
+        nfs::run_in_snapshot(|| {
+            let mut written = usages.iter().filter(|(_, usage)| usage.access == Access::Write);
+            written.try_for_each(|(name, usage)| self.workspace.flush_writes(name, usage.is_open))
+        })?;
+        Ok(usages)
     }
 
     fn start_exchange(&mut self, contribution: Vec<u8>, clients: &mut Clients) -> Result<()> {
@@ -183,7 +187,10 @@ impl Timeline {
         match self.rounds.complete_exchange(contributions) {
             Action::Nothing | Action::Finish(Round::Start) => Ok(()),
             Action::Work(round, usages) => {
-                self.process_owned_names(round, usages)?;
+                for client in clients.values().filter(|_| round != Round::Reset) {
+                    client.check_renamed_files(&self.workspace, &self.open_names)?;
+                }
+                nfs::run_in_snapshot(|| self.process_owned_names(round, usages))?;
                 self.start_exchange(Vec::new(), clients)
             }
             Action::Finish(round) => {
@@ -203,7 +210,8 @@ impl Timeline {
             name.compute_owner(self.participant_count) == owner && !name.is_mpi_scratch_file()
         });
         // A file that is open now can change and be closed before the next seal.
-        self.workspace.accesses = self.open_accesses.drain(..).collect();
+        self.workspace.accesses =
+            self.open_names.drain(..).map(|name| (name, Access::Write)).collect();
         self.workspace.segment_states.clear();
         let Round::Seal(epoch) = round else { return reset_names(&self.workspace, &usages) };
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch)?;

@@ -6,21 +6,21 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use respare_output_client::protocol::{PathCall, Reply};
-use rustix::fs::{Access as Permission, access};
+use rustix::fs::{Access as Permission, CWD, RenameFlags, access, renameat_with};
 
+use crate::error::IoContext;
 use crate::error::{OutputError, Result, refuse};
-use crate::location::{Location, Policy};
+use crate::location::{LocatedCall, Location, Policy};
 use crate::path_calls::{is_write_open, reply_with_path};
-use crate::workspace::Workspace;
 
 /// Fortran appends without `O_APPEND`. A temporary file counts as appended to once it has grown
 /// between this many consecutive steps that open it.
 const MAX_GROWTH_COUNT: u32 = 3;
 
 /// The length and the modification time.
-pub type FileVersion = (u64, i64, i64);
+type FileVersion = (u64, i64, i64);
 
-pub fn get_version(metadata: &Metadata) -> FileVersion {
+fn get_version(metadata: &Metadata) -> FileVersion {
     (metadata.len(), metadata.mtime(), metadata.mtime_nsec())
 }
 
@@ -44,10 +44,18 @@ fn refuse_write(path: &Path, policy: Policy) -> OutputError {
     };
     OutputError::Unprotected(format!(
         "the program {cause} {}, which is not staged, so it would be wrong after a restore; write \
-         it in the launch directory or the --output-directory, or pass --unprotected-directory {} \
-         to accept that",
+         it in the launch directory, or pass --output-directory {directory} to publish it there, or \
+         --unprotected-directory {directory} to accept that",
         path.display(),
-        path.parent().unwrap_or(path).display()
+        directory = path.parent().unwrap_or(path).display()
+    ))
+}
+
+pub fn refuse_static_program(path: &Path) -> OutputError {
+    OutputError::Unprotected(format!(
+        "the program runs the static executable {}, whose files cannot be staged; link it \
+         dynamically, or keep it in an --unprotected-directory if it uses none of the job's files",
+        path.display()
     ))
 }
 
@@ -70,31 +78,53 @@ impl UnstagedFiles {
     /// Answers `call`, made in the step with `label`, unless it concerns a staged name.
     pub fn serve_call(
         &mut self,
-        workspace: &Workspace,
         call: &PathCall,
+        LocatedCall { source, target }: &LocatedCall,
         label: u64,
     ) -> Result<Option<Reply>> {
-        if let PathCall::Rename { source, target, .. } | PathCall::Link { source, target } = call {
-            let source = workspace.locate_path(source, false)?;
-            let target = workspace.locate_path(target, false)?;
-            if matches!(call, PathCall::Rename { .. }) {
-                check_entry_change(&source, false)?;
+        if let Some(source) = source {
+            let is_rename = matches!(call, PathCall::Rename { .. });
+            if is_rename {
+                check_entry_change(&source.location, false)?;
             }
-            check_entry_change(&target, true)?;
-            let is_unstaged = |location| matches!(location, Location::Unstaged(..));
-            return Ok((is_unstaged(source) && is_unstaged(target)).then_some(Reply::Unchanged));
+            check_entry_change(&target.location, true)?;
+            let (Location::Unstaged(old_path, _), Location::Unstaged(new_path, _)) =
+                (&source.location, &target.location)
+            else {
+                return Ok(None);
+            };
+            if !source.is_redirected && !target.is_redirected {
+                return Ok(Some(Reply::Unchanged));
+            }
+            let result = match call {
+                PathCall::Rename { flags, .. } => {
+                    let flags = RenameFlags::from_bits_retain(*flags);
+                    renameat_with(CWD, old_path, CWD, new_path, flags).map_err(Into::into)
+                }
+                _ => fs::hard_link(old_path, new_path),
+            };
+            return result.context("create", new_path).map(|()| Some(Reply::Done));
         }
-        let (program_path, follows_last_link) = call.get_path();
-        let location = workspace.locate_path(program_path, follows_last_link)?;
-        let Location::Unstaged(path, policy) = &location else { return Ok(None) };
+        let Location::Unstaged(path, policy) = &target.location else { return Ok(None) };
         match call {
             PathCall::Resolve { .. } if !path.exists() => return Err(refuse(libc::ENOENT)),
             PathCall::Open { flags, .. } => self.check_open(path, *policy, *flags as i32, label)?,
-            PathCall::RemoveFile { .. } if !path.is_dir() => check_entry_change(&location, false)?,
+            PathCall::ChangeAttributes { .. } if *policy == Policy::ReadOnly => {
+                self.check_open(path, *policy, libc::O_WRONLY, label)?;
+            }
+            PathCall::RemoveFile { .. } if !path.is_dir() => {
+                check_entry_change(&target.location, false)?;
+            }
+            PathCall::RunStatic { .. } if *policy != Policy::Unprotected => {
+                return Err(refuse_static_program(path));
+            }
             _ => {}
         }
-        let is_redirected = workspace.is_staged_directory(&program_path.base);
-        Ok(Some(if is_redirected { reply_with_path(path.clone()) } else { Reply::Unchanged }))
+        Ok(Some(if target.is_redirected {
+            reply_with_path(path.clone())
+        } else {
+            Reply::Unchanged
+        }))
     }
 
     fn check_open(&mut self, path: &Path, policy: Policy, flags: i32, label: u64) -> Result<()> {

@@ -6,7 +6,8 @@
 //! generation-G/files/NAME      the working copy of a name that this generation has written
 //!     markers/KEY.removed      a whiteout: the lower layers of the name are hidden
 //!     markers/KEY.lock         held by the node that makes the working copy
-//!     markers/KEY.*            see `segments`
+//!     markers/KEY.mode         the mode of a directory whose working copy has more permissions
+//!     segments/                see `segments`
 //!     copied/INODE             see `readers`
 //!     view-W/NAME/             a directory's merged listing, for the ranks of worker W
 //!     output-view-W/NAME/      the same without the inputs
@@ -16,28 +17,32 @@
 //! output directory.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs::{self, File, Metadata, OpenOptions, Permissions};
-use std::io::{self, ErrorKind};
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::ErrorKind;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX};
 use respare_types::Generation;
 use serde::{Deserialize, Serialize};
 
+use crate::attributes::{Attributes, copy_file, open_for_reading};
+use crate::change_time::ChangeTime;
 use crate::directory::{
-    OutputDirectory, find_metadata, generate_unique_name, list_directory, read_marker,
-    remove_file_if_present,
+    OWNER_PERMISSIONS, OutputDirectory, find_metadata, generate_unique_name, list_directory,
+    read_attributes_marker, read_marker, read_number_marker, remove_file_if_present,
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result, refuse, refuse_with_message};
 use crate::location::UnstagedDirectories;
 use crate::name::OutputName;
+use crate::nfs;
 use crate::segments::SegmentState;
 
 /// Only one node at a time makes a working copy of a larger file.
 const MAX_REDUNDANT_COPY_BYTES: u64 = 256 << 10;
 const WHITEOUT_SUFFIX: &str = "removed";
+const MODE_SUFFIX: &str = "mode";
 const DIRECTORY_WHITEOUT: &str = "directory";
 const FILE_WHITEOUT: &str = "file";
 
@@ -57,6 +62,7 @@ pub enum Layer {
     Input,
 }
 
+#[derive(Clone)]
 pub struct Entry {
     pub layer: Layer,
     pub path: PathBuf,
@@ -75,6 +81,8 @@ pub struct Workspace {
     pub accesses: BTreeMap<OutputName, Access>,
     /// The names whose paths local ranks have asked for since the last seal.
     pub segment_states: HashMap<OutputName, SegmentState>,
+    /// The working copies that were last found to equal their originals.
+    pub unchanged_copies: Mutex<HashMap<OutputName, ChangeTime>>,
 }
 
 impl Workspace {
@@ -94,6 +102,7 @@ impl Workspace {
             is_shared_file_system,
             accesses: BTreeMap::new(),
             segment_states: HashMap::new(),
+            unchanged_copies: Mutex::default(),
         }
     }
 
@@ -151,7 +160,7 @@ impl Workspace {
     /// Returns the entry that a new generation would see.
     pub fn find_lower(&self, name: &OutputName) -> Result<Option<Entry>> {
         let entry = match self.find_published(name)? {
-            Some(entry) if entry.metadata.is_file() => return Ok(Some(entry)),
+            Some(entry) if !entry.metadata.is_dir() => return Ok(Some(entry)),
             Some(entry) => Some(entry),
             None => self.find_input(name)?,
         };
@@ -165,14 +174,15 @@ impl Workspace {
         let path = self.directory.get_published_path(name);
         let metadata =
             if name.check_not_reserved().is_err() { None } else { find_metadata(&path)? };
-        let metadata = metadata.filter(|metadata| metadata.is_file() || metadata.is_dir());
+        let metadata = metadata
+            .filter(|metadata| metadata.is_file() || metadata.is_dir() || metadata.is_symlink());
         Ok(metadata.map(|metadata| Entry { layer: Layer::Published, path, metadata }))
     }
 
     pub fn find_input(&self, name: &OutputName) -> Result<Option<Entry>> {
         let Some(launch_directory) = &self.launch_directory else { return Ok(None) };
         let path = launch_directory.join(name.as_path());
-        let metadata = fs::metadata(&path).ok();
+        let metadata = fs::symlink_metadata(&path).ok();
         Ok(metadata.map(|metadata| Entry { layer: Layer::Input, path, metadata }))
     }
 
@@ -199,22 +209,57 @@ impl Workspace {
 
     /// Returns the staged path for a new entry `name`, whose parent must exist.
     pub fn prepare_new_entry(&self, name: &OutputName, is_directory: bool) -> Result<PathBuf> {
-        match self.find_entry(&name.get_parent().unwrap_or_default())? {
-            None => return Err(refuse(libc::ENOENT)),
-            Some(parent) if !parent.metadata.is_dir() => return Err(refuse(libc::ENOTDIR)),
-            Some(_) => {}
-        }
+        self.stage_directory(&name.get_parent().unwrap_or_default())?;
         // Different workers publish a directory and its entries, in no common order.
         let published = self.find_published(name)?.map(|entry| entry.metadata.is_dir());
         if self.read_whiteout(name)?.or(published) == Some(!is_directory) {
             let message = format!("\"{name}\" cannot be a file and a directory in the same job");
             return Err(refuse_with_message(libc::EPERM, message));
         }
-        let path = self.get_staged_path(name);
-        self.directory.create_staging_parents(&path).map(|()| path)
+        Ok(self.get_staged_path(name))
     }
 
-    /// Gives the file `entry` a working copy, which is empty unless `keeps_content`. Several
+    /// Returns the attributes that the program has given the directory `name`, which is not staged.
+    pub fn read_directory_attributes(&self, name: &OutputName) -> Result<Option<Attributes>> {
+        let marker = read_attributes_marker(&self.directory.get_attributes_path(name))?;
+        Ok(marker.map(|(attributes, _)| attributes))
+    }
+
+    /// Gives the existing directory `name` a working copy, and returns its path.
+    pub fn stage_directory(&self, name: &OutputName) -> Result<PathBuf> {
+        let path = self.get_staged_path(name);
+        let entry = self.find_entry(name)?.ok_or(refuse(libc::ENOENT))?;
+        if !entry.metadata.is_dir() {
+            return Err(refuse(libc::ENOTDIR));
+        }
+        match name.get_parent() {
+            _ if entry.layer == Layer::Staged => {}
+            None => self.directory.create_staging_directory(&path)?,
+            Some(parent) => {
+                self.stage_directory(&parent)?;
+                let attributes = self.read_directory_attributes(name)?;
+                let mode = attributes.unwrap_or(Attributes::from_metadata(&entry.metadata)).mode;
+                if mode & OWNER_PERMISSIONS != OWNER_PERMISSIONS {
+                    self.create_marker(&self.get_marker_path(name, MODE_SUFFIX), mode.to_string())?;
+                }
+                let result = fs::create_dir(&path).and_then(|()| {
+                    fs::set_permissions(&path, Permissions::from_mode(mode | OWNER_PERMISSIONS))
+                });
+                result.tolerate(ErrorKind::AlreadyExists).context("create", &path)?;
+            }
+        }
+        Ok(path)
+    }
+
+    /// Takes away the permissions that [`Self::stage_directory`] has added to make working copies.
+    pub fn restore_directory_mode(&self, name: &OutputName) -> Result<()> {
+        let (marker, path) = (self.get_marker_path(name, MODE_SUFFIX), self.get_staged_path(name));
+        let Some(mode) = read_number_marker(&marker)? else { return Ok(()) };
+        fs::set_permissions(&path, Permissions::from_mode(mode as u32)).context("change", &path)?;
+        remove_file_if_present(&marker)
+    }
+
+    /// Gives the file or link `entry` a working copy, which is empty unless `keeps_content`. Several
     /// nodes may do so at once.
     pub fn copy_up(
         &self,
@@ -226,8 +271,11 @@ impl Workspace {
         if entry.layer == Layer::Staged {
             return Ok(path);
         }
-        self.directory.create_staging_parents(&path)?;
-        if keeps_content && entry.metadata.len() > MAX_REDUNDANT_COPY_BYTES {
+        self.stage_directory(&name.get_parent().unwrap_or_default())?;
+        if entry.metadata.is_symlink() {
+            let target = read_marker(&entry.path)?.ok_or(refuse(libc::ENOENT))?;
+            self.create_marker(&path, target)?;
+        } else if keeps_content && entry.metadata.len() > MAX_REDUNDANT_COPY_BYTES {
             let copy = || match self.find_staged(name)? {
                 Some(_) => Ok(()),
                 None => self.link_new_copy(&path, entry, true),
@@ -251,12 +299,28 @@ impl Workspace {
 
     fn link_new_copy(&self, path: &Path, entry: &Entry, keeps_content: bool) -> Result<()> {
         let temporary = self.root.join(generate_unique_name("copy"));
-        overwrite_file(&temporary, keeps_content.then_some(entry))?;
-        let permissions = Permissions::from_mode(entry.metadata.permissions().mode() | 0o600);
-        fs::set_permissions(&temporary, permissions).context("create", path)?;
+        let result = if keeps_content {
+            copy_file(&entry.path, &temporary).map(drop)
+        } else {
+            let attributes = Attributes::from_metadata(&entry.metadata);
+            File::create_new(&temporary).and_then(|file| attributes.apply(&file))
+        };
+        result.context("make a working copy of", &entry.path)?;
         let result = fs::hard_link(&temporary, path).tolerate(ErrorKind::AlreadyExists);
         result.context("create", path)?;
         remove_file_if_present(&temporary)
+    }
+
+    /// Lets other hosts read what this one has written to the working copy of `name`. A client
+    /// sends written pages when a descriptor is closed, but not those of a mapping.
+    pub fn flush_writes(&self, name: &OutputName, is_open: bool) -> Result<()> {
+        if !is_open && !nfs::is_used() {
+            return Ok(());
+        }
+        let entry = self.find_staged(name)?.filter(|entry| entry.metadata.is_file());
+        let Some(Entry { path, .. }) = entry else { return Ok(()) };
+        let result = open_for_reading(&path).and_then(|file| nfs::flush_writes(&file));
+        result.tolerate(ErrorKind::NotFound).map(drop).context("write", &path)
     }
 
     /// Returns the entries of the directory `name` in all layers.
@@ -269,20 +333,17 @@ impl Workspace {
                 paths.iter().filter_map(|path| Some(name.as_path().join(path.file_name()?)));
             children.extend(paths.filter_map(|path| OutputName::from_path(&path)));
         }
-        let mut entries = Vec::new();
-        for child in children {
-            entries.extend(self.find_entry(&child)?.map(|entry| (child, entry)));
-        }
-        Ok(entries)
+        let find_child = |child| Ok(self.find_entry(&child)?.map(|entry| (child, entry)));
+        nfs::run_in_snapshot(|| {
+            children.into_iter().map(find_child).filter_map(Result::transpose).collect()
+        })
     }
 }
 
-/// Gives `path` the content and modification time of `source`, or no content, keeping its inode.
-pub fn overwrite_file(path: &Path, source: Option<&Entry>) -> Result<()> {
-    let file = OpenOptions::new().write(true).create(true).truncate(true).open(path);
-    let mut file = file.context("create", path)?;
-    let Some(source) = source else { return Ok(()) };
-    let mut reader = File::open(&source.path).context("open", &source.path)?;
-    io::copy(&mut reader, &mut file).context("make a working copy of", &source.path)?;
-    source.metadata.modified().and_then(|time| file.set_modified(time)).context("write", path)
+/// Lets a rank that opens the working copy `path` read what other NFS clients have written.
+pub fn forget_cached_content(path: &Path) -> Result<()> {
+    if nfs::is_used() {
+        open_for_reading(path).context("open", path)?;
+    }
+    Ok(())
 }

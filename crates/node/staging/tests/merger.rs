@@ -12,7 +12,7 @@ fn format_line(step: u64, rank: u32) -> Vec<u8> {
     if (step + u64::from(rank)).is_multiple_of(3) {
         Vec::new()
     } else {
-        format!("{step}:{rank}\0").into()
+        format!("{step}:{rank}\0\n").into()
     }
 }
 
@@ -77,4 +77,46 @@ fn saved_steps_are_printed_before_the_job_ends() {
         merger.add_update(create_updates(rank, 0b10).remove(0), &mut printed).unwrap();
     }
     assert_eq!(printed, [format_line(0, 1), format_line(0, 2)].concat());
+}
+
+/// Merges the text that each of two ranks prints in each step, with an epoch every `interval` bytes.
+/// Returns what is printed before the job's end, and what is printed at it.
+fn merge_steps(steps: &[[&[u8]; 2]], interval: usize) -> [Vec<u8>; 2] {
+    let (mut merger, mut printed, mut offsets) = (StdoutMerger::new(1), Vec::new(), [0; 2]);
+    let create_update = |offsets: [u64; 2], chunks, watermark| StdoutUpdate {
+        worker_index: 0,
+        preceding_bytes: offsets.iter().sum(),
+        chunks,
+        watermark,
+    };
+    for (step, texts) in (0..).zip(steps) {
+        let position = StdoutPosition::Step(Step(step));
+        for index in [1, 0] {
+            for bytes in texts[index].chunks(interval) {
+                let (rank, offset) = (Rank(index as u32), offsets[index]);
+                let chunks = vec![StdoutChunk { rank, offset, position, bytes: bytes.into() }];
+                merger.add_update(create_update(offsets, chunks, position), &mut printed).unwrap();
+                offsets[index] += bytes.len() as u64;
+            }
+        }
+    }
+    let mut rest = Vec::new();
+    merger.add_update(create_update(offsets, Vec::new(), StdoutPosition::End), &mut rest).unwrap();
+    [printed, rest]
+}
+
+#[test]
+fn rank_0_streams_and_lines_stay_whole_when_epochs_fall_within_steps() {
+    let steps: [[&[u8]; 2]; 2] = [[b"a\nb", b"x\ny"], [b"c\nd\ne", b"z\nend"]];
+    for interval in 1..6 {
+        assert_eq!(merge_steps(&steps, interval), [&b"a\nx\nbc\nd\n"[..], b"yz\neend"]);
+    }
+}
+
+#[test]
+fn text_without_newlines_streams_in_the_same_order_for_any_epochs() {
+    let steps: [[&[u8]; 2]; 2] = [[&[0; 100_000], &[1; 70_000]]; 2];
+    let expected = merge_steps(&steps, usize::MAX);
+    assert_eq!(expected[0].len(), 4 << 16);
+    assert!([999, 65_536].into_iter().all(|interval| merge_steps(&steps, interval) == expected));
 }

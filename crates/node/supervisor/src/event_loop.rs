@@ -185,6 +185,10 @@ impl EventLoop {
             (Input::Output(OutputEvent::Fatal(outcome)), _) => {
                 self.context.emit_event(RankEvent::Fatal(outcome))
             }
+            (Input::Output(OutputEvent::Panicked), _) => {
+                let message = "internal error: a thread that saves the output panicked";
+                self.context.emit_event(RankEvent::NodeFault(message.into()))
+            }
             (Input::Output(event), Some(worker)) => worker.handle_output_event(event),
             (Input::Tick, Some(worker)) => worker.check_ranks(),
             (Input::Greeted(greeting, connection), Some(worker)) => {

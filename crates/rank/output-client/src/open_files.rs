@@ -65,13 +65,21 @@ pub fn list_open_files(pid: u32) -> io::Result<Vec<OpenFile>> {
     Ok(files)
 }
 
+/// Returns whether `path` has the name that an NFS client gives a removed file which is still open.
+pub fn is_hidden_by_nfs(path: &Path) -> bool {
+    /// A file id and a counter.
+    const DIGIT_COUNT: usize = 24;
+    let digits = path.file_name().unwrap_or_default().as_bytes().strip_prefix(b".nfs");
+    digits.is_some_and(|text| text.len() == DIGIT_COUNT && text.iter().all(u8::is_ascii_hexdigit))
+}
+
 /// Parses `.../.respare/STAGING/generation-N/files/NAME`.
 pub(crate) fn parse_path(
     path: &[u8],
     descriptor: Option<RawFd>,
     is_writable: bool,
 ) -> Option<OpenFile> {
-    if path.ends_with(DELETED_SUFFIX) {
+    if path.ends_with(DELETED_SUFFIX) || is_hidden_by_nfs(Path::new(OsStr::from_bytes(path))) {
         return None;
     }
     let mut components = Path::new(OsStr::from_bytes(path)).iter();

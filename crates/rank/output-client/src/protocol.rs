@@ -96,15 +96,41 @@ pub enum PathCall {
     Resolve {
         path: ProgramPath,
     },
+    /// `chmod`, `chown` and the calls that set times. `flags` are those of `fchmodat`.
+    ChangeAttributes {
+        path: ProgramPath,
+        flags: u32,
+    },
+    /// `setxattr` and `removexattr`.
+    ChangeExtendedAttribute {
+        path: ProgramPath,
+    },
+    /// A read-only descriptor of the input or published file `path` is about to be closed.
+    CloseReader {
+        path: ProgramPath,
+    },
+    /// Ends the job, because a child process would run the static executable `path`.
+    RunStatic {
+        path: ProgramPath,
+    },
 }
 
 impl PathCall {
     /// Returns the path that the call changes or reads, and whether a link at its end is followed.
     pub fn get_path(&self) -> (&ProgramPath, bool) {
         match self {
-            Self::Open { path, flags } => (path, *flags as i32 & libc::O_NOFOLLOW == 0),
-            Self::Inspect { path, flags } => (path, *flags as i32 & libc::AT_SYMLINK_NOFOLLOW == 0),
-            Self::ChangeDirectory { path } | Self::Resolve { path } => (path, true),
+            Self::Open { path, flags } => {
+                let has_flags = |expected| *flags as i32 & expected == expected;
+                (path, !has_flags(libc::O_NOFOLLOW) && !has_flags(libc::O_CREAT | libc::O_EXCL))
+            }
+            Self::Inspect { path, flags } | Self::ChangeAttributes { path, flags } => {
+                (path, *flags as i32 & libc::AT_SYMLINK_NOFOLLOW == 0)
+            }
+            Self::ChangeDirectory { path }
+            | Self::Resolve { path }
+            | Self::ChangeExtendedAttribute { path }
+            | Self::CloseReader { path }
+            | Self::RunStatic { path } => (path, true),
             Self::MakeDirectory { path }
             | Self::RemoveFile { path }
             | Self::RemoveDirectory { path }

@@ -244,6 +244,9 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     drop(cleanup);
     Ok(match exit {
         AgentExit::JobEnded(outcome) => {
+            if reporter.job.get().is_some() && reporter.has_reported_end.load(Ordering::Relaxed) {
+                crate::report_unpublished_output(&options.output_directory, &outcome);
+            }
             let exit_code = crate::report_outcome(&outcome);
             if let Some(&job) =
                 reporter.job.get().filter(|_| reporter.has_reported_end.load(Ordering::Relaxed))

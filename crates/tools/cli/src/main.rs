@@ -19,6 +19,7 @@ mod verify;
 
 use std::io::Write;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -159,6 +160,18 @@ fn ignore_stop_signal() {
 fn ignore_signal(number: i32) {
     // SAFETY: `SIG_IGN` installs no handler, and the call is async-signal-safe.
     unsafe { libc::signal(number, libc::SIG_IGN) };
+}
+
+/// Says where the output of a failed job is, and shows the end of it if the program has failed.
+fn report_unpublished_output(output_directory: &Path, outcome: &Outcome) {
+    let directory = output_directory.join(".respare/unpublished");
+    if let Outcome::Failed(reason) = outcome {
+        let messages = respare_staging::format_last_messages(&directory, reason);
+        messages.lines().for_each(print_diagnostic);
+    }
+    if directory.exists() {
+        print_diagnostic(&format!("the ranks' unpublished output is in {}", directory.display()));
+    }
 }
 
 /// Prints why a job did not succeed, and returns its exit status.

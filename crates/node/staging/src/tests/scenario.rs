@@ -165,7 +165,7 @@ impl Scenario {
             Edit::Truncate { length } if exists => {
                 let call = PathCall::Open { path: locate(name), flags: libc::O_WRONLY as u32 };
                 let Ok(Reply::Path(path) | Reply::CopiedPath { path, .. }) =
-                    self.workspace.serve_path_call(&call, false, std::process::id())
+                    serve_call(&mut self.workspace, &call)
                 else {
                     panic!("cannot open {name}");
                 };
@@ -175,20 +175,14 @@ impl Scenario {
             }
             Edit::Truncate { .. } => {}
             Edit::Remove => {
-                let result = self.workspace.serve_path_call(
-                    &PathCall::RemoveFile { path: locate(name) },
-                    false,
-                    std::process::id(),
-                );
+                let result =
+                    serve_call(&mut self.workspace, &PathCall::RemoveFile { path: locate(name) });
                 assert_eq!(result.is_ok(), self.model.remove(Path::new(name)).is_some());
             }
             Edit::Rename { target_index } => {
                 let (source, target) = (locate(name), locate(NAMES[target_index]));
-                let result = self.workspace.serve_path_call(
-                    &PathCall::Rename { source, target, flags: 0 },
-                    false,
-                    std::process::id(),
-                );
+                let result =
+                    serve_call(&mut self.workspace, &PathCall::Rename { source, target, flags: 0 });
                 assert_eq!(result.is_ok(), exists);
                 if let Some(content) = self.model.remove(Path::new(name)) {
                     self.model.insert(NAMES[target_index].into(), content);
@@ -223,6 +217,11 @@ impl Scenario {
             assert!(*content == expected[name], "{name:?} has the wrong content");
         }
     }
+}
+
+fn serve_call(workspace: &mut Workspace, call: &PathCall) -> error::Result<Reply> {
+    let located = workspace.locate_call(call, true)?;
+    workspace.serve_path_call(call, located, false, std::process::id())
 }
 
 fn read_tree(directory: &Path) -> Tree {

@@ -271,7 +271,9 @@ fn chained_job_continues_and_failed_job_keeps_its_logs() -> Result<()> {
     check_failure(&run_job(&command, "0")?, 2, "never overwritten")?;
     let command = command.with_flag("--continue");
     assert_eq!(run_job(&command, "0")?.stdout, b"line\n");
-    check_failure(&run_job(&command, "9")?, 1, "status 9")?;
+    let failed = run_job(&command, "9")?;
+    check_failure(&failed, 1, "status 9")?;
+    check_failure(&failed, 1, "stdout of rank 0, which was not published:\nrespare:     line\n")?;
     for name in ["result", "relative", "stdout/rank-0.log"] {
         assert_eq!(fs::read_to_string(output.join(name))?, "line\nline\n");
     }

@@ -60,12 +60,8 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
         outcome = Outcome::Failed(format!("{error:#}"));
     }
     events.write_event(&EventRecord::create_now(outcome.to_event(), None));
-    let unpublished = options.output_directory.join(".respare/unpublished");
-    if job.is_some() && unpublished.exists() {
-        crate::print_diagnostic(&format!(
-            "the ranks' unpublished output is in {}",
-            unpublished.display()
-        ));
+    if job.is_some() {
+        crate::report_unpublished_output(&options.output_directory, &outcome);
     }
     let exit_code = crate::report_outcome(&outcome);
     Ok(match ending {

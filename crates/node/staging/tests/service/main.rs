@@ -1,13 +1,18 @@
 //! Drives the output service directly, with shell scripts as ranks.
 
+mod overlay;
+
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use respare_staging::{OutputConfig, OutputEvent, OutputService, claim_output_directory};
+use respare_staging::{
+    OutputConfig, OutputEvent, OutputService, StdoutSink, claim_output_directory,
+};
 use respare_types::event::Outcome;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, Rank};
@@ -23,6 +28,10 @@ struct Node {
 
 impl Node {
     fn start() -> Self {
+        Self::start_with_sink(None)
+    }
+
+    fn start_with_sink(stdout_sink: Option<StdoutSink>) -> Self {
         let launch_directory = tempfile::tempdir().unwrap();
         let output_directory = launch_directory.path().join("output");
         claim_output_directory(&output_directory, JobId(1), false).unwrap();
@@ -32,7 +41,7 @@ impl Node {
             job_id: JobId(1),
             launch_directory: Some(launch_directory.path().into()),
             unprotected_directories: Vec::new(),
-            stdout_sink: None,
+            stdout_sink,
         };
         let (sender, events) = mpsc::channel();
         let service = OutputService::spawn(config, move |event| drop(sender.send(event))).unwrap();
@@ -52,6 +61,10 @@ impl Node {
             shared_file_system,
         };
         self.service.start_generation(&plan, 0..1);
+        self.launch_in_generation(script)
+    }
+
+    fn launch_in_generation(&mut self, script: &str) -> Child {
         let mut command = Command::new("sh");
         command.args(["-c", script]).current_dir(&self.launch_directory);
         command.stdin(Stdio::piped()).stderr(Stdio::piped());
@@ -112,6 +125,15 @@ fn output_of_an_aborted_epoch_joins_the_next() {
     node.publish(3, node.seal(3));
     assert_eq!(node.read_output("result"), "written\n");
     assert_eq!(node.read_output("stdout/rank-0.log"), "printed\n");
+}
+
+#[test]
+fn panic_of_the_publisher_is_a_fault_of_the_node() {
+    let mut node = Node::start_with_sink(Some(Arc::new(|_| panic!("planted in the sink"))));
+    node.launch_rank(0, true, "echo printed").wait().unwrap();
+    node.service.publish(Epoch(1), 0, node.seal(1));
+    let event = node.receive_event();
+    assert!(matches!(event, OutputEvent::Panicked), "{event:?}");
 }
 
 #[test]

@@ -1,0 +1,113 @@
+//! Jobs whose launch and output directories are on NFS mounts with default options.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use respare_driver::{Event, Signal, compare_directories, get_binary, list_published_files};
+use respare_site::{
+    EXPORT_DIRECTORY, Host, MOUNT_DIRECTORY, NfsServer, ServerFileSystem, SiteJob, VirtualMachine,
+    get_guest_binary, run_script,
+};
+
+const WORKLOAD: &str = "respare-file-workload";
+const RANK_COUNT: u8 = 3;
+/// The workers, one parity node and two spares.
+const HOST_COUNT: u8 = RANK_COUNT + 3;
+const JOB_OPTIONS: &str = "--parity 1 --spares 2 --checkpoint-interval 300ms --failure-timeout 60s";
+
+/// Runs `program` in the new directory `name` of the export. It kills two workers in turn, each
+/// after a newly saved epoch. Returns the output directory.
+fn run_with_kills(hosts: &[Host], name: &str, program: &str) -> Result<PathBuf> {
+    let exported = Path::new(EXPORT_DIRECTORY).join(name);
+    let path = exported.display();
+    run_script(&format!("mkdir {path}; echo input > {path}/input; chown -R nobody {path}"))?;
+    let arguments = format!("--ranks {RANK_COUNT} {JOB_OPTIONS} -- {program}");
+    let arguments = Vec::from_iter(arguments.split(' '));
+    let mut job = SiteJob::start(hosts, &Path::new(MOUNT_DIRECTORY).join(name), &arguments)?;
+    for worker_index in [0, 1] {
+        let saved_step = job.cluster.saved.map_or(0, |(_, step)| step.0);
+        job.wait_for_event(
+            |event| matches!(event, Event::EpochSaved { step, .. } if step.0 > saved_step),
+        )?;
+        job.signal_node(job.cluster.list_workers(0)[worker_index], Signal::KILL)?;
+        job.wait_for_event(|event| matches!(event, Event::RedundancyRestored { .. }))?;
+    }
+    let result = job.wait()?;
+    result.check_success()?;
+    let recoveries =
+        result.events.iter().filter(|event| matches!(event, Event::RecoveryCompleted { .. }));
+    ensure!(recoveries.count() == 2, "expected 2 recoveries: {:?}", result.events);
+    ensure!(fs::read_to_string(exported.join("input"))? == "input\n", "the input has changed");
+    Ok(exported.join("respare-output"))
+}
+
+fn check_identical(expected: &Path, actual: &Path) -> Result<()> {
+    let differences = compare_directories(expected, actual)?;
+    ensure!(differences.is_empty(), "{differences:#?}");
+    for name in list_published_files(expected)? {
+        let get_mode =
+            |root: &Path| root.join(&name).metadata().map(|data| data.permissions().mode());
+        ensure!(get_mode(expected)? == get_mode(actual)?, "{name:?} has another mode");
+    }
+    Ok(())
+}
+
+fn check_file_workload(hosts: &[Host]) -> Result<()> {
+    let program = format!("{} 12", get_guest_binary(WORKLOAD).display());
+    run_script(&format!(
+        "mkdir /tmp/expected; cd /tmp/expected; echo input > input; {program} {RANK_COUNT}"
+    ))?;
+    let actual = run_with_kills(hosts, "files", &program)?;
+    fs::remove_dir_all(actual.join("stdout"))?;
+    check_identical("/tmp/expected".as_ref(), &actual)
+}
+
+fn check_ocean(hosts: &[Host]) -> Result<()> {
+    let [respare, ocean] = ["respare", "respare-ocean"].map(get_guest_binary);
+    let program = format!("{} --state-size 64KiB --output-interval 4 --steps 80", ocean.display());
+    run_script(&format!(
+        "mkdir /tmp/ocean; cd /tmp/ocean
+         {} run --ranks {RANK_COUNT} --checkpoint-interval never --failure-timeout 60s -- {program}",
+        respare.display()
+    ))?;
+    check_identical(
+        "/tmp/ocean/respare-output".as_ref(),
+        &run_with_kills(hosts, "ocean", &program)?,
+    )
+}
+
+fn run_on_nfs(
+    file_system: ServerFileSystem,
+    options: &str,
+    check: fn(&[Host]) -> Result<()>,
+) -> Result<()> {
+    let files = if VirtualMachine::is_guest() { Vec::new() } else { vec![get_binary(WORKLOAD)] };
+    VirtualMachine { files, ..VirtualMachine::default() }.run_test(|| {
+        let server = NfsServer::start(file_system)?;
+        let hosts = Host::create_all(HOST_COUNT)?;
+        hosts.iter().try_for_each(|host| server.mount(host, options))?;
+        check(&hosts)
+    })
+}
+
+#[test]
+fn shared_files_survive_kills_on_nfs_3_with_whole_second_timestamps() -> Result<()> {
+    run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=3", check_file_workload)
+}
+
+#[test]
+fn shared_files_survive_kills_on_nfs_4_1() -> Result<()> {
+    run_on_nfs(ServerFileSystem::Xfs, "vers=4.1", check_file_workload)
+}
+
+#[test]
+fn ocean_output_survives_kills_on_nfs_3() -> Result<()> {
+    run_on_nfs(ServerFileSystem::Xfs, "vers=3", check_ocean)
+}
+
+#[test]
+fn ocean_output_survives_kills_on_nfs_4_1() -> Result<()> {
+    run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=4.1", check_ocean)
+}

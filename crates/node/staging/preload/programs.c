@@ -1,0 +1,271 @@
+/* Runs and loads the files that the job has written, and keeps child processes staged.
+ *
+ * The exec functions run after vfork, so they allocate only on the stack and change no global. */
+#include "wrap.h"
+
+#include <elf.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <stdarg.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#define PRELOAD_PREFIX "LD_PRELOAD="
+/* How the paths of the agent's libraries start. */
+#define AGENT_LIBRARY_PREFIX "/proc/"
+
+static bool starts_with(text string, text prefix) {
+    return strncmp(string, prefix, strlen(prefix)) == 0;
+}
+
+static bool read_status(text path, struct stat *status) {
+    return syscall(SYS_newfstatat, AT_FDCWD, path, status, 0) == 0;
+}
+
+/* Replaces `*path` if the program sees another file there than the kernel does. Any other file
+ * keeps its path, which a script sees as $0 and a library as $ORIGIN. */
+static bool translate_path(struct message *message, text *path) {
+    text staged_path = *path;
+    if (forward_call(message, &staged_path, INSPECT) != FORWARD_PROCEED) return false;
+    struct stat original, staged;
+    if (staged_path != *path &&
+        !(read_status(*path, &original) && read_status(staged_path, &staged) &&
+          original.st_dev == staged.st_dev && original.st_ino == staged.st_ino))
+        *path = staged_path;
+    return true;
+}
+
+/* Returns the first file `name` with the permissions `mode` in `directories`, which colons
+ * separate, or null. `*is_staged` tells whether libc's own search would miss it. */
+static text search_file(struct message *message, char candidate[PATH_MAX], text name,
+                        text directories, int mode, bool *is_staged) {
+    for (text entry = directories; entry; entry = strchr(entry, ':') ? strchr(entry, ':') + 1 : 0) {
+        size_t length = strcspn(entry, ":");
+        if (length + strlen(name) + 3 > PATH_MAX) continue;
+        strcpy(stpcpy(length ? mempcpy(candidate, entry, length) : stpcpy(candidate, "."), "/"), name);
+        text path = candidate;
+        struct stat status;
+        if (translate_path(message, &path) && read_status(path, &status) &&
+            S_ISREG(status.st_mode) && syscall(SYS_faccessat, AT_FDCWD, path, mode) == 0) {
+            *is_staged = path != candidate;
+            return path;
+        }
+    }
+    return NULL;
+}
+
+/* Returns whether `path` is an executable that no dynamic loader starts. It exempts the loader
+ * itself, and `ldconfig`, with which programs such as Python look for libraries. */
+static bool is_static_executable(text path) {
+    text name = basename(path);
+    if (starts_with(name, "ld-") || starts_with(name, "ld.so") || starts_with(name, "ldconfig"))
+        return false;
+    int file = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+    Elf64_Ehdr header;
+    bool is_static = file >= 0 && pread(file, &header, sizeof header, 0) == sizeof header &&
+                     memcmp(header.e_ident, ELFMAG, SELFMAG) == 0 &&
+                     header.e_ident[EI_CLASS] == ELFCLASS64;
+    for (unsigned index = 0; is_static && index < header.e_phnum; index++) {
+        Elf64_Phdr segment;
+        off_t offset = header.e_phoff + index * sizeof segment;
+        is_static = pread(file, &segment, sizeof segment, offset) == sizeof segment &&
+                    segment.p_type != PT_INTERP;
+    }
+    if (file >= 0) syscall(SYS_close, file);
+    return is_static;
+}
+
+/* Sets `*path` to what libc must run. Returns false, with errno set, if nothing may run. */
+static bool find_program(struct message *message, text *path, bool searches) {
+    if (!*path || !**path || !has_agent()) return true;
+    char candidate[PATH_MAX];
+    text file = *path;
+    if (searches && !strchr(*path, '/')) {
+        bool is_staged = false;
+        file = search_file(message, candidate, *path, getenv("PATH"), X_OK, &is_staged);
+        if (is_staged) *path = file;
+    } else if (translate_path(message, path)) {
+        file = *path;
+    } else {
+        return false;
+    }
+    struct message refusal;
+    return !file || !is_static_executable(file) ||
+           forward_call(&refusal, &file, CALL_RUN_STATIC, AT_FDCWD, 0) != FORWARD_FAILED;
+}
+
+static size_t count_entries(char *const *entries) {
+    size_t count = 0;
+    while (entries && entries[count]) count++;
+    return count;
+}
+
+static text find_preload_list(char *const *entries) {
+    for (; entries && *entries; entries++)
+        if (starts_with(*entries, PRELOAD_PREFIX)) return *entries + strlen(PRELOAD_PREFIX);
+    return "";
+}
+
+/* Appends the entries of the LD_PRELOAD value `list` that are, or are not, the agent's. */
+static char *append_libraries(char *end, text list, bool selects_agent_libraries) {
+    for (size_t length; *(list += strspn(list, " :")); list += length) {
+        length = strcspn(list, " :");
+        if (starts_with(list, AGENT_LIBRARY_PREFIX) == selects_agent_libraries)
+            end = mempcpy(stpcpy(end, " "), list, length);
+    }
+    *end = 0;
+    return end;
+}
+
+static bool is_agent_entry(text entry) {
+    for (char *const *own = agent_entries; *own; own++)
+        if (strncmp(entry, *own, strcspn(*own, "=") + 1) == 0) return true;
+    return false;
+}
+
+/* Fills `entries` with `variables`, in which the agent's variables are those of this generation.
+ * The program may have cleared its environment, or copied it before a restore. */
+static char *const *fill_environment(char **entries, char *preload_entry, char *const *variables) {
+    if (!has_agent()) return variables;
+    char **end = entries;
+    for (char *const *entry = variables; entry && *entry; entry++)
+        if (!is_agent_entry(*entry)) *end++ = *entry;
+    for (char *const *own = agent_entries; *own; own++)
+        *end++ = starts_with(*own, PRELOAD_PREFIX) ? preload_entry : *own;
+    *end = NULL;
+    char *list = append_libraries(stpcpy(preload_entry, PRELOAD_PREFIX), find_preload_list(variables), false);
+    append_libraries(list, find_preload_list(agent_entries), true);
+    return entries;
+}
+
+/* Replaces `variables` until the end of the enclosing block. */
+#define COMPLETE_ENVIRONMENT(variables)                                                            \
+    char *entries[count_entries(variables) + MAX_AGENT_ENTRY_COUNT + 1];                           \
+    char preload_entry[strlen(find_preload_list(variables)) +                                      \
+                       strlen(find_preload_list(agent_entries)) + sizeof PRELOAD_PREFIX + 2];      \
+    variables = fill_environment(entries, preload_entry, variables)
+
+#define WRAP_EXEC(name, searches)                                                                  \
+    DEFINE(int, name, (text path, char *const *words, char *const *variables)) {                   \
+        struct message message;                                                                    \
+        if (!find_program(&message, &path, searches)) return -1;                                   \
+        COMPLETE_ENVIRONMENT(variables);                                                           \
+        return NEXT(name)(path, words, variables);                                                 \
+    }
+
+WRAP_EXEC(execve, false)
+WRAP_EXEC(execvpe, true)
+
+DEFINE(int, execv, (text path, char *const *words)) { return wrap_execve(path, words, environ); }
+DEFINE(int, execvp, (text path, char *const *words)) { return wrap_execvpe(path, words, environ); }
+
+DEFINE(int, fexecve, (int descriptor, char *const *words, char *const *variables)) {
+    COMPLETE_ENVIRONMENT(variables);
+    return NEXT(fexecve)(descriptor, words, variables);
+}
+
+#define WRAP_EXEC_LIST(name, target, has_variables)                                                \
+    DEFINE(int, name, (text path, char *first, ...)) {                                             \
+        va_list list;                                                                              \
+        size_t count = 1;                                                                          \
+        va_start(list, first);                                                                     \
+        for (char *word = first; word; word = va_arg(list, char *)) count++;                       \
+        va_end(list);                                                                              \
+        char *words[count];                                                                        \
+        va_start(list, first);                                                                     \
+        for (size_t index = 0; index < count; index++)                                             \
+            words[index] = index ? va_arg(list, char *) : first;                                   \
+        char **variables = has_variables ? va_arg(list, char **) : environ;                        \
+        va_end(list);                                                                              \
+        return target(path, words, variables);                                                     \
+    }
+
+WRAP_EXEC_LIST(execl, wrap_execve, false)
+WRAP_EXEC_LIST(execle, wrap_execve, true)
+WRAP_EXEC_LIST(execlp, wrap_execvpe, false)
+
+#define WRAP_SPAWN(name, searches)                                                                 \
+    DEFINE(int, name, (pid_t *pid, text path, void *actions, void *attributes,                     \
+                       char *const *words, char *const *variables)) {                              \
+        DECLARE_MESSAGE(message);                                                                  \
+        if (!find_program(&message, &path, searches)) return errno;                                \
+        COMPLETE_ENVIRONMENT(variables);                                                           \
+        return NEXT(name)(pid, path, actions, attributes, words, variables);                       \
+    }
+
+WRAP_SPAWN(posix_spawn, false)
+WRAP_SPAWN(posix_spawnp, true)
+
+/* The child opens the file with an internal call. If staging refuses it, the spawn fails. */
+DEFINE(int, posix_spawn_file_actions_addopen,
+       (void *actions, int descriptor, text path, int flags, mode_t mode)) {
+    DECLARE_MESSAGE(message);
+    if (forward_call(&message, &path, CALL_OPEN, AT_FDCWD, flags) != FORWARD_PROCEED) path = "";
+    return NEXT(posix_spawn_file_actions_addopen)(actions, descriptor, path, flags, mode);
+}
+
+DEFINE(int, posix_spawn_file_actions_addchdir_np, (void *actions, text path)) {
+    DECLARE_MESSAGE(message);
+    if (forward_call(&message, &path, CALL_CHANGE_DIRECTORY, AT_FDCWD, 0) != FORWARD_PROCEED)
+        path = "";
+    return NEXT(posix_spawn_file_actions_addchdir_np)(actions, path);
+}
+
+/* `system` and `popen` start their shell with an internal call, so `environ` must be complete. */
+static void repair_environment(void) {
+    if (!has_agent()) return;
+    char *const *variables = environ;
+    COMPLETE_ENVIRONMENT(variables);
+    for (char *const *own = agent_entries; *own; own++)
+        if (!starts_with(*own, PRELOAD_PREFIX)) putenv(*own);
+    setenv("LD_PRELOAD", preload_entry + strlen(PRELOAD_PREFIX), true);
+}
+
+static bool is_environment_complete(void) {
+    for (char *const *own = agent_entries; *own; own++) {
+        char *const *entry = environ;
+        while (entry && *entry && strcmp(*entry, *own) != 0) entry++;
+        if (!entry || !*entry) return false;
+    }
+    return true;
+}
+
+DEFINE(int, system, (text command)) {
+    if (!is_environment_complete()) repair_environment();
+    return NEXT(system)(command);
+}
+
+DEFINE(void *, popen, (text command, text mode)) {
+    if (!is_environment_complete()) repair_environment();
+    return NEXT(popen)(command, mode);
+}
+
+DECLARE(void *, dlopen, (text path, int flags));
+
+/* A value that no handle has. */
+#define NOT_STAGED ((void *)-1)
+
+/* Loads `path` if it is a file that only the program sees. */
+__attribute__((noinline)) static void *load_staged_library(text path, int flags) {
+    if (!path || strchr(path, '$') || !has_agent()) return NOT_STAGED;
+    struct message message;
+    char candidate[PATH_MAX];
+    text file = path;
+    bool is_staged = false;
+    if (strchr(path, '/'))
+        is_staged = translate_path(&message, &file) && file != path;
+    else
+        file = search_file(&message, candidate, path, getenv("LD_LIBRARY_PATH"), R_OK, &is_staged);
+    return is_staged ? NEXT(dlopen)(file, flags) : NOT_STAGED;
+}
+
+/* The loader searches the RUNPATH of the object that holds its return address, so the last call
+ * must compile to a jump. */
+void *wrap_dlopen(text path, int flags) {
+    void *handle = load_staged_library(path, flags);
+    return handle != NOT_STAGED ? handle : NEXT(dlopen)(path, flags);
+}

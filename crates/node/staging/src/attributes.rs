@@ -1,0 +1,106 @@
+//! The metadata that is published with a file or directory.
+
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::path::Path;
+
+use rustix::fs::{Timespec, Timestamps, UTIME_OMIT, futimens};
+use serde::{Deserialize, Serialize};
+
+use crate::error::IoTolerance;
+use crate::nfs;
+
+const PERMISSION_BITS: u32 = 0o7777;
+const OWNER_READ_WRITE: u32 = 0o600;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    pub mode: u32,
+    pub group_id: u32,
+    /// The seconds and nanoseconds of the modification time; `None` leaves it to the file system.
+    pub modified: Option<(i64, i64)>,
+}
+
+impl Attributes {
+    pub fn from_metadata(metadata: &Metadata) -> Self {
+        Self {
+            mode: metadata.mode() & PERMISSION_BITS,
+            group_id: metadata.gid(),
+            modified: Some((metadata.mtime(), metadata.mtime_nsec())),
+        }
+    }
+
+    /// Call it after the last write to `file`.
+    pub fn apply(&self, file: &File) -> io::Result<()> {
+        let current = Self::from_metadata(&file.metadata()?);
+        // The copy of another user's file can have a group that this user cannot give.
+        if current.group_id != self.group_id {
+            fchown(file, None, Some(self.group_id)).tolerate(ErrorKind::PermissionDenied)?;
+        }
+        if current.mode != self.mode || current.group_id != self.group_id {
+            file.set_permissions(Permissions::from_mode(self.mode))?;
+        }
+        let Some((tv_sec, tv_nsec)) = self.modified else { return Ok(()) };
+        let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
+        let last_modification = Timespec { tv_sec, tv_nsec };
+        Ok(futimens(file, &Timestamps { last_access, last_modification })?)
+    }
+
+    /// Encodes the attributes for a marker, without a `/`.
+    pub fn format(&self) -> String {
+        let time = self.modified.map(|(seconds, nanoseconds)| format!(" {seconds} {nanoseconds}"));
+        format!("{} {}{}", self.mode, self.group_id, time.unwrap_or_default())
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut words = text.split(' ');
+        let (mode, group_id) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        let mut parse_number = || words.next()?.parse().ok();
+        Some(Self { mode, group_id, modified: parse_number().zip(parse_number()) })
+    }
+}
+
+/// Returns a descriptor that identifies the entry at `path`, and needs no permission on it.
+pub fn open_handle(path: &Path) -> io::Result<File> {
+    nfs::refresh_entry(path)?;
+    File::options().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).open(path)
+}
+
+/// Opens the file of `handle`, even if the program has taken the owner's permission away.
+pub fn reopen_handle(handle: &File, is_writable: bool) -> io::Result<File> {
+    let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
+    let open = || File::options().read(!is_writable).write(is_writable).open(&path);
+    let file = match open() {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            let permissions = handle.metadata()?.permissions();
+            let mode = permissions.mode() | OWNER_READ_WRITE;
+            fs::set_permissions(&path, Permissions::from_mode(mode)).map_err(|_| error)?;
+            let result = open();
+            fs::set_permissions(&path, permissions).and(result)?
+        }
+        result => result?,
+    };
+    nfs::drop_cached_data(&file).map(|()| file)
+}
+
+/// Opens `path` to read what any host has written and synced, whatever its mode.
+pub fn open_for_reading(path: &Path) -> io::Result<File> {
+    nfs::refresh_entry(path)?;
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            reopen_handle(&open_handle(path)?, false)
+        }
+        result => result.and_then(|file| nfs::drop_cached_data(&file).map(|()| file)),
+    }
+}
+
+/// Gives the file `target` the content and attributes of `source`, keeping its inode if it exists.
+pub fn copy_file(source: &Path, target: &Path) -> io::Result<File> {
+    let mut reader = open_for_reading(source)?;
+    let mut writer = File::create(target)?;
+    io::copy(&mut reader, &mut writer)?;
+    nfs::flush_writes(&writer)?;
+    Attributes::from_metadata(&reader.metadata()?).apply(&writer).map(|()| writer)
+}

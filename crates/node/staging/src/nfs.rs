@@ -1,0 +1,178 @@
+//! Gives current answers on an NFS mount, whose client caches names, attributes and data.
+//!
+//! The client trusts a cached name for as long as it sees no change in the directory's `ctime`.
+//! Fetching that attribute is not enough, because two changes can fall into one tick of the
+//! server's clock, which may last a second. So this module uses requests that reach the server:
+//!
+//! | Cached | Bypassed by |
+//! |---|---|
+//! | The file that a name refers to | The lookup for an exclusive creation |
+//! | The absence of a name | A listing, read after its cached pages are dropped |
+//! | Attributes | `AT_STATX_FORCE_SYNC` |
+//! | Data | `POSIX_FADV_DONTNEED` |
+//!
+//! On any other file system these functions do nothing.
+
+use std::cell::Cell;
+use std::collections::{HashMap, HashSet};
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{LazyLock, Mutex, PoisonError};
+use std::time::Instant;
+
+pub use respare_output_client::open_files::is_hidden_by_nfs as is_hidden_name;
+use rustix::fs::{Advice, AtFlags, CWD, Dir, Statx, StatxFlags, fadvise, statx};
+use rustix::io::Errno;
+
+use crate::change_time::ChangeTime;
+
+/// Bounds the memory of `LISTINGS`.
+const MAX_LISTING_COUNT: usize = 4096;
+
+/// Whether this process has an output directory on NFS.
+static IS_USED: AtomicBool = AtomicBool::new(false);
+static LISTINGS: LazyLock<Mutex<HashMap<PathBuf, Listing>>> = LazyLock::new(Mutex::default);
+
+thread_local! {
+    static SNAPSHOT_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+struct Listing {
+    names: HashSet<OsString>,
+    start_time: Instant,
+    change_time: ChangeTime,
+}
+
+/// Activates this module if `path`, or its nearest ancestor that exists, is on NFS.
+pub fn detect_mount(path: &Path) {
+    let path = std::path::absolute(path).unwrap_or_default();
+    let status = path.ancestors().find_map(|ancestor| rustix::fs::statfs(ancestor).ok());
+    if status.is_some_and(|status| status.f_type == rustix::fs::NFS_SUPER_MAGIC) {
+        IS_USED.store(true, Relaxed);
+    }
+}
+
+pub fn is_used() -> bool {
+    IS_USED.load(Relaxed)
+}
+
+/// Runs `work`, in which this thread need not see names that other hosts create meanwhile. It then
+/// lists each directory at most once for all absent names.
+pub fn run_in_snapshot<T>(work: impl FnOnce() -> T) -> T {
+    let previous = SNAPSHOT_TIME.replace(Some(Instant::now()));
+    let result = work();
+    SNAPSHOT_TIME.set(previous);
+    result
+}
+
+/// Makes this host see the server's current entry at `path`, with its attributes, or its absence.
+pub fn refresh_entry(path: &Path) -> io::Result<()> {
+    if is_used() { fetch_entry(path).map(drop) } else { Ok(()) }
+}
+
+/// Makes this host read the data of `file` from the server again.
+pub fn drop_cached_data(file: &File) -> io::Result<()> {
+    if is_used() {
+        fadvise(file, 0, None, Advice::DontNeed)?;
+    }
+    Ok(())
+}
+
+/// Sends this host's writes to `file` to the server, and returns the errors that only it detects.
+pub fn flush_writes(file: &File) -> io::Result<()> {
+    if is_used() { file.sync_data() } else { Ok(()) }
+}
+
+fn fetch_attributes(path: &Path, flags: AtFlags) -> io::Result<Option<Statx>> {
+    match statx(CWD, path, flags | AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS) {
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+/// Returns whether `path` exists.
+fn fetch_entry(path: &Path) -> io::Result<bool> {
+    // A link to a directory always fails, but only after its new name is looked up on the server.
+    let _ = fs::hard_link("/", path);
+    let is_found =
+        || fetch_attributes(path, AtFlags::SYMLINK_NOFOLLOW).map(|found| found.is_some());
+    if is_found()? {
+        return Ok(true);
+    }
+    let Some((parent, name)) = path.parent().zip(path.file_name()) else { return Ok(false) };
+    let parent = if parent.as_os_str().is_empty() { Path::new(".") } else { parent };
+    // This host may itself have removed the name since a snapshot was listed.
+    if !is_listed(parent, name, SNAPSHOT_TIME.get())? || !is_listed(parent, name, None)? {
+        return Ok(false);
+    }
+    if is_found()? {
+        return Ok(true);
+    }
+    // A creation that the server refuses makes the client forget the absence. It succeeds only if
+    // another host has removed the name since the listing.
+    if symlink(name, path).is_ok() {
+        fs::remove_file(path)?;
+    }
+    is_found()
+}
+
+/// Returns whether `directory` has the entry `name` now, or had it at some time after `since`.
+fn is_listed(directory: &Path, name: &OsStr, since: Option<Instant>) -> io::Result<bool> {
+    let lock_listings = || LISTINGS.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some((listing, since)) = lock_listings().get(directory).zip(since)
+        && listing.start_time >= since
+    {
+        return Ok(listing.names.contains(name));
+    }
+    let start_time = Instant::now();
+    let mut attributes = fetch_attributes(directory, AtFlags::empty())?;
+    if attributes.is_none() && fetch_entry(directory)? {
+        attributes = fetch_attributes(directory, AtFlags::empty())?;
+    }
+    let Some(attributes) = attributes else { return Ok(false) };
+    let mut change_time = ChangeTime::from_attributes(&attributes);
+    if let Some(listing) = lock_listings().get_mut(directory)
+        && change_time.follow(&listing.change_time)
+    {
+        listing.start_time = start_time;
+        return Ok(listing.names.contains(name));
+    }
+    let names = match read_names(directory) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            return Ok(false);
+        }
+        result => result?,
+    };
+    let is_listed = names.contains(name);
+    let mut listings = lock_listings();
+    if listings.len() == MAX_LISTING_COUNT {
+        listings.clear();
+    }
+    listings.insert(directory.into(), Listing { names, start_time, change_time });
+    Ok(is_listed)
+}
+
+/// Returns the names that the server has in `directory`.
+pub fn read_names(directory: &Path) -> io::Result<HashSet<OsString>> {
+    let list = || -> io::Result<HashSet<_>> {
+        let file = File::options().read(true).custom_flags(libc::O_DIRECTORY).open(directory)?;
+        drop_cached_data(&file)?;
+        let mut names = HashSet::new();
+        for entry in Dir::new(file)? {
+            names.insert(OsStr::from_bytes(entry?.file_name().to_bytes()).to_owned());
+        }
+        names.retain(|name| name != "." && name != "..");
+        Ok(names)
+    };
+    list().map_err(|error: io::Error| match error.kind() {
+        // Another host has removed the directory.
+        ErrorKind::StaleNetworkFileHandle => ErrorKind::NotFound.into(),
+        _ => error,
+    })
+}

@@ -1,0 +1,172 @@
+//! Programs see and leave the same files as in an ordinary directory, or are refused.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+
+use respare_staging::{OutputEvent, mark_job_finished};
+use respare_types::JobId;
+use respare_types::event::Outcome;
+
+use crate::Node;
+
+/// Prints the type, mode, link target and checksum of every result, and the times set in 2001.
+const DESCRIBE_SCRIPT: &str = "
+    find . -mindepth 1 \\( -name .respare -o -name stdout \\) -prune -o -printf '%p %y %m %l\\n' \
+        -type f -exec cksum {} + | sort
+    find . ! -type l ! -newermt 2002-01-01 -printf '%p %T@\\n' | sort";
+
+fn run_natively(directory: &Path, script: &str) -> String {
+    let output = Command::new("sh").args(["-ec", script]).current_dir(directory).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Runs each of `scripts` in its own epoch, and with `changes_generation` in its own generation.
+/// They must change `input`, so that it is a result.
+fn check_scripts(scripts: &[&str], changes_generation: bool) {
+    let (mut node, reference) = (Node::start(), tempfile::tempdir().unwrap());
+    fs::write(reference.path().join("input"), "input\n").unwrap();
+    let mut expected_log = String::new();
+    for (index, script) in (0..).zip(scripts) {
+        expected_log += &run_natively(reference.path(), script);
+        let script = format!("exec >> log; set -e; {script}");
+        let rank = match changes_generation || index == 0 {
+            true => node.launch_rank(index, true, &script),
+            false => node.launch_in_generation(&script),
+        };
+        let output = rank.wait_with_output().unwrap();
+        assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+        // The second epoch evicts the working copies.
+        for epoch in [2 * index + 1, 2 * index + 2] {
+            node.publish(epoch, node.seal(epoch));
+        }
+    }
+    mark_job_finished(&node.output_directory, JobId(1), &Outcome::Succeeded).unwrap();
+    assert_eq!(node.read_output("log"), expected_log);
+    fs::remove_file(node.output_directory.join("log")).unwrap();
+    let [actual, expected] =
+        [&node.output_directory, reference.path()].map(|path| run_natively(path, DESCRIBE_SCRIPT));
+    assert_eq!(actual, expected);
+    let launch_listing = run_natively(node.launch_directory.path(), "stat -c '%n %a %s' input; ls");
+    assert_eq!(launch_listing, "input 644 6\ninput\noutput\n");
+}
+
+#[test]
+fn modes_and_times_are_published() {
+    let scripts = [
+        "seq 100000 > large; echo small > small; mkdir -m 750 private open; echo > private/file",
+        "chmod 444 large small; chmod 600 input; chmod 555 private; chmod 1777 open",
+        "stat -c '%n %a' large small input open; touch -d 2001-02-03 large private; \
+         cp -p large copy; mv open moved",
+        "chmod u+w small; echo more >> small; stat -c '%n %a %Y' large copy",
+    ];
+    [false, true]
+        .into_iter()
+        .for_each(|changes_generation| check_scripts(&scripts, changes_generation));
+}
+
+#[test]
+fn symbolic_links_are_staged() {
+    let scripts = [
+        "mkdir run1 run2; ln -s run1 latest; ln -s input alias; ln -s absent dangling; \
+         echo first > latest/result; echo more >> alias; cat input; ln -s /dev/null discarded",
+        "cat latest/result; ln -sfn run2 latest; echo second > latest/result; echo > discarded; \
+         echo created > dangling; mv alias renamed; find . -maxdepth 1 -type l -printf '%p %l\\n' | sort",
+        "(cd latest; cat result ../renamed; basename $(pwd -P)); cp -a latest copy; ls copy/; \
+         rm dangling; echo regular > dangling; rm run1/result; ln -s ../input run1/result",
+    ];
+    [false, true]
+        .into_iter()
+        .for_each(|changes_generation| check_scripts(&scripts, changes_generation));
+}
+
+#[test]
+fn reader_of_published_file_follows_another_process() {
+    let write = "echo first > result; chmod 600 input";
+    let read = "exec 3< result; sh -c 'echo second >> result'; cat <&3";
+    [false, true]
+        .into_iter()
+        .for_each(|changes_generation| check_scripts(&[write, read], changes_generation));
+}
+
+#[test]
+fn staged_programs_and_libraries_run() {
+    let tools = tempfile::tempdir().unwrap();
+    let (source, path) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/programs.c"), tools.path().display());
+    run_natively(
+        tools.path(),
+        &format!(
+            "echo 'int value = 7;' | cc -shared -xc - -o libin_runpath.so
+             cc {source} -o programs -ldl -Wl,--enable-new-dtags,-rpath,{path}"
+        ),
+    );
+    let write = format!(
+        "mkdir -p tree/sub; cp {path}/libin_runpath.so tree/libfirst.so; ln -s sub tree/link; \
+         cp tree/libfirst.so tree/sub/libsecond.so; \
+         printf '#!/bin/sh\\necho $1; echo $1 >> calls\\n' > tree/script; chmod +x tree/script"
+    );
+    let run = format!("PATH=tree:$PATH LD_LIBRARY_PATH=tree/sub {path}/programs");
+    check_scripts(&[&format!("{write}; {run}")], false);
+    check_scripts(&[&write, &run], true);
+}
+
+fn check_refusal(node: &mut Node, script: &str, expected_text: &str) {
+    node.launch_rank(0, true, script).wait().unwrap();
+    let OutputEvent::Fatal(Outcome::Misconfigured(message)) = node.receive_event() else {
+        panic!("expected a configuration error for {script}");
+    };
+    assert!(message.contains(expected_text), "{message}");
+}
+
+#[test]
+fn write_through_link_to_another_directory_is_refused_first() {
+    for parent in [std::env::temp_dir(), env!("CARGO_TARGET_TMPDIR").into()] {
+        let (mut node, scratch) = (Node::start(), tempfile::tempdir_in(parent).unwrap());
+        symlink(scratch.path(), node.launch_directory.path().join("history")).unwrap();
+        let advice =
+            format!("--output-directory {}", scratch.path().canonicalize().unwrap().display());
+        check_refusal(&mut node, "echo > history/result", &advice);
+        assert_eq!(fs::read_dir(&scratch).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn write_through_link_to_the_output_directory_is_published_at_its_target() {
+    let mut node = Node::start();
+    symlink(&node.output_directory, node.launch_directory.path().join("history")).unwrap();
+    node.launch_rank(0, true, "echo written > history/result").wait().unwrap();
+    assert!(!node.output_directory.join("result").exists());
+    node.publish(1, node.seal(1));
+    assert_eq!(node.read_output("result"), "written\n");
+}
+
+#[test]
+fn reader_of_input_that_misses_a_write_is_refused() {
+    for ending in ["exec 3<&-; kill -9 $$", "exec true"] {
+        let script = format!("exec 3< input; sh -c 'exec 3<&-; echo INPUT 1<> input'; {ending}");
+        check_refusal(
+            &mut Node::start(),
+            &script,
+            "would not see what another process has written",
+        );
+    }
+}
+
+#[test]
+fn static_child_is_refused() {
+    let mut node = Node::start();
+    run_natively(node.launch_directory.path(), "echo 'int main() {}' | cc -static -xc - -o tool");
+    check_refusal(&mut node, "./tool", "static executable");
+}
+
+#[test]
+fn input_that_is_overwritten_with_its_old_time_is_published() {
+    let mut node = Node::start();
+    run_natively(node.launch_directory.path(), "touch -d 2001-02-03 input");
+    node.launch_rank(0, true, "echo INPUT > input; touch -d 2001-02-03 input").wait().unwrap();
+    node.publish(1, node.seal(1));
+    assert_eq!(node.read_output("input"), "INPUT\n");
+}
