@@ -169,6 +169,7 @@ impl Client {
         let mark_count = self.marks.partition_point(|mark| mark.end_offset <= cut.end_offset);
         let last_mark =
             Mark { end_offset: cut.end_offset, generation: generation.0, label: cut.label };
+        let keeps_lines_whole = !self.page.has_checkpoint_calls.load(Acquire);
         let mut start = 0;
         for mark in self.marks.drain(..mark_count).chain([last_mark]) {
             let end = mark.end_offset.saturating_sub(self.unsealed_offset) as usize;
@@ -181,6 +182,7 @@ impl Client {
                         rank: self.rank,
                         offset,
                         position,
+                        keeps_lines_whole,
                         bytes: bytes.into(),
                     });
                     state.stdout_length += bytes.len() as u64;

@@ -1,6 +1,7 @@
 //! Merges the published stdout of all ranks into one stream, ordered by step and then by rank.
 //!
-//! A line belongs to the step in which it ends, so the text of another rank never splits it.
+//! If the steps are collectives, a line belongs to the step in which it ends, so the text of
+//! another rank never splits it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
@@ -29,6 +30,8 @@ pub struct StdoutChunk {
     /// The number of bytes that `rank` wrote in this job before `bytes`.
     pub offset: u64,
     pub position: StdoutPosition,
+    /// Whether a step of `rank` can begin within a line.
+    pub keeps_lines_whole: bool,
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }
@@ -69,7 +72,6 @@ struct RankStream {
 impl RankStream {
     /// Adds `bytes`, and returns the lines that they complete.
     fn complete_lines(&mut self, bytes: &[u8]) -> Vec<u8> {
-        self.next_offset += bytes.len() as u64;
         let last_newline = bytes.iter().rposition(|&byte| byte == b'\n');
         let line_start = last_newline.map_or(0, |index| self.partial_line.len() + index + 1);
         self.partial_line.extend(bytes);
@@ -138,12 +140,13 @@ impl StdoutMerger {
     /// Returns the number of bytes that were new.
     fn apply_update(&mut self, update: StdoutUpdate) -> u64 {
         let mut new_bytes = 0;
-        for StdoutChunk { rank, offset, position, bytes } in update.chunks {
+        for StdoutChunk { rank, offset, position, keeps_lines_whole, bytes } in update.chunks {
             // Every node repeats a chunk with the same bounds.
             let stream = self.streams.entry(rank).or_default();
             if offset >= stream.next_offset {
                 new_bytes += bytes.len() as u64;
-                let lines = stream.complete_lines(&bytes);
+                stream.next_offset += bytes.len() as u64;
+                let lines = if keeps_lines_whole { stream.complete_lines(&bytes) } else { bytes };
                 if !lines.is_empty() {
                     self.unprinted.insert((position, rank, offset), lines);
                 }

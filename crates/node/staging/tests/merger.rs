@@ -12,7 +12,7 @@ fn format_line(step: u64, rank: u32) -> Vec<u8> {
     if (step + u64::from(rank)).is_multiple_of(3) {
         Vec::new()
     } else {
-        format!("{step}:{rank}\0\n").into()
+        format!("{step}:{rank}\0").into()
     }
 }
 
@@ -39,6 +39,7 @@ fn create_updates(rank: u32, cut_mask: u8) -> Vec<StdoutUpdate> {
                 rank: Rank(rank),
                 offset: offset - bytes.len() as u64,
                 position,
+                keeps_lines_whole: false,
                 bytes,
             });
         }
@@ -94,7 +95,13 @@ fn merge_steps(steps: &[[&[u8]; 2]], interval: usize) -> [Vec<u8>; 2] {
         for index in [1, 0] {
             for bytes in texts[index].chunks(interval) {
                 let (rank, offset) = (Rank(index as u32), offsets[index]);
-                let chunks = vec![StdoutChunk { rank, offset, position, bytes: bytes.into() }];
+                let chunks = vec![StdoutChunk {
+                    rank,
+                    offset,
+                    position,
+                    keeps_lines_whole: true,
+                    bytes: bytes.into(),
+                }];
                 merger.add_update(create_update(offsets, chunks, position), &mut printed).unwrap();
                 offsets[index] += bytes.len() as u64;
             }

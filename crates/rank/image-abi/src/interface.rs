@@ -81,8 +81,8 @@ pub trait LowerHalf: Sync {
     /// Tells the agent that the rank computes, although it has made no checkpoint call.
     fn announce_computing(&self);
 
-    /// Attributes later stdout to `step`.
-    fn enter_step(&self, step: u64);
+    /// Attributes later stdout to `step`, which a checkpoint call or else a collective begins.
+    fn enter_step(&self, step: u64, is_checkpoint_call: bool);
 
     /// Tells the agent that the rank has reached the limit of its control block.
     fn announce_arrival(&self, call: u64, step: u64, arrived_at: MonotonicTime);

@@ -113,7 +113,8 @@ pub fn enter_world_collective() {
 #[inline]
 pub(crate) fn enter_step(step: u64) {
     STDOUT_STEP.store(STDOUT_STEP.load(Relaxed).max(step.saturating_add(1)), Relaxed);
-    with_lower_half(|lower_half| lower_half.enter_step(step));
+    let is_checkpoint_call = checkpoint_calls::is_library_loaded();
+    with_lower_half(|lower_half| lower_half.enter_step(step, is_checkpoint_call));
 }
 
 /// Records whether the calling thread waits in MPI. The end of a wait counts as progress.

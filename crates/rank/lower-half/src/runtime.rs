@@ -161,8 +161,14 @@ impl LowerHalf for Runtime {
         self.link.send(&RankMessage::Computing);
     }
 
-    fn enter_step(&self, step: u64) {
-        require_success(STAGE_OUTPUT, lock_state(&self.output).enter_step(step));
+    fn enter_step(&self, step: u64, is_checkpoint_call: bool) {
+        let mut output = lock_state(&self.output);
+        let result = if is_checkpoint_call {
+            output.enter_step(step)
+        } else {
+            output.enter_collective(step)
+        };
+        require_success(STAGE_OUTPUT, result);
     }
 
     fn announce_arrival(&self, call: u64, step: u64, arrived_at: MonotonicTime) {

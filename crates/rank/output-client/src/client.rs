@@ -76,6 +76,13 @@ impl OutputClient {
     /// Attributes later stdout to `step`. It makes no system call if nothing was printed.
     #[inline]
     pub fn enter_step(&mut self, step: u64) -> io::Result<()> {
+        self.page.has_checkpoint_calls.store(true, Release);
+        self.enter_collective(step)
+    }
+
+    /// The same for a step that the program has not chosen, which can begin within a line.
+    #[inline]
+    pub fn enter_collective(&mut self, step: u64) -> io::Result<()> {
         self.step_label = self.step_label.max(get_step_label(step));
         self.resume_stdout()?;
         self.call_count += 1;

@@ -115,8 +115,13 @@ impl Scenario {
         let log = self.model.entry(LOG_NAME.into()).or_default();
         let (offset, bytes) = (log.len() as u64, format!("epoch {epoch}\n").into_bytes());
         log.extend(&bytes);
-        let chunk =
-            StdoutChunk { rank: Rank(0), offset, position: StdoutPosition::default(), bytes };
+        let chunk = StdoutChunk {
+            rank: Rank(0),
+            offset,
+            position: StdoutPosition::default(),
+            keeps_lines_whole: false,
+            bytes,
+        };
         let mut record = self.records.last().cloned().unwrap_or_default();
         record.ranks = vec![RankState { stdout_length: log.len() as u64, ..RankState::default() }];
         record.batches.push(Arc::new(Batch {
