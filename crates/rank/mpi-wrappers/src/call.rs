@@ -1,0 +1,366 @@
+//! A call of the application, and its translation for the lower half.
+
+use std::ffi::CStr;
+
+use crate::abi::{self, Handle, Kind, RealHandle, Status};
+use crate::function::{Error, Function, MAX_ARGUMENT_COUNT, Outcome};
+use crate::state::{State, lock_state};
+use crate::{error_handler, predefined, topology};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parameter {
+    Integer,
+    /// A pointer or a 64-bit integer.
+    Word,
+    Weights,
+    Handle(Kind),
+    NewHandle(Kind),
+    HandleReference(Kind),
+    Array {
+        element_size: usize,
+        length_index: usize,
+    },
+    Datatypes(Length),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Length {
+    Argument(usize),
+    Destinations,
+    Sources,
+}
+
+impl Parameter {
+    /// Extends a 32-bit argument, whose register has an undefined upper half.
+    #[inline(always)]
+    pub(crate) fn decode(self, word: usize) -> Argument {
+        Argument(match self {
+            Self::Integer => word as i32 as usize,
+            Self::Handle(kind) if !kind.is_pointer() => word as u32 as usize,
+            _ => word,
+        })
+    }
+}
+
+/// An argument that the application has passed. MPI's rules for the function make the accesses
+/// through it valid: a handler uses each argument only as the standard declares it.
+#[derive(Clone, Copy, Debug)]
+pub struct Argument(usize);
+
+impl Argument {
+    /// Stands for `MPI_STATUS_IGNORE` and for absent optional arguments.
+    pub const NULL: Self = Self(0);
+
+    #[inline(always)]
+    pub fn get_word(self) -> usize {
+        self.0
+    }
+
+    #[inline(always)]
+    pub fn get_integer(self) -> i32 {
+        self.0 as i32
+    }
+
+    /// Returns a count of either width.
+    #[inline(always)]
+    pub fn get_count(self) -> i64 {
+        self.0 as i64
+    }
+
+    /// Returns the length of an array, which is 0 for a negative count.
+    #[inline(always)]
+    pub fn get_length(self) -> usize {
+        self.get_count().max(0) as usize
+    }
+
+    pub(crate) fn get_string<'a>(self) -> &'a CStr {
+        // SAFETY: see the type's documentation.
+        unsafe { CStr::from_ptr(self.0 as *const _) }
+    }
+
+    pub(crate) fn get_slice<'a, T>(self, length: usize) -> &'a [T] {
+        // SAFETY: see the type's documentation.
+        if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(self.0 as _, length) } }
+    }
+
+    #[inline(always)]
+    pub(crate) fn read<T>(self) -> T {
+        // SAFETY: see the type's documentation.
+        unsafe { (self.0 as *const T).read_unaligned() }
+    }
+
+    #[inline(always)]
+    pub(crate) fn write<T>(self, value: T) {
+        self.write_element(0, value);
+    }
+
+    #[inline(always)]
+    pub(crate) fn write_element<T>(self, index: usize, value: T) {
+        // SAFETY: see the type's documentation.
+        unsafe { (self.0 as *mut T).add(index).write_unaligned(value) }
+    }
+
+    #[inline(always)]
+    pub fn write_flag(self, value: bool) {
+        self.write(i32::from(value));
+    }
+
+    #[inline(always)]
+    pub fn read_handle(self, kind: Kind, index: usize) -> Handle {
+        // SAFETY: see the type's documentation.
+        unsafe { kind.read(self.0, index) }
+    }
+
+    #[inline(always)]
+    pub fn write_handle(self, kind: Kind, index: usize, handle: Handle) {
+        // SAFETY: see the type's documentation.
+        unsafe { kind.write(self.0, index, handle) }
+    }
+
+    /// See [`Status::write`].
+    #[inline(always)]
+    pub fn write_status(self, index: usize, status: Status, error: Option<i32>) {
+        // SAFETY: see the type's documentation.
+        unsafe { status.write(self.0, index, error) }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Call<'a> {
+    pub function: Function,
+    pub arguments: &'a [Argument],
+}
+
+impl Call<'_> {
+    /// Returns the first `N` arguments.
+    #[inline(always)]
+    pub fn get_arguments<const N: usize>(self) -> [Argument; N] {
+        *self.arguments.first_chunk().expect("the table agrees with the handler")
+    }
+
+    /// Returns the last `N` arguments.
+    #[inline(always)]
+    pub fn get_last_arguments<const N: usize>(self) -> [Argument; N] {
+        *self.arguments.last_chunk().expect("the table agrees with the handler")
+    }
+
+    #[inline(always)]
+    pub fn list_parameters(self) -> impl Iterator<Item = (Parameter, Argument)> {
+        self.function.get_parameters().iter().copied().zip(self.arguments.iter().copied())
+    }
+
+    /// Returns the first argument that is declared as `parameter`.
+    #[inline(always)]
+    pub fn find_argument(self, parameter: Parameter) -> Option<Argument> {
+        self.list_parameters().find(|(other, _)| *other == parameter).map(|(_, argument)| argument)
+    }
+
+    /// Returns the first argument that is a handle of this kind, or else the null handle.
+    #[inline(always)]
+    pub fn get_handle(self, kind: Kind) -> Handle {
+        self.find_argument(Parameter::Handle(kind)).map_or(kind.get_null(), Argument::get_word)
+    }
+
+    /// Returns the handle that the first argument is or points to.
+    pub fn get_object(self) -> (Kind, Handle) {
+        match self.list_parameters().next() {
+            Some((Parameter::Handle(kind), argument)) => (kind, argument.0),
+            Some((Parameter::HandleReference(kind), argument)) => {
+                (kind, argument.read_handle(kind, 0))
+            }
+            _ => unreachable!("{:?} does not begin with a handle", self.function),
+        }
+    }
+
+    /// Returns the elements of `array`, an argument that is declared as `Parameter::Datatypes`.
+    fn list_datatypes(self, state: &State, length: Length, array: Argument) -> Vec<Handle> {
+        let length = match length {
+            _ if array.0 == 0 => 0,
+            Length::Argument(index) => self.arguments[index].get_length(),
+            Length::Destinations if self.arguments[0].0 == abi::get_in_place() => 0,
+            _ => topology::count_peers(state, self, length),
+        };
+        (0..length).map(|index| array.read_handle(Kind::Datatype, index)).collect()
+    }
+}
+
+/// What a handler can return.
+pub trait ReturnValue<T> {
+    fn finish(self, call: Call) -> T;
+}
+
+impl ReturnValue<usize> for Outcome {
+    #[inline(always)]
+    fn finish(self, call: Call) -> usize {
+        self.map_or_else(|error| error_handler::report_call_error(call, error) as usize, |()| 0)
+    }
+}
+
+impl<T> ReturnValue<T> for T {
+    #[inline(always)]
+    fn finish(self, _: Call) -> T {
+        self
+    }
+}
+
+/// A call with real handles. It is valid only while the state is locked.
+pub struct RealCall {
+    pub function: Function,
+    pub words: [usize; MAX_ARGUMENT_COUNT],
+    /// The arrays to which `words` point.
+    pub arrays: Vec<Vec<usize>>,
+}
+
+impl RealCall {
+    /// Translates the input handles. Handles that the call returns need [`Self::redirect`].
+    #[inline(always)]
+    pub fn translate(state: &State, call: Call) -> Self {
+        let mut real = Self { function: call.function, words: [0; _], arrays: Vec::new() };
+        for (index, (parameter, argument)) in call.list_parameters().enumerate() {
+            real.words[index] = match parameter {
+                Parameter::Handle(kind) => state.get_real(kind, argument.0),
+                Parameter::Weights => predefined::translate_weights(argument.0),
+                Parameter::Datatypes(length) => {
+                    real.add_datatypes(state, &call.list_datatypes(state, length, argument))
+                }
+                _ => argument.0,
+            };
+        }
+        real
+    }
+
+    fn add_datatypes(&mut self, state: &State, handles: &[Handle]) -> usize {
+        let handles = handles.iter().map(|&handle| state.get_real(Kind::Datatype, handle));
+        self.arrays.push(Kind::Datatype.pack(handles));
+        self.arrays[self.arrays.len() - 1].as_ptr() as usize
+    }
+
+    /// Replaces the first argument that is declared as `parameter`.
+    #[inline(always)]
+    pub fn redirect(&mut self, parameter: Parameter, word: usize) {
+        if let Some(index) = self.function.get_parameters().iter().position(|&p| p == parameter) {
+            self.words[index] = word;
+        }
+    }
+
+    #[inline(always)]
+    pub fn run(&self) -> Outcome {
+        self.function.call(&self.words[..self.function.get_parameters().len()])
+    }
+
+    /// Runs a call that returns a handle of this kind.
+    #[inline(always)]
+    pub fn create(&mut self, kind: Kind) -> Outcome<RealHandle> {
+        let mut real: RealHandle = 0;
+        self.redirect(Parameter::NewHandle(kind), &raw mut real as usize);
+        self.run().map(|()| real)
+    }
+}
+
+enum RecordedArgument {
+    Word(usize),
+    Handle(Kind, Handle),
+    Array(Box<[u8]>),
+    Datatypes(Vec<Handle>),
+}
+
+/// A call that can be repeated after a restore. It keeps the objects among its arguments alive.
+pub struct RecordedCall {
+    pub function: Function,
+    arguments: Vec<RecordedArgument>,
+}
+
+impl RecordedCall {
+    /// Records a call that has succeeded. An info argument is replaced by `MPI_INFO_NULL`.
+    pub fn record(state: &mut State, call: Call) -> Self {
+        let arguments = call.list_parameters().map(|(parameter, argument)| match parameter {
+            Parameter::Handle(Kind::Info) => {
+                RecordedArgument::Handle(Kind::Info, Kind::Info.get_null())
+            }
+            Parameter::Handle(kind) => {
+                RecordedArgument::Handle(kind, state.retain_or_null(kind, argument.0))
+            }
+            Parameter::Array { element_size, length_index } => {
+                let size = element_size * call.arguments[length_index].get_length();
+                RecordedArgument::Array(argument.get_slice(size).into())
+            }
+            Parameter::Datatypes(length) => {
+                let handles = call.list_datatypes(state, length, argument).into_iter();
+                let handles = handles.map(|handle| state.retain_or_null(Kind::Datatype, handle));
+                RecordedArgument::Datatypes(handles.collect())
+            }
+            _ => RecordedArgument::Word(argument.0),
+        });
+        Self { function: call.function, arguments: arguments.collect() }
+    }
+
+    /// Returns the handles among the arguments, in their order.
+    pub fn list_objects(&self) -> impl Iterator<Item = (Kind, Handle)> {
+        self.arguments.iter().flat_map(|argument| {
+            let (kind, handles) = match argument {
+                RecordedArgument::Handle(kind, handle) => (*kind, std::slice::from_ref(handle)),
+                RecordedArgument::Datatypes(handles) => (Kind::Datatype, &handles[..]),
+                _ => (Kind::Datatype, &[][..]),
+            };
+            handles.iter().map(move |&handle| (kind, handle))
+        })
+    }
+
+    pub fn translate(&self, state: &State) -> RealCall {
+        let mut real = RealCall { function: self.function, words: [0; _], arrays: Vec::new() };
+        for (index, argument) in self.arguments.iter().enumerate() {
+            real.words[index] = match argument {
+                RecordedArgument::Word(word) => *word,
+                RecordedArgument::Handle(kind, handle) => state.get_real(*kind, *handle),
+                RecordedArgument::Datatypes(handles) => real.add_datatypes(state, handles),
+                RecordedArgument::Array(bytes) => {
+                    // The copy has the alignment that the elements need.
+                    let words = bytes.chunks(8).map(|chunk| {
+                        chunk.iter().rev().fold(0, |word, &byte| word << 8 | usize::from(byte))
+                    });
+                    real.arrays.push(words.collect());
+                    real.arrays[real.arrays.len() - 1].as_ptr() as usize
+                }
+            };
+        }
+        real
+    }
+
+    pub fn release(self, state: &mut State) {
+        self.list_objects().for_each(|(kind, handle)| state.release(kind, handle));
+    }
+}
+
+/// Ends the job unless an object was created again after a restore.
+pub fn require_recreated(function: Function, outcome: Outcome<RealHandle>) -> RealHandle {
+    outcome.unwrap_or_else(|Error { code, .. }| {
+        let name = function.get_name();
+        respare_image::fail_unsupported(&format!("got error {code} from MPI_{name} in a restore"))
+    })
+}
+
+/// Handles a local call that creates no object, or one that can be read back from the lower half.
+#[inline]
+pub fn forward(call: Call) -> Outcome {
+    let mut state = lock_state();
+    let mut real_call = RealCall::translate(&state, call);
+    match call.list_parameters().last() {
+        Some((Parameter::NewHandle(kind), result)) => {
+            let real = real_call.create(kind)?;
+            result.write_handle(kind, 0, state.adopt(kind, real));
+            Ok(())
+        }
+        _ => real_call.run(),
+    }
+}
+
+/// Frees an object that has no attributes.
+pub fn free_object(call: Call) -> Outcome {
+    let (mut state, (kind, handle)) = (lock_state(), call.get_object());
+    if handle == kind.get_null() {
+        return Err(Error::new(abi::get_argument_error()));
+    }
+    state.release(kind, handle);
+    call.arguments[0].write_handle(kind, 0, kind.get_null());
+    Ok(())
+}

@@ -1,0 +1,156 @@
+//! Collectives. Each runs as the application has called it, so its result has the same bits.
+
+use respare_image::{enter_world_collective, is_cut_requested, report_waiting};
+
+use crate::abi::{Handle, Kind};
+use crate::call::{Call, Parameter, RealCall, RecordedCall, require_recreated};
+use crate::function::Outcome;
+use crate::handle_table::is_virtual;
+use crate::negotiation::compute_hash;
+use crate::request::{Definition, Operation, Phase, Request};
+use crate::state::{Backoff, State, StateGuard, lock_state};
+use crate::{call_real, communicator, cut};
+
+/// Counts a collective of the sequence that `find_sequence` returns, after a cut if one is due.
+#[inline(always)]
+fn count_collective(find_sequence: impl Fn(&State) -> Outcome<Handle>) -> Outcome<StateGuard> {
+    let mut backoff = Backoff::default();
+    loop {
+        let mut state = lock_state();
+        let sequence = find_sequence(&state)?;
+        if !is_cut_requested() || !cut::serve_cut(&mut state, true) {
+            state.negotiator.count_collective(sequence);
+            if !state.negotiator.outbox.is_empty() {
+                cut::send_outbox(&mut state);
+            }
+            return Ok(state);
+        }
+        drop(state);
+        backoff.pass_lock();
+    }
+}
+
+/// Counts a collective on `communicator`. Before the lock is released, the collective must be
+/// complete or be included in `active_collective_count`.
+#[inline(always)]
+pub(crate) fn begin_collective(communicator: Handle) -> Outcome<StateGuard> {
+    count_collective(|state| {
+        Ok(state.communicators[communicator::resolve(state, communicator)?].sequence)
+    })
+}
+
+/// Runs a blocking collective on `communicator`. No cut happens while `run` does, which makes the
+/// real call through [`run_blocking_call`].
+#[inline(always)]
+pub fn run_collective<T>(
+    communicator: Handle,
+    run: impl FnOnce(&mut StateGuard) -> Outcome<T>,
+) -> Outcome<T> {
+    run(&mut begin_collective(communicator)?)
+}
+
+/// Makes a call of the lower half that waits for other ranks. Other threads can use MPI meanwhile,
+/// but no cut is possible.
+#[inline(always)]
+pub fn run_blocking_call<T>(state: &mut StateGuard, call: impl FnOnce() -> T) -> T {
+    state.control.active_collective_count += 1;
+    report_waiting(true);
+    let result = state.run_unlocked(call);
+    report_waiting(false);
+    state.control.active_collective_count -= 1;
+    result
+}
+
+#[inline(always)]
+pub fn run_blocking(call: Call) -> Outcome {
+    let [communicator] = call.get_last_arguments();
+    let mut state = begin_collective(communicator.get_word())?;
+    if state.communicators[communicator::resolve(&state, communicator.get_word())?].is_world {
+        enter_world_collective();
+    }
+    let real_call = RealCall::translate(&state, call);
+    run_blocking_call(&mut state, || real_call.run())
+}
+
+/// Returns the request of a collective that the lower half has started.
+pub(crate) fn insert_request(state: &mut State, real: usize, operation: Operation) -> Handle {
+    state.control.active_collective_count += 1;
+    state.requests.table.insert(real, Request::new(operation, Phase::Active))
+}
+
+/// Retains the communicator, and what the callback of a user operation can need.
+pub(crate) fn retain_objects(state: &mut State, call: Call) -> Vec<(Kind, Handle)> {
+    let objects = call.list_parameters().filter_map(|(parameter, argument)| match parameter {
+        Parameter::Handle(kind) if is_virtual(argument.get_word()) => {
+            Some((kind, argument.get_word()))
+        }
+        _ => None,
+    });
+    objects.filter(|&(kind, handle)| state.retain(kind, handle)).collect()
+}
+
+pub fn start_nonblocking(call: Call) -> Outcome {
+    let [communicator, result] = call.get_last_arguments();
+    let mut state = begin_collective(communicator.get_word())?;
+    let mut real_call = RealCall::translate(&state, call);
+    let real = real_call.create(Kind::Request)?;
+    let objects = retain_objects(&mut state, call);
+    let operation = Operation::Collective { objects, _arrays: real_call.arrays, duplication: None };
+    result.write_handle(Kind::Request, 0, insert_request(&mut state, real, operation));
+    Ok(())
+}
+
+/// Ranks can start persistent collectives in different orders, so each has its own sequence.
+pub fn create_persistent(call: Call) -> Outcome {
+    let [communicator, _, result] = call.get_last_arguments();
+    let mut state = begin_collective(communicator.get_word())?;
+    let parent =
+        state.communicators[communicator::resolve(&state, communicator.get_word())?].sequence;
+    let parent = state.negotiator.sequences.get(parent);
+    let (creation_order, members, own_index) =
+        ((parent.id, parent.count), parent.members.clone(), parent.own_index);
+    let mut real_call = RealCall::translate(&state, call);
+    let real = run_blocking_call(&mut state, || real_call.create(Kind::Request))?;
+    let definition = Definition::Collective {
+        call: RecordedCall::record(&mut state, call),
+        sequence: state.negotiator.sequences.insert(
+            compute_hash(creation_order),
+            members,
+            own_index,
+        ),
+        creation_order,
+        arrays: real_call.arrays,
+    };
+    let request = state.requests.table.insert(real, Request::define(definition, Phase::Inactive));
+    result.write_handle(Kind::Request, 0, request);
+    Ok(())
+}
+
+pub(crate) fn start_persistent(handle: Handle, sequence: Handle) -> Outcome {
+    let mut state = count_collective(|_| Ok(sequence))?;
+    let request = &mut state.requests.table[handle];
+    call_real!(Start, &mut request.real)?;
+    request.operation =
+        Operation::Collective { objects: Vec::new(), _arrays: Vec::new(), duplication: None };
+    request.phase = Phase::Active;
+    state.control.active_collective_count += 1;
+    Ok(())
+}
+
+pub(crate) fn recreate_persistent(state: &mut State) {
+    let handles =
+        state.requests.table.sort_handles(|request| match request.definition.as_deref() {
+            Some(Definition::Collective { creation_order, .. }) => Some(*creation_order),
+            _ => None,
+        });
+    for handle in handles {
+        let mut definition = state.requests.table[handle].definition.take();
+        if let Some(Definition::Collective { call, arrays, .. }) = definition.as_deref_mut() {
+            let mut real_call = call.translate(state);
+            state.requests.table[handle].real =
+                require_recreated(call.function, real_call.create(Kind::Request));
+            *arrays = real_call.arrays;
+        }
+        state.requests.table[handle].definition = definition;
+    }
+}

@@ -1,0 +1,328 @@
+//! Communicators.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::abi::{self, Handle, Kind, RealHandle};
+use crate::call::{Call, Parameter, RealCall};
+use crate::collective::{self, begin_collective, run_blocking_call};
+use crate::function::{Error, Function, Outcome};
+use crate::handle_table::VIRTUAL_HANDLES;
+use crate::info::{self, Hints};
+use crate::negotiation::compute_hash;
+use crate::predefined::Predefined;
+use crate::probe::BufferedMessage;
+use crate::request::Operation;
+use crate::state::{State, StateGuard, lock_state};
+use crate::topology::Topology;
+use crate::{attribute, cut, error_handler, group, require_real};
+
+/// The first entries of the table.
+pub const WORLD: Handle = VIRTUAL_HANDLES.start;
+pub const SELF: Handle = WORLD + 1;
+/// A duplicate of `MPI_COMM_WORLD` for messages of the runtime that must survive a restore.
+pub(crate) const INTERNAL: Handle = WORLD + 2;
+
+pub struct Communicator {
+    /// Counts its collectives.
+    pub sequence: Handle,
+    pub rank: i32,
+    /// World ranks.
+    pub members: Arc<[i32]>,
+    pub remote_members: Option<Arc<[i32]>>,
+    /// Whether it is congruent to `MPI_COMM_WORLD`.
+    pub is_world: bool,
+    /// The messages that this rank has sent, less those that it has taken from the lower half.
+    pub(crate) message_balance: i64,
+    pub(crate) buffered_messages: VecDeque<BufferedMessage>,
+    pub(crate) constructor: Function,
+    /// Whether it is a result of `MPI_COMM_TYPE_SHARED`.
+    pub(crate) is_shared: bool,
+    /// Whether the application has given hints to it or to an ancestor.
+    pub(crate) has_hints: bool,
+    /// Read from the lower half at the first cut after a change.
+    pub(crate) details: Option<(Topology, Hints)>,
+}
+
+/// An `MPI_Comm_idup` that is not complete.
+pub(crate) struct Duplication {
+    handle: Handle,
+    /// The lower half writes it.
+    real: RealHandle,
+}
+
+impl Communicator {
+    /// Returns the world rank of each rank that can be a source or a destination.
+    pub fn get_peers(&self) -> &[i32] {
+        self.remote_members.as_ref().unwrap_or(&self.members)
+    }
+}
+
+/// Returns the handle in the table, also for a predefined communicator.
+#[inline(always)]
+pub fn resolve(state: &State, handle: Handle) -> Outcome<Handle> {
+    match handle {
+        _ if handle == Predefined::World.get_handle() => Ok(WORLD),
+        _ if state.communicators.get(handle).is_some() => Ok(handle),
+        _ if handle == Predefined::SelfCommunicator.get_handle() => Ok(SELF),
+        _ => Err(Error::new(abi::COMMUNICATOR_ERROR)),
+    }
+}
+
+/// Reverses [`resolve`].
+pub fn get_public_handle(handle: Handle) -> Handle {
+    match handle {
+        WORLD => Predefined::World.get_handle(),
+        SELF => Predefined::SelfCommunicator.get_handle(),
+        _ => handle,
+    }
+}
+
+/// `origin` is the same on all members, and identifies the call that has created the communicator.
+fn insert(
+    state: &mut State,
+    real: RealHandle,
+    origin: u64,
+    constructor: Function,
+    (members, remote_members): Membership,
+) -> Handle {
+    let all_members = match &remote_members {
+        None => members.clone(),
+        Some(remote) if members[0] < remote[0] => [&members[..], remote].concat().into(),
+        Some(remote) => [&remote[..], &members].concat().into(),
+    };
+    let find_index = |ranks: &[i32]| {
+        ranks
+            .iter()
+            .position(|&rank| rank == state.control.rank)
+            .expect("a rank is in its communicator")
+    };
+    let (rank, own_index) = (find_index(&members) as i32, find_index(&all_members));
+    // The communicators that one call creates are disjoint.
+    let id = compute_hash((origin, all_members[0]));
+    let communicator = Communicator {
+        sequence: state.negotiator.sequences.insert(id, all_members, own_index),
+        rank,
+        is_world: remote_members.is_none()
+            && members.iter().copied().eq(0..state.control.rank_count),
+        members,
+        remote_members,
+        message_balance: 0,
+        buffered_messages: VecDeque::new(),
+        constructor,
+        is_shared: false,
+        has_hints: false,
+        details: None,
+    };
+    state.communicators.insert(real, communicator)
+}
+
+pub(crate) fn insert_predefined(state: &mut State) {
+    let world: Arc<[i32]> = (0..state.control.rank_count).collect();
+    for (handle, members) in
+        [(WORLD, world.clone()), (SELF, [state.control.rank].into()), (INTERNAL, world)]
+    {
+        assert_eq!(insert(state, 0, handle as u64, Function::Comm_dup, (members, None)), handle);
+    }
+    connect_predefined(state);
+}
+
+pub(crate) fn connect_predefined(state: &mut State) {
+    state.communicators[WORLD].real = Predefined::World.get_real();
+    state.communicators[SELF].real = Predefined::SelfCommunicator.get_real();
+    require_real!(Comm_dup, Predefined::World.get_real(), &mut state.communicators[INTERNAL].real);
+}
+
+#[inline(always)]
+pub(crate) fn release(state: &mut State, handle: Handle) {
+    if state.communicators.get(handle).is_some_and(|entry| entry.reference_count == 1) {
+        destroy(state, handle);
+    } else if let Some(entry) = state.communicators.get_mut(handle) {
+        entry.reference_count -= 1;
+    }
+}
+
+#[cold]
+fn destroy(state: &mut State, handle: Handle) {
+    if let Some(mut communicator) = state.communicators.remove(handle) {
+        state.negotiator.sequences.remove(communicator.sequence);
+        state.remove_properties(Kind::Communicator, handle);
+        require_real!(Comm_free, &mut communicator.real);
+    }
+}
+
+/// The local and the remote group.
+type Membership = (Arc<[i32]>, Option<Arc<[i32]>>);
+
+fn read_membership(real: RealHandle) -> Membership {
+    let read_group = |function: Function| {
+        let mut group: RealHandle = 0;
+        require_real!(function, real, &mut group);
+        let ranks = group::list_world_ranks(group);
+        require_real!(Group_free, &mut group);
+        ranks.into()
+    };
+    let mut is_inter = 0_i32;
+    require_real!(Comm_test_inter, real, &mut is_inter);
+    (
+        read_group(Function::Comm_group),
+        (is_inter != 0).then(|| read_group(Function::Comm_remote_group)),
+    )
+}
+
+fn is_duplication(function: Function) -> bool {
+    use Function::*;
+    matches!(function, Comm_dup | Comm_dup_with_info | Comm_idup | Comm_idup_with_info)
+}
+
+/// Identifies the collective that was last begun on `parent`.
+fn get_origin(state: &State, parent: Handle) -> u64 {
+    let sequence = state.negotiator.sequences.get(state.communicators[parent].sequence);
+    compute_hash((sequence.id, sequence.count))
+}
+
+/// Identifies a call that is not collective over one parent, by its number among those with `key`.
+fn count_creation(state: &mut State, key: u64) -> u64 {
+    let count = state.creation_counts.entry(key).or_default();
+    *count += 1;
+    compute_hash((key, *count))
+}
+
+/// Registers the result of a constructor. `real` is 0 for a duplicate that is not complete.
+fn register(state: &mut State, call: Call, real: RealHandle, origin: u64) -> Outcome<Handle> {
+    let parent_handle = call.arguments[0].get_word();
+    let parent = &state.communicators[resolve(state, parent_handle)?];
+    let has_hints = parent.has_hints || call.get_handle(Kind::Info) != Kind::Info.get_null();
+    let (members, remote_members) = match is_duplication(call.function) {
+        true => (parent.members.clone(), parent.remote_members.clone()),
+        false => read_membership(real),
+    };
+    let origin = match (call.function, &remote_members) {
+        (Function::Comm_create_group, _) => {
+            count_creation(state, compute_hash((&members, call.arguments[2].get_integer())))
+        }
+        (Function::Intercomm_create, Some(remote)) => {
+            count_creation(state, compute_hash(&members) ^ compute_hash(remote))
+        }
+        _ => origin,
+    };
+    let handle = insert(state, real, origin, call.function, (members, remote_members));
+    let communicator = &mut state.communicators[handle];
+    communicator.has_hints = has_hints;
+    communicator.is_shared = call.function == Function::Comm_split_type
+        && call.arguments[1].get_integer() == abi::get_shared_split_type();
+    error_handler::inherit_handler(
+        state,
+        (Kind::Communicator, parent_handle),
+        (Kind::Communicator, handle),
+    );
+    Ok(handle)
+}
+
+/// Gives the application its new communicator.
+fn publish(call: Call, handle: Handle) -> Outcome {
+    let result = call.find_argument(Parameter::NewHandle(Kind::Communicator));
+    result.inspect(|result| result.write_handle(Kind::Communicator, 0, handle));
+    match is_duplication(call.function) {
+        true => {
+            attribute::copy_attributes(Kind::Communicator, call.arguments[0].get_word(), handle)
+        }
+        false => Ok(()),
+    }
+}
+
+fn run_constructor(mut state: StateGuard, call: Call) -> Outcome {
+    let origin = get_origin(&state, resolve(&state, call.arguments[0].get_word())?);
+    let mut real_call = RealCall::translate(&state, call);
+    let real = {
+        let _info = info::remove_wildcard_assertions(&mut real_call);
+        run_blocking_call(&mut state, || real_call.create(Kind::Communicator))?
+    };
+    let handle = match real == Kind::Communicator.get_real_null() {
+        true => Kind::Communicator.get_null(),
+        false => register(&mut state, call, real, origin)?,
+    };
+    drop(state);
+    publish(call, handle)
+}
+
+pub fn create(call: Call) -> Outcome {
+    run_constructor(begin_collective(call.arguments[0].get_word())?, call)
+}
+
+/// The call belongs to no sequence. A cut after it needs the new communicator on all its members.
+pub fn create_for_group(call: Call) -> Outcome {
+    run_constructor(cut::enter_communication(), call)
+}
+
+pub fn start_duplication(call: Call) -> Outcome {
+    let mut state = begin_collective(call.arguments[0].get_word())?;
+    let origin = get_origin(&state, resolve(&state, call.arguments[0].get_word())?);
+    let mut duplication = Box::new(Duplication { handle: 0, real: 0 });
+    let mut real_call = RealCall::translate(&state, call);
+    real_call
+        .redirect(Parameter::NewHandle(Kind::Communicator), &raw mut duplication.real as usize);
+    let real = {
+        let _info = info::remove_wildcard_assertions(&mut real_call);
+        real_call.create(Kind::Request)?
+    };
+    let handle = register(&mut state, call, 0, origin)?;
+    duplication.handle = handle;
+    let mut objects = collective::retain_objects(&mut state, call);
+    state.retain(Kind::Communicator, handle);
+    objects.push((Kind::Communicator, handle));
+    let operation =
+        Operation::Collective { objects, _arrays: Vec::new(), duplication: Some(duplication) };
+    let [result] = call.get_last_arguments();
+    result.write_handle(Kind::Request, 0, collective::insert_request(&mut state, real, operation));
+    drop(state);
+    publish(call, handle)
+}
+
+pub(crate) fn finish_duplication(state: &mut State, duplication: &Duplication) {
+    state.communicators[duplication.handle].real = duplication.real;
+}
+
+pub fn set_info(call: Call) -> Outcome {
+    let mut state = begin_collective(call.arguments[0].get_word())?;
+    let handle = resolve(&state, call.arguments[0].get_word())?;
+    let communicator = &mut state.communicators[handle].value;
+    (communicator.has_hints, communicator.details) = (true, None);
+    let mut real_call = RealCall::translate(&state, call);
+    let _info = info::remove_wildcard_assertions(&mut real_call);
+    run_blocking_call(&mut state, || real_call.run())
+}
+
+pub fn free(call: Call) -> Outcome {
+    let (kind, handle) = call.get_object();
+    if lock_state().communicators.get(handle).is_none() {
+        return Err(Error::new(abi::COMMUNICATOR_ERROR));
+    }
+    attribute::delete_attributes(kind, handle)?;
+    lock_state().release(kind, handle);
+    call.arguments[0].write_handle(kind, 0, kind.get_null());
+    Ok(())
+}
+
+#[inline(always)]
+fn query(call: Call, get_value: impl FnOnce(&Communicator) -> i32) -> Outcome {
+    let (state, [communicator, result]) = (lock_state(), call.get_arguments());
+    result.write(get_value(&state.communicators[resolve(&state, communicator.get_word())?]));
+    Ok(())
+}
+
+#[inline(always)]
+pub fn get_rank(call: Call) -> Outcome {
+    query(call, |communicator| communicator.rank)
+}
+
+#[inline(always)]
+pub fn get_size(call: Call) -> Outcome {
+    query(call, |communicator| communicator.members.len() as i32)
+}
+
+/// The ranks of a job are not spawned by other ranks.
+pub fn get_parent(call: Call) -> Outcome {
+    call.arguments[0].write_handle(Kind::Communicator, 0, Kind::Communicator.get_null());
+    Ok(())
+}

@@ -1,0 +1,303 @@
+//! Runs the negotiation over MPI, and saves and resumes the state.
+
+use respare_image::{MpiLayer, decline_requested_cut, is_cut_requested, take_requested_cut};
+
+use crate::abi::{self, RealHandle, Status};
+use crate::negotiation::{Action, Activity, Decision, Message, Obstacle};
+use crate::predefined::Predefined;
+use crate::state::{Backoff, State, StateGuard, lock_state};
+use crate::{REQUIRED_VARIABLES, clock, drain, recreation, request, require_real};
+
+const NEGOTIATION_TAG: i32 = 0;
+/// For messages from a rank to itself, which convert between packed and typed data.
+pub(crate) const COPY_TAG: i32 = 1;
+const MAX_MESSAGE_SIZE: usize = 64;
+const MIN_REAPED_SEND_COUNT: usize = 64;
+
+/// A further kind of object that takes part in cuts. Its collectives are counted by
+/// `collective::run_collective`, so none is under way at a cut.
+pub trait Extension: Sync {
+    /// Returns why the program must continue before a cut is possible, completing "rank N ...".
+    fn find_obstacle(&self, state: &State) -> Option<String>;
+
+    /// Returns whether [`Self::quiesce`] has work. If so on any rank, it is called on all ranks.
+    fn needs_quiescing(&self, state: &State) -> bool;
+
+    /// Completes operations that are in flight. All ranks are stopped, and make MPI progress.
+    fn quiesce(&self, state: &mut State);
+
+    /// See [`MpiLayer::save_state`].
+    fn save_state(&self, state: &mut State) -> Result<(), String>;
+
+    /// Runs on all ranks, after communicators, groups, datatypes, operations and info objects exist
+    /// again, and before names and error handlers are set and receives are posted.
+    fn resume(&self, state: &mut State, is_restored: bool);
+}
+
+pub(crate) const EXTENSIONS: &[&dyn Extension] = &[];
+
+/// The runtime's own traffic, none of which is needed after a restore.
+#[derive(Default)]
+pub(crate) struct Control {
+    /// A duplicate of `MPI_COMM_WORLD` that returns errors.
+    pub communicator: RealHandle,
+    pub rank: i32,
+    pub rank_count: i32,
+    /// Collectives that this rank has begun, and that are not complete.
+    pub active_collective_count: usize,
+    sends: Vec<(RealHandle, Box<[u8]>)>,
+    send_limit: usize,
+    /// Keeps other threads out of MPI from `quiesce` to `resume`.
+    quiescence: Option<StateGuard>,
+    obstacle: Option<String>,
+}
+
+impl Control {
+    pub fn connect(&mut self) {
+        self.sends.clear();
+        require_real!(Comm_dup, Predefined::World.get_real(), &mut self.communicator);
+        require_real!(Comm_set_errhandler, self.communicator, Predefined::ErrorsReturn.get_real());
+        require_real!(Comm_rank, self.communicator, &mut self.rank);
+        require_real!(Comm_size, self.communicator, &mut self.rank_count);
+    }
+
+    /// The send is synchronous, so that `disconnect` can tell when no message is left.
+    fn send(&mut self, rank: i32, message: Message) {
+        let bytes =
+            postcard::to_stdvec(&message).expect("a message is plain data").into_boxed_slice();
+        let (byte, mut send) = (Predefined::Byte.get_real(), 0_usize);
+        let (data, size, communicator) = (bytes.as_ptr(), bytes.len(), self.communicator);
+        require_real!(Issend, data, size, byte, rank, NEGOTIATION_TAG, communicator, &mut send);
+        self.sends.push((send, bytes));
+        if self.sends.len() > self.send_limit {
+            self.reap_sends(0);
+            self.send_limit = MIN_REAPED_SEND_COUNT.max(2 * self.sends.len());
+        }
+    }
+
+    /// Returns whether all sends from `first_index` on are complete.
+    fn reap_sends(&mut self, first_index: usize) -> bool {
+        self.sends.extract_if(first_index.., |(send, _)| test_internal(send)).for_each(drop);
+        self.sends.len() <= first_index
+    }
+
+    fn receive(&self) -> Option<Message> {
+        let (mut flag, mut status, communicator) = (0_i32, Status::default(), self.communicator);
+        // A probe that fails can still make a message visible to the next one.
+        (0..2).find(|_| {
+            let source = abi::get_any_source();
+            require_real!(Iprobe, source, NEGOTIATION_TAG, communicator, &mut flag, &mut status);
+            flag != 0
+        })?;
+        let (mut bytes, byte) = ([0; MAX_MESSAGE_SIZE], Predefined::Byte.get_real());
+        let (source, tag) = (status.get_source(), NEGOTIATION_TAG);
+        require_real!(
+            Recv,
+            &mut bytes,
+            MAX_MESSAGE_SIZE,
+            byte,
+            source,
+            tag,
+            communicator,
+            &mut status
+        );
+        Some(postcard::from_bytes(&bytes).expect("all ranks run the same runtime"))
+    }
+
+    /// Adds `values` over all ranks.
+    pub fn sum_over_ranks<const N: usize>(&self, mut values: [u64; N]) -> [u64; N] {
+        let (datatype, sum) = (Predefined::Unsigned64.get_real(), Predefined::Sum.get_real());
+        require_real!(
+            Allreduce,
+            abi::get_in_place(),
+            &mut values,
+            N,
+            datatype,
+            sum,
+            self.communicator
+        );
+        values
+    }
+
+    /// Discards messages until no rank has sent one that is not received.
+    pub fn disconnect(&mut self) {
+        let (mut barrier, mut backoff) = (0_usize, Backoff::default());
+        while barrier == 0 || !test_internal(&mut barrier) {
+            while self.receive().is_some() {}
+            if barrier == 0 && self.reap_sends(0) {
+                require_real!(Ibarrier, self.communicator, &mut barrier);
+            }
+            backoff.spin();
+        }
+        require_real!(Comm_free, &mut self.communicator);
+    }
+}
+
+fn test_internal(request: &mut RealHandle) -> bool {
+    let mut flag = 0_i32;
+    require_real!(Test, request, &mut flag, abi::get_status_ignore());
+    flag != 0
+}
+
+#[cold]
+pub(crate) fn send_outbox(state: &mut State) {
+    for (rank, message) in state.negotiator.outbox.drain(..) {
+        state.control.send(rank, message);
+    }
+}
+
+/// Locks the state for a call that communicates, and takes a cut first if one is agreed.
+#[inline(always)]
+pub fn enter_communication() -> StateGuard {
+    let mut state = lock_state();
+    if is_cut_requested() {
+        serve_cut(&mut state, false);
+    }
+    state
+}
+
+/// Returns whether the caller, which is about to begin a collective, must wait and ask again.
+#[cold]
+pub(crate) fn serve_cut(state: &mut StateGuard, is_at_collective: bool) -> bool {
+    let mut backoff = Backoff::default();
+    loop {
+        match advance_negotiation(state, is_at_collective) {
+            Action::Continue => return false,
+            Action::Hold => return true,
+            Action::Freeze => backoff.spin(),
+            Action::Finish(Decision::Cut { needs_drain }) => {
+                if needs_drain {
+                    drain::drain(state);
+                }
+                take_requested_cut();
+                return false;
+            }
+            Action::Finish(Decision::Decline(obstacle)) => {
+                let own_reason = find_obstacle(state).filter(|_| obstacle == Obstacle::Busy);
+                decline_requested_cut(own_reason.as_deref().unwrap_or(describe_obstacle(obstacle)));
+                return false;
+            }
+        }
+    }
+}
+
+fn describe_obstacle(obstacle: Obstacle) -> &'static str {
+    match obstacle {
+        Obstacle::Busy => {
+            "finds no moment without an unfinished collective, file operation or access epoch on some rank"
+        }
+        Obstacle::Mismatch => {
+            "finds a collective that only some of its ranks have begun, or a communicator or a \
+             persistent collective that only some of its ranks have freed"
+        }
+        Obstacle::Timeout => "finds no moment at which all ranks are in MPI calls",
+    }
+}
+
+fn find_obstacle(state: &State) -> Option<String> {
+    EXTENSIONS.iter().find_map(|extension| extension.find_obstacle(state))
+}
+
+fn advance_negotiation(state: &mut State, is_at_collective: bool) -> Action {
+    let now = clock::read_clock();
+    while state.negotiator.accepts_messages()
+        && let Some(message) = state.control.receive()
+    {
+        state.negotiator.receive(message, now);
+    }
+    // Completed requests release their communicators, which the vote must not count.
+    if state.control.active_collective_count > 0 || state.negotiator.is_about_to_vote() {
+        request::test_active_requests(state);
+    }
+    let activity = Activity {
+        is_at_collective,
+        is_in_collective: state.control.active_collective_count > 0,
+        is_obstructed: find_obstacle(state).is_some(),
+    };
+    let mut negotiator = std::mem::take(&mut state.negotiator);
+    let action = negotiator.advance(now, activity, || drain::count_outstanding(state));
+    state.negotiator = negotiator;
+    if matches!(action, Action::Finish(Decision::Cut { .. })) {
+        // The children are frozen and need the decision now. Earlier sends may never be received.
+        let earlier_sends = std::mem::take(&mut state.control.sends);
+        let decisions = state.negotiator.outbox.drain(..);
+        let decisions = decisions.filter(|(_, message)| matches!(message, Message::Decide(_)));
+        decisions.for_each(|(rank, message)| state.control.send(rank, message));
+        let mut backoff = Backoff::default();
+        while !state.control.reap_sends(0) {
+            backoff.spin();
+        }
+        state.control.sends = earlier_sends;
+    }
+    send_outbox(state);
+    action
+}
+
+pub(crate) struct Layer;
+
+impl MpiLayer for Layer {
+    fn list_required_variables(&self) -> Vec<(String, String)> {
+        REQUIRED_VARIABLES.iter().map(|&(name, value)| (name.into(), value.into())).collect()
+    }
+
+    fn make_progress(&self) {
+        let mut state = lock_state();
+        request::test_active_requests(&mut state);
+        drain::buffer_unexpected_messages(&mut state);
+    }
+
+    fn serve_requested_cut(&self) {
+        drop(enter_communication());
+    }
+
+    fn quiesce(&self) {
+        let mut state = lock_state();
+        // The sums of 32-bit parts cannot overflow.
+        let checksum = state.negotiator.sequences.compute_checksum();
+        let [first, second, third, fourth] =
+            [0, 32, 64, 96].map(|shift| u64::from((checksum >> shift) as u32));
+        let own_obstacle = find_obstacle(&state).or_else(|| {
+            let blocking_count =
+                state.control.active_collective_count - request::count_active_collectives(&state);
+            (blocking_count > 0)
+                .then(|| "has a thread in a collective at its checkpoint call".into())
+        });
+        let outstanding_count = drain::count_outstanding(&state) as u64;
+        let values =
+            [first, second, third, fourth, own_obstacle.is_some().into(), outstanding_count];
+        let [parts @ .., obstacle_count, outstanding_count] = state.control.sum_over_ranks(values);
+        let checksum =
+            parts.iter().rev().fold(0_u128, |sum, &part| (sum << 32).wrapping_add(part.into()));
+        if obstacle_count != 0 || checksum != 0 {
+            let obstacle = if obstacle_count != 0 { Obstacle::Busy } else { Obstacle::Mismatch };
+            state.control.obstacle = own_obstacle.or(Some(describe_obstacle(obstacle).into()));
+        } else if outstanding_count != 0 {
+            drain::drain(&mut state);
+        }
+        lock_state().control.quiescence = Some(state);
+    }
+
+    fn save_state(&self) -> Result<(), String> {
+        let mut state = lock_state();
+        state.control.obstacle.take().map_or(Ok(()), Err)?;
+        clock::save_clock();
+        recreation::capture_objects(&mut state);
+        EXTENSIONS.iter().try_for_each(|extension| extension.save_state(&mut state))
+    }
+
+    fn resume(&self, is_restored: bool) {
+        let mut state = lock_state();
+        if is_restored {
+            recreation::recreate_objects(&mut state);
+        }
+        EXTENSIONS.iter().for_each(|extension| extension.resume(&mut state, is_restored));
+        if is_restored {
+            crate::properties::apply_all(&state);
+        }
+        drain::resume_traffic(&mut state);
+        // This guard is the outer one, and must be dropped last.
+        let quiescence = state.control.quiescence.take();
+        drop(state);
+        drop(quiescence);
+    }
+}

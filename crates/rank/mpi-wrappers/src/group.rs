@@ -1,0 +1,43 @@
+//! Groups, as lists of world ranks.
+
+use crate::abi::RealHandle;
+use crate::predefined::Predefined;
+use crate::require_real;
+
+#[derive(Default)]
+pub struct Group {
+    /// Read from the lower half at the first cut.
+    pub(crate) members: Option<Vec<i32>>,
+}
+
+fn with_world_group(run: impl FnOnce(RealHandle)) {
+    let mut world: RealHandle = 0;
+    require_real!(Comm_group, Predefined::World.get_real(), &mut world);
+    run(world);
+    require_real!(Group_free, &mut world);
+}
+
+pub fn list_world_ranks(group: RealHandle) -> Vec<i32> {
+    let mut size = 0_i32;
+    require_real!(Group_size, group, &mut size);
+    let (ranks, mut world_ranks) = (Vec::from_iter(0..size), vec![0; size as usize]);
+    with_world_group(|world| {
+        require_real!(
+            Group_translate_ranks,
+            group,
+            size,
+            ranks.as_ptr(),
+            world,
+            world_ranks.as_mut_ptr()
+        );
+    });
+    world_ranks
+}
+
+pub fn create_real_group(world_ranks: &[i32]) -> RealHandle {
+    let mut group: RealHandle = 0;
+    with_world_group(|world| {
+        require_real!(Group_incl, world, world_ranks.len(), world_ranks.as_ptr(), &mut group)
+    });
+    group
+}

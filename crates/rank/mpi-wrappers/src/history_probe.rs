@@ -1,0 +1,73 @@
+//! A restore gives each communicator a new call history. That changes the bits of a run if the
+//! library chooses its order of summation by the number of earlier calls.
+
+use respare_image::fail_unsupported;
+
+use crate::abi::RealHandle;
+use crate::negotiation::compute_hash;
+use crate::predefined::Predefined;
+use crate::require_real;
+use crate::state::State;
+
+/// Libraries choose their algorithm by the size, so one is short and one long.
+const ELEMENT_COUNTS: [usize; 2] = [64, 8192];
+const REPETITION_COUNT: usize = 8;
+
+/// Returns a number whose sums round differently in each order.
+fn create_summand(rank: i32, index: usize) -> f64 {
+    let hash = compute_hash((rank, index));
+    (hash as i64 as f64) * f64::from(1 << (hash % 8)) / 3.0
+}
+
+/// Returns whether repeated reductions on a new communicator give this rank different results.
+fn has_history(state: &State, element_count: usize) -> bool {
+    let summands =
+        Vec::from_iter((0..element_count).map(|index| create_summand(state.control.rank, index)));
+    let (input, datatype, sum) =
+        (summands.as_ptr(), Predefined::Double.get_real(), Predefined::Sum.get_real());
+    let mut communicator: RealHandle = 0;
+    require_real!(Comm_dup, Predefined::World.get_real(), &mut communicator);
+    let results = [(); REPETITION_COUNT].map(|()| {
+        let [mut reduced, mut all_reduced] = [(); 2].map(|()| vec![0_u64; element_count]);
+        require_real!(
+            Reduce,
+            input,
+            reduced.as_mut_ptr(),
+            element_count,
+            datatype,
+            sum,
+            0,
+            communicator
+        );
+        require_real!(
+            Allreduce,
+            input,
+            all_reduced.as_mut_ptr(),
+            element_count,
+            datatype,
+            sum,
+            communicator
+        );
+        compute_hash((all_reduced, Some(reduced).filter(|_| state.control.rank == 0)))
+    });
+    require_real!(Comm_free, &mut communicator);
+    results.iter().any(|result| *result != results[0])
+}
+
+/// Runs on all ranks.
+pub fn check_reductions(state: &State) {
+    // A sum of two numbers has only one order.
+    if state.control.rank_count < 3 {
+        return;
+    }
+    let counts =
+        state.control.sum_over_ranks(ELEMENT_COUNTS.map(|count| has_history(state, count).into()));
+    if let Some(index) = counts.iter().position(|&count| count != 0) {
+        fail_unsupported(&format!(
+            "gets different bits from repeated MPI sums of the same {} doubles, so a restored run \
+             would differ from an uninterrupted one; turn off the MPI library's run-time tuning of \
+             collectives, or select fixed algorithms",
+            ELEMENT_COUNTS[index]
+        ));
+    }
+}

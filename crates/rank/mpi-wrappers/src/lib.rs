@@ -1,0 +1,43 @@
+//! The MPI functions of a rank with process images.
+//!
+//! `MPI_Init` redirects every function of the application's MPI library to a wrapper, which calls
+//! a second copy of the library in the lower half. The application holds only virtual handles, and
+//! everything that is needed to create the real objects again is kept in [`state::State`], which is
+//! part of the image.
+
+#![cfg(target_arch = "x86_64")]
+
+pub mod abi;
+pub mod attribute;
+pub mod call;
+mod clock;
+pub mod collective;
+pub mod communicator;
+pub mod completion;
+pub mod conversion;
+pub mod cut;
+pub mod datatype;
+mod drain;
+mod early_calls;
+pub mod error_handler;
+pub mod function;
+mod generalized;
+pub mod group;
+pub mod handle_table;
+mod history_probe;
+pub mod info;
+pub mod library;
+mod lifecycle;
+pub mod negotiation;
+pub mod operation;
+mod point_to_point;
+pub mod predefined;
+mod probe;
+pub mod properties;
+mod recreation;
+pub mod request;
+mod required_variables;
+pub mod state;
+mod topology;
+
+pub use required_variables::REQUIRED_VARIABLES;

@@ -1,0 +1,273 @@
+//! `MPI_Init`, `MPI_Finalize`, and the calls about the process.
+
+use std::ffi::{CStr, c_int};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use respare_image::{announce_mpi_ready, fail_unsupported, finish_mpi, is_enabled, start_mpi};
+
+use crate::abi::{self, Kind};
+use crate::call::Call;
+use crate::communicator::{self, INTERNAL};
+use crate::function::{self, Error, Outcome};
+use crate::library::Library;
+use crate::negotiation::{Negotiator, find_parent, list_children};
+use crate::point_to_point::{FINALIZATION_TAG, receive_internal, send_internal};
+use crate::predefined::{self, Predefined};
+use crate::request;
+use crate::state::{get_thread_pointer, initialize_state, lock_state};
+use crate::{attribute, call_real, clock, cut, early_calls, history_probe, require_real};
+
+const SINGLE_THREAD_LEVEL: c_int = 0;
+/// `MPI_Alloc_mem` aligns to cache lines unless a hint asks for more.
+const MIN_ALIGNMENT: usize = 64;
+/// At least `MPI_MAX_PROCESSOR_NAME` of every library.
+const PROCESSOR_NAME_CAPACITY: usize = 512;
+
+struct Initialization {
+    thread_level: c_int,
+    main_thread: usize,
+    /// It stays the same on another host, since programs derive their layout and file names from it.
+    processor_name: [u8; PROCESSOR_NAME_CAPACITY],
+}
+
+static INITIALIZATION: OnceLock<Initialization> = OnceLock::new();
+static IS_FINALIZED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn find_lower_symbols() {
+    function::find_lower_functions();
+    predefined::find_lower_objects();
+}
+
+fn get_initialization() -> &'static Initialization {
+    INITIALIZATION.get().expect("the wrappers are installed after the initialization")
+}
+
+/// Returns the provided thread level.
+fn initialize(library: &Library, required_level: c_int) -> c_int {
+    let is_open_mpi = library.find_export(c"ompi_mpi_comm_world").is_some();
+    if !is_open_mpi && library.find_export(c"MPIR_Dup_fn").is_none() {
+        let path = library.path.display();
+        fail_unsupported(&format!(
+            "uses {path}, which has neither Open MPI's nor MPICH's binary interface"
+        ));
+    }
+    abi::set_open_mpi(is_open_mpi);
+    predefined::find_upper_objects(library);
+    initialize_state();
+    let early_infos = early_calls::read_infos(library);
+    let thread_level = start_mpi(&library.path, required_level, &cut::Layer);
+    find_lower_symbols();
+    let mut state = lock_state();
+    state.control.connect();
+    state.negotiator =
+        Negotiator::new(state.control.rank, state.control.rank_count, clock::read_clock());
+    communicator::insert_predefined(&mut state);
+    for (early_handle, hints) in early_infos {
+        let handle = state.adopt(Kind::Info, hints.create_real());
+        state.early_infos.insert(early_handle, handle);
+    }
+    history_probe::check_reductions(&state);
+    let mut processor_name = [0; _];
+    require_real!(Get_processor_name, &mut processor_name, &mut 0_i32);
+    INITIALIZATION.get_or_init(|| Initialization {
+        thread_level,
+        main_thread: get_thread_pointer(),
+        processor_name,
+    });
+    drop(state);
+    library.install_wrappers();
+    announce_mpi_ready();
+    thread_level
+}
+
+/// `provided` is null for `MPI_Init`.
+unsafe fn trigger(
+    name: &CStr,
+    argument_count: usize,
+    arguments: usize,
+    required: c_int,
+    provided: *mut c_int,
+) -> c_int {
+    let library = Library::find_mpi().unwrap_or_else(|| {
+        eprintln!("respare: {name:?} was called, but no shared MPI library is loaded");
+        std::process::exit(2)
+    });
+    if INITIALIZATION.get().is_some() || !is_enabled() {
+        type Initializer = unsafe extern "C" fn(usize, usize, c_int, *mut c_int) -> c_int;
+        let function = library.find_export(name).expect("every MPI library has the function");
+        // SAFETY: `MPI_Init` ignores the last two arguments.
+        return unsafe {
+            std::mem::transmute::<usize, Initializer>(function)(
+                argument_count,
+                arguments,
+                required,
+                provided,
+            )
+        };
+    }
+    let level = initialize(&library, required);
+    // SAFETY: the application passes the address of an integer.
+    unsafe { provided.as_mut() }.into_iter().for_each(|provided| *provided = level);
+    0
+}
+
+/// Calls the next definition of an unprefixed name, which may be a profiling library's. It ends at
+/// the `PMPI_` name, or at the MPI library itself, which the trigger replaces.
+fn find_profiling_function(name: &CStr) -> Option<usize> {
+    // SAFETY: `name` is a C string.
+    let next = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize;
+    Some(next).filter(|&next| {
+        next != 0
+            && Library::find_mpi().is_some_and(|library| library.find_export(name) != Some(next))
+    })
+}
+
+#[unsafe(no_mangle)]
+pub(crate) unsafe extern "C" fn PMPI_Init(argument_count: usize, arguments: usize) -> c_int {
+    // SAFETY: the arguments are the application's.
+    unsafe {
+        trigger(c"PMPI_Init", argument_count, arguments, SINGLE_THREAD_LEVEL, std::ptr::null_mut())
+    }
+}
+
+#[unsafe(no_mangle)]
+pub(crate) unsafe extern "C" fn PMPI_Init_thread(
+    argument_count: usize,
+    arguments: usize,
+    required: c_int,
+    provided: *mut c_int,
+) -> c_int {
+    // SAFETY: the arguments are the application's.
+    unsafe { trigger(c"PMPI_Init_thread", argument_count, arguments, required, provided) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn MPI_Init(argument_count: usize, arguments: usize) -> c_int {
+    type Initializer = unsafe extern "C" fn(usize, usize) -> c_int;
+    let function = find_profiling_function(c"MPI_Init").unwrap_or(PMPI_Init as *const () as usize);
+    // SAFETY: both functions have this type, and the arguments are the application's.
+    unsafe { std::mem::transmute::<usize, Initializer>(function)(argument_count, arguments) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn MPI_Init_thread(
+    argument_count: usize,
+    arguments: usize,
+    required: c_int,
+    provided: *mut c_int,
+) -> c_int {
+    type Initializer = unsafe extern "C" fn(usize, usize, c_int, *mut c_int) -> c_int;
+    let function = find_profiling_function(c"MPI_Init_thread")
+        .unwrap_or(PMPI_Init_thread as *const () as usize);
+    // SAFETY: both functions have this type, and the arguments are the application's.
+    unsafe {
+        std::mem::transmute::<usize, Initializer>(function)(
+            argument_count,
+            arguments,
+            required,
+            provided,
+        )
+    }
+}
+
+pub fn reinitialize(_: Call) -> Outcome {
+    Err(Error::new(abi::get_other_error()))
+}
+
+/// Waits for all ranks with messages that a cut can save, since some may compute for much longer.
+fn wait_for_all_ranks() {
+    let (rank, rank_count) = {
+        let state = lock_state();
+        (state.control.rank, state.control.rank_count)
+    };
+    list_children(rank, rank_count).for_each(|child| receive_internal(child, FINALIZATION_TAG));
+    if let Some(parent) = find_parent(rank) {
+        send_internal(&mut lock_state(), parent, FINALIZATION_TAG, Box::default());
+        receive_internal(parent, FINALIZATION_TAG);
+    }
+}
+
+pub fn finalize(_: Call) -> Outcome {
+    attribute::delete_attributes(Kind::Communicator, Predefined::SelfCommunicator.get_handle())?;
+    if !abi::is_open_mpi() {
+        attribute::delete_attributes(Kind::Communicator, Predefined::World.get_handle())?;
+    }
+    // A receiver may wait for a buffered or freed send, which the waits below keep in progress.
+    wait_for_all_ranks();
+    // From here on the rank never votes, so no cut is possible.
+    let mut state = lock_state();
+    for child in list_children(state.control.rank, state.control.rank_count) {
+        send_internal(&mut state, child, FINALIZATION_TAG, Box::default());
+    }
+    state.control.disconnect();
+    request::test_active_requests(&mut state);
+    require_real!(Comm_free, &mut state.communicators[INTERNAL].real);
+    call_real!(Finalize)?;
+    IS_FINALIZED.store(true, Relaxed);
+    drop(state);
+    finish_mpi();
+    Ok(())
+}
+
+pub fn is_initialized(call: Call) -> Outcome {
+    call.arguments[0].write_flag(true);
+    Ok(())
+}
+
+pub fn is_finalized(call: Call) -> Outcome {
+    call.arguments[0].write_flag(IS_FINALIZED.load(Relaxed));
+    Ok(())
+}
+
+pub fn get_thread_level(call: Call) -> Outcome {
+    call.arguments[0].write(get_initialization().thread_level);
+    Ok(())
+}
+
+pub fn is_main_thread(call: Call) -> Outcome {
+    call.arguments[0].write_flag(get_initialization().main_thread == get_thread_pointer());
+    Ok(())
+}
+
+pub fn get_processor_name(call: Call) -> Outcome {
+    let [text, length] = call.get_arguments();
+    let name = CStr::from_bytes_until_nul(&get_initialization().processor_name).unwrap_or_default();
+    name.to_bytes_with_nul()
+        .iter()
+        .enumerate()
+        .for_each(|(index, &byte)| text.write_element(index, byte));
+    length.write(name.count_bytes() as i32);
+    Ok(())
+}
+
+/// The memory must be part of the image, so it comes from the application's allocator.
+pub fn allocate_memory(call: Call) -> Outcome {
+    let [size, info, result] = call.get_arguments();
+    let state = lock_state();
+    let hints = crate::info::Hints::read(state.get_real(Kind::Info, info.get_word()));
+    drop(state);
+    let hint = hints.0.iter().find(|(key, _)| **key == *c"mpi_minimum_memory_alignment");
+    let alignment = hint
+        .and_then(|(_, value)| value.to_str().ok()?.parse().ok())
+        .unwrap_or(0)
+        .max(MIN_ALIGNMENT);
+    let mut address = std::ptr::null_mut();
+    // SAFETY: the call only writes `address`.
+    match unsafe { libc::posix_memalign(&mut address, alignment, size.get_word()) } {
+        0 => result.write(address),
+        _ => return Err(Error::new(abi::get_memory_error())),
+    }
+    Ok(())
+}
+
+pub fn free_memory(call: Call) -> Outcome {
+    // SAFETY: the address is from `allocate_memory`.
+    unsafe { libc::free(call.arguments[0].get_word() as *mut _) };
+    Ok(())
+}
+
+pub fn has_wrappers() -> bool {
+    INITIALIZATION.get().is_some()
+}

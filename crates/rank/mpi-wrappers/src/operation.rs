@@ -1,0 +1,88 @@
+//! User-defined reduction operations.
+
+use std::sync::OnceLock;
+
+use respare_image::{call_upper, fail_unsupported};
+
+use crate::abi::{Handle, Kind, Language};
+use crate::call::{Call, require_recreated};
+use crate::function::{Function, Outcome};
+use crate::library::{THUNK_COUNT, define_thunks};
+use crate::state::{State, lock_state};
+use crate::{call_real, conversion, datatype};
+
+/// MPI passes no context to a callback, so each distinct function gets its own thunk.
+static CALLBACKS: [OnceLock<(usize, Language)>; THUNK_COUNT] = [const { OnceLock::new() }; _];
+
+pub struct UserOperation {
+    constructor: Function,
+    thunk_index: usize,
+    is_commutative: bool,
+}
+
+define_thunks!(get_callback_thunk, run_callback);
+
+/// The lower half calls this through a thunk.
+extern "C" fn run_callback(
+    input: usize,
+    output: usize,
+    length: usize,
+    datatype: usize,
+    index: usize,
+) {
+    type Callback = unsafe extern "C" fn(usize, usize, usize, *mut Handle);
+    // SAFETY: MPI calls operations only inside `call_lower`, with a pointer to a datatype. The
+    // application has registered the function with this signature.
+    unsafe {
+        call_upper(|| {
+            let &(function, language) = CALLBACKS[index].get().expect("the thunk is assigned");
+            let mut handle = datatype::find_handle(Kind::Datatype.read(datatype, 0));
+            if language != Language::C {
+                handle = conversion::convert_to_fortran(Kind::Datatype, handle) as Handle;
+            }
+            std::mem::transmute::<usize, Callback>(function)(input, output, length, &mut handle);
+        });
+    }
+}
+
+impl UserOperation {
+    fn create_real(&self) -> Outcome<usize> {
+        let (thunk, mut real) = (get_callback_thunk(self.thunk_index), 0_usize);
+        call_real!(self.constructor, thunk, self.is_commutative, &mut real).map(|()| real)
+    }
+}
+
+/// `constructor` is `Op_create` or `Op_create_c`. A Fortran callback gets a Fortran handle.
+pub fn create_operation(
+    constructor: Function,
+    function: usize,
+    is_commutative: bool,
+    language: Language,
+) -> Outcome<Handle> {
+    let (mut state, callback) = (lock_state(), (function, language));
+    let thunk_index = CALLBACKS.iter().position(|slot| *slot.get_or_init(|| callback) == callback);
+    let thunk_index = thunk_index.unwrap_or_else(|| {
+        fail_unsupported(&format!(
+            "creates MPI operations from more than {THUNK_COUNT} distinct functions"
+        ))
+    });
+    let operation = UserOperation { constructor, thunk_index, is_commutative };
+    Ok(state.operations.insert(operation.create_real()?, operation))
+}
+
+pub fn create(call: Call) -> Outcome {
+    let [function, is_commutative, result] = call.get_arguments();
+    create_operation(
+        call.function,
+        function.get_word(),
+        is_commutative.get_integer() != 0,
+        Language::C,
+    )
+    .map(|handle| result.write_handle(Kind::Operation, 0, handle))
+}
+
+pub(crate) fn recreate_all(state: &mut State) {
+    for (_, operation) in state.operations.iter_mut() {
+        operation.real = require_recreated(operation.constructor, operation.create_real());
+    }
+}

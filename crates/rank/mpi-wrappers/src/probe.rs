@@ -1,0 +1,281 @@
+//! Messages that a drain has moved to upper memory, and the probes that must see them first.
+
+use crate::abi::{self, ANY_TAG, Handle, Kind, RealHandle, Status};
+use crate::call::{Call, Parameter};
+use crate::completion::{poll, wait_for_request};
+use crate::cut::{COPY_TAG, enter_communication};
+use crate::function::{Error, Function, Outcome};
+use crate::point_to_point::{self, Transfer, select_variant};
+use crate::predefined::Predefined;
+use crate::request::{Operation, Phase, Request};
+use crate::state::State;
+use crate::{call_real, communicator, require_real};
+
+const CHUNK_SIZE: usize = 1 << 30;
+
+/// Describes any number of packed bytes with a 32-bit count.
+pub struct PackedLayout {
+    pub count: i32,
+    pub datatype: RealHandle,
+    is_derived: bool,
+}
+
+impl PackedLayout {
+    pub fn new(size: usize) -> Self {
+        let packed = Predefined::Packed.get_real();
+        if let Ok(count) = i32::try_from(size) {
+            return Self { count, datatype: packed, is_derived: false };
+        }
+        let (mut chunk, mut datatype) = (0_usize, 0_usize);
+        require_real!(Type_contiguous, CHUNK_SIZE, packed, &mut chunk);
+        let mut counts = [size / CHUNK_SIZE, size % CHUNK_SIZE].map(|count| count as i32);
+        let mut offsets = [0, size - size % CHUNK_SIZE];
+        let datatypes = Kind::Datatype.pack([chunk, packed].into_iter());
+        require_real!(
+            Type_create_struct,
+            2,
+            &mut counts,
+            &mut offsets,
+            datatypes.as_ptr(),
+            &mut datatype
+        );
+        require_real!(Type_commit, &mut datatype);
+        require_real!(Type_free, &mut chunk);
+        Self { count: 1, datatype, is_derived: true }
+    }
+}
+
+impl Drop for PackedLayout {
+    fn drop(&mut self) {
+        if self.is_derived {
+            require_real!(Type_free, &mut self.datatype);
+        }
+    }
+}
+
+/// Copies between two descriptions of data by a message to this rank, which has the exact semantics
+/// of a receive for short and for truncated messages.
+fn copy_data(
+    state: &State,
+    source: (usize, i64, RealHandle),
+    target: (usize, i64, RealHandle),
+) -> Outcome {
+    let function =
+        select_variant(source.1.max(target.1), [Function::Sendrecv, Function::Sendrecv_c]);
+    let (rank, communicator) = (state.control.rank, state.control.communicator);
+    let outcome = call_real!(
+        function,
+        source.0,
+        source.1,
+        source.2,
+        rank,
+        COPY_TAG,
+        target.0,
+        target.1,
+        target.2,
+        rank,
+        COPY_TAG,
+        communicator,
+        abi::get_status_ignore()
+    );
+    outcome.map_err(|error| Error::new(error.code))
+}
+
+pub fn pack(state: &State, transfer: &Transfer) -> Outcome<Box<[u8]>> {
+    let (datatype, mut element_size) = (state.get_real(Kind::Datatype, transfer.datatype), 0_i64);
+    call_real!(Type_size_x, datatype, &mut element_size)?;
+    let size = element_size.checked_mul(transfer.count).and_then(|size| usize::try_from(size).ok());
+    let mut data = vec![0_u8; size.ok_or(Error::new(abi::get_count_error()))?].into_boxed_slice();
+    let layout = PackedLayout::new(data.len());
+    let target = (data.as_mut_ptr() as usize, layout.count.into(), layout.datatype);
+    copy_data(state, (transfer.buffer, transfer.count, datatype), target).map(|()| data)
+}
+
+pub struct BufferedMessage {
+    pub source: i32,
+    pub tag: i32,
+    pub data: Box<[u8]>,
+    /// For a synchronous send, the world rank and the tag that await the match.
+    pub acknowledgement: Option<(i32, i32)>,
+}
+
+impl BufferedMessage {
+    /// Receives a message that a probe of the lower half has matched.
+    pub fn receive(mut message: RealHandle, status: Status) -> Self {
+        let mut data = vec![0_u8; status.get_byte_count()].into_boxed_slice();
+        let (layout, ignored) = (PackedLayout::new(data.len()), abi::get_status_ignore());
+        require_real!(
+            Mrecv,
+            data.as_mut_ptr(),
+            layout.count,
+            layout.datatype,
+            &mut message,
+            ignored
+        );
+        Self { source: status.get_source(), tag: status.get_tag(), data, acknowledgement: None }
+    }
+
+    fn get_status(&self) -> Status {
+        Status::new(self.source, self.tag, self.data.len())
+    }
+
+    pub fn unpack(
+        self,
+        state: &State,
+        buffer: usize,
+        count: i64,
+        datatype: Handle,
+    ) -> (Status, Outcome) {
+        let layout = PackedLayout::new(self.data.len());
+        let source = (self.data.as_ptr() as usize, layout.count.into(), layout.datatype);
+        (
+            self.get_status(),
+            copy_data(state, source, (buffer, count, state.get_real(Kind::Datatype, datatype))),
+        )
+    }
+}
+
+fn find_buffered(state: &State, communicator: Handle, source: i32, tag: i32) -> Option<usize> {
+    state.communicators[communicator].buffered_messages.iter().position(|message| {
+        [message.source, abi::get_any_source()].contains(&source)
+            && [message.tag, ANY_TAG].contains(&tag)
+    })
+}
+
+/// Matches the oldest buffered message. Each one is older than all that the lower half has.
+pub fn take_buffered(
+    state: &mut State,
+    communicator: Handle,
+    source: i32,
+    tag: i32,
+) -> Option<BufferedMessage> {
+    let index = find_buffered(state, communicator, source, tag)?;
+    let message = state.communicators[communicator].buffered_messages.remove(index)?;
+    if let Some((world_rank, tag)) = message.acknowledgement {
+        point_to_point::send_internal(state, world_rank, tag, Box::default());
+    }
+    Some(message)
+}
+
+/// What an `MPI_Message` stands for.
+pub enum MatchedMessage {
+    /// Holds a reference to the communicator.
+    Real {
+        communicator: Handle,
+        status: Status,
+    },
+    Buffered(BufferedMessage),
+}
+
+/// Moves the messages that the application has matched, and not yet received, to upper memory.
+pub fn buffer_matched_messages(state: &mut State) {
+    for handle in state.messages.list_handles(|_| true) {
+        let message = &mut state.messages[handle];
+        if let MatchedMessage::Real { communicator, status } = message.value {
+            message.value =
+                MatchedMessage::Buffered(BufferedMessage::receive(message.real, status));
+            state.communicators[communicator].message_balance -= 1;
+            state.release(Kind::Communicator, communicator);
+        }
+    }
+}
+
+/// Returns the status and, if `is_matching`, the message.
+#[inline(always)]
+fn try_probe(
+    state: &mut State,
+    call: Call,
+    is_matching: bool,
+) -> Outcome<Option<(Status, Handle)>> {
+    let [source, tag, communicator] = call.get_arguments();
+    let (source, tag) = (source.get_integer(), tag.get_integer());
+    let communicator = communicator::resolve(state, communicator.get_word())?;
+    if source == abi::get_null_process() {
+        return Ok(Some((
+            Status::new(source, ANY_TAG, 0),
+            Predefined::NoProcessMessage.get_handle(),
+        )));
+    }
+    if let Some(index) = find_buffered(state, communicator, source, tag) {
+        let status = state.communicators[communicator].buffered_messages[index].get_status();
+        let message =
+            is_matching.then(|| take_buffered(state, communicator, source, tag)).flatten();
+        let handle = message
+            .map_or(0, |message| state.messages.insert(0, MatchedMessage::Buffered(message)));
+        return Ok(Some((status, handle)));
+    }
+    let (mut flag, mut message, mut status) = (0_i32, 0_usize, Status::default());
+    let real = state.communicators[communicator].real;
+    match is_matching {
+        true => call_real!(Improbe, source, tag, real, &mut flag, &mut message, &mut status)?,
+        false => call_real!(Iprobe, source, tag, real, &mut flag, &mut status)?,
+    }
+    if flag != 0 && is_matching {
+        state.retain(Kind::Communicator, communicator);
+        message = state.messages.insert(message, MatchedMessage::Real { communicator, status });
+    }
+    Ok((flag != 0).then_some((status, message)))
+}
+
+#[inline(always)]
+pub fn probe(call: Call) -> Outcome {
+    let is_blocking = matches!(call.function, Function::Probe | Function::Mprobe);
+    let message_result = call.find_argument(Parameter::NewHandle(Kind::Message));
+    let result =
+        poll(is_blocking, |state| try_probe(state, call, message_result.is_some()).transpose());
+    let result = result.transpose()?;
+    if !is_blocking {
+        call.arguments[3].write_flag(result.is_some());
+    }
+    if let Some(message_result) = message_result {
+        message_result.write_handle(
+            Kind::Message,
+            0,
+            result.map_or(Kind::Message.get_null(), |(_, message)| message),
+        );
+    }
+    let [status_result] = call.get_last_arguments();
+    result.inspect(|(status, _)| status_result.write_status(0, *status, None));
+    Ok(())
+}
+
+pub fn receive_matched(call: Call) -> Outcome {
+    let [buffer, count, datatype, message, result] = call.get_arguments();
+    let (mut state, handle) = (enter_communication(), message.read_handle(Kind::Message, 0));
+    let complete =
+        |(status, outcome)| Request::new(Operation::None, Phase::Complete(status, outcome));
+    let mut real: RealHandle = 0;
+    let request = match state.messages.remove(handle).map(|entry| (entry.real, entry.value)) {
+        Some((_, MatchedMessage::Buffered(message))) => complete(message.unpack(
+            &state,
+            buffer.get_word(),
+            count.get_count(),
+            datatype.get_word(),
+        )),
+        Some((mut message, MatchedMessage::Real { communicator, status })) => {
+            let function =
+                select_variant(count.get_count(), [Function::Imrecv, Function::Imrecv_c]);
+            let datatype = state.get_real(Kind::Datatype, datatype.get_word());
+            call_real!(function, buffer, count, datatype, &mut message, &mut real).inspect_err(
+                |_| {
+                    state.messages.insert(message, MatchedMessage::Real { communicator, status });
+                },
+            )?;
+            Request::new(Operation::MatchedReceive { communicator }, Phase::Active)
+        }
+        None if handle == Predefined::NoProcessMessage.get_handle() => {
+            complete((Status::new(abi::get_null_process(), ANY_TAG, 0), Ok(())))
+        }
+        None => return Err(Error::new(abi::get_argument_error())),
+    };
+    message.write_handle(Kind::Message, 0, Kind::Message.get_null());
+    let request = state.requests.table.insert(real, request);
+    drop(state);
+    if matches!(call.function, Function::Imrecv | Function::Imrecv_c) {
+        result.write_handle(Kind::Request, 0, request);
+        return Ok(());
+    }
+    let (status, outcome) = wait_for_request(request);
+    result.write_status(0, status, None);
+    outcome
+}

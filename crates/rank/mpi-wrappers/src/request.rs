@@ -1,0 +1,262 @@
+//! Requests, and the bookkeeping when the lower half completes one.
+
+use std::mem::MaybeUninit;
+
+use crate::abi::{self, Handle, Kind, RealHandle, Status};
+use crate::call::RecordedCall;
+use crate::communicator::{self, Duplication};
+use crate::function::{Error, Outcome};
+use crate::generalized::Callbacks;
+use crate::handle_table::Table;
+use crate::point_to_point::{self, Mode, Transfer};
+use crate::state::State;
+use crate::{call_real, require_real};
+
+/// The most requests that one call of the lower half tests.
+pub(crate) const BATCH_SIZE: usize = 32;
+const MIN_REAPED_REQUEST_COUNT: usize = 32;
+
+/// What an incomplete request does. It holds a reference to each object that it names.
+pub(crate) enum Operation {
+    None,
+    Send(Send),
+    Receive {
+        transfer: Transfer,
+        /// Orders the receives of a rank.
+        ordinal: u64,
+    },
+    MatchedReceive {
+        communicator: Handle,
+    },
+    Collective {
+        objects: Vec<(Kind, Handle)>,
+        _arrays: Vec<Vec<usize>>,
+        duplication: Option<Box<Duplication>>,
+    },
+    /// Completes without the help of any other program, and is waited for before a cut.
+    External,
+}
+
+pub(crate) struct Send {
+    pub communicator: Handle,
+    pub peer: i32,
+    pub tag: i32,
+    /// For a synchronous send, its number among the sends with the same envelope. Otherwise 0.
+    pub ordinal: u64,
+    /// A drain may have matched the message, so the receiver confirms the real match.
+    pub needs_acknowledgement: bool,
+    pub is_buffered: bool,
+    pub _copy: Box<[u8]>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Phase {
+    /// A persistent request that is not started.
+    Inactive,
+    /// The lower half has the request.
+    Active,
+    /// A receive that is withdrawn for a cut, or a generalized request that is not complete.
+    Suspended,
+    Complete(Status, Outcome),
+}
+
+/// What a request keeps beyond one operation.
+pub(crate) enum Definition {
+    Transfer(Mode, Transfer),
+    Collective {
+        call: RecordedCall,
+        sequence: Handle,
+        /// The id of the communicator, and its count at the creation.
+        creation_order: (u64, u64),
+        arrays: Vec<Vec<usize>>,
+    },
+    Generalized(Callbacks),
+}
+
+pub struct Request {
+    pub(crate) operation: Operation,
+    pub(crate) phase: Phase,
+    pub(crate) definition: Option<Box<Definition>>,
+    /// The application has no handle, so the request is removed when it completes.
+    pub(crate) is_detached: bool,
+    pub(crate) is_cancel_requested: bool,
+}
+
+#[derive(Default)]
+pub struct Requests {
+    pub(crate) table: Table<Request>,
+    detached_count: usize,
+    detached_limit: usize,
+}
+
+impl Request {
+    #[inline(always)]
+    pub(crate) fn new(operation: Operation, phase: Phase) -> Self {
+        Self { operation, phase, definition: None, is_detached: false, is_cancel_requested: false }
+    }
+
+    pub(crate) fn define(definition: Definition, phase: Phase) -> Self {
+        Self { definition: Some(Box::new(definition)), ..Self::new(Operation::None, phase) }
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_active(&self) -> bool {
+        matches!(self.phase, Phase::Active)
+    }
+}
+
+/// Returns a request that is already complete.
+pub fn insert_complete(state: &mut State, status: Status) -> Handle {
+    state.requests.table.insert(0, Request::new(Operation::None, Phase::Complete(status, Ok(()))))
+}
+
+/// Wraps a request of the lower half that completes while the other ranks only make MPI progress.
+pub fn insert_external(state: &mut State, real: RealHandle) -> Handle {
+    state.requests.table.insert(real, Request::new(Operation::External, Phase::Active))
+}
+
+/// Gives up the application's handle.
+pub(crate) fn detach(state: &mut State, handle: Handle) {
+    let requests = &mut state.requests;
+    if matches!(requests.table[handle].phase, Phase::Inactive | Phase::Complete(..)) {
+        return remove(state, handle);
+    }
+    requests.table[handle].is_detached = true;
+    requests.detached_count += 1;
+    if requests.detached_count > requests.detached_limit {
+        test_matching(state, |request| request.is_detached);
+        let live_count = state.requests.table.iter().count();
+        state.requests.detached_limit =
+            state.requests.detached_count + MIN_REAPED_REQUEST_COUNT.max(live_count);
+    }
+}
+
+/// Removes a request that is not active.
+#[inline(always)]
+pub(crate) fn remove(state: &mut State, handle: Handle) {
+    let Some(mut request) = state.requests.table.remove(handle) else { return };
+    state.requests.detached_count -= usize::from(request.is_detached);
+    match request.definition.take().map(|definition| *definition) {
+        None | Some(Definition::Generalized(_)) => {}
+        Some(Definition::Transfer(_, transfer)) => transfer.release(state),
+        Some(Definition::Collective { call, sequence, .. }) => {
+            require_real!(Request_free, &mut request.real);
+            state.negotiator.sequences.remove(sequence);
+            call.release(state);
+        }
+    }
+}
+
+/// Records that the lower half has completed a request.
+#[inline(always)]
+pub(crate) fn record_completion(
+    state: &mut State,
+    handle: Handle,
+    status: Status,
+    outcome: Outcome,
+) {
+    let request = &mut state.requests.table[handle];
+    let operation = std::mem::replace(&mut request.operation, Operation::None);
+    let is_cancelled = std::mem::take(&mut request.is_cancel_requested) && status.is_cancelled();
+    let attribute = |communicator| {
+        outcome.map_err(|error| error.attribute_to(Kind::Communicator, communicator))
+    };
+    let outcome = match operation {
+        Operation::Send(send) => {
+            point_to_point::finish_send(state, &send, is_cancelled);
+            if send.needs_acknowledgement && !is_cancelled {
+                return point_to_point::await_acknowledgement(state, handle, &send);
+            }
+            state.release(Kind::Communicator, send.communicator);
+            attribute(send.communicator)
+        }
+        Operation::Receive { transfer, .. } => {
+            state.communicators[transfer.communicator].message_balance -= i64::from(!is_cancelled);
+            transfer.release(state);
+            attribute(transfer.communicator)
+        }
+        Operation::MatchedReceive { communicator } => {
+            state.communicators[communicator].message_balance -= 1;
+            state.release(Kind::Communicator, communicator);
+            attribute(communicator)
+        }
+        Operation::Collective { objects, duplication, .. } => {
+            state.control.active_collective_count -= 1;
+            duplication.inspect(|duplication| communicator::finish_duplication(state, duplication));
+            objects.iter().for_each(|&(kind, handle)| state.release(kind, handle));
+            let communicator = objects.iter().find(|(kind, _)| *kind == Kind::Communicator);
+            communicator.map_or(outcome, |&(_, communicator)| attribute(communicator))
+        }
+        Operation::External | Operation::None => outcome,
+    };
+    set_complete(state, handle, status, outcome);
+}
+
+#[inline(always)]
+pub(crate) fn set_complete(state: &mut State, handle: Handle, status: Status, outcome: Outcome) {
+    let request = &mut state.requests.table[handle];
+    request.phase = Phase::Complete(status, outcome);
+    if request.is_detached {
+        remove(state, handle);
+    }
+}
+
+/// Tests one active request.
+#[inline(always)]
+pub(crate) fn test_request(state: &mut State, handle: Handle) {
+    let (mut real, mut flag, mut status) =
+        (state.requests.table[handle].real, 0_i32, Status::default());
+    let outcome = call_real!(Test, &mut real, &mut flag, &mut status);
+    if flag != 0 || outcome.is_err() {
+        record_completion(state, handle, status, outcome);
+    }
+}
+
+/// Tests at most `BATCH_SIZE` distinct active requests.
+pub(crate) fn test_batch(state: &mut State, handles: &[Handle]) {
+    match *handles {
+        [] => return,
+        [handle] => return test_request(state, handle),
+        _ => assert!(handles.len() <= BATCH_SIZE),
+    }
+    let mut reals = MaybeUninit::<[RealHandle; BATCH_SIZE]>::uninit();
+    let mut statuses = MaybeUninit::<[Status; BATCH_SIZE]>::uninit();
+    let (mut indices, mut count) = ([0_i32; BATCH_SIZE], 0_i32);
+    let (reals, statuses) = (reals.as_mut_ptr() as usize, statuses.as_mut_ptr() as usize);
+    for (index, &handle) in handles.iter().enumerate() {
+        // SAFETY: the array has `BATCH_SIZE` words.
+        unsafe { Kind::Request.write(reals, index, state.requests.table[handle].real) };
+    }
+    let outcome = call_real!(Testsome, handles.len(), reals, &mut count, &mut indices, statuses);
+    for (position, &index) in indices.iter().enumerate().take(count.max(0) as usize) {
+        // SAFETY: the call has written `count` statuses.
+        let status = unsafe { Status::read(statuses, position) };
+        let outcome = outcome.or_else(|_| Error::check(status.get_error()));
+        record_completion(state, handles[index as usize], status, outcome);
+    }
+}
+
+pub(crate) fn test_matching(state: &mut State, is_included: impl Fn(&Request) -> bool) {
+    let handles =
+        state.requests.table.list_handles(|request| request.is_active() && is_included(request));
+    handles.chunks(BATCH_SIZE).for_each(|batch| test_batch(state, batch));
+}
+
+pub(crate) fn test_active_requests(state: &mut State) {
+    test_matching(state, |_| true);
+}
+
+pub(crate) fn count_active_requests(state: &State) -> usize {
+    state.requests.table.iter().filter(|(_, request)| request.is_active()).count()
+}
+
+pub(crate) fn count_active_collectives(state: &State) -> usize {
+    let requests = state.requests.table.iter();
+    requests
+        .filter(|(_, request)| matches!(request.operation, Operation::Collective { .. }))
+        .count()
+}
+
+pub(crate) fn create_invalid_request_error() -> Error {
+    Error::new(abi::get_request_error())
+}

@@ -1,0 +1,279 @@
+//! Everything that the wrappers know about a rank, and the lock that protects it.
+
+use std::cell::UnsafeCell;
+use std::collections::BTreeMap;
+use std::mem::MaybeUninit;
+use std::ops::{Deref, DerefMut};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use respare_image::CriticalSection;
+
+use crate::abi::{Handle, Kind, RealHandle};
+use crate::attribute::Keyval;
+use crate::communicator::{self, Communicator};
+use crate::cut::Control;
+use crate::datatype::{self, Datatypes};
+use crate::error_handler::{CodeChange, ErrorHandler};
+use crate::group::Group;
+use crate::handle_table::{Table, is_virtual};
+use crate::info::Hints;
+use crate::negotiation::Negotiator;
+use crate::operation::UserOperation;
+use crate::point_to_point::Traffic;
+use crate::predefined::{self, Predefined};
+use crate::probe::MatchedMessage;
+use crate::properties::{self, Properties};
+use crate::request::Requests;
+use crate::require_real;
+
+/// Busy waiting yields the processor after this many attempts.
+const SPIN_COUNT: u32 = 256;
+
+#[derive(Default)]
+pub struct State {
+    pub communicators: Table<Communicator>,
+    pub datatypes: Datatypes,
+    pub error_handlers: Table<ErrorHandler>,
+    pub files: Table<()>,
+    pub groups: Table<Group>,
+    pub infos: Table<Hints>,
+    pub keyvals: Table<Keyval>,
+    pub(crate) messages: Table<MatchedMessage>,
+    pub operations: Table<UserOperation>,
+    pub requests: Requests,
+    pub windows: Table<()>,
+    pub properties: BTreeMap<(Kind, Handle), Properties>,
+    pub negotiator: Negotiator,
+    pub(crate) control: Control,
+    pub(crate) traffic: Traffic,
+    /// The virtual handle of each info object that is older than `MPI_Init`.
+    pub(crate) early_infos: BTreeMap<Handle, Handle>,
+    pub(crate) code_changes: Vec<CodeChange>,
+    /// The application holds pointers to these values.
+    pub(crate) predefined_attributes: BTreeMap<i32, Box<i32>>,
+    /// How many communicators each set of ranks has created without a common parent.
+    pub(crate) creation_counts: BTreeMap<u64, u64>,
+}
+
+impl State {
+    /// Returns the null handle for an invalid one: either MPI ignores the argument, or it reports
+    /// the error.
+    #[inline(always)]
+    pub fn get_real(&self, kind: Kind, handle: Handle) -> RealHandle {
+        let real = match kind {
+            Kind::Info => self.infos.find_real(self.resolve_info(handle)),
+            _ if !is_virtual(handle) => None,
+            Kind::Communicator => self.communicators.find_real(handle),
+            Kind::Datatype => self.datatypes.table.find_real(handle),
+            Kind::File => self.files.find_real(handle),
+            Kind::Group => self.groups.find_real(handle),
+            Kind::Operation => self.operations.find_real(handle),
+            Kind::Window => self.windows.find_real(handle),
+            Kind::ErrorHandler | Kind::Message | Kind::Request => None,
+        };
+        real.or_else(|| predefined::find_real(handle).filter(|_| !is_virtual(handle)))
+            .unwrap_or_else(|| kind.get_real_null())
+    }
+
+    fn resolve_info(&self, handle: Handle) -> Handle {
+        self.early_infos.get(&handle).copied().unwrap_or(handle)
+    }
+
+    /// Returns a handle for a new group or info object, or for a predefined object.
+    pub fn adopt(&mut self, kind: Kind, real: RealHandle) -> Handle {
+        match kind {
+            _ if real == kind.get_real_null() => kind.get_null(),
+            Kind::Group if real == Predefined::EmptyGroup.get_real() => {
+                Predefined::EmptyGroup.get_handle()
+            }
+            Kind::Group => self.groups.insert(real, Group::default()),
+            Kind::Info => self.infos.insert(real, Hints::default()),
+            _ => predefined::find_handle(real).unwrap_or(kind.get_null()),
+        }
+    }
+
+    /// Keeps an object alive, with its real handle, even if the application frees it.
+    #[inline(always)]
+    pub fn retain(&mut self, kind: Kind, handle: Handle) -> bool {
+        match kind {
+            Kind::Communicator => self.communicators.retain(handle),
+            Kind::Datatype => self.datatypes.table.retain(handle),
+            Kind::ErrorHandler => self.error_handlers.retain(handle),
+            Kind::Group => self.groups.retain(handle),
+            Kind::Info => self.infos.retain(handle),
+            Kind::Operation => self.operations.retain(handle),
+            Kind::File | Kind::Message | Kind::Request | Kind::Window => false,
+        }
+    }
+
+    /// Retains an argument that MPI may ignore, and that can therefore hold any value.
+    pub fn retain_or_null(&mut self, kind: Kind, handle: Handle) -> Handle {
+        if self.retain(kind, handle) || !is_virtual(handle) { handle } else { kind.get_null() }
+    }
+
+    /// Undoes [`Self::retain`], or drops the application's reference.
+    #[inline(always)]
+    pub fn release(&mut self, kind: Kind, handle: Handle) {
+        match kind {
+            Kind::Communicator => communicator::release(self, handle),
+            _ if is_virtual(handle) || kind == Kind::Info => self.release_virtual(kind, handle),
+            _ => {}
+        }
+    }
+
+    fn release_virtual(&mut self, kind: Kind, handle: Handle) {
+        match kind {
+            Kind::Datatype => datatype::release(self, handle),
+            Kind::ErrorHandler => drop(self.error_handlers.release(handle)),
+            Kind::Group if let Some(mut group) = self.groups.release(handle) => {
+                require_real!(Group_free, &mut group.real);
+            }
+            Kind::Info if let Some(mut info) = self.infos.release(self.resolve_info(handle)) => {
+                self.early_infos.remove(&handle);
+                require_real!(Info_free, &mut info.real);
+            }
+            Kind::Operation if let Some(mut operation) = self.operations.release(handle) => {
+                require_real!(Op_free, &mut operation.real);
+            }
+            _ => {}
+        }
+    }
+
+    /// Forgets the name and the error handler of an object that no longer exists.
+    pub fn remove_properties(&mut self, kind: Kind, handle: Handle) {
+        properties::remove(self, kind, handle);
+    }
+}
+
+struct SharedState(UnsafeCell<MaybeUninit<State>>);
+
+// SAFETY: only the thread in `OWNER` accesses the state.
+unsafe impl Sync for SharedState {}
+
+static STATE: SharedState = SharedState(UnsafeCell::new(MaybeUninit::uninit()));
+/// The thread pointer of the lock's owner, or 0. Unlike a thread id, it survives a restore.
+static OWNER: AtomicUsize = AtomicUsize::new(0);
+static WAITING_THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Holds the lock and a critical section, so real handles stay valid.
+///
+/// The lock is reentrant for user operations, which the lower half calls and which can query
+/// datatypes. No other application code runs while it is held.
+pub struct StateGuard {
+    is_nested: bool,
+    _section: CriticalSection,
+}
+
+/// Must precede every other use of the state.
+pub(crate) fn initialize_state() {
+    // SAFETY: no wrapper is installed yet.
+    unsafe { (*STATE.0.get()).write(State::default()) };
+}
+
+#[inline(always)]
+pub(crate) fn get_thread_pointer() -> usize {
+    let pointer;
+    // SAFETY: the first word of the thread control block points to the block.
+    unsafe {
+        std::arch::asm!("mov {}, fs:0", out(reg) pointer, options(nostack, readonly, preserves_flags));
+    }
+    pointer
+}
+
+#[inline(always)]
+fn try_lock_state() -> Option<StateGuard> {
+    let (section, thread) = (CriticalSection::enter(), get_thread_pointer());
+    match OWNER.compare_exchange(0, thread, Acquire, Relaxed) {
+        Err(owner) if owner != thread => None,
+        result => Some(StateGuard { is_nested: result.is_err(), _section: section }),
+    }
+}
+
+#[inline(always)]
+pub fn lock_state() -> StateGuard {
+    try_lock_state().unwrap_or_else(wait_for_lock)
+}
+
+/// Waits outside a critical section, since the owner can be taking a cut.
+#[cold]
+fn wait_for_lock() -> StateGuard {
+    WAITING_THREAD_COUNT.fetch_add(1, Relaxed);
+    let mut backoff = Backoff::default();
+    loop {
+        if OWNER.load(Relaxed) == 0
+            && let Some(guard) = try_lock_state()
+        {
+            WAITING_THREAD_COUNT.fetch_sub(1, Relaxed);
+            return guard;
+        }
+        backoff.spin();
+    }
+}
+
+impl StateGuard {
+    /// Lets other threads call MPI during a blocking call of the lower half. The caller must have
+    /// made a cut impossible, as `collective::begin_collective` does.
+    #[inline(always)]
+    pub fn run_unlocked<R>(&mut self, call: impl FnOnce() -> R) -> R {
+        if self.is_nested {
+            return call();
+        }
+        OWNER.store(0, Release);
+        let result = call();
+        let guard = lock_state();
+        // `self` takes over the lock, and has its own critical section.
+        let mut guard = guard;
+        guard.is_nested = true;
+        result
+    }
+}
+
+impl Drop for StateGuard {
+    #[inline(always)]
+    fn drop(&mut self) {
+        if !self.is_nested {
+            OWNER.store(0, Release);
+        }
+    }
+}
+
+impl Deref for StateGuard {
+    type Target = State;
+    #[inline(always)]
+    fn deref(&self) -> &State {
+        // SAFETY: the state is initialized, and this thread holds the lock.
+        unsafe { (*STATE.0.get()).assume_init_ref() }
+    }
+}
+
+impl DerefMut for StateGuard {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut State {
+        // SAFETY: the state is initialized, and this thread holds the lock.
+        unsafe { (*STATE.0.get()).assume_init_mut() }
+    }
+}
+
+/// Paces a busy wait.
+#[derive(Default)]
+pub struct Backoff {
+    attempt_count: u32,
+}
+
+impl Backoff {
+    pub fn spin(&mut self) {
+        self.attempt_count = self.attempt_count.wrapping_add(1);
+        if self.attempt_count >= SPIN_COUNT && self.attempt_count.is_multiple_of(16) {
+            std::thread::yield_now();
+        }
+    }
+
+    /// Spins between two acquisitions of the lock, and lets a waiting thread have it.
+    pub fn pass_lock(&mut self) {
+        if WAITING_THREAD_COUNT.load(Relaxed) != 0 {
+            std::thread::yield_now();
+        }
+        self.spin();
+    }
+}
