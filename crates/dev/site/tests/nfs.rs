@@ -15,7 +15,7 @@ const WORKLOAD: &str = "respare-file-workload";
 const RANK_COUNT: u8 = 3;
 /// The workers, one parity node and two spares.
 const HOST_COUNT: u8 = RANK_COUNT + 3;
-const JOB_OPTIONS: &str = "--parity 1 --spares 2 --checkpoint-interval 300ms --failure-timeout 60s";
+const JOB_OPTIONS: &str = "--parity 1 --spares 2 --checkpoint-interval 300ms --failure-timeout 15s";
 
 /// Runs `program` in the new directory `name` of the export. It kills two workers in turn, each
 /// after a newly saved epoch. Returns the output directory.

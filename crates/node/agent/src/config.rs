@@ -10,7 +10,7 @@ use std::time::Duration;
 use respare_net::Secret;
 use respare_process_manager::MpiSettings;
 use respare_protocol::{Fingerprint, JobConfig};
-use respare_staging::StdoutUpdate;
+use respare_publisher::StdoutUpdate;
 use respare_supervisor::RankConfigurator;
 use respare_types::event::EventRecord;
 use respare_types::{JobId, NodeId};

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use respare_staging::{has_staged_output, mark_job_finished};
+use respare_publisher::{has_staged_output, mark_job_finished};
 use respare_types::JobId;
 use respare_types::event::Outcome;
 

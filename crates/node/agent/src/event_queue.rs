@@ -79,7 +79,7 @@ impl Drop for EventQueue {
 mod tests {
     use std::sync::Mutex;
 
-    use respare_staging::StdoutUpdate;
+    use respare_publisher::StdoutUpdate;
     use respare_types::event::Event;
 
     use super::*;

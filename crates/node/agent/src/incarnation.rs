@@ -110,7 +110,7 @@ pub(crate) async fn run_incarnation(
     );
     forward_signals(inbox.clone())?;
 
-    let directory_check = respare_staging::check_output_directory(
+    let directory_check = respare_publisher::check_output_directory(
         &config.output_directory,
         config.allow_continuation,
     );
@@ -308,8 +308,11 @@ impl EventLoop<'_> {
             self.config.clone();
         let inbox = self.inbox.clone();
         spawn_blocking(move || {
-            let result =
-                respare_staging::claim_output_directory(&output_directory, job, allow_continuation);
+            let result = respare_publisher::claim_output_directory(
+                &output_directory,
+                job,
+                allow_continuation,
+            );
             let result =
                 result.inspect(|_| reporter.report_claim(job)).map_err(|error| error.to_string());
             inbox.deliver_input(Received::Input(Input::OutputClaimed(result)));

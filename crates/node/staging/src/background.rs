@@ -8,15 +8,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use respare_publisher::StdoutSink;
+use respare_publisher::directory::{
+    OutputDirectory, list_generations, remove_tree_if_present, sync_path,
+};
+use respare_publisher::error::{OutputError, Result};
+use respare_publisher::parallel::{SYNCS_PER_THREAD, process_slices};
+use respare_publisher::publisher::Publisher;
+use respare_publisher::record::{Change, OutputRecord, encode};
 use respare_types::{Epoch, Generation};
 
-use crate::directory::{OutputDirectory, list_generations, remove_tree_if_present, sync_path};
-use crate::error::{OutputError, Result};
-use crate::parallel::{SYNCS_PER_THREAD, process_slices};
-use crate::publisher::Publisher;
-use crate::record::{Change, OutputRecord, encode};
 use crate::server::Command;
-use crate::service::{CommandSender, OutputEvent, StdoutSink};
+use crate::service::{CommandSender, OutputEvent};
 
 pub struct PublishResult {
     publisher: Box<Publisher>,

@@ -9,17 +9,17 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use respare_output_client::open_files::{list_descriptors, list_open_files};
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage};
+use respare_publisher::error::{OutputError, Result};
+use respare_publisher::merger::{StdoutChunk, StdoutPosition};
+use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
+use respare_publisher::record::RankState;
+use respare_publisher::stdout_publisher::MAX_CHUNK_BYTES;
 use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 
-use crate::error::{OutputError, Result};
-use crate::merger::{StdoutChunk, StdoutPosition};
-use crate::name::OutputName;
-use crate::nfs;
-use crate::record::RankState;
 use crate::rounds::{Usage, Usages, add_usage};
-use crate::stdout_publisher::MAX_CHUNK_BYTES;
 use crate::unstaged::UnstagedFiles;
 use crate::workspace::{Access, Workspace};
 

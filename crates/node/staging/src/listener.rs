@@ -6,15 +6,14 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::time::Instant;
 
 use respare_output_client::protocol::{MAX_MESSAGE_BYTES, Reply, Request};
+use respare_publisher::error::{OutputError, Result};
+use respare_publisher::record::encode;
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{
     self, AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
     SocketAddrUnix, SocketFlags, SocketType,
 };
-
-use crate::error::{OutputError, Result};
-use crate::record::encode;
 
 const SOCKET_FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
 const BACKLOG: i32 = 4096;

@@ -8,10 +8,10 @@ use std::{env, fs};
 
 use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX};
 use respare_output_client::protocol::{PathCall, ProgramPath};
+use respare_publisher::directory::read_marker;
+use respare_publisher::error::{OutputError, Result, refuse};
+use respare_publisher::name::OutputName;
 
-use crate::directory::read_marker;
-use crate::error::{OutputError, Result, refuse};
-use crate::name::OutputName;
 use crate::workspace::{Entry, Layer, Workspace};
 
 const SYSTEM_DIRECTORIES: [&str; 4] = ["/dev", "/proc", "/sys", "/run"];

@@ -7,17 +7,17 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use respare_output_client::protocol::{PathCall, Reply};
-use rustix::fs::Access as Permission;
-
-use crate::attributes::copy_file;
-use crate::claim::read_claim_time;
-use crate::directory::{
+use respare_publisher::attributes::copy_file;
+use respare_publisher::claim::read_claim_time;
+use respare_publisher::directory::{
     generate_unique_name, list_directory, read_marker, remove_file_if_present,
     remove_tree_if_present, rename_path,
 };
-use crate::error::{IoContext, IoTolerance, OutputError, Result, refuse};
+use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
+use respare_publisher::name::OutputName;
+use rustix::fs::Access as Permission;
+
 use crate::location::{LocatedCall, Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
-use crate::name::OutputName;
 use crate::unstaged::refuse_static_program;
 use crate::workspace::{Access, Entry, Layer, Workspace, forget_cached_content};
 

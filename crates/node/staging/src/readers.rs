@@ -9,13 +9,13 @@ use std::path::{Path, PathBuf};
 
 use respare_output_client::open_files::list_descriptors;
 use respare_output_client::protocol::Reply;
+use respare_publisher::attributes::open_for_reading;
+use respare_publisher::change_time::ChangeTime;
+use respare_publisher::directory::{is_present, read_marker};
+use respare_publisher::error::{IoContext, OutputError, Result};
+use respare_publisher::name::OutputName;
 use respare_types::Rank;
 
-use crate::attributes::open_for_reading;
-use crate::change_time::ChangeTime;
-use crate::directory::{is_present, read_marker};
-use crate::error::{IoContext, OutputError, Result};
-use crate::name::OutputName;
 use crate::path_calls::reply_with_path;
 use crate::workspace::{Entry, Layer, Workspace, forget_cached_content};
 

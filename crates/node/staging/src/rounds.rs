@@ -9,10 +9,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use respare_publisher::name::OutputName;
 use respare_types::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::name::OutputName;
 use crate::workspace::Access;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -12,15 +12,15 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
+use respare_publisher::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
+use respare_publisher::directory::{generate_unique_name, read_marker, remove_file_if_present};
+use respare_publisher::error::{IoContext, Result};
+use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
+use respare_publisher::parallel::process_slices;
+use respare_publisher::record::{BLOCK_BYTES, Change, ChangeKind, Content, Extent, Storage};
 use respare_types::Epoch;
 
-use crate::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
-use crate::directory::{generate_unique_name, read_marker, remove_file_if_present};
-use crate::error::{IoContext, Result};
-use crate::name::OutputName;
-use crate::nfs;
-use crate::parallel::process_slices;
-use crate::record::{BLOCK_BYTES, Change, ChangeKind, Content, Extent, Storage};
 use crate::rounds::{Usage, Usages};
 use crate::workspace::{Access, Entry, Layer, Workspace};
 

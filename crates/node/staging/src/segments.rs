@@ -14,16 +14,16 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use respare_output_client::OutputMode;
-use respare_types::Rank;
-
-use crate::attributes::{Attributes, open_for_reading};
-use crate::directory::{
+use respare_publisher::attributes::{Attributes, open_for_reading};
+use respare_publisher::directory::{
     find_metadata, list_directory, read_marker, read_number_marker, remove_file_if_present,
     remove_tree_if_present, rename_path, report_damage,
 };
-use crate::error::{IoContext, OutputError, Result, refuse_with_message};
-use crate::name::OutputName;
-use crate::nfs;
+use respare_publisher::error::{IoContext, OutputError, Result, refuse_with_message};
+use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
+use respare_types::Rank;
+
 use crate::workspace::{Access, Layer, Workspace, forget_cached_content};
 
 const SEGMENTS_DIRECTORY: &str = "segments";

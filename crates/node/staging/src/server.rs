@@ -12,22 +12,23 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::mpsc::Receiver;
 
 use respare_output_client::protocol::{Operation, PathCall, Reply};
+use respare_publisher::StdoutSink;
+use respare_publisher::claim::save_unpublished_log;
+use respare_publisher::directory::OutputDirectory;
+use respare_publisher::error::{OutputError, Result, refuse};
+use respare_publisher::name::OutputName;
+use respare_publisher::stdout_publisher::get_chunks;
 use respare_types::event::Outcome;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::background::{Background, PublishResult};
-use crate::claim::save_unpublished_log;
 use crate::client::Client;
-use crate::directory::OutputDirectory;
-use crate::error::{OutputError, Result, refuse};
 use crate::listener::{Call, Listener};
 use crate::location::UnstagedDirectories;
-use crate::name::OutputName;
 use crate::path_calls::reply_with_path;
-use crate::service::{CommandSender, OutputEvent, StdoutSink};
-use crate::stdout_publisher::get_chunks;
+use crate::service::{CommandSender, OutputEvent};
 use crate::timeline::{Clients, Timeline};
 use crate::workspace::Workspace;
 

@@ -15,25 +15,21 @@ use respare_output_client::protocol::{
     UNPROTECTED_DIRECTORIES_VARIABLE,
 };
 use respare_preload::PreloadLibrary;
+use respare_publisher::StdoutSink;
+use respare_publisher::directory::{OutputDirectory, generate_unique_name};
 use respare_types::event::Outcome;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, JobId, Rank};
 use rustix::event::EventfdFlags;
 
 use crate::client::Client;
-use crate::directory::{OutputDirectory, generate_unique_name};
-use crate::merger::StdoutUpdate;
 use crate::server::{Command, Server};
 
 const PRELOAD_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
 
-/// Receives published stdout on a background thread. Once it returns, the update must reach its
-/// reader even if this node dies, as it does through a pipe.
-pub type StdoutSink = Arc<dyn Fn(StdoutUpdate) -> io::Result<()> + Send + Sync>;
-
 #[derive(Clone)]
 pub struct OutputConfig {
-    /// Claimed for `job_id` with [`crate::claim_output_directory`].
+    /// Claimed for `job_id` with [`respare_publisher::claim_output_directory`].
     pub output_directory: PathBuf,
     pub job_id: JobId,
     /// The current directory of the ranks. `None` leaves their relative paths unstaged.

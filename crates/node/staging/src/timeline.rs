@@ -4,20 +4,20 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
+use respare_publisher::directory::find_metadata;
+use respare_publisher::error::{OutputError, Result};
+use respare_publisher::merger::StdoutPosition;
+use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
+use respare_publisher::record::{Batch, Change, OutputRecord, RankState, encode};
+use respare_publisher::stdout_publisher::get_log_path;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Rank};
 
 use crate::client::{Client, ClientCut, get_position};
-use crate::directory::find_metadata;
-use crate::error::{OutputError, Result};
-use crate::merger::StdoutPosition;
-use crate::name::OutputName;
-use crate::nfs;
-use crate::record::{Batch, Change, OutputRecord, RankState, encode};
 use crate::rounds::{Action, Contribution, Round, Rounds, Usage, Usages};
 use crate::sealer::{Sealer, reset_names};
 use crate::service::OutputEvent;
-use crate::stdout_publisher::get_log_path;
 use crate::workspace::{Access, Workspace};
 
 pub type Clients = BTreeMap<Rank, Client>;

@@ -6,10 +6,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use respare_output_client::protocol::{PathCall, Reply};
+use respare_publisher::error::IoContext;
+use respare_publisher::error::{OutputError, Result, refuse};
 use rustix::fs::{Access as Permission, CWD, RenameFlags, access, renameat_with};
 
-use crate::error::IoContext;
-use crate::error::{OutputError, Result, refuse};
 use crate::location::{LocatedCall, Location, Policy};
 use crate::path_calls::{is_write_open, reply_with_path};
 

@@ -24,19 +24,21 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX};
-use respare_types::Generation;
-use serde::{Deserialize, Serialize};
-
-use crate::attributes::{Attributes, copy_file, open_for_reading};
-use crate::change_time::ChangeTime;
-use crate::directory::{
+use respare_publisher::attributes::{Attributes, copy_file, open_for_reading};
+use respare_publisher::change_time::ChangeTime;
+use respare_publisher::directory::{
     OWNER_PERMISSIONS, OutputDirectory, find_metadata, generate_unique_name, list_directory,
     read_attributes_marker, read_marker, read_number_marker, remove_file_if_present,
 };
-use crate::error::{IoContext, IoTolerance, OutputError, Result, refuse, refuse_with_message};
+use respare_publisher::error::{
+    IoContext, IoTolerance, OutputError, Result, refuse, refuse_with_message,
+};
+use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
+use respare_types::Generation;
+use serde::{Deserialize, Serialize};
+
 use crate::location::UnstagedDirectories;
-use crate::name::OutputName;
-use crate::nfs;
 use crate::segments::SegmentState;
 
 /// Only one node at a time makes a working copy of a larger file.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use respare_process_manager::MpiSettings;
-use respare_staging::StdoutSink;
+use respare_publisher::StdoutSink;
 use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{JobId, Layout, NodeId, Rank};
 

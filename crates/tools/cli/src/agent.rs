@@ -12,10 +12,10 @@ use anyhow::{Context, ensure};
 use respare_agent::admin::AdminRequest;
 use respare_agent::{AgentExit, Reporter, addresses};
 use respare_net::Secret;
+use respare_publisher::{OutputError, StdoutUpdate, get_staged_logs_path, has_job_succeeded};
 use respare_slurm::failure_options::find_missing_options;
 use respare_slurm::rendezvous::Rendezvous;
 use respare_slurm::{SlurmStep, launcher, lifetime};
-use respare_staging::{OutputError, StdoutUpdate, get_staged_logs_path, has_job_succeeded};
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::{JobId, NodeId, Rank};
 use rustix::thread::CpuSet;
@@ -328,7 +328,7 @@ impl AgentArguments {
         }
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         // An unfinished job may be the one that this agent is meant to join.
-        match respare_staging::check_output_directory(directory, self.job.allow_continuation) {
+        match respare_publisher::check_output_directory(directory, self.job.allow_continuation) {
             Ok(()) | Err(OutputError::UnfinishedJob { .. }) => {}
             Err(error) => return Err(error.into()),
         }

@@ -166,7 +166,7 @@ fn ignore_signal(number: i32) {
 fn report_unpublished_output(output_directory: &Path, outcome: &Outcome) {
     let directory = output_directory.join(".respare/unpublished");
     if let Outcome::Failed(reason) = outcome {
-        let messages = respare_staging::format_last_messages(&directory, reason);
+        let messages = respare_publisher::format_last_messages(&directory, reason);
         messages.lines().for_each(print_diagnostic);
     }
     if directory.exists() {

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::Context;
 use respare_agent::admin::{AdminRequest, send_request};
 use respare_net::Secret;
-use respare_staging::OutputError;
+use respare_publisher::OutputError;
 use respare_types::JobId;
 use respare_types::event::{Outcome, Role};
 
@@ -118,7 +118,7 @@ fn read_owner(output_directory: &Path, job: JobId) -> Option<(u32, u32)> {
 /// every publisher of that job, including nodes that joined from elsewhere.
 pub fn release_abandoned_output(output_directory: &Path, step: &SlurmStep) -> anyhow::Result<()> {
     let Err(OutputError::UnfinishedJob { job_id, .. }) =
-        respare_staging::check_output_directory(output_directory, true)
+        respare_publisher::check_output_directory(output_directory, true)
     else {
         return Ok(());
     };
@@ -131,7 +131,7 @@ pub fn release_abandoned_output(output_directory: &Path, step: &SlurmStep) -> an
     };
     if has_ended {
         let outcome = Outcome::Failed(format!("Slurm job {owner} ended before the program did"));
-        respare_staging::mark_job_finished(output_directory, job_id, &outcome)?;
+        respare_publisher::mark_job_finished(output_directory, job_id, &outcome)?;
     }
     Ok(())
 }

@@ -6,17 +6,17 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use proptest::prelude::*;
+use respare_publisher::directory::list_directory;
+use respare_publisher::error::{OutputError, Result};
+use respare_publisher::faults::{run_with_fault, run_with_handler};
+use respare_publisher::mark_job_finished;
+use respare_publisher::publisher::Publisher;
+use respare_publisher::publishing_lock::PublishingLock;
+use respare_publisher::record::{BLOCK_BYTES, ChangeKind};
 use respare_types::Epoch;
 use respare_types::event::Outcome;
 
-use super::faults::{run_with_fault, run_with_handler};
 use super::scenario::{Edit, Scenario, Script, generate_script};
-use crate::directory::list_directory;
-use crate::error::{OutputError, Result};
-use crate::mark_job_finished;
-use crate::publisher::Publisher;
-use crate::publishing_lock::PublishingLock;
-use crate::record::{BLOCK_BYTES, ChangeKind};
 
 fn crash() -> Result<()> {
     Err(OutputError::Other("crashed".into()))

@@ -11,18 +11,18 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use respare_output_client::OutputMode;
 use respare_output_client::protocol::{PathCall, ProgramPath, Reply};
+use respare_publisher::directory::{HIDDEN_DIRECTORY, OutputDirectory, list_directory};
+use respare_publisher::merger::{StdoutChunk, StdoutPosition};
+use respare_publisher::name::OutputName;
+use respare_publisher::publisher::Publisher;
+use respare_publisher::record::{BLOCK_BYTES, Batch, OutputRecord, RankState};
+use respare_publisher::{claim_output_directory, error};
 use respare_types::{Epoch, Generation, JobId, Rank};
 use tempfile::TempDir;
 
-use crate::directory::{HIDDEN_DIRECTORY, OutputDirectory, list_directory};
-use crate::merger::{StdoutChunk, StdoutPosition};
-use crate::name::OutputName;
-use crate::publisher::Publisher;
-use crate::record::{BLOCK_BYTES, Batch, OutputRecord, RankState};
 use crate::rounds::{Usage, Usages};
 use crate::sealer::Sealer;
 use crate::workspace::Workspace;
-use crate::{claim_output_directory, error};
 
 const NAMES: [&str; 4] = ["published", "other", "sub/first", "sub/deep/second"];
 const LOG_NAME: &str = "stdout/rank-0.log";

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use respare_staging::{
-    OutputConfig, OutputEvent, OutputService, StdoutSink, claim_output_directory,
-};
+use respare_publisher::{StdoutSink, claim_output_directory};
+use respare_staging::{OutputConfig, OutputEvent, OutputService};
 use respare_types::event::Outcome;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, Rank};

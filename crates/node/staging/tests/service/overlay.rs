@@ -5,7 +5,8 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 
-use respare_staging::{OutputEvent, mark_job_finished};
+use respare_publisher::mark_job_finished;
+use respare_staging::OutputEvent;
 use respare_types::JobId;
 use respare_types::event::Outcome;
 

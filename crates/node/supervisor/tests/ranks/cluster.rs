@@ -86,7 +86,8 @@ impl Cluster {
             .unwrap();
         let output_directory = TempDir::new().unwrap();
         let ram_directory = TempDir::new_in("/dev/shm").unwrap();
-        respare_staging::claim_output_directory(output_directory.path(), JobId(1), false).unwrap();
+        respare_publisher::claim_output_directory(output_directory.path(), JobId(1), false)
+            .unwrap();
         let stderr_lines = Arc::new(Mutex::new(Vec::new()));
         let lines = Arc::clone(&stderr_lines);
         let mut config = SupervisorConfig {

@@ -14,7 +14,7 @@ use respare_agent::signals::{list_termination_signals, watch_signals};
 use respare_job_control::Cluster;
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{Secret, bind_listener};
-use respare_staging::StdoutUpdate;
+use respare_publisher::StdoutUpdate;
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::{JobId, NodeId};
 use rustix::process::{self, Pid, Signal, WaitOptions};

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 
 use respare_agent::{AgentExit, Reporter};
 use respare_net::frame::{encode_frame, read_frame};
-use respare_staging::StdoutUpdate;
+use respare_publisher::StdoutUpdate;
 use respare_types::JobId;
 use respare_types::event::EventRecord;
 use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};

@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 
 use anyhow::Context;
-use respare_staging::{StdoutMerger, StdoutUpdate};
+use respare_publisher::{StdoutMerger, StdoutUpdate};
 use respare_types::event::{EventRecord, Outcome};
 
 use crate::events::EventWriter;
@@ -33,7 +33,10 @@ pub struct RunArguments {
 pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     let options = &arguments.job;
     let program = options.validate()?;
-    respare_staging::check_output_directory(&options.output_directory, options.allow_continuation)?;
+    respare_publisher::check_output_directory(
+        &options.output_directory,
+        options.allow_continuation,
+    )?;
     let mut events = EventWriter::open(options.events.as_deref())?;
     events.truncate_log()?;
 
@@ -51,7 +54,7 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
         Ending::Interrupted(signal) => Outcome::describe_interruption(*signal),
     };
     if let Some(job) = job {
-        respare_staging::mark_job_finished(&options.output_directory, job, &outcome)
+        respare_publisher::mark_job_finished(&options.output_directory, job, &outcome)
             .unwrap_or_else(|error| tracing::warn!("{error}"));
     }
     if let Err(error) = printer.join().expect("the printer does not panic")

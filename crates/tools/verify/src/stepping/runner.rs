@@ -80,7 +80,7 @@ impl<'a> Runner<'a> {
         ));
         let output_directory =
             self.config.output_directory.join(format!("{}-{kind}", self.run_count));
-        respare_staging::claim_output_directory(&output_directory, self.config.job, false)?;
+        respare_publisher::claim_output_directory(&output_directory, self.config.job, false)?;
         let config =
             SupervisorConfig { output_directory: output_directory.clone(), ..self.config.clone() };
         let job = Job::spawn(config, self.pool.clone())?;

@@ -2,7 +2,7 @@
 
 use std::{fs, thread};
 
-use respare_staging::{
+use respare_publisher::{
     OutputError, check_output_directory, claim_output_directory, mark_job_finished,
 };
 use respare_types::JobId;

@@ -1,7 +1,7 @@
 //! Merged stdout does not depend on epochs, repeats or the order in which nodes deliver it.
 
 use proptest::prelude::*;
-use respare_staging::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
+use respare_publisher::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
 use respare_types::{Rank, Step};
 
 const WORKER_COUNT: u32 = 3;

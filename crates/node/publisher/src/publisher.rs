@@ -29,7 +29,7 @@ use crate::name::OutputName;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Batch, Change, ChangeKind, Content, OutputRecord, Storage};
-use crate::service::StdoutSink;
+use crate::stdout_publisher::StdoutSink;
 use crate::stdout_publisher::{send_to_sink, write_logs};
 
 /// Two nodes can take the lock from each other while one has yet to learn that it is fenced. The
@@ -38,11 +38,11 @@ const MAX_ATTEMPT_COUNT: u32 = 16;
 /// A predecessor's last system call can move a file. One that stays missing is an error.
 const MAX_MISSING_COUNT: u32 = 8;
 
-#[cfg(test)]
-pub use crate::tests::faults::reach_fault_point;
+#[cfg(feature = "fault-injection")]
+pub use crate::faults::reach_fault_point;
 
 /// Marks a point at which tests crash or pause the publisher.
-#[cfg(not(test))]
+#[cfg(not(feature = "fault-injection"))]
 pub fn reach_fault_point() -> Result<()> {
     Ok(())
 }

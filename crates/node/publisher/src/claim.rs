@@ -154,11 +154,7 @@ pub fn get_staged_logs_path(path: &Path, job_id: JobId) -> PathBuf {
 
 /// Saves the unpublished stdout of a worker that stops. The job may continue without that worker,
 /// so the log stays in the staging directory until the job has failed.
-pub(crate) fn save_unpublished_log(
-    directory: &OutputDirectory,
-    name: &str,
-    bytes: &[u8],
-) -> Result<()> {
+pub fn save_unpublished_log(directory: &OutputDirectory, name: &str, bytes: &[u8]) -> Result<()> {
     let write_log = |parent: &Path| {
         nfs::refresh_entry(&directory.staging)?;
         fs::create_dir(parent).tolerate(ErrorKind::AlreadyExists)?;

@@ -14,7 +14,10 @@ use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
 use crate::nfs;
 use crate::publisher::reach_fault_point;
 use crate::record::{Batch, OutputRecord};
-use crate::service::StdoutSink;
+
+/// Receives published stdout on a background thread. Once it returns, the update must reach its
+/// reader even if this node dies, as it does through a pipe.
+pub type StdoutSink = Arc<dyn Fn(StdoutUpdate) -> io::Result<()> + Send + Sync>;
 
 pub const MAX_CHUNK_BYTES: usize = 256 << 10;
 /// An update is sent once it has this size; one more chunk keeps it below 1 MiB.

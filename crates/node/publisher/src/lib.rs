@@ -1,0 +1,36 @@
+//! Owns a job's output directory, and publishes the records of saved epochs into it exactly once.
+//! `respare-staging` makes those records.
+//!
+//! | Job | Modules |
+//! |---|---|
+//! | A job takes and releases the directory | `claim`, `file_system`, `last_message` |
+//! | Files are published | `record`, `publisher`, `publishing_lock` |
+//! | Stdout is published | `stdout_publisher`, `merger` |
+//! | File operations that all hosts see alike | `directory`, `attributes`, `nfs`, `change_time` |
+
+pub mod attributes;
+pub mod change_time;
+pub mod claim;
+pub mod directory;
+pub mod error;
+#[cfg(feature = "fault-injection")]
+pub mod faults;
+mod file_system;
+mod last_message;
+pub mod merger;
+pub mod name;
+pub mod nfs;
+pub mod parallel;
+pub mod publisher;
+pub mod publishing_lock;
+pub mod record;
+pub mod stdout_publisher;
+
+pub use claim::{
+    check_output_directory, claim_output_directory, get_staged_logs_path, has_job_succeeded,
+    has_staged_output, mark_job_finished,
+};
+pub use error::OutputError;
+pub use last_message::format_last_messages;
+pub use merger::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
+pub use stdout_publisher::StdoutSink;
