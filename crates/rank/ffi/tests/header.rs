@@ -30,9 +30,11 @@ fn header_matches_the_prototypes_that_cbindgen_generates() {
     assert_eq!(list_function_names(&header), list_function_names(&generated));
 
     // A C compiler rejects two declarations of one function with different types.
-    let prototypes = generated.split_inclusive(';').filter(|text| !list_function_names(text).is_empty());
+    let prototypes =
+        generated.split_inclusive(';').filter(|text| !list_function_names(text).is_empty());
     let source = tempfile::Builder::new().suffix(".c").tempfile().unwrap();
     std::fs::write(&source, header + &prototypes.collect::<String>()).unwrap();
-    let output = Command::new("cc").args(["-fsyntax-only", "-Werror"]).arg(source.path()).output().unwrap();
+    let output =
+        Command::new("cc").args(["-fsyntax-only", "-Werror"]).arg(source.path()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

@@ -19,6 +19,7 @@ use respare_verify::{Filter, Report, RunError, Settings, kills, stepping};
 use crate::host::{HostLoad, divide_host};
 use crate::options::{JobOptions, Program};
 use crate::run::Cleanup;
+use crate::stdin::{Scope, Spool, create_configurator};
 use crate::{print_diagnostic, print_result, report_outcome};
 
 /// The options of `respare run` that `verify` sets itself. They are accepted, ignored and hidden.
@@ -100,10 +101,11 @@ fn create_report(
     let options = &arguments.job;
     let program = options.validate()?;
     let (directory, _cleanup) = create_work_directory(arguments.keep.as_deref())?;
+    let stdin = save_stdin(&directory).context("cannot save stdin")?;
     let command = JobCommand {
         launcher: list_run_arguments(matches)?,
         program: options.command.clone(),
-        stdin: save_stdin(&directory).context("cannot save stdin")?,
+        stdin: stdin.clone(),
         ..JobCommand::default()
     };
     let runner = kills::Runner::new(
@@ -128,10 +130,13 @@ fn create_report(
     let ram_directory = options.create_ram_directory()?;
     let ram_path = ram_directory.path().canonicalize()?;
     let _ram_cleanup = Cleanup::spawn(ram_directory)?;
-    stepping::verify_program(
-        create_supervisor_config(options, program, directory.clone(), ram_path)?,
-        settings,
-    )
+    let mut config =
+        create_supervisor_config(options, program, directory.clone(), ram_path.clone())?;
+    if let Some(path) = stdin {
+        let spool = Spool::create(File::open(path)?, &ram_path, Scope::Job)?;
+        config.configure_rank = Some(create_configurator(spool, &ram_path)?);
+    }
+    stepping::verify_program(config, settings)
 }
 
 fn create_work_directory(

@@ -1,5 +1,6 @@
 //! Verifies from outside: runs `respare run`, kills workers after saved epochs and compares the output.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -63,6 +64,11 @@ impl<'a> Runner<'a> {
         let mut report = Report::new(&restore_steps);
         if restore_steps.is_empty() {
             check_status(&restored.result)?;
+            report.add_findings(
+                Problem::NoSavedEpoch,
+                "Why no epoch was saved",
+                list_obstacles(&restored.result.events),
+            );
             report.add_problem(Problem::NoRestore);
             return Ok(report);
         }
@@ -155,6 +161,16 @@ fn list_restore_steps(events: &[EventRecord]) -> Vec<Step> {
         _ => None,
     });
     steps.collect()
+}
+
+/// Returns the reasons of the aborted epochs, unless one was saved.
+fn list_obstacles(events: &[EventRecord]) -> BTreeSet<&str> {
+    let has_saved = events.iter().any(|record| matches!(record.event, Event::EpochSaved { .. }));
+    let reasons = events.iter().filter_map(|record| match &record.event {
+        Event::EpochAborted { reason, .. } if !has_saved => Some(reason.as_str()),
+        _ => None,
+    });
+    reasons.collect()
 }
 
 fn describe_failure(result: &JobResult) -> String {

@@ -16,6 +16,7 @@ pub(crate) enum Problem {
     NondeterministicState,
     NondeterministicOutput,
     UnstagedWrites,
+    NoSavedEpoch,
     NoRestore,
     NoOutput,
 }
@@ -53,6 +54,9 @@ impl Problem {
             }
             Self::UnstagedWrites => {
                 "the program writes outside staging. Use relative paths or respare_get_output_path."
+            }
+            Self::NoSavedEpoch => {
+                "no epoch could be saved, so the program is not protected. Remove the cause above."
             }
             Self::NoRestore => {
                 "the program ended before any epoch was restored. Use a configuration that runs \

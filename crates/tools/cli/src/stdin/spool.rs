@@ -71,7 +71,8 @@ impl Spool {
         }
     }
 
-    fn create(source: File, ram_directory: &Path, scope: Scope) -> io::Result<Self> {
+    /// Starts to copy `source`.
+    pub fn create(source: File, ram_directory: &Path, scope: Scope) -> io::Result<Self> {
         let mut spool = Self {
             directory: ram_directory.join("stdin"),
             scope,

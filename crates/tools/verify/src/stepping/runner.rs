@@ -39,7 +39,9 @@ impl<'a> Runner<'a> {
         // File times come from a coarser clock than `SystemTime::now`.
         let start_time = File::create(&write_log_path)?.metadata()?.modified()?;
         let log_path = write_log_path.clone();
-        config.configure_rank = Some(Arc::new(move |_, child| {
+        let configure_rank = config.configure_rank.take();
+        config.configure_rank = Some(Arc::new(move |rank, child| {
+            configure_rank.iter().for_each(|configure| configure(rank, child));
             child.command.env(WRITE_LOG_VARIABLE, &log_path);
         }));
         let unprotected_directories = config.unprotected_directories.clone();

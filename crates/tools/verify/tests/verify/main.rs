@@ -196,3 +196,25 @@ fn images_are_verified_by_kills_and_need_no_registration() {
     );
     check_report("--snapshot image --method step", "5", 2, "cannot compare images");
 }
+
+#[test]
+fn every_run_reads_the_same_stdin() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_with_stdin = |options: &str| {
+        let script =
+            format!(r#"echo 200 | "$0" verify {options} --restores 1 -- "$1" 0 slow read-steps"#);
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script]).arg(get_binary("respare")).arg(&*MODEL);
+        shell.current_dir(&directory).output().unwrap()
+    };
+    let output = run_with_stdin("--keep runs");
+    assert!(output.status.success(), "{output:?}");
+    let log = fs::read_to_string(directory.path().join("runs/1-plain/stdout/rank-0.log")).unwrap();
+    assert!(log.contains("step 199 "), "{log}");
+    // `respare run` refuses this program too.
+    let output = run_with_stdin("--snapshot regions");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("has a position in stdin"),
+        "{output:?}"
+    );
+}

@@ -38,6 +38,7 @@ int main(int argument_count, char **arguments) {
     (void)argument_count;
     uint64_t step_count = strtoull(arguments[1], NULL, 10), step = 0;
     options = arguments + 2;
+    if (has_option("read-steps") && scanf("%" SCNu64, &step_count) != 1) return 1;
     int is_rank_1 = strcmp(getenv("RESPARE_RANK"), "1") == 0, uses_files = has_option("files");
     uint64_t flow = has_option("random") ? read_clock() : 1, sum = 0, counter = 0, timer = 0;
     /* The variables of the restart file; `counter` is last, so that it can be left out. */
