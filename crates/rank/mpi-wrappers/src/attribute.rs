@@ -3,7 +3,7 @@
 use std::mem::transmute;
 
 use crate::abi::{self, Handle, Kind, Language};
-use crate::call::Call;
+use crate::call::{Call, Parameter};
 use crate::function::{Error, Outcome};
 use crate::handle_table::is_virtual;
 use crate::state::{State, lock_state};
@@ -111,6 +111,18 @@ pub fn create_keyval(
         as i32
 }
 
+/// MPICH's Fortran bindings create a keyval as C does, with the address of the extra state.
+pub(crate) fn use_fortran_callbacks(keyval: Handle) {
+    if let Some(keyval) = lock_state().keyvals.get_mut(keyval) {
+        // `MPI_Keyval_create` has a 4-byte state, after which the next page can be unmapped.
+        let (address, state) = (keyval.extra_state, Parameter::Word.decode(keyval.extra_state));
+        let is_at_page_end = (address + size_of::<i32>()).is_multiple_of(4096);
+        keyval.extra_state =
+            if is_at_page_end { state.read::<i32>() as usize } else { state.read() };
+        keyval.language = Language::Fortran;
+    }
+}
+
 pub fn set_attribute(
     kind: Kind,
     handle: Handle,
@@ -139,6 +151,11 @@ pub fn get_attribute(
         return get_predefined_attribute(&mut state, handle, keyval, language);
     }
     check_object(&state, (kind, handle))?;
+    if kind == Kind::Window
+        && let Some(values) = crate::window::find_predefined_attribute(&state, handle, keyval)
+    {
+        return Ok(Some(values[usize::from(language != Language::C)]));
+    }
     let (keyval, _) = resolve_keyval(&state, keyval)?;
     Ok(find_attribute(&state, (kind, handle), keyval)
         .map(|attribute| attribute.get_value(language)))

@@ -85,7 +85,10 @@ pub fn convert_handle(call: Call) -> usize {
         .expect("the table agrees with the handler");
     match call.function == to_fortran {
         true => convert_to_fortran(kind, call.arguments[0].get_word()) as usize,
-        false => convert_from_fortran(kind, call.arguments[0].get_integer()),
+        false => {
+            crate::fortran::find_fortran_library();
+            convert_from_fortran(kind, call.arguments[0].get_integer())
+        }
     }
 }
 

@@ -18,13 +18,17 @@ const MIN_REAPED_SEND_COUNT: usize = 64;
 /// `collective::run_collective`, so none is under way at a cut.
 pub trait Extension: Sync {
     /// Returns why the program must continue before a cut is possible, completing "rank N ...".
-    fn find_obstacle(&self, state: &State) -> Option<String>;
+    fn find_obstacle(&self, _: &State) -> Option<String> {
+        None
+    }
 
     /// Returns whether [`Self::quiesce`] has work. If so on any rank, it is called on all ranks.
-    fn needs_quiescing(&self, state: &State) -> bool;
+    fn needs_quiescing(&self, _: &State) -> bool {
+        false
+    }
 
     /// Completes operations that are in flight. All ranks are stopped, and make MPI progress.
-    fn quiesce(&self, state: &mut State);
+    fn quiesce(&self, _: &mut State) {}
 
     /// See [`MpiLayer::save_state`].
     fn save_state(&self, state: &mut State) -> Result<(), String>;
@@ -34,7 +38,9 @@ pub trait Extension: Sync {
     fn resume(&self, state: &mut State, is_restored: bool);
 }
 
-pub(crate) const EXTENSIONS: &[&dyn Extension] = &[];
+/// Only the last one can fail in `save_state`, which is collective.
+pub(crate) const EXTENSIONS: &[&dyn Extension] =
+    &[&crate::window::restore::Windows, &crate::file::restore::Files];
 
 /// The runtime's own traffic, none of which is needed after a restore.
 #[derive(Default)]

@@ -78,6 +78,7 @@ fn initialize(library: &Library, required_level: c_int) -> c_int {
     });
     drop(state);
     library.install_wrappers();
+    crate::fortran::install_replacements(library);
     announce_mpi_ready();
     thread_level
 }

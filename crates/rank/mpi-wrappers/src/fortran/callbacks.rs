@@ -1,0 +1,59 @@
+//! Attributes and callbacks, whose values and calling conventions depend on the language.
+
+use crate::abi::{Handle, Kind, Language};
+use crate::call::Argument;
+use crate::function::{Function, Outcome};
+use crate::predefined::Predefined;
+use crate::{attribute, error_handler, operation};
+
+/// Applies the error handler that a call on `handle` has, and returns the error code.
+fn report_outcome(kind: Kind, handle: Handle, outcome: Outcome) -> i32 {
+    let object = match kind {
+        Kind::Communicator | Kind::Window => (kind, handle),
+        _ => (Kind::Communicator, Predefined::World.get_handle()),
+    };
+    outcome.map_or_else(|error| error_handler::report_error(object, error), |()| 0)
+}
+
+pub(super) fn set_attribute(
+    kind: Kind,
+    handle: Handle,
+    keyval: i32,
+    value: usize,
+    language: Language,
+) -> i32 {
+    report_outcome(kind, handle, attribute::set_attribute(kind, handle, keyval, value, language))
+}
+
+/// `write_value` runs if the attribute exists.
+pub(super) fn get_attribute(
+    (kind, handle): (Kind, Handle),
+    keyval: i32,
+    language: Language,
+    flag: Argument,
+    write_value: impl FnOnce(usize),
+) -> i32 {
+    let value = attribute::get_attribute(kind, handle, keyval, language);
+    report_outcome(
+        kind,
+        handle,
+        value.map(|value| flag.write_flag(value.map(write_value).is_some())),
+    )
+}
+
+/// A new handle is virtual, and therefore the same in Fortran.
+pub(super) fn create_operation(function: Argument, is_commutative: bool, result: Argument) -> i32 {
+    let function = function.get_word();
+    let handle = operation::create_operation(
+        Function::Op_create,
+        function,
+        is_commutative,
+        Language::Fortran,
+    );
+    report_outcome(Kind::Operation, 0, handle.map(|handle| result.write(handle as i32)))
+}
+
+pub(super) fn create_error_handler(function: Argument, result: Argument) -> i32 {
+    result.write(error_handler::create_handler(function.get_word(), Language::Fortran) as i32);
+    0
+}

@@ -1,0 +1,130 @@
+//! The Fortran interfaces: `mpif.h`, `use mpi` and `use mpi_f08`.
+//!
+//! The MPI library's own bindings stay in place, so every compiler's names, logical values and
+//! array descriptors work as before. Most of them only call the C functions, which are redirected.
+//! This module redirects the rest: the bindings that read a field of an MPI object, and the private
+//! functions that bindings call.
+
+mod arguments;
+mod callbacks;
+mod info;
+mod mpich;
+mod open_mpi;
+
+use std::ffi::c_void;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use respare_image::{fail_unsupported, patch_function_entries};
+
+use crate::abi::select;
+use crate::library::{Library, list_loaded_objects};
+
+static HAS_FORTRAN_LIBRARY: AtomicBool = AtomicBool::new(false);
+
+/// Returns a list of exported names, each with the address of a function that replaces it. That
+/// function evaluates `$body` with its caller's arguments, and with surplus ones.
+macro_rules! define_replacements {
+    (|$arguments:ident| $($($name:literal)|+ => $body:expr,)*) => {
+        vec![$({
+            extern "C-unwind" fn replacement(
+                a: usize, b: usize, c: usize, d: usize, e: usize, f: usize, g: usize,
+                h: usize, i: usize, j: usize, k: usize, l: usize,
+            ) -> i32 {
+                #[allow(unused_variables)]
+                let $arguments = &[a, b, c, d, e, f, g, h, i, j, k, l]
+                    .map(|word| $crate::call::Parameter::Word.decode(word))[..];
+                $crate::fortran::ReturnCode::into_code($body)
+            }
+            (&[$($name),+][..], replacement as *const () as usize)
+        }),*]
+    };
+}
+use define_replacements;
+
+type Replacements = Vec<(&'static [&'static str], usize)>;
+
+/// What a replacement can return.
+trait ReturnCode {
+    fn into_code(self) -> i32;
+}
+
+impl ReturnCode for () {
+    fn into_code(self) -> i32 {
+        0
+    }
+}
+
+impl ReturnCode for i32 {
+    fn into_code(self) -> i32 {
+        self
+    }
+}
+
+fn refuse_call(description: &str) {
+    fail_unsupported(&format!("calls {description}, which process images do not support"))
+}
+
+fn patch_library(library: &Library) {
+    let replacements = select::<fn() -> _>(mpich::list_replacements, open_mpi::list_replacements)();
+    let patches = library.exports.iter().filter(|export| export.is_function).filter_map(|export| {
+        let name = export.name.to_str().ok()?;
+        let (_, target) = replacements.iter().find(|(names, _)| names.contains(&name))?;
+        Some((export.address, *target))
+    });
+    // SAFETY: each replacement has the signature of its entry, and none of these is running: the
+    // program is in `MPI_Init`, or in its first call through a newly loaded library.
+    unsafe { patch_function_entries(&Vec::from_iter(patches)) }.unwrap_or_else(|error| {
+        let path = library.path.display();
+        fail_unsupported(&format!("cannot redirect the Fortran functions of {path}: {error}"))
+    });
+}
+
+pub(crate) fn install_replacements(mpi_library: &Library) {
+    arguments::find_sentinels(mpi_library);
+    patch_library(mpi_library);
+    find_fortran_library();
+}
+
+/// A Python program can load Fortran code after `MPI_Init`. Open MPI's bindings begin by converting
+/// their handles, which leads here.
+#[inline(always)]
+pub(crate) fn find_fortran_library() {
+    if !HAS_FORTRAN_LIBRARY.load(Relaxed) {
+        search_loaded_objects();
+    }
+}
+
+#[cold]
+fn search_loaded_objects() {
+    unsafe extern "C" fn read_count(
+        info: *mut libc::dl_phdr_info,
+        _: usize,
+        count: *mut c_void,
+    ) -> i32 {
+        // SAFETY: the loader passes a valid description, and `count` is the variable below.
+        unsafe { *count.cast::<u64>() = (*info).dlpi_adds };
+        1
+    }
+    static SEARCHED_LOAD_COUNT: Mutex<u64> = Mutex::new(0);
+    let Ok(mut searched_load_count) = SEARCHED_LOAD_COUNT.lock() else { return };
+    let mut load_count = 0_u64;
+    // SAFETY: the callback expects this variable.
+    unsafe { libc::dl_iterate_phdr(Some(read_count), (&raw mut load_count).cast()) };
+    if std::mem::replace(&mut *searched_load_count, load_count) == load_count {
+        return;
+    }
+    for (path, address) in list_loaded_objects() {
+        let name = path.file_name().unwrap_or_default().as_bytes();
+        let has_part = |part: &[u8]| name.windows(part.len()).any(|other| other == part);
+        if name.starts_with(b"libmpi") && has_part(select(b"fort", b"mpifh")) {
+            let library = Library::read(&path, address).unwrap_or_else(|error| {
+                fail_unsupported(&format!("cannot read {}: {error}", path.display()))
+            });
+            patch_library(&library);
+            HAS_FORTRAN_LIBRARY.store(true, Relaxed);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The private functions that the Fortran libraries of MPICH and Intel MPI call.
+//!
+//! The sentinels such as `MPI_IN_PLACE` need nothing: the bindings register them, not `MPI_Init`.
+
+use super::callbacks::{self, create_error_handler, create_operation};
+use super::{Replacements, define_replacements, refuse_call};
+use crate::abi::{Handle, Kind, Language};
+use crate::call::Argument;
+use crate::{attribute, generalized};
+
+fn get_handle(argument: Argument) -> Handle {
+    argument.get_integer() as u32 as Handle
+}
+
+/// Converts an `MPIR_Attr_type`.
+fn get_language(attribute_type: Argument) -> Language {
+    match attribute_type.get_integer() {
+        0 => Language::C,
+        1 => Language::Fortran,
+        _ => Language::LegacyFortran,
+    }
+}
+
+fn set_attribute(kind: Kind, arguments: &[Argument]) -> i32 {
+    let &[handle, keyval, value, attribute_type, ..] = arguments else { unreachable!() };
+    let language = get_language(attribute_type);
+    callbacks::set_attribute(
+        kind,
+        get_handle(handle),
+        keyval.get_integer(),
+        value.get_word(),
+        language,
+    )
+}
+
+/// The result has the size of a pointer in every language.
+fn get_attribute(kind: Kind, arguments: &[Argument]) -> i32 {
+    let &[handle, keyval, result, flag, attribute_type, ..] = arguments else { unreachable!() };
+    let (object, language) = ((kind, get_handle(handle)), get_language(attribute_type));
+    callbacks::get_attribute(object, keyval.get_integer(), language, flag, |value| {
+        result.write(value)
+    })
+}
+
+pub(super) fn list_replacements() -> Replacements {
+    define_replacements! { |arguments|
+        "MPII_Comm_set_attr" => set_attribute(Kind::Communicator, arguments),
+        "MPII_Type_set_attr" => set_attribute(Kind::Datatype, arguments),
+        "MPII_Win_set_attr" => set_attribute(Kind::Window, arguments),
+        "MPII_Comm_get_attr" | "MPII_Comm_get_attr_fort" => get_attribute(Kind::Communicator, arguments),
+        "MPII_Type_get_attr" => get_attribute(Kind::Datatype, arguments),
+        "MPII_Win_get_attr" => get_attribute(Kind::Window, arguments),
+        "MPII_Keyval_set_proxy" => attribute::use_fortran_callbacks(get_handle(arguments[0])),
+        "MPII_Grequest_set_lang_f77" => generalized::use_fortran_callbacks(get_handle(arguments[0])),
+        // These callbacks are called in the same way in both languages.
+        "MPII_Op_set_fc" | "MPII_Errhandler_set_fc" | "MPII_Op_set_f08" => (),
+
+        // These are part of the Fortran library of MPICH 5.
+        "MPII_op_create" => create_operation(arguments[0], arguments[1].get_integer() != 0, arguments[2]),
+        "MPII_errhan_create" | "MPII_Comm_create_errhandler" | "MPII_File_create_errhandler"
+            | "MPII_Win_create_errhandler" => create_error_handler(arguments[0], arguments[1]),
+
+        "MPII_Op_set_cxx" => refuse_call("MPI::Op::Init of the C++ bindings"),
+        "MPII_Errhandler_set_cxx" => refuse_call("Create_errhandler of the C++ bindings"),
+        "MPII_Op_set_fc_ilp64" => refuse_call("MPI_Op_create with 8-byte integers"),
+        "MPII_Errhandler_set_fc_ilp64" => refuse_call("MPI_Comm_create_errhandler with 8-byte integers"),
+        "MPII_Grequest_set_lang_f77_ilp64" => refuse_call("MPI_Grequest_start with 8-byte integers"),
+        "MPIR_Err_create_code" | "MPIR_Err_return_comm" =>
+            refuse_call("a Fortran binding that reports an error itself, such as MPI_Address"),
+    }
+}

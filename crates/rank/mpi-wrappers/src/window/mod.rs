@@ -1,0 +1,301 @@
+//! One-sided communication.
+//!
+//! An epoch of the MPI library cannot be saved, so the library never sees the application's. Each
+//! real window stays in one `MPI_Win_lock_all` epoch, in which a flush completes every operation.
+//! Fences, groups and locks are built on that, and keep their state in the image. A cut is thus
+//! possible in any epoch.
+
+pub(crate) mod active;
+pub(crate) mod passive;
+pub(crate) mod restore;
+mod shared_memory;
+pub(crate) mod transfer;
+
+use std::collections::BTreeMap;
+
+use memmap2::MmapMut;
+use respare_image::fail_unsupported;
+
+use self::shared_memory::SharedMemory;
+use crate::abi::{self, Handle, Kind, RealHandle, select};
+use crate::call::{self, Argument, Call};
+use crate::function::{Error, Function, Outcome};
+use crate::handle_table::Entry;
+use crate::predefined::Predefined;
+use crate::reentry::{call_virtual, create_private_communicator, free_private_communicator};
+use crate::state::{State, StateGuard, lock_state};
+use crate::{attribute, call_real, collective, cut, require_real};
+
+const RANK_ERROR: i32 = 6;
+
+fn get_no_check_assertion() -> i32 {
+    select(1024, 1)
+}
+
+fn create_epoch_error() -> Error {
+    Error::new(select(50, 47))
+}
+
+/// The values of `MPI_WIN_CREATE_FLAVOR`.
+#[derive(Clone, Copy, PartialEq)]
+enum Flavor {
+    Created = 1,
+    Allocated,
+    Dynamic,
+    Shared,
+}
+
+enum Memory {
+    /// Part of the image, like the memory that the application provides.
+    Private(#[expect(dead_code, reason = "it owns the mapping")] Option<MmapMut>),
+    /// The size of each attached region, by its address.
+    Dynamic(BTreeMap<usize, usize>),
+    Shared(SharedMemory),
+}
+
+/// The application holds pointers to the fields.
+struct Attributes {
+    base: usize,
+    size: usize,
+    displacement_unit: usize,
+    flavor: i32,
+    model: i32,
+}
+
+pub struct Window {
+    communicator: Handle,
+    rank: i32,
+    rank_count: i32,
+    attributes: Box<Attributes>,
+    memory: Memory,
+    has_pending_operations: bool,
+    groups: active::Groups,
+    locks: passive::Locks,
+}
+
+impl Window {
+    /// Creates the real windows, and opens their only epoch. It is collective.
+    fn create_real(&mut self, communicator: RealHandle) -> Outcome<RealHandle> {
+        let (info, mut real) = (Kind::Info.get_real_null(), 0_usize);
+        let Attributes { base, size, displacement_unit: unit, model, .. } = *self.attributes;
+        match &mut self.memory {
+            Memory::Private(_) => {
+                let is_large = unit > i32::MAX as usize;
+                let function = if is_large { Function::Win_create_c } else { Function::Win_create };
+                call_real!(function, base, size, unit, info, communicator, &mut real)?;
+            }
+            Memory::Dynamic(regions) => {
+                call_real!(Win_create_dynamic, info, communicator, &mut real)?;
+                for (&address, &size) in regions.iter() {
+                    call_real!(Win_attach, real, address, size)?;
+                }
+            }
+            Memory::Shared(memory) => real = memory.create_window(communicator, self.rank)?,
+        }
+        let mut real_model: *const i32 = &model;
+        require_real!(Win_get_attr, real, select(0x6600_0009, 11), &mut real_model, &mut 0);
+        // SAFETY: the attribute is a pointer to an integer.
+        if unsafe { *real_model } != model {
+            fail_unsupported(
+                "creates a window with MPI_WIN_SEPARATE, which process images do not support",
+            );
+        }
+        require_real!(Win_lock_all, get_no_check_assertion(), real);
+        self.locks.create_window(communicator)?;
+        Ok(real)
+    }
+
+    fn check_rank(&self, rank: i32) -> Outcome {
+        if (0..self.rank_count).contains(&rank) { Ok(()) } else { Err(Error::new(RANK_ERROR)) }
+    }
+}
+
+fn find_window(state: &mut State, handle: Handle) -> Outcome<&mut Entry<Window>> {
+    state.windows.get_mut(handle).ok_or(Error::new(select(45, 53)))
+}
+
+/// Takes a cut if one is due, and serves the operations of other ranks. A program can wait for
+/// those in a loop that has no other MPI call than a flush or a lock.
+fn make_progress() {
+    let state = cut::enter_communication();
+    let (source, status) = (abi::get_any_source(), abi::get_status_ignore());
+    require_real!(Iprobe, source, abi::ANY_TAG, state.control.communicator, &mut 0, status);
+}
+
+/// Lays out a shared window. It is collective.
+fn create_shared_memory(state: &mut StateGuard, window: &Window) -> SharedMemory {
+    let shape = [window.attributes.size, window.attributes.displacement_unit];
+    let mut shapes = vec![[0; 2]; window.rank_count as usize];
+    let (source, target, word) =
+        (shape.as_ptr(), shapes.as_mut_ptr(), Predefined::Unsigned64.get_real());
+    let communicator = state.get_real(Kind::Communicator, window.communicator);
+    collective::run_blocking_call(state, || {
+        require_real!(Allgather, source, 2, word, target, 2, word, communicator)
+    });
+    SharedMemory::new(&shapes)
+}
+
+/// Returns the window's base address.
+fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) -> Outcome<usize> {
+    let (Ok(size), Ok(displacement_unit @ 1..)) = (usize::try_from(size), usize::try_from(unit))
+    else {
+        return Err(Error::new(if size < 0 { select(51, 49) } else { select(52, 26) }));
+    };
+    let communicator = create_private_communicator(call.get_handle(Kind::Communicator))?;
+    let (mut rank, mut rank_count) = (0, 0);
+    call_virtual!(Comm_rank, communicator, &mut rank)?;
+    call_virtual!(Comm_size, communicator, &mut rank_count)?;
+    // For one rank, the libraries allocate private memory, which cannot be mapped again.
+    let is_shared = flavor == Flavor::Shared && rank_count > 1;
+    let is_allocated = matches!(flavor, Flavor::Allocated | Flavor::Shared) && !is_shared;
+    let mapping = is_allocated.then(|| MmapMut::map_anon(size.max(1))).transpose();
+    let mapping = mapping.map_err(|_| Error::new(abi::get_memory_error()))?;
+    let base = mapping.as_ref().map_or(base, |mapping| mapping.as_ptr() as usize);
+    let mut window = Window {
+        communicator,
+        rank,
+        rank_count,
+        attributes: Box::new(Attributes {
+            base,
+            size,
+            displacement_unit,
+            flavor: flavor as i32,
+            model: select(2, 0),
+        }),
+        memory: if flavor == Flavor::Dynamic {
+            Memory::Dynamic(BTreeMap::new())
+        } else {
+            Memory::Private(mapping)
+        },
+        has_pending_operations: false,
+        groups: Default::default(),
+        locks: Default::default(),
+    };
+    collective::run_collective(communicator, |state| {
+        if is_shared {
+            let memory = create_shared_memory(state, &window);
+            window.attributes.base = memory.alias.start + memory.segments[rank as usize].offset;
+            window.memory = Memory::Shared(memory);
+        }
+        let real_communicator = state.get_real(Kind::Communicator, communicator);
+        let real = collective::run_blocking_call(state, || window.create_real(real_communicator))?;
+        let (base, [result]) = (window.attributes.base, call.get_last_arguments());
+        result.write_handle(Kind::Window, 0, state.windows.insert(real, window));
+        Ok(base)
+    })
+}
+
+pub(crate) fn create(call: Call) -> Outcome {
+    let [base, size, unit] = call.get_arguments();
+    insert_window(call, Flavor::Created, base.get_word(), size.get_count(), unit.get_count())
+        .map(drop)
+}
+
+pub(crate) fn allocate(call: Call) -> Outcome {
+    let [size, unit, _, _, base] = call.get_arguments();
+    let is_shared =
+        matches!(call.function, Function::Win_allocate_shared | Function::Win_allocate_shared_c);
+    let flavor = if is_shared { Flavor::Shared } else { Flavor::Allocated };
+    base.write(insert_window(call, flavor, 0, size.get_count(), unit.get_count())?);
+    Ok(())
+}
+
+pub(crate) fn create_dynamic(call: Call) -> Outcome {
+    insert_window(call, Flavor::Dynamic, 0, 0, 1).map(drop)
+}
+
+pub(crate) fn free(call: Call) -> Outcome {
+    let (_, handle) = call.get_object();
+    let communicator = find_window(&mut lock_state(), handle)?.communicator;
+    attribute::delete_attributes(Kind::Window, handle)?;
+    collective::run_collective(communicator, |state| {
+        let real_communicator = state.get_real(Kind::Communicator, communicator);
+        let window = state.windows.remove(handle).expect("the window has been found");
+        state.remove_properties(Kind::Window, handle);
+        collective::run_blocking_call(state, || {
+            // Other ranks can still be accessing this one's memory.
+            require_real!(Barrier, real_communicator);
+            for real in [window.real, window.locks.get_real_window()].iter_mut() {
+                require_real!(Win_unlock_all, *real);
+                require_real!(Win_free, real);
+            }
+        });
+        Ok(())
+    })?;
+    call.arguments[0].write_handle(Kind::Window, 0, Kind::Window.get_null());
+    free_private_communicator(communicator)
+}
+
+fn change_regions(call: Call, change: impl FnOnce(&mut BTreeMap<usize, usize>)) -> Outcome {
+    let mut state = lock_state();
+    call::forward(call)?;
+    if let Memory::Dynamic(regions) =
+        &mut find_window(&mut state, call.get_handle(Kind::Window))?.memory
+    {
+        change(regions);
+    }
+    Ok(())
+}
+
+pub(crate) fn attach(call: Call) -> Outcome {
+    let [_, address, size] = call.get_arguments().map(Argument::get_word);
+    change_regions(call, |regions| _ = regions.insert(address, size))
+}
+
+pub(crate) fn detach(call: Call) -> Outcome {
+    change_regions(call, |regions| _ = regions.remove(&call.arguments[1].get_word()))
+}
+
+pub(crate) fn query_segment(call: Call) -> Outcome {
+    let [handle, rank, size_result, unit_result, base_result] = call.get_arguments();
+    let (mut state, rank) = (lock_state(), rank.get_integer());
+    let window = find_window(&mut state, handle.get_word())?;
+    let is_any_rank = rank == abi::get_null_process();
+    if !is_any_rank {
+        window.check_rank(rank)?;
+    }
+    let Attributes { base, size, displacement_unit, .. } = *window.attributes;
+    let (base, size, unit) = match &window.memory {
+        Memory::Shared(SharedMemory { segments, alias, .. }) => {
+            let first_used = || segments.iter().position(|segment| segment.size > 0).unwrap_or(0);
+            let segment = segments[if is_any_rank { first_used() } else { rank as usize }];
+            (alias.start + segment.offset, segment.size, segment.displacement_unit)
+        }
+        _ if is_any_rank || rank == window.rank => (base, size, displacement_unit),
+        _ => (0, 0, displacement_unit),
+    };
+    base_result.write(base);
+    size_result.write(size);
+    match call.function {
+        Function::Win_shared_query_c => unit_result.write(unit),
+        _ => unit_result.write(unit as i32),
+    }
+    Ok(())
+}
+
+/// The hints describe the application's epochs, which the real window does not have.
+pub(crate) fn ignore_hints(call: Call) -> Outcome {
+    find_window(&mut lock_state(), call.get_handle(Kind::Window)).map(drop)
+}
+
+/// Returns the value of a predefined attribute, as C and as Fortran get it.
+pub(crate) fn find_predefined_attribute(
+    state: &State,
+    handle: Handle,
+    keyval: i32,
+) -> Option<[usize; 2]> {
+    let Attributes { base, size, displacement_unit, flavor, model } =
+        &*state.windows.get(handle)?.attributes;
+    let describe_word = |word: &usize| [std::ptr::from_ref(word) as usize, *word];
+    let describe_integer =
+        |integer: &i32| [std::ptr::from_ref(integer) as usize, *integer as usize];
+    // MPICH has a second keyval for Fortran after each one for C.
+    match select(keyval.checked_sub(0x6600_0001)?.div_euclid(2), keyval.checked_sub(7)?) {
+        0 => Some([*base; 2]),
+        1 => Some(describe_word(size)),
+        2 => Some(describe_word(displacement_unit)),
+        3 => Some(describe_integer(flavor)),
+        4 => Some(describe_integer(model)),
+        _ => None,
+    }
+}
