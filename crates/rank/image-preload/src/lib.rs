@@ -7,6 +7,7 @@ use std::ffi::{CStr, c_char, c_int};
 
 use dlmalloc::GlobalDlmalloc;
 use respare_image::CriticalSection;
+use respare_mpi_wrappers as _;
 use respare_rank_ipc::ImageFunctions;
 
 /// The runtime allocates while other threads are suspended, possibly inside `malloc`. Its own heap
