@@ -1,31 +1,115 @@
 //! The memory that this process can allocate before the kernel's OOM killer acts.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::{fs, io};
+
+use procfs::process::{MountInfos, Process};
+use procfs::{Current, Meminfo, ProcessCGroups};
+
+/// The files of a cgroup's limit and usage, and the prefix of the statistics that include its
+/// descendants, in versions 2 and 1.
+const FILE_NAMES: [[&str; 3]; 2] = [
+    ["memory.max", "memory.current", ""],
+    ["memory.limit_in_bytes", "memory.usage_in_bytes", "total_"],
+];
 
 /// Returns the smallest of the host's `MemAvailable` and the headroom of every enclosing cgroup.
 pub fn read_available_memory_bytes() -> io::Result<u64> {
-    let host_kibibytes = parse_field(&fs::read_to_string("/proc/meminfo")?, "MemAvailable:")
-        .ok_or_else(|| io::Error::other("/proc/meminfo has no MemAvailable field"))?;
-    let membership = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let cgroup = membership.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let headrooms = Path::new(cgroup)
-        .ancestors()
-        .filter_map(|path| read_cgroup_headroom(&Path::new("/sys/fs/cgroup").join(path)));
-    Ok(headrooms.fold(host_kibibytes * 1024, u64::min))
+    static DIRECTORIES: LazyLock<Vec<PathBuf>> = LazyLock::new(|| {
+        let tables =
+            Process::myself().and_then(|process| Ok((process.cgroups()?, process.mountinfo()?)));
+        tables.map_or(Vec::new(), |(cgroups, mounts)| list_cgroup_directories(&cgroups, &mounts))
+    });
+    let host_bytes = Meminfo::current().map_err(io::Error::other)?.mem_available;
+    let host_bytes =
+        host_bytes.ok_or_else(|| io::Error::other("/proc/meminfo lacks MemAvailable"))?;
+    Ok(DIRECTORIES.iter().filter_map(|path| read_cgroup_headroom(path)).fold(host_bytes, u64::min))
+}
+
+/// Returns the directories of the memory cgroups in `cgroups` and of their mounted ancestors.
+fn list_cgroup_directories(cgroups: &ProcessCGroups, mounts: &MountInfos) -> Vec<PathBuf> {
+    let mut directories = Vec::new();
+    for (cgroup, mount) in
+        cgroups.0.iter().flat_map(|cgroup| mounts.iter().map(move |mount| (cgroup, mount)))
+    {
+        let is_memory_hierarchy = match mount.fs_type.as_str() {
+            "cgroup2" => cgroup.hierarchy == 0,
+            "cgroup" => {
+                mount.super_options.contains_key("memory")
+                    && cgroup.controllers.iter().any(|controller| controller == "memory")
+            }
+            _ => false,
+        };
+        // A container mounts only its own part of the hierarchy.
+        if is_memory_hierarchy
+            && let Ok(path) = Path::new(&cgroup.pathname).strip_prefix(&mount.root)
+        {
+            directories.extend(path.ancestors().map(|path| mount.mount_point.join(path)));
+        }
+    }
+    directories
 }
 
 /// Returns `None` for a cgroup without a memory limit. The page cache counts as available.
 fn read_cgroup_headroom(directory: &Path) -> Option<u64> {
     let read_file = |name| fs::read_to_string(directory.join(name)).ok();
-    let limit_bytes: u64 = read_file("memory.max")?.trim().parse().ok()?;
-    let used_bytes: u64 = read_file("memory.current")?.trim().parse().ok()?;
-    let statistics = read_file("memory.stat")?;
-    let cache_bytes =
-        parse_field(&statistics, "active_file ")? + parse_field(&statistics, "inactive_file ")?;
-    Some((limit_bytes + cache_bytes).saturating_sub(used_bytes))
+    FILE_NAMES.into_iter().find_map(|[limit_name, usage_name, prefix]| {
+        let limit_bytes: u64 = read_file(limit_name)?.trim().parse().ok()?;
+        let used_bytes: u64 = read_file(usage_name)?.trim().parse().ok()?;
+        let statistics = read_file("memory.stat")?;
+        let parse_statistic = |name: &str| -> Option<u64> {
+            let mut lines = statistics.lines();
+            lines.find_map(|line| line.strip_prefix(prefix)?.strip_prefix(name))?.parse().ok()
+        };
+        let cache_bytes = parse_statistic("active_file ")? + parse_statistic("inactive_file ")?;
+        Some((limit_bytes + cache_bytes).saturating_sub(used_bytes))
+    })
 }
 
-fn parse_field(text: &str, prefix: &str) -> Option<u64> {
-    text.lines().find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next()?.parse().ok())
+#[cfg(test)]
+mod tests {
+    use procfs::FromBufRead;
+
+    use super::*;
+
+    /// Returns the headrooms of a process in `job/step`, where only `job` has `files`.
+    fn list_headrooms(
+        membership: &str,
+        root: &str,
+        mount: &str,
+        files: [(&str, &str); 3],
+    ) -> Vec<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir_all(directory.path().join("job/step")).unwrap();
+        for (name, content) in files {
+            fs::write(directory.path().join("job").join(name), content).unwrap();
+        }
+        let mount = format!("30 20 0:26 {root} {} rw - {mount}\n", directory.path().display());
+        let cgroups = ProcessCGroups::from_buf_read(membership.as_bytes()).unwrap();
+        let mounts = MountInfos::from_buf_read(mount.as_bytes()).unwrap();
+        let directories = list_cgroup_directories(&cgroups, &mounts);
+        directories.iter().filter_map(|path| read_cgroup_headroom(path)).collect()
+    }
+
+    #[test]
+    fn reads_the_limit_of_an_ancestor_in_version_1() {
+        let files = [
+            ("memory.limit_in_bytes", "1000\n"),
+            ("memory.usage_in_bytes", "400\n"),
+            ("memory.stat", "active_file 0\ntotal_inactive_file 20\ntotal_active_file 3\n"),
+        ];
+        let membership = "5:cpu,cpuacct:/other\n4:memory:/slurm/job/step\n0::/\n";
+        assert_eq!(list_headrooms(membership, "/slurm", "cgroup cgroup rw,memory", files), [623]);
+    }
+
+    #[test]
+    fn reads_the_limit_of_an_ancestor_in_version_2() {
+        let files = [
+            ("memory.max", "1000\n"),
+            ("memory.current", "400\n"),
+            ("memory.stat", "inactive_file 20\nactive_file 3\n"),
+        ];
+        assert_eq!(list_headrooms("0::/job/step\n", "/", "cgroup2 cgroup2 rw", files), [623]);
+    }
 }

@@ -1,19 +1,19 @@
 //! The memory that holds checkpoints: pooled shared-memory buffers, manifests and shards.
 
 mod available_memory;
+mod background;
 mod live_memory;
 mod manifest;
 mod mapping;
 mod part;
 mod pool;
-mod release;
 mod shard;
 
 pub use available_memory::read_available_memory_bytes;
+pub use background::{drop_in_background, run_in_background, start_background_dispatcher};
 pub use live_memory::LiveMemory;
 pub use manifest::{Manifest, PartLabel, PartManifest};
 pub use mapping::Mapping;
 pub use part::{Part, ReadError, Storage};
 pub use pool::{AllocationError, Buffer, BufferId, BufferPool};
-pub use release::drop_in_background;
 pub use shard::Shard;

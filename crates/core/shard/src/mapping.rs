@@ -106,7 +106,11 @@ impl Mapping {
 
     /// A read fault maps 16 pages at once, and pages of a memfd are mapped writable from the start.
     fn populate_page_tables(&self) {
-        self.advise_range(0..self.length, libc::MADV_POPULATE_READ);
+        // Each call holds the lock on the memory map, for which other threads can be waiting.
+        for start in (0..self.length).step_by(HUGE_PAGE_BYTES) {
+            let end = self.length.min(start + HUGE_PAGE_BYTES);
+            self.advise_range(start..end, libc::MADV_POPULATE_READ);
+        }
     }
 
     /// The advice affects only speed, so a refusal by the kernel is not an error.

@@ -1,6 +1,7 @@
 //! `respare-bench`: measures jobs from outside, through `respare run` and its event log.
 
 mod fault;
+mod fencing;
 mod figures;
 mod memory;
 mod microbenchmark;
@@ -24,6 +25,7 @@ fn main() -> Result<std::process::ExitCode> {
             let report = scenario::run_scenario(&scenario)?;
             publish_report(&report, scenario.get_job_options())?;
         }
+        Command::Fencing { kills, binaries } => fencing::measure_fencing(&binaries, kills)?,
         Command::Plot { kind, reports, output } => plot::draw_plot(kind, &reports, &output)?,
         Command::Rank { program } => return Ok(microbenchmark::run_rank(program)),
     }

@@ -19,6 +19,14 @@ pub struct Arguments {
 pub enum Command {
     #[command(flatten)]
     Measure(Box<Scenario>),
+    /// The time from the kill of a node to its fencing
+    Fencing {
+        #[arg(long, default_value_t = 2000)]
+        kills: u32,
+        /// The directory of `respare` and `respare-ocean`
+        #[arg(long, value_name = "DIR", default_value = "target/release")]
+        binaries: PathBuf,
+    },
     /// Draws an SVG file from reports that --json has written
     Plot {
         kind: PlotKind,

@@ -1,6 +1,6 @@
 //! The supervisor, the data plane and the buffers of one incarnation.
 
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 
 use respare_coding::SEGMENT_BYTES;
@@ -13,10 +13,11 @@ use respare_types::Epoch;
 use respare_types::event::Role;
 use respare_types::ranks::RankCommand;
 
-use crate::AgentConfig;
-use crate::incarnation::{Inbox, Received};
+use crate::config::AgentConfig;
+use crate::diagnostics::queue_text;
+use crate::inbox::{Inbox, Received};
 use crate::priority::{
-    RANK_NICENESS, compute_data_plane_niceness, get_background_niceness, spawn_with_niceness,
+    RANK_NICENESS, compute_data_plane_niceness, get_background_niceness, run_with_niceness,
 };
 
 /// Bounds the connections that wait for this node to learn that it is a worker.
@@ -47,10 +48,16 @@ impl<'a> Components<'a> {
         let on_end =
             move |ended| transfer_inbox.deliver_input(Received::Input(Input::Transfer(ended)));
         let (engine_pool, engine_dialer) = (pool.clone(), dialer.clone());
-        let starter = spawn_with_niceness(compute_data_plane_niceness(&config.resources), || {
-            TransferEngine::spawn(transfer_config, engine_pool, engine_dialer, on_end)
-        })?;
-        let transfer_engine = starter.join().expect("starting the data plane does not panic")?;
+        let (sender, engine) = std::sync::mpsc::channel();
+        run_with_niceness(compute_data_plane_niceness(&config.resources), move || {
+            let _ = sender.send(TransferEngine::spawn(
+                transfer_config,
+                engine_pool,
+                engine_dialer,
+                on_end,
+            ));
+        });
+        let transfer_engine = engine.recv().expect("starting the data plane does not panic")?;
         let (supervisor, early_connections, reserved_for) = (None, Vec::new(), None);
         Ok(Self {
             transfer_engine,
@@ -65,20 +72,14 @@ impl<'a> Components<'a> {
         })
     }
 
-    pub fn send_rank_command(
-        &mut self,
-        state: &JobState,
-        command: RankCommand<Arc<Shard>>,
-    ) -> io::Result<()> {
+    pub fn send_rank_command(&mut self, state: &JobState, command: RankCommand<Arc<Shard>>) {
         if let Some(supervisor) = &self.supervisor {
-            supervisor.send(command);
-            return Ok(());
+            return supervisor.send(command);
         }
         if self.early_commands.is_empty() {
-            self.spawn_supervisor(state)?;
+            self.spawn_supervisor(state);
         }
         self.early_commands.push(command);
-        Ok(())
     }
 
     /// Passes on everything that arrived while `supervisor` was starting.
@@ -127,13 +128,13 @@ impl<'a> Components<'a> {
         let buffer_count = saved.statistics.max_node_state_bytes.div_ceil(buffer_bytes);
         let pool = self.pool.clone();
         // Without a reservation the buffers are allocated when they are needed.
-        let _ = spawn_with_niceness(get_background_niceness(&self.config.resources), move || {
+        run_with_niceness(get_background_niceness(&self.config.resources), move || {
             pool.reserve(buffer_count as usize, buffer_bytes as usize);
         });
     }
 
     /// Starts the supervisor on another thread, because that touches the shared file system.
-    fn spawn_supervisor(&self, state: &JobState) -> io::Result<()> {
+    fn spawn_supervisor(&self, state: &JobState) {
         let config = self.config;
         let reporter = Arc::clone(&config.reporter);
         let is_oversubscribed = config.resources.is_oversubscribed;
@@ -167,21 +168,19 @@ impl<'a> Components<'a> {
                 reporter.report_stdout(update);
                 Ok(())
             }),
-            // One write keeps a line whole. Diagnostics are dropped if nobody reads them.
-            stderr_sink: Arc::new(|line| drop(io::stderr().write_all((line + "\n").as_bytes()))),
+            stderr_sink: Arc::new(|line| queue_text((line + "\n").into_bytes())),
         };
         let (inbox, pool, dialer) = (self.inbox.clone(), self.pool.clone(), self.dialer.clone());
         let event_inbox = inbox.clone();
         let on_event = move |event| event_inbox.deliver_input(Received::Input(Input::Rank(event)));
-        spawn_with_niceness(get_background_niceness(&config.resources), move || {
+        run_with_niceness(get_background_niceness(&config.resources), move || {
             inbox.deliver_input(Received::Supervisor(Supervisor::spawn(
                 supervisor_config,
                 pool,
                 dialer,
                 on_event,
             )));
-        })?;
-        Ok(())
+        });
     }
 }
 

@@ -14,21 +14,27 @@ use std::time::Duration;
 use respare_net::frame::{encode_frame, read_frame, write_frame};
 use respare_net::{Accepted, ConnectError, Dialer, Service};
 use respare_protocol::{AddressFailure, Input, Message};
-use respare_types::Peer;
+use respare_types::{Incarnation, Peer};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::incarnation::{Inbox, Received};
+use crate::inbox::{Inbox, Received};
 
 const QUEUE_CAPACITY: usize = 256;
 /// A dying agent can still accept a connection and then reset it.
 const DIAL_ATTEMPT_COUNT: u32 = 4;
+/// The kernel can drop a packet for a listener that is closing, and retransmits it only after 200 ms
+/// or more. So an unanswered redial is accompanied by probes, after these delays in milliseconds.
+const PROBE_DELAYS: [u64; 3] = [10, 20, 40];
 const READ_BUFFER_BYTES: usize = 1024;
 
 /// `None` is the goodbye before an idle connection closes.
 type Frame = Option<(Peer, Message)>;
+
+/// A stream and the incarnation that its handshake has authenticated.
+type Connection = (TcpStream, Incarnation);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Destination {
@@ -63,7 +69,7 @@ impl ControlNetwork {
     pub fn accept_connection(&mut self, accepted: Accepted) -> io::Result<()> {
         self.start_link(
             Destination::Peer(accepted.peer),
-            Some(TcpStream::from_std(accepted.stream)?),
+            Some((TcpStream::from_std(accepted.stream)?, accepted.peer.incarnation)),
         );
         Ok(())
     }
@@ -75,7 +81,7 @@ impl ControlNetwork {
         }
     }
 
-    fn start_link(&mut self, destination: Destination, stream: Option<TcpStream>) {
+    fn start_link(&mut self, destination: Destination, connection: Option<Connection>) {
         if self.queues.len() == self.queues.capacity() {
             self.queues.retain(|_, queue| !queue.is_closed());
         }
@@ -84,7 +90,7 @@ impl ControlNetwork {
         let (dialer, inbox) = (self.dialer.clone(), self.inbox.clone());
         let link =
             Link { dialer, inbox, destination, failure_timeout: self.failure_timeout, queue };
-        tokio::spawn(link.carry_messages(stream));
+        tokio::spawn(link.carry_messages(connection));
     }
 }
 
@@ -96,14 +102,32 @@ struct Link {
     queue: mpsc::Receiver<Vec<u8>>,
 }
 
-impl Link {
-    async fn carry_messages(mut self, mut stream: Option<TcpStream>) {
-        loop {
-            if stream.is_none() {
-                stream = self.dial_destination().await;
+/// Returns the error if a probe of `address` is refused.
+async fn probe_listener(address: SocketAddr) -> Option<io::Error> {
+    let mut next_probe_time = Instant::now() + Duration::from_millis(PROBE_DELAYS[0]);
+    for delay in PROBE_DELAYS {
+        sleep_until(next_probe_time).await;
+        next_probe_time = Instant::now() + Duration::from_millis(delay);
+        match timeout_at(next_probe_time, TcpStream::connect(address)).await {
+            Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                return Some(error);
             }
-            let Some(stream) = stream.take() else { return };
-            let result = self.exchange_frames(stream).await;
+            _ => {}
+        }
+    }
+    None
+}
+
+impl Link {
+    async fn carry_messages(mut self, mut connection: Option<Connection>) {
+        let mut is_redial = false;
+        loop {
+            if connection.is_none() {
+                connection = self.dial_destination(is_redial).await;
+            }
+            let Some(connection) = connection.take() else { return };
+            let result = self.exchange_frames(connection).await;
+            is_redial = true;
             // A closed queue means that a newer connection has replaced this one.
             if result.is_ok()
                 || self.queue.is_closed()
@@ -114,18 +138,23 @@ impl Link {
         }
     }
 
-    async fn dial_destination(&self) -> Option<TcpStream> {
+    async fn dial_destination(&self, is_redial: bool) -> Option<Connection> {
         for attempt in 0..DIAL_ATTEMPT_COUNT {
             let dial = async {
                 match self.destination {
-                    Destination::Peer(peer) => self.dialer.connect(peer, Service::Control).await,
+                    Destination::Peer(peer) => tokio::select! {
+                        stream = self.dialer.connect(peer, Service::Control) => {
+                            Ok((stream?, peer.incarnation))
+                        }
+                        Some(error) = probe_listener(peer.address), if is_redial => Err(error.into()),
+                    },
                     Destination::Address(address) => {
-                        Ok(self.dialer.connect_address(address, Service::Control).await?.0)
+                        self.dialer.connect_address(address, Service::Control).await
                     }
                 }
             };
             let error = match timeout(self.failure_timeout * 4, dial).await.ok()? {
-                Ok(stream) => return Some(stream),
+                Ok(connection) => return Some(connection),
                 Err(error) => error,
             };
             if error.is_peer_gone() {
@@ -146,8 +175,9 @@ impl Link {
         None
     }
 
-    /// Returns `Ok` if either side closed the connection for being idle.
-    async fn exchange_frames(&mut self, mut stream: TcpStream) -> io::Result<()> {
+    /// Returns `Ok` if either side closed the connection on purpose.
+    async fn exchange_frames(&mut self, connection: Connection) -> io::Result<()> {
+        let (mut stream, peer_incarnation) = connection;
         // Without this, retransmission backs off for minutes and outlasts a healed partition.
         let timeout_milliseconds =
             u32::try_from(self.failure_timeout.as_millis()).unwrap_or(u32::MAX);
@@ -157,6 +187,14 @@ impl Link {
         let read_frames = async {
             let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
             while let Some((sender, message)) = read_frame::<Frame>(&mut reader).await? {
+                if sender.incarnation != peer_incarnation {
+                    tracing::warn!(
+                        "closed the connection of incarnation {peer_incarnation}, which sent a \
+                         message as incarnation {}",
+                        sender.incarnation
+                    );
+                    break;
+                }
                 is_active.store(true, Ordering::Relaxed);
                 self.inbox.deliver_input(Received::Input(Input::Message { sender, message }));
             }
@@ -182,5 +220,65 @@ impl Link {
             result = read_frames => result,
             result = write_frames => result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use respare_net::{Endpoint, Secret};
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Longer than any test, so that no result comes from a timeout.
+    const FAILURE_TIMEOUT: Duration = Duration::from_secs(600);
+
+    /// Returns a network that has accepted a connection from a peer at `address`, and its other end.
+    async fn connect_peer(
+        address: SocketAddr,
+    ) -> (ControlNetwork, mpsc::UnboundedReceiver<Received>, Peer, TcpStream) {
+        let secret = Secret::from_bytes(b"control test");
+        let endpoint = Endpoint::bind_loopback(secret.clone()).unwrap();
+        let (dialer, peer_dialer) = (endpoint.get_dialer(), Dialer::new(secret, address));
+        let (connection_sender, mut connections) = mpsc::unbounded_channel();
+        tokio::spawn(endpoint.serve(move |accepted| drop(connection_sender.send(accepted))));
+        let stream = peer_dialer.connect(dialer.get_local_peer(), Service::Control).await.unwrap();
+        let (sender, inputs) = mpsc::unbounded_channel();
+        let mut network = ControlNetwork::new(dialer, Inbox(sender), FAILURE_TIMEOUT);
+        network.accept_connection(connections.recv().await.unwrap()).unwrap();
+        (network, inputs, peer_dialer.get_local_peer(), stream)
+    }
+
+    #[tokio::test]
+    async fn message_with_another_sender_closes_the_connection() {
+        let address = (Ipv4Addr::LOCALHOST, 0).into();
+        let (_network, mut inputs, peer, mut stream) = connect_peer(address).await;
+        for sender in [peer, Peer { incarnation: Incarnation(7), ..peer }] {
+            let frame: Frame = Some((sender, Message::NoJob { seed_index: None }));
+            write_frame(&mut stream, &frame).await.unwrap();
+        }
+        timeout(Duration::from_secs(60), stream.read_u8()).await.unwrap().unwrap_err();
+        let input = inputs.try_recv().unwrap();
+        assert!(matches!(input, Received::Input(Input::Message { sender, .. }) if sender == peer));
+        assert!(inputs.is_empty());
+    }
+
+    #[tokio::test]
+    async fn exit_is_detected_although_the_redial_gets_no_answer() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let (_network, mut inputs, peer, stream) =
+            connect_peer(listener.local_addr().unwrap()).await;
+        drop(stream);
+        let (mut redial, _) = listener.accept().await.unwrap();
+        drop(listener);
+        let input = timeout(Duration::from_secs(5), inputs.recv()).await.unwrap().unwrap();
+        assert!(
+            matches!(input, Received::Input(Input::PeerGone(gone)) if gone == peer.incarnation)
+        );
+        // The client speaks first, which resets a connection that the listener has discarded.
+        redial.read_u8().await.unwrap();
     }
 }

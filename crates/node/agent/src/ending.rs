@@ -6,7 +6,7 @@ use respare_publisher::{has_staged_output, mark_job_finished};
 use respare_types::JobId;
 use respare_types::event::Outcome;
 
-use crate::AgentConfig;
+use crate::config::AgentConfig;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 

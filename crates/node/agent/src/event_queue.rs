@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use respare_types::event::EventRecord;
 
-use crate::Reporter;
+use crate::config::Reporter;
 
 /// How long the control thread waits for its events before it acts on them.
-const WRITE_TIMEOUT: Duration = Duration::from_millis(50);
+const MAX_WRITE_TIMEOUT: Duration = Duration::from_millis(50);
 /// Beyond this backlog, events are dropped.
 const CAPACITY: usize = 1 << 20;
 
@@ -19,13 +19,14 @@ const CAPACITY: usize = 1 << 20;
 pub(crate) struct EventQueue {
     writer: Option<(mpsc::Sender<EventRecord>, JoinHandle<()>)>,
     acknowledgements: mpsc::Receiver<()>,
+    write_timeout: Duration,
     unwritten_count: usize,
     /// Whether the writer has missed a timeout and not caught up since.
     is_behind: bool,
 }
 
 impl EventQueue {
-    pub fn spawn(reporter: Arc<dyn Reporter>) -> io::Result<Self> {
+    pub fn spawn(reporter: Arc<dyn Reporter>, failure_timeout: Duration) -> io::Result<Self> {
         let (sender, records) = mpsc::channel();
         let (acknowledger, acknowledgements) = mpsc::channel();
         let thread =
@@ -38,6 +39,7 @@ impl EventQueue {
         Ok(Self {
             writer: Some((sender, thread)),
             acknowledgements,
+            write_timeout: MAX_WRITE_TIMEOUT.min(failure_timeout / 16),
             unwritten_count: 0,
             is_behind: false,
         })
@@ -52,7 +54,8 @@ impl EventQueue {
 
     /// Waits briefly for the writer, so that a decision is normally in the log before its effects.
     pub fn flush_events(&mut self) {
-        let deadline = Instant::now() + if self.is_behind { Duration::ZERO } else { WRITE_TIMEOUT };
+        let deadline =
+            Instant::now() + if self.is_behind { Duration::ZERO } else { self.write_timeout };
         while self.unwritten_count > 0
             && self
                 .acknowledgements
@@ -96,9 +99,9 @@ mod tests {
     }
 
     #[test]
-    fn a_blocked_writer_delays_nobody_and_loses_nothing() {
+    fn blocked_writer_neither_blocks_the_caller_nor_loses_events() {
         let reporter = Arc::new(RecordingReporter::default());
-        let mut queue = EventQueue::spawn(reporter.clone()).unwrap();
+        let mut queue = EventQueue::spawn(reporter.clone(), Duration::from_secs(2)).unwrap();
         let blocked = reporter.0.lock().unwrap();
         for sequence in 0..3 {
             queue.push_event(EventRecord::create_now(Event::JobStarted, Some(sequence)));

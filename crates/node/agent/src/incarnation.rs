@@ -6,27 +6,26 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use respare_net::frame::{read_frame, write_frame};
-use respare_net::{Accepted, Dialer, Endpoint, Service};
+use respare_net::{Dialer, Endpoint, Service};
 use respare_protocol::state::Phase;
 use respare_protocol::{Action, Input, JobState, Node, NodeConfig, Request, Termination};
-use respare_shard::Shard;
-use respare_supervisor::Supervisor;
+use respare_shard::{Shard, run_in_background};
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::interval::compute_background_cost;
 use respare_types::ranks::RankEvent;
 use respare_types::{JobId, NodeId};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::AgentConfig;
 use crate::addresses::write_addresses;
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::components::Components;
+use crate::config::AgentConfig;
 use crate::control::{ControlNetwork, Destination};
 use crate::ending::finish_output;
 use crate::event_queue::EventQueue;
+use crate::inbox::{Inbox, Received};
 use crate::scrub::Scrubber;
 use crate::signals::{list_termination_signals, watch_signals};
 
@@ -38,27 +37,6 @@ const FLUSH_DELAY: Duration = Duration::from_millis(5);
 pub(crate) enum Exit {
     Terminated(Termination),
     Interrupted(i32),
-}
-
-pub(crate) enum Received {
-    Input(Input<Arc<Shard>>),
-    Connection(Accepted),
-    Supervisor(io::Result<Supervisor>),
-    DamagedShard(Arc<Shard>),
-    Admin(AdminRequest, oneshot::Sender<AdminResponse>),
-    Interrupt(i32),
-}
-
-/// The event loop's queue. Its producers are bounded: each runs on the loop's thread, or answers
-/// one command.
-#[derive(Clone)]
-pub(crate) struct Inbox(mpsc::UnboundedSender<Received>);
-
-impl Inbox {
-    /// Drops `received` if the incarnation has ended.
-    pub fn deliver_input(&self, received: Received) {
-        let _ = self.0.send(received);
-    }
 }
 
 /// What an agent remembers across incarnations.
@@ -137,7 +115,7 @@ pub(crate) async fn run_incarnation(
         started_at: Instant::now(),
         control: ControlNetwork::new(dialer.clone(), inbox.clone(), config.job.failure_timeout),
         components: Components::spawn(config, dialer.clone(), inbox.clone())?,
-        events: EventQueue::spawn(Arc::clone(&config.reporter))?,
+        events: EventQueue::spawn(Arc::clone(&config.reporter), config.job.failure_timeout)?,
         scrubber: Scrubber::new(config.scrub_interval),
         observed_index: 0,
         recorded_addresses: Vec::new(),
@@ -250,7 +228,7 @@ impl EventLoop<'_> {
                 Action::ClaimOutput(job) => self.claim_output(job),
                 Action::Rank(command) => {
                     let state = self.node.get_state().expect("only a member commands ranks");
-                    self.components.send_rank_command(state, command)?;
+                    self.components.send_rank_command(state, command);
                 }
                 Action::Transfer(command) => self.components.transfer_engine.send(command),
                 Action::Emit { event, sequence } => {
@@ -283,8 +261,8 @@ impl EventLoop<'_> {
             self.recorded_addresses.clone_from(&voter_addresses);
             let (directory, addresses) =
                 (self.config.output_directory.clone(), voter_addresses.clone());
-            spawn_blocking(move || {
-                write_addresses(&directory, &addresses).inspect_err(|error| {
+            run_in_background(move || {
+                write_addresses(&directory, &addresses).unwrap_or_else(|error| {
                     tracing::warn!("cannot record the job's addresses: {error}")
                 })
             });
@@ -307,7 +285,7 @@ impl EventLoop<'_> {
         let AgentConfig { output_directory, allow_continuation, reporter, .. } =
             self.config.clone();
         let inbox = self.inbox.clone();
-        spawn_blocking(move || {
+        run_in_background(move || {
             let result = respare_publisher::claim_output_directory(
                 &output_directory,
                 job,

@@ -6,10 +6,13 @@ pub mod admin;
 mod components;
 mod config;
 mod control;
+pub mod diagnostics;
 mod ending;
 mod event_queue;
+mod inbox;
 mod incarnation;
 mod priority;
+mod process;
 mod scrub;
 pub mod signals;
 
@@ -39,14 +42,19 @@ pub enum AgentExit {
 }
 
 /// Runs a node until its job ends. After a fence it rejoins on `listener` as a new incarnation.
+/// From then on, a panic in any thread kills the process.
 pub fn run_agent(config: &AgentConfig, listener: &TcpListener) -> io::Result<AgentExit> {
+    process::prepare_process();
+    let exit = run_incarnations(config, listener);
+    diagnostics::flush_diagnostics();
+    exit
+}
+
+fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<AgentExit> {
     let mut history = History::new(config);
     loop {
         // Dropping the runtime closes every connection of the incarnation.
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .thread_keep_alive(std::time::Duration::from_millis(100))
-            .build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let dialer = Dialer::new(config.secret.clone(), config.address);
         let endpoint = Endpoint::new(listener.try_clone()?, dialer);
         let exit = runtime.block_on(run_incarnation(config, endpoint, &mut history));

@@ -1,10 +1,7 @@
 //! The scheduling priorities on an oversubscribed host. Heartbeats come first, then the threads that
 //! touch and move state, then the ranks. Linux keeps a niceness per thread, which new threads inherit.
 
-use std::io;
-use std::thread::JoinHandle;
-
-use crate::HostResources;
+use crate::config::HostResources;
 
 /// With 30 runnable threads per CPU at this niceness, the control thread still gets half a CPU.
 const BACKGROUND_NICENESS: i32 = 15;
@@ -24,14 +21,11 @@ pub(crate) fn compute_data_plane_niceness(resources: &HostResources) -> i32 {
     (threads_per_cpu.log(WEIGHT_RATIO) as i32).clamp(0, get_background_niceness(resources))
 }
 
-/// Runs `task` on a new thread. That thread and those that it starts have `niceness`, so a member of
-/// a job must not wait for it.
-pub(crate) fn spawn_with_niceness<T: Send + 'static>(
-    niceness: i32,
-    task: impl FnOnce() -> T + Send + 'static,
-) -> io::Result<JoinHandle<T>> {
-    std::thread::Builder::new().spawn(move || {
+/// Runs `task` on a temporary thread. That thread and those that it starts have `niceness`, so a
+/// member of a job must not wait for it.
+pub(crate) fn run_with_niceness(niceness: i32, task: impl FnOnce() + Send + 'static) {
+    respare_shard::run_in_background(move || {
         rustix::process::nice(niceness).expect("a thread may lower its priority");
         task()
-    })
+    });
 }

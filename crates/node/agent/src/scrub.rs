@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use respare_protocol::Node;
 use respare_shard::Shard;
 
-use crate::incarnation::{Inbox, Received};
+use crate::inbox::{Inbox, Received};
 
 pub(crate) struct Scrubber {
     interval: Duration,
@@ -55,7 +55,7 @@ impl Scrubber {
         for (_, _, shard) in node.get_saved_shards() {
             let (shard, cancellation, inbox) =
                 (Arc::clone(shard), Arc::clone(&self.cancellation), inbox.clone());
-            tokio::task::spawn_blocking(move || {
+            respare_shard::run_in_background(move || {
                 let result = shard.write_verified(CancellableSink(&cancellation));
                 if let Err(error) = result
                     && !cancellation.load(Ordering::Relaxed)

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -9,6 +10,7 @@ use twox_hash::XxHash3_64;
 
 /// The maximum length of a frame's value.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
+const CHUNK_BYTES: usize = 1 << 20;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const PREFIX_BYTES: usize = LENGTH_BYTES + size_of::<u64>();
 
@@ -50,5 +52,41 @@ pub async fn read_frame<T: DeserializeOwned>(
     if XxHash3_64::oneshot(&bytes) != checksum {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame failed its checksum"));
     }
-    postcard::from_bytes(&bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    decode_value(&bytes)
+}
+
+/// Returns `value`, which may have any size, as a sequence of frames that ends with an empty one.
+pub fn encode_chunked<T: Serialize + ?Sized>(value: &T) -> io::Result<Vec<u8>> {
+    let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
+    let chunks = bytes.chunks(CHUNK_BYTES).chain([&[][..]]);
+    let mut frames = Vec::with_capacity(bytes.len());
+    for chunk in chunks {
+        frames.extend(encode_frame(&Bytes::copy_from_slice(chunk))?);
+    }
+    Ok(frames)
+}
+
+pub async fn write_chunked<T: Serialize + ?Sized>(
+    stream: &mut (impl AsyncWrite + Unpin),
+    value: &T,
+) -> io::Result<()> {
+    stream.write_all(&encode_chunked(value)?).await
+}
+
+/// Reads a value of [`encode_chunked`]. Not cancel safe.
+pub async fn read_chunked<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<T> {
+    let mut bytes = Vec::new();
+    loop {
+        let chunk: Bytes = read_frame(stream).await?;
+        if chunk.is_empty() {
+            return decode_value(&bytes);
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+}
+
+fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }

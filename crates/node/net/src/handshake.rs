@@ -1,9 +1,9 @@
 //! Mutual proof of the job's secret. All messages have a fixed size, and nothing but the version
 //! is interpreted before its MAC is verified.
 //!
-//! 1. The server sends a greeting: magic, protocol version and a nonce.
-//! 2. The client sends its own greeting, an [`Introduction`] and a MAC over all three.
-//! 3. The server sends a [`Verdict`] and a MAC over it and the client's MAC.
+//! 1. Each side sends a greeting: magic, protocol version and a nonce.
+//! 2. The client sends an [`Introduction`] and a MAC over it and both greetings.
+//! 3. The server sends a [`Reply`] and a MAC over it and the client's MAC.
 
 use std::{fmt, io};
 
@@ -86,13 +86,13 @@ pub(crate) struct Introduction {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Verdict {
+enum Reply {
     Accepted(Incarnation),
     WrongJob,
     WrongIncarnation,
 }
 
-impl Verdict {
+impl Reply {
     fn into_result(self) -> Result<Incarnation, ConnectError> {
         match self {
             Self::Accepted(incarnation) => Ok(incarnation),
@@ -135,17 +135,19 @@ pub(crate) async fn introduce_client(
     secret: &Secret,
     introduction: &Introduction,
 ) -> Result<Incarnation, ConnectError> {
-    let server_greeting = read_greeting(stream).await?;
     let (greeting, body) = (create_greeting(), encode_body(introduction));
+    // A listener that closes can discard a connection silently. Only data then causes a reset.
+    stream.write_all(&greeting).await?;
+    let server_greeting = read_greeting(stream).await?;
     let mac = secret.compute_mac(&[b"client", &server_greeting, &greeting, &body]);
-    stream.write_all(&[&greeting[..], &body, mac.as_bytes()].concat()).await?;
+    stream.write_all(&[&body[..], mac.as_bytes()].concat()).await?;
 
-    let verdict: Body = read_array(stream).await?;
+    let reply: Body = read_array(stream).await?;
     let server_mac: Mac = read_array(stream).await?;
-    if secret.compute_mac(&[b"server", mac.as_bytes(), &verdict]) != server_mac {
+    if secret.compute_mac(&[b"server", mac.as_bytes(), &reply]) != server_mac {
         return Err(ConnectError::WrongSecret);
     }
-    postcard::from_bytes::<Verdict>(&verdict).map_err(|_| ConnectError::NotAnAgent)?.into_result()
+    postcard::from_bytes::<Reply>(&reply).map_err(|_| ConnectError::NotAnAgent)?.into_result()
 }
 
 /// Performs the server's side.
@@ -169,18 +171,18 @@ pub(crate) async fn authenticate_client(
     let introduction: Introduction =
         postcard::from_bytes(&body).map_err(|_| ConnectError::NotAnAgent)?;
     let is_other_job = introduction.job.zip(job).is_some_and(|(client, server)| client != server);
-    let verdict = match introduction.server {
-        Some(expected) if expected != incarnation => Verdict::WrongIncarnation,
-        Some(_) if is_other_job => Verdict::WrongJob,
+    let reply = match introduction.server {
+        Some(expected) if expected != incarnation => Reply::WrongIncarnation,
+        Some(_) if is_other_job => Reply::WrongJob,
         // Discovery crosses jobs, so that two groups that formed at once can merge. The state
         // machine checks the job of every message.
         None if !matches!(introduction.service, Service::Control | Service::Admin) => {
-            Verdict::WrongIncarnation
+            Reply::WrongIncarnation
         }
-        _ => Verdict::Accepted(incarnation),
+        _ => Reply::Accepted(incarnation),
     };
-    let reply = encode_body(&verdict);
-    let mac = secret.compute_mac(&[b"server", &client_mac, &reply]);
-    stream.write_all(&[&reply[..], mac.as_bytes()].concat()).await?;
-    verdict.into_result().map(|_| introduction)
+    let reply_body = encode_body(&reply);
+    let mac = secret.compute_mac(&[b"server", &client_mac, &reply_body]);
+    stream.write_all(&[&reply_body[..], mac.as_bytes()].concat()).await?;
+    reply.into_result().map(|_| introduction)
 }

@@ -67,3 +67,14 @@ async fn worker_of_another_generation_is_refused() {
         }
     }
 }
+
+#[tokio::test]
+async fn one_contribution_can_exceed_the_frame_limit() {
+    let (exchanges, _servers) = start_workers(&[0, 0]);
+    let data = [vec![1], b"0123456".repeat(respare_net::frame::MAX_FRAME_BYTES / 6)];
+    let calls =
+        exchanges.iter().zip(&data).map(|(exchange, data)| exchange.allgather("key", data.clone()));
+    for result in join_all(calls).await {
+        assert!(result.unwrap() == data);
+    }
+}

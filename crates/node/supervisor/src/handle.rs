@@ -34,6 +34,7 @@ impl Supervisor {
         dialer: Dialer,
         on_event: impl Fn(RankEvent<SharedShard>) + Send + Sync + 'static,
     ) -> io::Result<Self> {
+        crate::spawn::hide_inherited_descriptors()?;
         let rank_count = config.layout.ranks_per_node as usize;
         let helper_thread_count = match config.is_oversubscribed {
             true => rank_count.div_ceil(OVERSUBSCRIBED_RANKS_PER_HELPER_THREAD),

@@ -48,6 +48,18 @@ struct ChildState<'a> {
     error: Option<io::Error>,
 }
 
+/// Keeps the descriptors that this process has inherited from its children, apart from stdio.
+pub(crate) fn hide_inherited_descriptors() -> io::Result<()> {
+    let descriptors = procfs::process::Process::myself().and_then(|process| process.fd());
+    for descriptor in descriptors.map_err(io::Error::other)?.flatten() {
+        if descriptor.fd > libc::STDERR_FILENO {
+            // SAFETY: the call takes integers, and the flag suits any descriptor with that number.
+            unsafe { libc::fcntl(descriptor.fd, libc::F_SETFD, libc::FD_CLOEXEC) };
+        }
+    }
+    Ok(())
+}
+
 fn list_pointers(strings: &[CString]) -> Vec<*const c_char> {
     strings.iter().map(|string| string.as_ptr()).chain([ptr::null()]).collect()
 }

@@ -24,8 +24,10 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{CommandFactory, FromArgMatches, Parser};
+use respare_agent::diagnostics::{QueuedStderr, flush_diagnostics};
 use respare_types::event::Outcome;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 /// Runs parallel jobs that survive node crashes, from erasure-coded memory and spare nodes.
 #[derive(Parser)]
@@ -66,16 +68,20 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    let matches = Command::command().get_matches();
+    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let filter = EnvFilter::try_from_env("RESPARE_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
+    let writer = match command {
+        Command::Agent(_) | Command::LocalAgent => BoxMakeWriter::new(|| QueuedStderr),
+        _ => BoxMakeWriter::new(std::io::stderr),
+    };
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(writer)
         .with_ansi(false)
         // Reporting a failed write panics if stderr is a terminal that has hung up.
         .log_internal_errors(false)
         .init();
-    let matches = Command::command().get_matches();
-    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     if matches!(command, Command::Cleanup { .. } | Command::PmixServer | Command::MpiProxy { .. }) {
         ignore_stop_signal();
     }
@@ -115,6 +121,7 @@ fn main() -> ExitCode {
                 .map_err(Into::into)
         }
     };
+    flush_diagnostics();
     result.unwrap_or_else(|error| report_outcome(&Outcome::Misconfigured(format!("{error:#}"))))
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::frame::{encode_frame, read_frame};
+use crate::frame::{encode_chunked, read_chunked};
 use bytes::Bytes;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -47,7 +47,7 @@ impl Link {
         let shared_inbox = inbox.clone();
         tasks.spawn(async move {
             let error = loop {
-                match read_frame(&mut reader).await {
+                match read_chunked(&mut reader).await {
                     Ok(message) => shared_inbox.send_modify(|inbox| {
                         if inbox.messages.len() == MAX_PENDING_MESSAGE_COUNT {
                             inbox.messages.pop_front();
@@ -67,7 +67,7 @@ impl Link {
         key: &str,
         contributions: &Contributions,
     ) -> Result<Bytes, ExchangeError> {
-        encode_frame(&(key, contributions)).map(Bytes::from).map_err(|error| ExchangeError {
+        encode_chunked(&(key, contributions)).map(Bytes::from).map_err(|error| ExchangeError {
             worker_index: self.worker_index,
             reason: error.to_string(),
         })

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 
-use respare_net::frame::{read_frame, write_frame};
+use respare_net::frame::{read_chunked, write_chunked};
 use respare_types::{Layout, Rank};
 use serde::{Deserialize, Serialize};
 use tokio::io::unix::AsyncFd;
@@ -96,8 +96,8 @@ impl ServerProcess {
             layout: context.layout,
             worker_index: context.exchange.get_worker_index(),
         };
-        write_frame(&mut stream, &setup).await?;
-        let result: SetupResult = read_frame(&mut stream).await?;
+        write_chunked(&mut stream, &setup).await?;
+        let result: SetupResult = read_chunked(&mut stream).await?;
         result.map_err(io::Error::other)?;
         Ok(Self { stream, _process: process })
     }
@@ -213,7 +213,7 @@ async fn relay_notifications(
     let (fence_sender, mut fences) = tokio::sync::mpsc::channel(1);
     let read_notifications = async {
         loop {
-            match read_frame(&mut reader).await? {
+            match read_chunked(&mut reader).await? {
                 Notification::Connected(rank) => context.record_connection(rank),
                 Notification::Fence(data) => drop(fence_sender.send(data).await),
                 Notification::Abort { rank, error_code, message } => {
@@ -227,7 +227,7 @@ async fn relay_notifications(
         loop {
             let data = fences.recv().await.expect("the sender outlives this future");
             let contributions = context.run_barrier(barrier_index, data).await;
-            write_frame(&mut writer, &contributions.concat()).await?;
+            write_chunked(&mut writer, &contributions.concat()).await?;
             barrier_index += 1;
         }
     };

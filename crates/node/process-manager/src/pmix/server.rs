@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Mutex;
 
-use respare_net::frame::{read_frame, write_frame};
+use respare_net::frame::{read_chunked, write_chunked};
 use respare_types::Rank;
 use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::sync::mpsc;
@@ -31,11 +31,11 @@ async fn serve_agent() -> io::Result<Infallible> {
     let mut stream = UnixStream::from_std(io::stdin().as_fd().try_clone_to_owned()?.into())?;
     let listener = TcpListener::from_std(io::stdout().as_fd().try_clone_to_owned()?.into())?;
     rustix::stdio::dup2_stdout(io::stderr())?;
-    let setup: Setup = read_frame(&mut stream).await?;
+    let setup: Setup = read_chunked(&mut stream).await?;
     // A rank blocks in each of its upcalls, so the queue holds a few entries per rank at most.
     let (upcall_sender, mut upcalls) = mpsc::unbounded_channel();
     let result = start_library(&setup, upcall_sender);
-    write_frame::<SetupResult>(&mut stream, &result.clone().map(drop)).await?;
+    write_chunked::<SetupResult>(&mut stream, &result.clone().map(drop)).await?;
     let Ok(library_address) = result else { return Err(io::ErrorKind::UnexpectedEof.into()) };
     let (mut reader, mut writer) = stream.split();
     let open_fences = Mutex::new(VecDeque::new());
@@ -51,13 +51,13 @@ async fn serve_agent() -> io::Result<Infallible> {
                     Notification::Fence(data)
                 }
             };
-            write_frame(&mut writer, &notification).await?;
+            write_chunked(&mut writer, &notification).await?;
         }
         Err(io::ErrorKind::UnexpectedEof.into())
     };
     let complete_fences = async {
         loop {
-            let data: Vec<u8> = read_frame(&mut reader).await?;
+            let data: Vec<u8> = read_chunked(&mut reader).await?;
             let completion = open_fences.lock().unwrap().pop_front();
             completion.expect("the agent answers each fence once").complete_fence(data);
         }

@@ -1,0 +1,45 @@
+//! Moves slow work off the threads that must stay responsive.
+//!
+//! Starting a thread needs the write lock on the process's memory map, which a thread of low
+//! priority can hold for seconds. So a permanent dispatcher thread starts the temporary ones.
+
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, LazyLock, Mutex};
+use std::thread::Builder;
+
+type Task = Box<dyn FnOnce() + Send>;
+
+static DISPATCHER: LazyLock<Sender<Task>> = LazyLock::new(|| {
+    let (sender, tasks) = channel::<Task>();
+    let builder = Builder::new().name("respare-dispatch".into());
+    builder.spawn(|| tasks.into_iter().for_each(start_task)).expect("cannot start a thread");
+    sender
+});
+
+/// Runs `task` on a new thread, or on this one if none can start.
+fn start_task(task: Task) {
+    let task = Arc::new(Mutex::new(Some(task)));
+    let run_task = move || {
+        let task = task.lock().expect("taking the task does not panic").take();
+        task.into_iter().for_each(|task| task());
+    };
+    if Builder::new().name("respare-task".into()).spawn(run_task.clone()).is_err() {
+        run_task();
+    }
+}
+
+/// Starts the dispatcher ahead of its first use. Tasks get the priority of the calling thread.
+pub fn start_background_dispatcher() {
+    LazyLock::force(&DISPATCHER);
+}
+
+/// Runs `task` on a temporary thread.
+pub fn run_in_background(task: impl FnOnce() + Send + 'static) {
+    DISPATCHER.send(Box::new(task)).expect("the dispatcher never ends");
+}
+
+/// The kernel needs about 0.5 s per GB to free a file on tmpfs, which would delay heartbeats past
+/// the failure timeout.
+pub fn drop_in_background(value: impl Send + 'static) {
+    run_in_background(|| drop(value));
+}

@@ -1,0 +1,33 @@
+//! The queue through which connections and other threads reach the event loop.
+
+use std::io;
+use std::sync::Arc;
+
+use respare_net::Accepted;
+use respare_protocol::Input;
+use respare_shard::Shard;
+use respare_supervisor::Supervisor;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::admin::{AdminRequest, AdminResponse};
+
+pub(crate) enum Received {
+    Input(Input<Arc<Shard>>),
+    Connection(Accepted),
+    Supervisor(io::Result<Supervisor>),
+    DamagedShard(Arc<Shard>),
+    Admin(AdminRequest, oneshot::Sender<AdminResponse>),
+    Interrupt(i32),
+}
+
+/// The event loop's queue. Its producers are bounded: each runs on the loop's thread, or answers
+/// one command.
+#[derive(Clone)]
+pub(crate) struct Inbox(pub mpsc::UnboundedSender<Received>);
+
+impl Inbox {
+    /// Drops `received` if the incarnation has ended.
+    pub fn deliver_input(&self, received: Received) {
+        let _ = self.0.send(received);
+    }
+}
