@@ -21,17 +21,24 @@ pub enum CheckpointInterval {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobConfig {
     pub layout: Layout,
+    /// Whether the placement chooses `layout.stripe_width` from the nodes' failure domains.
+    pub is_stripe_width_automatic: bool,
     pub checkpoint_interval: CheckpointInterval,
     /// `None` chooses by the memory of the workers.
     pub checkpoint_mode: Option<CheckpointMode>,
     pub mean_time_between_failures: Option<Duration>,
     pub failure_timeout: Duration,
     pub unrecoverable_timeout: Duration,
+    /// How long a node must be slower than the others until it is drained; `None` never drains it.
+    pub slow_node_timeout: Option<Duration>,
     /// The job starts at once with this many nodes, and after a delay with fewer spares.
     pub expected_node_count: u32,
 }
 
 impl JobConfig {
+    /// The consecutive probes in which a node must be slow.
+    pub(crate) const SLOW_PROBE_COUNT: u32 = 5;
+
     /// Returns the period of a node's reports to the leader.
     pub(crate) fn get_heartbeat_interval(&self) -> Duration {
         self.failure_timeout / 4
@@ -45,6 +52,11 @@ impl JobConfig {
     /// Returns the silence after which a node is probed.
     pub(crate) fn get_suspicion_timeout(&self) -> Duration {
         self.failure_timeout / 2
+    }
+
+    /// Returns the period in which the nodes measure their speed.
+    pub(crate) fn get_speed_probe_interval(&self) -> Option<Duration> {
+        self.slow_node_timeout.map(|timeout| timeout / Self::SLOW_PROBE_COUNT)
     }
 
     /// Returns the number of nodes without which the job does not start.
@@ -70,6 +82,8 @@ pub struct NodeConfig {
     pub previous_job: Option<JobId>,
     /// Why this node must not found a job, for example because the output directory is in use.
     pub founding_error: Option<String>,
+    /// If this node can request spares, the time after which a request counts as failed.
+    pub spare_timeout: Option<Duration>,
     /// The run time that the program loses per second of this node's data-plane CPU time.
     pub cpu_cost_factor: f64,
 }

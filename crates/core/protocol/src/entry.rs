@@ -15,7 +15,10 @@ pub enum Entry {
     /// The first entry of a leader's term.
     Noop,
     Admit(Vec<Candidate>),
-    Place(Placement<Incarnation>),
+    Place {
+        stripe_width: u32,
+        placement: Placement<Incarnation>,
+    },
     ChangeVoters(VoterChange),
     /// Every node claims the output directory. From here on the job cannot be founded again.
     ClaimOutput,
@@ -79,6 +82,19 @@ pub enum Entry {
         reason: String,
     },
     Drain(Incarnation),
+    DrainSlowNode {
+        incarnation: Incarnation,
+        reason: String,
+    },
+    /// Creates the next request for a spare, or passes an open one on to another requester.
+    RequestSpare {
+        request: u32,
+        requester: Incarnation,
+    },
+    FailSpareRequest {
+        request: u32,
+        reason: String,
+    },
     RequestStop,
     End(Outcome),
 }

@@ -23,6 +23,6 @@ pub mod state;
 pub use config::{CheckpointInterval, JobConfig, NodeConfig};
 pub use entry::Entry;
 pub use fingerprint::Fingerprint;
-pub use message::{MemberMessage, Message, Report};
-pub use node::{Action, AddressFailure, Input, Node, Request, Termination};
+pub use message::{MemberMessage, Message, Report, Speed};
+pub use node::{Action, AddressFailure, Input, Node, Request, SpeedProbe, Termination};
 pub use state::JobState;

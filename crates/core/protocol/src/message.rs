@@ -121,6 +121,8 @@ pub struct Queries {
     pub probe: Option<(u64, Generation)>,
     /// A message crosses the cut of this epoch; each worker sends its message counts.
     pub message_counts: Option<Epoch>,
+    /// Each shard holder measures its speed once for this term and round.
+    pub speed_probe: Option<(u64, u32)>,
 }
 
 /// The whole condition of a member, as far as the coordinator needs it.
@@ -143,6 +145,11 @@ pub struct Report {
     pub has_verified_links: bool,
     pub stop_requested: bool,
     pub drain_requests: Vec<Incarnation>,
+    pub speed: Option<((u64, u32), Speed)>,
+    /// `NodeConfig::spare_timeout`.
+    pub spare_timeout: Option<Duration>,
+    /// The open requests for spares whose command has failed on this node, with the reasons.
+    pub failed_spare_requests: Vec<(u32, String)>,
     /// Why this node cannot do its work.
     pub fault: Option<String>,
     pub fatal: Option<Outcome>,
@@ -166,6 +173,21 @@ pub enum EpochProgress {
     Acknowledged(Acknowledgement),
     Refused(String),
     Failed(String),
+}
+
+/// A node's time for work that is the same on every node, so that it does not depend on how much
+/// of the program's work the node has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Speed {
+    /// The CPU time of a fixed computation.
+    pub compute_time: Duration,
+    /// Since the last probe, of the busiest local rank: the time that it ran, the time that it
+    /// waited for a CPU, and the time that passed. Zero without such a measurement.
+    pub run_time: Duration,
+    pub wait_time: Duration,
+    pub elapsed_time: Duration,
+    /// The time to exchange a fixed number of bytes with the faster of two peers.
+    pub link_time: Option<Duration>,
 }
 
 /// A member's statement that it holds its complete shard of the open epoch.

@@ -81,10 +81,10 @@ proptest! {
 }
 
 #[test]
-fn assigns_unlabelled_nodes_in_order() {
+fn spreads_neighboring_unlabelled_nodes_over_the_stripes() {
     let nodes = Vec::from_iter((0..8).map(|node| (node, None)));
     let placement = place_nodes(&create_layout(5, 4, 1), &nodes).unwrap();
-    assert_eq!(get_groups(placement), [vec![1, 2, 3, 0], vec![4, 5, 6]]);
+    assert_eq!(get_groups(placement), [vec![2, 4, 6, 0], vec![1, 3, 5]]);
 }
 
 #[test]

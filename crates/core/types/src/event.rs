@@ -132,6 +132,19 @@ pub enum Event {
         stripe: u32,
         reason: String,
     },
+    /// The pool lacks a spare, and `--spare-command` runs once for it.
+    SpareRequested {
+        request: u32,
+    },
+    SpareRequestFailed {
+        request: u32,
+        reason: String,
+    },
+    /// `node` is persistently slower than the other nodes, and is drained.
+    SlowNodeDetected {
+        node: NodeId,
+        reason: String,
+    },
     /// Every rank has exited and its output is saved. Later failures only reassign publishing.
     RanksFinished,
     /// An agent stopped without a decision of the coordinator. The job may continue without it.

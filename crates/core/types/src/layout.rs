@@ -1,6 +1,6 @@
 //! The arithmetic that maps ranks to workers and workers to stripes.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,28 @@ pub enum LayoutError {
 impl Layout {
     pub const MAX_RANK_COUNT: u32 = 1 << 20;
     pub const MAX_NODE_COUNT: u32 = 8192;
+
+    /// The range of `--stripe-width auto`.
+    pub const AUTOMATIC_STRIPE_WIDTHS: RangeInclusive<u32> = 16..=64;
+
+    /// Returns this layout with the widest automatic stripes over which `domain_size` nodes that fail
+    /// together spread one to a stripe, or else at most m to a stripe. Narrower stripes than the
+    /// widest are considered only if they fit, with the spares, on `node_count` nodes.
+    pub fn choose_stripe_width(self, domain_size: u32, node_count: u32) -> Self {
+        let widths = Self::AUTOMATIC_STRIPE_WIDTHS.rev();
+        let layouts = widths.map(|stripe_width| Self { stripe_width, ..self });
+        let affordable = layouts.filter(|layout| {
+            layout.validate().is_ok() && layout.get_member_count() + self.spare_count <= node_count
+        });
+        let find_layout = |share| {
+            affordable
+                .clone()
+                .find(|layout| domain_size.div_ceil(layout.get_stripe_count()) <= share)
+        };
+        let widest = Self { stripe_width: *Self::AUTOMATIC_STRIPE_WIDTHS.end(), ..self };
+        let separated = (self.parity_count > 0).then(|| find_layout(1)).flatten();
+        separated.or_else(|| find_layout(self.parity_count)).unwrap_or(widest)
+    }
 
     /// Checks the limits that every other method assumes.
     pub fn validate(&self) -> Result<(), LayoutError> {

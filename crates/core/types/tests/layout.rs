@@ -67,3 +67,20 @@ fn errors_name_the_option() {
     let expected = LayoutError::TooLarge { option: "--spares", value: 8193, limit: 8192 };
     assert_eq!(Layout { spare_count: 8193, ..VALID }.validate(), Err(expected));
 }
+
+#[test]
+fn automatic_stripes_are_as_wide_as_the_failure_domains_allow() {
+    let layout = Layout {
+        rank_count: 128,
+        ranks_per_node: 1,
+        stripe_width: 64,
+        parity_count: 2,
+        spare_count: 4,
+    };
+    let count_stripes = |domain_size, node_count| {
+        layout.choose_stripe_width(domain_size, node_count).get_stripe_count()
+    };
+    assert_eq!([1, 2, 3, 4, 8, 16, 17].map(|size| count_stripes(size, 200)), [2, 2, 3, 4, 8, 8, 2]);
+    // 6 stripes would take the spares, so each of 3 stripes gets two nodes of a domain.
+    assert_eq!(count_stripes(6, 140), 3);
+}

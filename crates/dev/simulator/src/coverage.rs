@@ -22,6 +22,7 @@ pub enum Mark {
     RolledBack,
     RebuildCompleted,
     RedundancyRestored,
+    SpareRequested,
     RanksFinished,
     JobEnded,
     // Steps of one node.
@@ -41,6 +42,10 @@ pub enum Mark {
     FencedNodeRejoined,
     NodeDrained,
     FaultyNodeLeft,
+    SlowNodeDetected,
+    SpareRequestFailed,
+    SpareRequestPassedOn,
+    AbortedEpochRetried,
     BrokenLinkFenced,
     ParityNodePromoted,
     ShardLostOnLiveNode,
@@ -64,6 +69,12 @@ pub enum Mark {
     StoppedByLog,
     StoppedWithoutQuorum,
     ProgramFailed,
+    // Races that need a `Focus` to occur in a few thousand schedules.
+    FormingGroupsMet,
+    FounderAdmittedElsewhere,
+    LeaderDismissed,
+    EndLearnedFromDismissal,
+    ShardMissingAfterEnd,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

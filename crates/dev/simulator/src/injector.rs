@@ -7,6 +7,7 @@ use strum::EnumIter;
 use crate::checker::Impairment;
 use crate::model::agent::get_host_index;
 use crate::model::network::{BlockingBehavior, Partition};
+use crate::model::services::Slowness;
 use crate::scenario::{Profile, choose_time, choose_value};
 use crate::simulation::{Event, Simulation};
 use crate::{HostIndex, Mark, NEVER, TIMEOUT, Time};
@@ -38,6 +39,8 @@ pub enum FaultKind {
     FlipBit,
     /// The node reports a fault of its own, and its supervisor stops.
     NodeFault,
+    /// The host's probes show a slow processor or link from now on.
+    SlowNode,
     Drain,
     Stop,
 }
@@ -204,6 +207,15 @@ impl Simulation<'_> {
                     && self.fail_rank(host, RankFailureKind::Crashed)
             }
             FaultKind::NodeFault => self.fail_node(host),
+            FaultKind::SlowNode => {
+                // Beyond one, the slow hosts can be the majority, or both peers of a healthy one.
+                let is_first = self.hosts.iter().all(|host| host.slowness.is_none());
+                let kinds = [Slowness::Processor, Slowness::Contention, Slowness::Link];
+                self.hosts[host].slowness = self.hosts[host]
+                    .slowness
+                    .or(is_first.then(|| choose_value(&mut self.context.random, &kinds)));
+                is_first
+            }
             FaultKind::FlipBit => {
                 let shards = self.checker.shards.get_held_shards(incarnation);
                 let Some((epoch, shard)) = self.context.random.choice(shards) else { return false };

@@ -14,7 +14,7 @@ mod simulation;
 
 pub use coverage::{Coverage, Mark};
 pub use runner::{Summary, Violation, run_schedule, run_schedules};
-pub use scenario::Scenario;
+pub use scenario::{Focus, Scenario};
 
 /// Simulated time in microseconds.
 type Time = u64;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use respare_simulator::{Scenario, run_schedule, run_schedules};
+use respare_simulator::{Focus, Scenario, run_schedule, run_schedules};
 
 /// Checks the protocol of respare under simulated faults. RAYON_NUM_THREADS limits the threads.
 #[derive(Parser)]
@@ -17,18 +17,21 @@ struct Options {
     /// The number of schedules.
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
     count: u64,
+    /// The part of the job on which the faults concentrate.
+    #[arg(long, default_value = "everything")]
+    focus: Focus,
 }
 
 fn main() -> ExitCode {
-    let Options { seed, first_seed, count } = Options::parse();
+    let Options { seed, first_seed, count, focus } = Options::parse();
     let summary = match seed {
         Some(seed) => {
-            println!("{:?}", Scenario::generate(seed));
-            run_schedule(seed, true)
+            println!("{:?}", Scenario::generate(seed, focus));
+            run_schedule(seed, focus, true)
         }
         None => {
             std::panic::set_hook(Box::new(|_| {}));
-            let summary = run_schedules(first_seed..first_seed.saturating_add(count));
+            let summary = run_schedules(first_seed..first_seed.saturating_add(count), focus);
             summary
                 .coverage
                 .get_counts()

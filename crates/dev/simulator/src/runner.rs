@@ -6,7 +6,7 @@ use std::panic::catch_unwind;
 use rayon::prelude::*;
 
 use crate::simulation::Simulation;
-use crate::{Coverage, Scenario};
+use crate::{Coverage, Focus, Scenario};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
@@ -38,8 +38,8 @@ impl Summary {
 }
 
 /// Runs the schedule of `seed`. With `is_traced`, it prints what happens to stdout.
-pub fn run_schedule(seed: u64, is_traced: bool) -> Summary {
-    let run = || Simulation::new(&Scenario::generate(seed), seed, is_traced).run_to_end();
+pub fn run_schedule(seed: u64, focus: Focus, is_traced: bool) -> Summary {
+    let run = || Simulation::new(&Scenario::generate(seed, focus), seed, is_traced).run_to_end();
     catch_unwind(run).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);
         let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
@@ -49,8 +49,9 @@ pub fn run_schedule(seed: u64, is_traced: bool) -> Summary {
 }
 
 /// Runs the schedules of `seeds` on all cores.
-pub fn run_schedules(seeds: Range<u64>) -> Summary {
+pub fn run_schedules(seeds: Range<u64>, focus: Focus) -> Summary {
     let seeds: Vec<u64> = seeds.collect();
-    let summaries = seeds.into_par_iter().with_max_len(64).map(|seed| run_schedule(seed, false));
+    let summaries =
+        seeds.into_par_iter().with_max_len(64).map(|seed| run_schedule(seed, focus, false));
     summaries.reduce(Summary::default, Summary::merge_with)
 }

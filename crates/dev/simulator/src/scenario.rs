@@ -27,6 +27,14 @@ pub(crate) enum Profile {
     Unrestricted,
 }
 
+/// The part of a job on which the faults concentrate. Its races are rare in a general schedule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Focus {
+    Everything,
+    Start,
+    End,
+}
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub(crate) job: JobConfig,
@@ -34,6 +42,8 @@ pub struct Scenario {
     pub(crate) profile: Profile,
     /// The hosts beyond `job.expected_node_count` join late.
     pub(crate) host_count: usize,
+    /// Whether the nodes have a spare command, which starts the hosts that join late.
+    pub(crate) has_spare_command: bool,
     pub(crate) seed_count: usize,
     pub(crate) domain_count: Option<usize>,
     /// Whether agents bring their node numbers, as under `respare run`.
@@ -66,7 +76,7 @@ pub(crate) fn choose_time(random: &mut Rng, maximum: Time) -> Time {
 }
 
 impl Scenario {
-    pub fn generate(seed: u64) -> Self {
+    pub fn generate(seed: u64, focus: Focus) -> Self {
         let random = &mut Rng::with_seed(seed);
         let layout = generate_layout(random, seed);
         let profile = match random.u32(..20) {
@@ -98,8 +108,11 @@ impl Scenario {
         let mut triggers: Vec<_> = Mark::iter().take(trigger_count).collect();
         random.shuffle(&mut triggers);
         triggers.truncate(random.usize(..if is_long { 2 } else { 8 }));
-        let host_count = node_count + choose_value(random, &[0, 0, 0, 1, 2]);
-        Self {
+        let has_spare_command = random.u32(..4) == 0;
+        let late_counts = if has_spare_command { [0, 1, 2, 3, 4] } else { [0, 0, 0, 1, 2] };
+        let host_count = node_count + choose_value(random, &late_counts);
+        let scenario = Self {
+            has_spare_command,
             profile,
             host_count,
             seed_count: choose_value(random, &[1, 2, 3, node_count]).min(node_count),
@@ -122,7 +135,25 @@ impl Scenario {
             triggers,
             job,
             program,
-        }
+        };
+        scenario.apply_focus(focus, random)
+    }
+
+    fn apply_focus(mut self, focus: Focus, random: &mut Rng) -> Self {
+        use FaultKind::{Crash, Partition, Pause, PowerLoss};
+        use Mark::*;
+        self.triggers = match focus {
+            Focus::Everything => return self,
+            Focus::Start => vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished],
+            Focus::End => vec![RanksFinished, JobEnded],
+        };
+        self.profile = Profile::WithinTolerance;
+        self.fault_kinds = vec![Crash, PowerLoss, Pause, Partition];
+        self.fault_count = random.u32(1..=6);
+        self.mean_fault_interval = self.fault_deadline * 16;
+        self.program.step_count = self.program.step_count.min(3);
+        self.seed_count = self.seed_count.min(random.usize(1..=2));
+        self
     }
 }
 
@@ -146,7 +177,7 @@ fn generate_layout(random: &mut Rng, seed: u64) -> Layout {
     let mut layout = Layout {
         rank_count: worker_count * ranks_per_node - random.u32(..ranks_per_node),
         ranks_per_node,
-        stripe_width: choose_value(random, &[1, 2, 3, 4, 4, 8, 16]).max(worker_count.div_ceil(8)),
+        stripe_width: choose_value(random, &[1, 2, 3, 4, 4, 8, 64]).max(worker_count.div_ceil(8)),
         parity_count: choose_value(random, &[0, 1, 1, 1, 1, 2, 2, 2, 2, 3]),
         spare_count: choose_value(random, &[0, 1, 1, 2, 2, 4]),
     };
@@ -158,6 +189,10 @@ fn generate_job(random: &mut Rng, layout: Layout) -> JobConfig {
     let modes = [None, Some(CheckpointMode::Background), Some(CheckpointMode::Blocking)];
     JobConfig {
         layout,
+        is_stripe_width_automatic: layout.stripe_width == *Layout::AUTOMATIC_STRIPE_WIDTHS.end(),
+        slow_node_timeout: random
+            .bool()
+            .then(|| Duration::from_micros(TIMEOUT * random.u64(1..=4))),
         checkpoint_interval: match random.u32(..16) {
             0 => CheckpointInterval::Never,
             1 => CheckpointInterval::Auto,

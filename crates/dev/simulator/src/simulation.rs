@@ -18,6 +18,8 @@ use crate::{Coverage, HostIndex, Mark, Scenario, Summary, TIMEOUT, Time};
 
 pub(crate) enum Event {
     StartAgent(HostIndex),
+    /// Dropped if the job has ended, which withdraws its requests.
+    StartSpare(HostIndex),
     ResumeHost(HostIndex),
     Deliver(Box<Packet>),
     /// Waits while the agent's host is paused, and is dropped if the incarnation has ended.
@@ -119,6 +121,8 @@ pub(crate) struct Simulation<'a> {
     pub network: Network,
     pub injector: Injector,
     pub checker: Checker<'a>,
+    /// The hosts that the scheduler can still give to the job.
+    pub idle_hosts: Vec<HostIndex>,
     pub agent_count: usize,
     pub pending_start_count: usize,
 }
@@ -142,6 +146,7 @@ impl<'a> Simulation<'a> {
             network: Network::new(scenario.host_count),
             injector: Injector::default(),
             checker: Checker::new(scenario),
+            idle_hosts: Vec::new(),
             agent_count: 0,
             pending_start_count: 0,
         }
@@ -152,6 +157,10 @@ impl<'a> Simulation<'a> {
         let scenario = self.context.scenario;
         for host in 0..scenario.host_count {
             let is_late = host >= scenario.job.expected_node_count as usize;
+            if is_late && scenario.has_spare_command {
+                self.idle_hosts.push(host);
+                continue;
+            }
             let latest = if is_late { scenario.fault_deadline / 2 } else { scenario.start_spread };
             let time = self.context.random.u64(..=latest);
             self.schedule_start(time, host);
@@ -189,6 +198,10 @@ impl<'a> Simulation<'a> {
                 self.pending_start_count -= 1;
                 self.start_agent(host, None);
             }
+            Event::StartSpare(host) if self.checker.is_job_running() => {
+                self.start_agent(host, None)
+            }
+            Event::StartSpare(_) => {}
             Event::ResumeHost(host) => self.resume_host(host),
             Event::Deliver(packet) => self.deliver_packet(packet),
             Event::Agent(incarnation, event) => self.handle_agent_event(incarnation, event),

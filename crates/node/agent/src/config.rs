@@ -25,6 +25,14 @@ pub trait Reporter: Send + Sync {
     fn report_claim(&self, _job: JobId) {}
 }
 
+/// Asks a scheduler for further nodes.
+pub trait SpareProvider: Send + Sync {
+    /// Returns the time after which a request that no node has answered counts as failed.
+    fn get_timeout(&self) -> Duration;
+    /// Makes `request` unless a node has made it before. It may block for the life of the new node.
+    fn request_spare(&self, job: JobId, request: u32) -> Result<(), String>;
+}
+
 #[derive(Clone)]
 pub struct AgentConfig {
     pub job: JobConfig,
@@ -59,6 +67,7 @@ pub struct AgentConfig {
     pub max_encoding_rate: Option<NonZeroU64>,
     pub resources: HostResources,
     pub configure_rank: Option<RankConfigurator>,
+    pub spare_provider: Option<Arc<dyn SpareProvider>>,
     pub reporter: Arc<dyn Reporter>,
 }
 

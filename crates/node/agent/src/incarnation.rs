@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{Dialer, Endpoint, Service};
 use respare_protocol::state::Phase;
-use respare_protocol::{Action, Input, JobState, Node, NodeConfig, Request, Termination};
+use respare_protocol::{Action, Input, JobState, Node, NodeConfig, Request, SpeedProbe, Termination};
 use respare_shard::{Shard, run_in_background};
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::interval::compute_background_cost;
@@ -28,6 +28,7 @@ use crate::event_queue::EventQueue;
 use crate::inbox::{Inbox, Received};
 use crate::scrub::Scrubber;
 use crate::signals::{list_termination_signals, watch_signals};
+use crate::speed_probe::{SpeedProber, serve_exchange};
 
 /// The inputs handled between two polls of the state machine.
 const MAX_BATCH_SIZE: usize = 4096;
@@ -70,6 +71,7 @@ struct EventLoop<'a> {
     components: Components<'a>,
     events: EventQueue,
     scrubber: Scrubber,
+    speed_prober: SpeedProber,
     observed_index: u64,
     recorded_addresses: Vec<SocketAddr>,
 }
@@ -102,6 +104,7 @@ pub(crate) async fn run_incarnation(
         known_addresses: history.known_addresses.clone(),
         previous_job: history.job,
         founding_error: directory_check.err().map(|error| error.to_string()),
+        spare_timeout: config.spare_provider.as_ref().map(|provider| provider.get_timeout()),
         cpu_cost_factor: compute_background_cost(
             Duration::from_secs(1),
             config.resources.cpu_share,
@@ -117,6 +120,7 @@ pub(crate) async fn run_incarnation(
         components: Components::spawn(config, dialer.clone(), inbox.clone())?,
         events: EventQueue::spawn(Arc::clone(&config.reporter), config.job.failure_timeout)?,
         scrubber: Scrubber::new(config.scrub_interval),
+        speed_prober: SpeedProber::default(),
         observed_index: 0,
         recorded_addresses: Vec::new(),
         dialer,
@@ -172,6 +176,10 @@ impl EventLoop<'_> {
                 Service::Transfer => self.components.transfer_engine.accept(accepted),
                 Service::Rank { .. } | Service::Worker { .. } => {
                     self.components.accept_worker_connection(accepted)
+                }
+                Service::SpeedProbe => {
+                    let deadline = self.config.job.unrecoverable_timeout;
+                    tokio::spawn(timeout(deadline, serve_exchange(accepted.stream)));
                 }
                 Service::Admin => {
                     let deadline = self.config.job.unrecoverable_timeout;
@@ -231,7 +239,15 @@ impl EventLoop<'_> {
                     self.components.send_rank_command(state, command);
                 }
                 Action::Transfer(command) => self.components.transfer_engine.send(command),
+                Action::RequestSpare { job, request } => self.request_spare(job, request),
+                Action::MeasureSpeed(probe) => self.measure_speed(probe),
                 Action::Emit { event, sequence } => {
+                    // On an oversubscribed host, the job's own ranks make each other wait.
+                    if let Event::RankStarted { rank, pid, .. } = event
+                        && !self.config.resources.is_oversubscribed
+                    {
+                        self.speed_prober.rank_pids.insert(rank, pid);
+                    }
                     self.events.push_event(EventRecord::create_now(event, sequence))
                 }
                 Action::Terminate(termination) => return Ok(Some(termination)),
@@ -279,6 +295,26 @@ impl EventLoop<'_> {
             };
             self.events.push_event(EventRecord::create_now(event, None));
         }
+    }
+
+    fn request_spare(&self, job: JobId, request: u32) {
+        let provider = self.config.spare_provider.clone().expect("only its node is a requester");
+        let inbox = self.inbox.clone();
+        run_in_background(move || {
+            if let Err(reason) = provider.request_spare(job, request) {
+                inbox.deliver_input(Received::Input(Input::SpareRequestFailed { request, reason }));
+            }
+        });
+    }
+
+    fn measure_speed(&self, probe: SpeedProbe) {
+        let (id, inbox) = (probe.id, self.inbox.clone());
+        let measurement = self.speed_prober.measure_speed(probe, self.dialer.clone());
+        tokio::spawn(async move {
+            if let Some(speed) = measurement.await {
+                inbox.deliver_input(Received::Input(Input::SpeedMeasured(id, speed)));
+            }
+        });
     }
 
     fn claim_output(&self, job: JobId) {

@@ -15,6 +15,7 @@ mod priority;
 mod process;
 mod scrub;
 pub mod signals;
+mod speed_probe;
 
 use std::io;
 use std::net::TcpListener;
@@ -23,7 +24,7 @@ use respare_net::{Dialer, Endpoint};
 use respare_protocol::Termination;
 use respare_types::event::Outcome;
 
-pub use config::{AgentConfig, HostResources, Reporter};
+pub use config::{AgentConfig, HostResources, Reporter, SpareProvider};
 use incarnation::{Exit, History, run_incarnation};
 pub use respare_supervisor::ChildCommand;
 

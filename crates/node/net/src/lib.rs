@@ -18,6 +18,8 @@ pub enum Service {
     Control,
     /// Requests of an operator's command.
     Admin,
+    /// A timed exchange of bytes that measures a link.
+    SpeedProbe,
     /// The data plane.
     Transfer,
     /// A channel of the built-in communicator.

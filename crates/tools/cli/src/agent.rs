@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use respare_agent::admin::AdminRequest;
 use respare_agent::{AgentExit, Reporter, addresses};
 use respare_net::Secret;
-use respare_publisher::{OutputError, StdoutUpdate, get_staged_logs_path, has_job_succeeded};
+use respare_publisher::{check_output_directory, OutputError, StdoutUpdate, get_staged_logs_path, has_job_succeeded};
 use respare_slurm::failure_options::find_missing_options;
 use respare_slurm::rendezvous::Rendezvous;
 use respare_slurm::{SlurmStep, launcher, lifetime};
@@ -79,6 +79,7 @@ struct DirectReporter {
     host_name: String,
     command: Vec<std::ffi::OsString>,
     output_directory: PathBuf,
+    allow_continuation: bool,
     founding_step: Option<SlurmStep>,
     generated_secret: Option<Vec<u8>>,
     /// `None` if this agent has its stdin from the output directory.
@@ -90,12 +91,15 @@ struct DirectReporter {
 }
 
 impl DirectReporter {
-    /// Records why this agent stops without a decision of the coordinator. It cannot know whether
-    /// the job continues, so it reports only on its own node.
-    fn report_own_stop(&self, outcome: &Outcome) {
+    /// The agent cannot know whether the job continues, so it reports only on its own node.
+    fn report_interruption(&self, signal: i32) {
         if let Some(&node) = self.node.get() {
-            self.report_event(EventRecord::create_now(outcome.to_agent_event(node), None));
+            let event = Outcome::describe_interruption(signal).to_agent_event(node);
+            self.report_event(EventRecord::create_now(event, None));
         }
+    }
+
+    fn print_unpublished_path(&self) {
         let logs = self.job.get().map(|&job| get_staged_logs_path(&self.output_directory, job));
         if let Some(logs) = logs.filter(|logs| logs.exists()) {
             crate::print_diagnostic(&format!(
@@ -108,6 +112,13 @@ impl DirectReporter {
 
 impl Reporter for DirectReporter {
     fn report_event(&self, record: EventRecord) {
+        // A group that never got the output directory must not write into the log of the job that has it.
+        if self.job.get().is_none()
+            && matches!(record.event, Event::JobFinished { .. })
+            && check_output_directory(&self.output_directory, self.allow_continuation).is_err()
+        {
+            return;
+        }
         if let Event::NodeStarted { node, .. } = record.event {
             let _ = self.node.set(node);
             let event = Event::HostIdentified { node, host: self.host_name.clone() };
@@ -206,6 +217,7 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         host_name,
         command: options.command.clone(),
         output_directory: options.output_directory.clone(),
+        allow_continuation: options.allow_continuation,
         generated_secret: (founding_step.is_some() && arguments.secret_file.is_none())
             .then(|| secret.clone()),
         founding_step: founding_step.clone(),
@@ -239,6 +251,8 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         configure_stdin.iter().for_each(|configure| configure(rank, child));
         configure_rank(rank, &rank_cpus, child);
     }));
+    let spare_commands = options.create_spare_commands()?;
+    config.spare_provider = spare_commands.clone().map(|commands| commands as _);
     let cleanup = crate::run::Cleanup::spawn(ram_directory)?;
     let exit = respare_agent::run_agent(&config, &listener)?;
     drop(cleanup);
@@ -248,9 +262,14 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
                 crate::report_unpublished_output(&options.output_directory, &outcome);
             }
             let exit_code = crate::report_outcome(&outcome);
-            if let Some(&job) =
-                reporter.job.get().filter(|_| reporter.has_reported_end.load(Ordering::Relaxed))
+            let is_leader = reporter.has_reported_end.load(Ordering::Relaxed);
+            // Every open request has a requester among the members, and the leader may lack the command.
+            if let Some((commands, &job)) = spare_commands.zip(reporter.job.get())
+                && (is_leader || commands.has_requested())
             {
+                commands.withdraw_requests(job, options.failure_timeout * 2);
+            }
+            if let Some(&job) = reporter.job.get().filter(|_| is_leader) {
                 warn_on_error(lifetime::release_orphaned_allocation(
                     &options.output_directory,
                     job,
@@ -269,7 +288,8 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             ExitCode::SUCCESS
         }
         AgentExit::GaveUp(outcome) => {
-            reporter.report_own_stop(&outcome);
+            // Without a coordinator the agent writes to no shared file, the event log included.
+            reporter.print_unpublished_path();
             crate::report_outcome(&outcome)
         }
         AgentExit::Faulty(fault) => crate::report_outcome(&Outcome::Misconfigured(format!(
@@ -280,7 +300,8 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             ExitCode::SUCCESS
         }
         AgentExit::Interrupted(signal) => {
-            reporter.report_own_stop(&Outcome::describe_interruption(signal));
+            reporter.report_interruption(signal);
+            reporter.print_unpublished_path();
             crate::get_signal_exit_code(signal)
         }
     })
@@ -328,7 +349,7 @@ impl AgentArguments {
         }
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         // An unfinished job may be the one that this agent is meant to join.
-        match respare_publisher::check_output_directory(directory, self.job.allow_continuation) {
+        match check_output_directory(directory, self.job.allow_continuation) {
             Ok(()) | Err(OutputError::UnfinishedJob { .. }) => {}
             Err(error) => return Err(error.into()),
         }

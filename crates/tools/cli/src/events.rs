@@ -147,6 +147,11 @@ pub fn describe_event(event: &Event) -> Option<String> {
         Event::ProtectionReduced { stripe, reason } => {
             format!("WARNING: stripe {stripe} has reduced protection: {reason}")
         }
+        Event::SpareRequested { request } => format!("requesting a spare (request {request})"),
+        Event::SpareRequestFailed { request, reason } => {
+            format!("WARNING: request {request} for a spare has failed: {reason}")
+        }
+        Event::SlowNodeDetected { node, reason } => format!("draining node {node}: {reason}"),
         Event::AgentStopped { node, status, .. } => {
             format!("node {node} stopped on its own: {status}")
         }

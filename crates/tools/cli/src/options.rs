@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,11 @@ use respare_types::{Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::stdin::{self, Spool};
-use crate::values::{parse_duration, parse_interval, parse_rate, parse_size};
+use crate::spares::{SpareCommands, SpareOptions};
+use crate::values::{
+    Setting, parse_count_or_auto, parse_duration, parse_duration_or_never, parse_interval,
+    parse_rate, parse_size,
+};
 
 const MINIMUM_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
 
@@ -31,9 +35,10 @@ pub struct LayoutOptions {
     /// The ranks on each worker node; the last node may hold fewer.
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub ranks_per_node: u32,
-    /// The most worker nodes in a stripe.
-    #[arg(long, value_name = "K", default_value_t = 16)]
-    pub stripe_width: u32,
+    /// The most worker nodes in a stripe. `auto` is 64, or as few as 16 if that keeps the nodes of a
+    /// failure domain in different stripes.
+    #[arg(long, value_name = "K", default_value = "auto", value_parser = parse_count_or_auto)]
+    pub stripe_width: Setting<u32>,
     /// The parity nodes per stripe: the failures that a stripe survives at once.
     #[arg(long, value_name = "M", default_value_t = 2)]
     pub parity: u32,
@@ -66,6 +71,8 @@ pub struct JobOptions {
     /// The idle nodes that take over from failed ones.
     #[arg(long, value_name = "N", default_value_t = 2)]
     pub spares: u32,
+    #[command(flatten)]
+    pub spare_requests: SpareOptions,
     /// `auto`, a duration such as `500ms` or `2m`, or `never`.
     #[arg(long, value_name = "D", default_value = "auto", value_parser = parse_interval)]
     pub checkpoint_interval: CheckpointInterval,
@@ -84,6 +91,9 @@ pub struct JobOptions {
     /// How long to wait for unreachable nodes when a stripe cannot be decoded.
     #[arg(long, value_name = "D", default_value = "120s", value_parser = parse_duration)]
     pub unrecoverable_timeout: Duration,
+    /// Drain a node whose processors or link are slower than the others' for this long, or `never`.
+    #[arg(long, value_name = "D", default_value = "60s", value_parser = parse_duration_or_never)]
+    pub slow_node_timeout: Setting<Duration>,
     /// Restart a rank that makes no progress for this long.
     #[arg(long, value_name = "D", value_parser = parse_duration)]
     pub step_timeout: Option<Duration>,
@@ -162,11 +172,21 @@ fn truncate_digest(digest: blake3::Hash) -> u64 {
 }
 
 impl LayoutOptions {
+    /// Returns the layout for failure domains of `domain_size` nodes, with as many nodes as it needs.
+    pub fn choose_layout(self, spare_count: u32, domain_size: Option<NonZeroU32>) -> Layout {
+        let layout = self.to_layout(spare_count);
+        match (self.stripe_width, domain_size) {
+            (None, Some(size)) => layout.choose_stripe_width(size.get(), Layout::MAX_NODE_COUNT),
+            _ => layout,
+        }
+    }
+
+    /// With `--stripe-width auto`, returns the layout with the widest stripes.
     pub fn to_layout(self, spare_count: u32) -> Layout {
         Layout {
             rank_count: self.ranks,
             ranks_per_node: self.ranks_per_node.min(self.ranks.max(1)),
-            stripe_width: self.stripe_width,
+            stripe_width: self.stripe_width.unwrap_or(*Layout::AUTOMATIC_STRIPE_WIDTHS.end()),
             parity_count: self.parity,
             spare_count,
         }
@@ -251,6 +271,8 @@ impl JobOptions {
     fn create_job_config(&self, expected_node_count: u32) -> JobConfig {
         JobConfig {
             layout: self.get_layout(),
+            is_stripe_width_automatic: self.layout.stripe_width.is_none(),
+            slow_node_timeout: self.slow_node_timeout,
             checkpoint_interval: self.checkpoint_interval,
             checkpoint_mode: match self.checkpoint_mode {
                 ModeOption::Auto => None,
@@ -311,8 +333,14 @@ impl JobOptions {
             max_encoding_rate: self.max_encoding_rate.and_then(NonZeroU64::new),
             resources: node.resources,
             configure_rank: Some(configure_rank),
+            spare_provider: None,
             reporter,
         })
+    }
+
+    pub fn create_spare_commands(&self) -> anyhow::Result<Option<Arc<SpareCommands>>> {
+        let directory = std::path::absolute(&self.output_directory)?;
+        Ok(SpareCommands::new(&self.spare_requests, directory).map(Arc::new))
     }
 
     pub fn list_unprotected_directories(&self) -> anyhow::Result<Vec<PathBuf>> {

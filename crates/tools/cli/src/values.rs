@@ -52,6 +52,18 @@ pub fn parse_interval(text: &str) -> anyhow::Result<CheckpointInterval> {
     }
 }
 
+/// `None` is `auto` or `never`. The alias keeps clap from taking the option itself for optional.
+pub type Setting<T> = Option<T>;
+
+pub fn parse_duration_or_never(text: &str) -> anyhow::Result<Setting<Duration>> {
+    (!text.trim().eq_ignore_ascii_case("never")).then(|| parse_duration(text)).transpose()
+}
+
+pub fn parse_count_or_auto(text: &str) -> anyhow::Result<Setting<u32>> {
+    let count = (!text.trim().eq_ignore_ascii_case("auto")).then(|| text.trim().parse());
+    count.transpose().context("expected `auto` or a number")
+}
+
 /// `K`, `M`, `G` and `T` alone are powers of 1,024, as in Slurm. `GB` is 10^9 bytes.
 pub fn parse_size(text: &str) -> anyhow::Result<u64> {
     let is_prefix_only = text.trim_end().to_lowercase().ends_with(['k', 'm', 'g', 't', 'p']);

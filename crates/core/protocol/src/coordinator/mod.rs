@@ -8,6 +8,8 @@ mod epochs;
 mod faults;
 mod overload;
 mod recovery;
+mod slow_nodes;
+mod spares;
 mod speculation;
 mod startup;
 
@@ -26,6 +28,8 @@ use crate::state::Phase;
 use detector::Detector;
 use epochs::EpochTimers;
 use recovery::RecoveryTimers;
+use slow_nodes::SpeedMonitor;
+use spares::RequestTimers;
 
 /// Everything that a decision reads besides the coordinator itself.
 #[derive(Clone, Copy)]
@@ -76,6 +80,8 @@ pub(crate) struct Coordinator {
     member_count_timer: ChangeTimer<usize>,
     epoch_timers: EpochTimers,
     recovery_timers: RecoveryTimers,
+    request_timers: RequestTimers,
+    speed_monitor: SpeedMonitor,
 }
 
 impl Coordinator {
@@ -132,6 +138,8 @@ impl Coordinator {
             Self::decide_admission,
             Self::decide_startup,
             Self::decide_request,
+            Self::decide_spare_request,
+            Self::decide_slow_node,
             Self::decide_epoch,
         ];
         decisions.iter().find_map(|decide| decide(self, view))

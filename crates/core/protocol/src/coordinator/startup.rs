@@ -7,7 +7,7 @@ use respare_types::event::Outcome;
 
 use super::{Coordinator, View};
 use crate::entry::{Entry, VoterChange};
-use crate::placement::place_nodes;
+use crate::placement::{get_max_domain_size, place_nodes};
 use crate::state::Phase;
 
 impl Coordinator {
@@ -91,13 +91,21 @@ impl Coordinator {
             return None;
         }
         let mut members: Vec<_> = state.members.values().collect();
-        members.sort_by_key(|member| (member.peer.incarnation != leader, member.node));
+        // Neighboring hosts usually have neighboring addresses.
+        members.sort_by_key(|member| (member.peer.address.ip(), member.node));
+        let leader_index = members.iter().position(|member| member.peer.incarnation == leader)?;
+        members.rotate_left(leader_index);
         let nodes: Vec<_> = members
             .iter()
             .map(|member| (member.peer.incarnation, member.domain.as_deref()))
             .collect();
         if node_count >= config.get_required_node_count() as usize {
-            return place_nodes(&config.layout, &nodes).map(Entry::Place);
+            let mut layout = config.layout;
+            if config.is_stripe_width_automatic {
+                layout = layout.choose_stripe_width(get_max_domain_size(&nodes), node_count as u32);
+            }
+            let placement = place_nodes(&layout, &nodes)?;
+            return Some(Entry::Place { stripe_width: layout.stripe_width, placement });
         }
         let layout = &config.layout;
         (idle_time >= config.unrecoverable_timeout).then(|| {

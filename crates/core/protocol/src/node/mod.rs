@@ -6,6 +6,7 @@ mod links;
 mod membership;
 mod participant;
 mod replica;
+mod services;
 mod voter;
 
 use std::net::SocketAddr;
@@ -16,7 +17,7 @@ use respare_types::ranks::{RankCommand, RankEvent};
 use respare_types::transfer::{TransferCommand, TransferEnded};
 use respare_types::{Epoch, Incarnation, JobId, Peer};
 
-use crate::message::{Announcement, MemberMessage, Message};
+use crate::message::{Announcement, MemberMessage, Message, Speed};
 use crate::{JobState, NodeConfig};
 use discovery::Discovery;
 use membership::Membership;
@@ -45,6 +46,22 @@ pub enum Input<S> {
         shard_index: u32,
     },
     Request(Request),
+    /// The command of `Action::RequestSpare` has failed.
+    SpareRequestFailed {
+        request: u32,
+        reason: String,
+    },
+    /// The answer to the `Action::MeasureSpeed` with this id.
+    SpeedMeasured((u64, u32), Speed),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SpeedProbe {
+    pub id: (u64, u32),
+    /// The nodes with which to measure the link.
+    pub peers: Vec<Peer>,
+    /// The time after which an exchange ends, and counts with this time.
+    pub timeout: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,6 +92,13 @@ pub enum Action<S> {
         message: Message,
     },
     ClaimOutput(JobId),
+    /// Runs the spare command, unless the output directory records that a node has run it for
+    /// `request` of `job`.
+    RequestSpare {
+        job: JobId,
+        request: u32,
+    },
+    MeasureSpeed(SpeedProbe),
     Rank(RankCommand<S>),
     Transfer(TransferCommand<S>),
     Emit {

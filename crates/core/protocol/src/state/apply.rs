@@ -35,7 +35,8 @@ impl JobState {
                 candidates.iter().for_each(|candidate| self.admit_candidate(candidate, events));
                 self.reconfigure(&[], &[], events);
             }
-            Entry::Place(ref placement) if self.phase == Phase::Forming => {
+            Entry::Place { stripe_width, ref placement } if self.phase == Phase::Forming => {
+                self.config.layout.stripe_width = stripe_width;
                 self.place_members(placement)
             }
             Entry::ClaimOutput if self.is_ready_to_claim() => self.phase = Phase::Claiming,
@@ -121,6 +122,33 @@ impl JobState {
             }
             Entry::Drain(incarnation) => {
                 self.members.entry(incarnation).and_modify(|member| member.is_draining = true);
+            }
+            Entry::DrainSlowNode { incarnation, ref reason } => {
+                self.slow_slots.extend(self.find_slot(incarnation));
+                if let Some(member) = self.members.get_mut(&incarnation) {
+                    member.is_draining = true;
+                    events.push(Event::SlowNodeDetected {
+                        node: member.node,
+                        reason: reason.clone(),
+                    });
+                }
+            }
+            Entry::RequestSpare { request, requester }
+                if request > self.counters.last_spare_request =>
+            {
+                self.counters.last_spare_request = request;
+                self.spare_requests.insert(request, requester);
+                events.push(Event::SpareRequested { request });
+            }
+            Entry::RequestSpare { request, requester } => {
+                self.spare_requests.entry(request).and_modify(|previous| *previous = requester);
+            }
+            Entry::FailSpareRequest { request, ref reason }
+                if self.spare_requests.contains_key(&request) =>
+            {
+                self.spare_requests.remove(&request);
+                self.counters.failed_request_count += 1;
+                events.push(Event::SpareRequestFailed { request, reason: reason.clone() });
             }
             Entry::RequestStop => self.stop_requested = true,
             Entry::End(ref outcome) => {

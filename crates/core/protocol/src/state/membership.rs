@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use respare_types::event::{Event, Role};
-use respare_types::{Incarnation, NodeId, Rank};
+use respare_types::{Incarnation, Layout, NodeId, Rank};
 
 use super::{JobState, Member, Phase, Slot, Stripe};
 use crate::entry::{Candidate, FenceReason, Removal};
@@ -18,6 +18,10 @@ impl JobState {
             return;
         }
         let node = node.unwrap_or(self.counters.next_node);
+        // Any new node answers the oldest request; a fenced node that returns answers none.
+        if node >= self.counters.next_node && self.spare_requests.pop_first().is_some() {
+            self.counters.failed_request_count = 0;
+        }
         self.counters.next_node = self.counters.next_node.max(NodeId(node.0 + 1));
         let member =
             Member { peer, node, domain, role: Role::Spare, stripe: None, is_draining: false };
@@ -60,6 +64,9 @@ impl JobState {
     fn revoke_placement(&mut self) {
         self.phase = Phase::Forming;
         self.stripes.clear();
+        if self.config.is_stripe_width_automatic {
+            self.config.layout.stripe_width = *Layout::AUTOMATIC_STRIPE_WIDTHS.end();
+        }
         self.extra_voters.clear();
         for member in self.members.values_mut() {
             (member.role, member.stripe) = (Role::Spare, None);

@@ -52,6 +52,11 @@ pub struct JobState {
     /// Whether a periodic epoch was aborted since the last commit or rollback.
     pub is_epoch_overdue: bool,
     pub stop_requested: bool,
+    /// The requests for spares that no node has answered yet, with the nodes that make them.
+    pub spare_requests: BTreeMap<u32, Incarnation>,
+    /// The slots, by stripe and shard index, from which a slow node was drained. If its successor is
+    /// slow too, the cause is the work, so no slot is drained twice.
+    pub slow_slots: BTreeSet<(u32, u32)>,
     pub counters: Counters,
     pub cost_history: CostHistory,
     pub encoding_pacer: EncodingPacer,
@@ -123,6 +128,10 @@ pub struct Counters {
     pub crash_count: u32,
     /// Nodes fenced for a fault of their own since the saved step last advanced.
     pub fault_count: u32,
+    /// The number of the last request for a spare.
+    pub last_spare_request: u32,
+    /// Requests for spares that have failed since a new node last joined.
+    pub failed_request_count: u32,
     /// Epochs aborted since the last commit.
     pub abort_count: u32,
     /// Of those, the epochs whose encoding failed.
@@ -158,6 +167,8 @@ impl JobState {
             open: None,
             is_epoch_overdue: false,
             stop_requested: false,
+            spare_requests: BTreeMap::new(),
+            slow_slots: BTreeSet::new(),
             counters: Counters::default(),
             cost_history: CostHistory::default(),
             encoding_pacer: EncodingPacer::default(),
@@ -209,6 +220,23 @@ impl JobState {
                 && !member.is_draining
                 && !self.broken_links.contains_key(&member.node)
         })
+    }
+
+    /// Returns how many more nodes the vacancies and the pool of spares need than are requested.
+    pub(crate) fn count_missing_spares(&self) -> usize {
+        let slots = self.stripes.iter().flat_map(|stripe| &stripe.slots).map(|slot| slot.holder);
+        let holders: BTreeSet<_> =
+            slots.chain(self.extra_voters.iter().copied()).flatten().collect();
+        let required_count = self.config.get_required_node_count() + self.config.layout.spare_count;
+        (required_count as usize).saturating_sub(
+            holders.len() + self.get_available_spares().count() + self.spare_requests.len(),
+        )
+    }
+
+    /// Returns the stripe and the first shard index of a shard holder.
+    pub(crate) fn find_slot(&self, incarnation: Incarnation) -> Option<(u32, u32)> {
+        let stripe = self.members.get(&incarnation)?.stripe?;
+        Some((stripe, self.stripes[stripe as usize].get_shard_indexes(incarnation).next()?))
     }
 
     /// Returns the member of stripe 0 that should become a voter next.

@@ -16,7 +16,7 @@ use std::fmt;
 pub use failures::FailureLedger;
 use respare_driver::{Event, EventRecord, JobStatus};
 
-use crate::history::{Fault, History, Reference};
+use crate::history::{AgentExit, Fault, History, Reference};
 
 /// How much later than its decision an event can be stamped while the leader stays the same. An
 /// epoch counts as opened after a fault only if `epoch_started` is later by more than this.
@@ -148,11 +148,17 @@ fn check_ending(history: &History, violations: &mut Violations) {
         Promise::Reporting,
         format_args!("job_finished says each of {verdicts:?}"),
     );
-    // Agents that have lost the coordinator report only their own stop.
-    let own_stop = history.events.iter().find_map(|record| match record.event {
-        Event::AgentStopped { status: status @ JobStatus::Unrecoverable, .. } => Some(status),
-        _ => None,
-    });
+    // Agents that have lost the coordinator report their stop only on stderr and by their status.
+    let mut exits = stderr.lines().filter_map(AgentExit::parse_line);
+    let own_stop = exits.any(|exit| exit.status == Some(3)).then_some(JobStatus::Unrecoverable);
+    let is_own_view = |record: &EventRecord| {
+        matches!(record.event, Event::AgentStopped { status: JobStatus::Unrecoverable, .. })
+    };
+    violations.require(
+        !history.events.iter().any(is_own_view),
+        Promise::Reporting,
+        format_args!("an agent without a coordinator wrote to the event log"),
+    );
     let reported = verdicts.first().copied().or(own_stop);
     let is_consistent = matches!(
         (exit_status, reported),

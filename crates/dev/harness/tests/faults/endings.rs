@@ -30,7 +30,6 @@ pub fn finish_without_stopped_agents(mut scenario: Scenario, agent_count: usize)
     wait_for_ended_agents(&mut scenario, agent_count)?;
     assert_eq!(scenario.count_events(is_event!(JobFinished))?, 0);
     assert!(!scenario.get_job().get_output_directory().join(".respare/unpublished").exists());
-    assert_eq!(scenario.count_events(is_event!(AgentStopped))?, agent_count);
     scenario.wait_for_redundancy()?;
     // The test cluster exits with the status of its first agent, unless SIGALRM discards it.
     signal_launcher(&mut scenario, Signal::ALARM)?;
@@ -81,6 +80,9 @@ fn hangup_of_one_agent_does_not_finish_the_job() -> Result<()> {
     let worker = exclude_leader(&cluster, cluster.list_workers(0))[0];
     scenario.record_fault(FaultKind::Kill, &[worker]);
     scenario.get_job().signal_node(worker, Signal::HUP)?;
+    scenario.wait_until("the agent reports its stop", |trial| {
+        Ok((trial.count_events(is_event!(AgentStopped))? == 1).then_some(()))
+    })?;
     finish_without_stopped_agents(scenario, 1)
 }
 
@@ -101,8 +103,8 @@ fn agents_that_lost_the_quorum_leave_the_reason_and_their_logs() -> Result<()> {
     let cluster = scenario.read_cluster()?;
     scenario.kill_nodes(&cluster.voters[..3])?;
     let result = scenario.wait_for_exit(&[3])?;
-    let is_report = is_event!(AgentStopped { message } if message.contains("cannot recover"));
-    assert_eq!(result.count_events(is_report), 5, "{}", result.stderr);
+    assert_eq!(result.stderr.matches("cannot recover").count(), 5, "{}", result.stderr);
+    assert_eq!(result.count_events(is_event!(AgentStopped)), 0);
     assert_eq!(result.count_events(is_event!(JobFinished)), 0);
     let directory =
         result.stderr.lines().find_map(|line| line.split_once("unpublished stdout is in "));

@@ -37,6 +37,7 @@ impl Checker<'_> {
                 }
                 self.check_fencing(hosts, previous, state);
                 self.check_saved_epoch(previous, state, context.now);
+                self.check_services(hosts, previous, state, context.now);
                 find_marks(previous, state).for_each(|mark| context.record_mark(mark, host));
             }
             None => context.record_mark(Mark::JobFounded, host),
@@ -164,6 +165,8 @@ impl Checker<'_> {
             Event::NodeFenced { reason, .. } if reason.starts_with("broken link") => {
                 Mark::BrokenLinkFenced
             }
+            Event::SlowNodeDetected { .. } => Mark::SlowNodeDetected,
+            Event::SpareRequestFailed { .. } => Mark::SpareRequestFailed,
             Event::ShardLost { .. } => Mark::ShardLostOnLiveNode,
             Event::RebuildCompleted { .. } => Mark::RebuildCompleted,
             Event::RedundancyRestored { .. } => Mark::RedundancyRestored,
@@ -200,6 +203,7 @@ fn find_marks(old: &JobState, new: &JobState) -> impl Iterator<Item = Mark> {
         (Mark::VoterRemoved, new.voters.len() < old.voters.len()),
         (Mark::EpochOpened, new.counters.last_epoch > old.counters.last_epoch),
         (Mark::EpochSaved, is_saved),
+        (Mark::AbortedEpochRetried, is_saved && old.is_epoch_overdue),
         (Mark::NodeFenced, new.fenced.len() > old.fenced.len()),
         (Mark::SpeculationStarted, !new_ids.is_subset(&old_ids)),
         (Mark::SpeculationAdopted, old_ids.iter().any(is_adopted)),

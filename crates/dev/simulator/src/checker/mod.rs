@@ -3,10 +3,11 @@
 
 mod log;
 mod result;
+mod services;
 mod shards;
 mod tolerance;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use respare_protocol::state::Phase;
 use respare_protocol::{Action, JobState, MemberMessage, Message, Termination};
@@ -44,6 +45,10 @@ pub struct Checker<'a> {
     stop_step: Option<u64>,
     generation_workers: BTreeMap<Generation, Vec<Peer>>,
     numbered_events: BTreeMap<u64, Event>,
+    /// The requests for which the spare command has run.
+    spare_commands: BTreeSet<u32>,
+    /// Since when an aborted epoch could have been opened again.
+    retry_due_at: Option<Time>,
     terminations: Vec<(Incarnation, Termination)>,
     /// The time at which the last fault that is not permanent ends.
     healed_at: Time,
@@ -68,6 +73,8 @@ impl<'a> Checker<'a> {
             stop_step: None,
             generation_workers: BTreeMap::new(),
             numbered_events: BTreeMap::new(),
+            spare_commands: BTreeSet::new(),
+            retry_due_at: None,
             terminations: Vec::new(),
             healed_at: 0,
             faulted_at: None,
@@ -81,6 +88,10 @@ impl<'a> Checker<'a> {
 
     pub fn is_job_established(&self) -> bool {
         self.committed.as_ref().is_some_and(JobState::is_established)
+    }
+
+    pub fn is_job_running(&self) -> bool {
+        self.committed.as_ref().is_some_and(|state| state.phase == Phase::Running)
     }
 
     /// Returns whether every stripe would have at most m failures with `impairment`.
@@ -147,9 +158,14 @@ impl<'a> Checker<'a> {
             _ => return,
         }
         let committed = self.committed.as_ref().expect("a state was recorded");
-        // No recovery follows the end, and a dismissed node ignores its supervisor's last shard.
-        if !matches!(committed.phase, Phase::Ended(_)) {
-            self.shards.check_retention(committed, agent.peer.incarnation);
+        if let Some(shard_index) = self.shards.find_missing_shard(committed, agent.peer.incarnation)
+        {
+            // No recovery follows the end, and a dismissed node ignores its supervisor's last shard.
+            assert!(
+                matches!(committed.phase, Phase::Ended(_)),
+                "P1: host {host} lacks shard {shard_index} of the saved epoch"
+            );
+            context.record_mark(Mark::ShardMissingAfterEnd, host);
         }
     }
 

@@ -124,26 +124,20 @@ impl ShardChecker {
         common_step.expect("a job has a worker")
     }
 
-    /// Checks that the live `holder` has every shard of the saved epoch that the log calls intact.
-    pub(super) fn check_retention(&self, state: &JobState, holder: Incarnation) {
-        let Some((epoch, stripe)) = state.get_saved_epoch().zip(state.get_stripe_of(holder)) else {
-            return;
-        };
-        let intact = stripe
+    /// Returns a shard of the saved epoch that the log calls intact and the live `holder` lacks.
+    pub(super) fn find_missing_shard(&self, state: &JobState, holder: Incarnation) -> Option<u32> {
+        let (epoch, stripe) = state.get_saved_epoch().zip(state.get_stripe_of(holder))?;
+        let mut intact = stripe
             .get_shard_indexes(holder)
             .filter(|&index| stripe.slots[index as usize].intact_since.is_some());
-        for shard_index in intact {
+        intact.find(|&shard_index| {
             let is_retained = |record: &ShardRecord| {
                 record.epoch == epoch
                     && record.shard_index.is_none_or(|index| index == shard_index)
                     && (record.is_damaged || record.handle.strong_count() > 0)
             };
-            assert!(
-                self.get_records(holder).iter().any(is_retained),
-                "P1: host {} lacks shard {shard_index} of the saved epoch {epoch}",
-                crate::model::agent::get_host_index(holder)
-            );
-        }
+            !self.get_records(holder).iter().any(is_retained)
+        })
     }
 
     /// Checks that `holder` has dropped the shards that `epoch` supersedes, as the memory bound needs.

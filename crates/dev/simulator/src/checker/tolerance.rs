@@ -7,7 +7,7 @@ use respare_types::{Epoch, Incarnation};
 
 use super::shards::ShardChecker;
 use crate::model::agent::{Host, get_host_index};
-use crate::{HostIndex, TIMEOUT, Time};
+use crate::{HostIndex, NEVER, TIMEOUT, Time};
 
 /// A fault still counts for this long after its end, since the decision to fence can be under way.
 const SETTLING_TIME: Time = 2 * TIMEOUT;
@@ -56,6 +56,10 @@ impl Tolerance {
             Impairment::Shard(..) => false,
             Impairment::Network => true,
         })
+    }
+
+    pub fn has_permanent_impairment(&self) -> bool {
+        self.impairments.iter().any(|&(_, ends_at)| ends_at == NEVER)
     }
 
     pub fn record_transition(&mut self, previous: Option<&JobState>, state: &JobState) {

@@ -4,11 +4,15 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use fastrand::Rng;
-use respare_protocol::{Action, Fingerprint, Input, Node, NodeConfig, Termination};
+use respare_protocol::state::Phase;
+use respare_protocol::{
+    Action, Fingerprint, Input, MemberMessage, Message, Node, NodeConfig, Termination,
+};
 use respare_types::{Incarnation, JobId, NodeId, Peer};
 
 use super::data_plane::Transfer;
 use super::network::Packet;
+use super::services::Slowness;
 use super::shard::ShardHandle;
 use super::supervisor::Supervisor;
 use crate::simulation::{AgentEvent, Event, Simulation};
@@ -21,6 +25,7 @@ pub struct Host {
     pub paused_until: Time,
     /// The incarnations that crashed here.
     pub lost_senders: Vec<Incarnation>,
+    pub slowness: Option<Slowness>,
     /// The job that owns this host's output directory. Host 0 has the shared directory.
     directory_owner: Option<JobId>,
     clock_rate: f64,
@@ -48,6 +53,7 @@ impl Host {
             is_powered: random.bool(),
             paused_until: 0,
             lost_senders: Vec::new(),
+            slowness: None,
             directory_owner: None,
             clock_rate: 1.0 + scenario.max_clock_skew * (2.0 * random.f64() - 1.0),
         }
@@ -89,6 +95,7 @@ impl Simulation<'_> {
             known_addresses: Vec::new(),
             previous_job: None,
             founding_error: None,
+            spare_timeout: scenario.has_spare_command.then_some(scenario.job.failure_timeout * 10),
             cpu_cost_factor: 0.1,
         });
         config.peer = peer;
@@ -140,6 +147,7 @@ impl Simulation<'_> {
         if !matches!(input, Input::Message { .. } | Input::AddressFailed { .. }) {
             self.context.print_trace(host, format_args!("<- {input:?}"));
         }
+        self.record_rare_input(host, &input);
         let time = self.get_local_time(host);
         self.get_agent(host).node.handle_input(time, input);
         if self.context.random.u32(..8) != 0 {
@@ -147,6 +155,32 @@ impl Simulation<'_> {
         }
         let poll_at = self.context.choose_arrival_time();
         self.schedule_poll(host, poll_at);
+    }
+
+    fn record_rare_input(&mut self, host: HostIndex, input: &Input<ShardHandle>) {
+        let node = &self.get_agent(host).node;
+        let (Input::Message { message, .. }, Some(state)) = (input, node.get_state()) else {
+            return;
+        };
+        let mark = match message {
+            Message::Member { job, message: MemberMessage::Dismiss(_) } if *job == state.job => {
+                match state.phase {
+                    Phase::Ended(_) if node.is_leader() => Mark::LeaderDismissed,
+                    Phase::Ended(_) => return,
+                    _ => Mark::EndLearnedFromDismissal,
+                }
+            }
+            Message::Member { job, message: MemberMessage::Update(update) }
+                if *job != state.job && update.state.is_none() && state.members.len() == 1 =>
+            {
+                Mark::FounderAdmittedElsewhere
+            }
+            Message::Announce(other) if other.job != state.job && !other.is_established => {
+                Mark::FormingGroupsMet
+            }
+            _ => return,
+        };
+        self.context.record_mark(mark, host);
     }
 
     /// Makes the next poll happen at `poll_at` at the latest.
@@ -196,6 +230,8 @@ impl Simulation<'_> {
             }
             Action::Rank(command) => self.queue_rank_command(host, command),
             Action::Transfer(command) => self.execute_transfer_command(host, command),
+            Action::RequestSpare { request, .. } => self.request_spare(host, request),
+            Action::MeasureSpeed(probe) => self.measure_speed(host, probe),
             Action::Emit { .. } => {}
             Action::Terminate(termination) => self.terminate_agent(host, termination),
         }

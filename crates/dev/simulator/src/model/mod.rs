@@ -5,5 +5,6 @@ pub mod data_plane;
 pub mod network;
 pub mod program;
 pub mod ranks;
+pub mod services;
 pub mod shard;
 pub mod supervisor;

@@ -158,10 +158,18 @@ pub fn drain_node(arguments: &DrainArguments) -> anyhow::Result<ExitCode> {
             "no spare can replace node {node}; start one with `respare agent` first"
         );
     }
+    let mut lacks_spare = false;
     repeat_request(&arguments.location, AdminRequest::Drain(node), |JobView { state, .. }| {
+        let member = state.members.get(&incarnation);
+        lacks_spare = member.is_some_and(|member| member.is_draining && member.stripe.is_some())
+            && state.get_available_spares().next().is_none();
         let is_rebuilt =
             stripe.is_none_or(|stripe| state.stripes[stripe as usize].repair.is_none());
-        !state.members.contains_key(&incarnation) && state.find_node(node).is_none() && is_rebuilt
+        lacks_spare || member.is_none() && state.find_node(node).is_none() && is_rebuilt
     })?;
+    ensure!(
+        !lacks_spare,
+        "no spare is left to replace node {node}; it stays in the job, and is drained when one joins"
+    );
     crate::print_result(&format!("Node {node} has left the job and can be serviced."))
 }

@@ -81,7 +81,7 @@ impl<'a> Launcher<'a> {
         events: &'a mut EventWriter,
         stdout: std::sync::mpsc::Sender<StdoutUpdate>,
     ) -> anyhow::Result<Self> {
-        let layout = arguments.job.get_layout();
+        let layout = arguments.get_layout();
         let spare_count = layout.spare_count + layout.get_extra_voter_count();
         let load = HostLoad {
             rank_count: layout.rank_count,
@@ -206,7 +206,7 @@ impl<'a> Launcher<'a> {
 
     async fn start_agents(&mut self) -> anyhow::Result<()> {
         let node_count = self.settings.expected_node_count;
-        let layout = self.arguments.job.get_layout();
+        let layout = self.arguments.get_layout();
         crate::print_diagnostic(&format!(
             "starting {} ranks on {node_count} nodes: {} workers, {} parity nodes in {} stripes, {} spares",
             layout.rank_count,
@@ -331,11 +331,20 @@ impl<'a> Launcher<'a> {
                 let _ = process::kill_process_group(pid, Signal::KILL);
                 self.cleanup.record_group(pid, false);
                 self.has_agent_failed |= status.exit_status().is_some_and(|code| code != 0);
-                if self.arguments.replace_nodes && status.signaled() && self.outcome.is_none() {
+                // The job cannot start without all of its nodes, and no node holds anything yet.
+                let is_starting =
+                    self.job.is_none() && self.next_node.0 < 2 * self.settings.expected_node_count;
+                if (self.arguments.replace_nodes || is_starting)
+                    && status.signaled()
+                    && self.outcome.is_none()
+                {
                     let running = self.agents.values().filter(|agent| !agent.is_stopped);
                     let known_addresses =
                         running.take(KNOWN_ADDRESS_COUNT).map(|agent| agent.address).collect();
-                    self.start_agent(None, known_addresses, agent.failure_domain).await?;
+                    // Only a seed can found the job. Another process may have taken its port.
+                    let is_seed = is_starting && self.settings.seeds.contains(&agent.address);
+                    let listener = is_seed.then(|| bind_listener(agent.address).ok()).flatten();
+                    self.start_agent(listener, known_addresses, agent.failure_domain).await?;
                 }
             }
         }

@@ -77,7 +77,8 @@ pub fn run_local_agent() -> anyhow::Result<ExitCode> {
     socket.set_nonblocking(false)?;
 
     let launcher = Arc::new(LauncherSocket(Mutex::new(socket)));
-    let config = options.create_agent_config(settings, launcher.clone())?;
+    let mut config = options.create_agent_config(settings, launcher.clone())?;
+    config.spare_provider = options.create_spare_commands()?.map(|commands| commands as _);
     let exit = respare_agent::run_agent(&config, &listener)?;
     if matches!(exit, AgentExit::Interrupted(_)) {
         // The launcher replaces only nodes that a signal has ended.

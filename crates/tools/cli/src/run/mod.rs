@@ -7,9 +7,11 @@ mod local_agent;
 use std::io::Write;
 use std::process::ExitCode;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::Context;
 use respare_publisher::{StdoutMerger, StdoutUpdate};
+use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
 
 use crate::events::EventWriter;
@@ -30,6 +32,13 @@ pub struct RunArguments {
     job: JobOptions,
 }
 
+impl RunArguments {
+    /// The coordinator chooses the same stripes, given exactly the nodes of this layout.
+    fn get_layout(&self) -> Layout {
+        self.job.layout.choose_layout(self.job.spares, self.nodes_per_domain)
+    }
+}
+
 pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     let options = &arguments.job;
     let program = options.validate()?;
@@ -37,6 +46,7 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
         &options.output_directory,
         options.allow_continuation,
     )?;
+    let spare_commands = options.create_spare_commands()?;
     let mut events = EventWriter::open(options.events.as_deref())?;
     events.truncate_log()?;
 
@@ -56,6 +66,8 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     if let Some(job) = job {
         respare_publisher::mark_job_finished(&options.output_directory, job, &outcome)
             .unwrap_or_else(|error| tracing::warn!("{error}"));
+        // The launcher has already ended the commands that were still running.
+        spare_commands.inspect(|commands| commands.withdraw_requests(job, Duration::ZERO));
     }
     if let Err(error) = printer.join().expect("the printer does not panic")
         && outcome == Outcome::Succeeded

@@ -13,6 +13,7 @@ use super::leadership::{Leadership, create_announcement};
 use super::links::LinkMonitor;
 use super::participant::Participant;
 use super::replica::Replica;
+use super::services::Services;
 use super::voter::Voter;
 use super::{Action, Context, Input, PeriodicTimer, Request, Termination};
 use crate::JobState;
@@ -32,6 +33,7 @@ pub(super) struct Membership<S> {
     outdated_at: Option<Duration>,
     participant: Participant<S>,
     links: LinkMonitor,
+    services: Services,
     queries: Queries,
     requests: Vec<Request>,
     is_claim_requested: bool,
@@ -56,6 +58,7 @@ impl<S: Clone> Membership<S> {
             outdated_at: None,
             participant: Participant::default(),
             links: LinkMonitor::default(),
+            services: Services::default(),
             queries: Queries::default(),
             requests: Vec::new(),
             is_claim_requested: false,
@@ -116,6 +119,10 @@ impl<S: Clone> Membership<S> {
                 self.requests.push(request)
             }
             Input::Request(_) => {}
+            Input::SpareRequestFailed { request, reason } => {
+                self.services.record_failed_request(request, reason)
+            }
+            Input::SpeedMeasured(id, speed) => self.services.speed = Some((id, speed)),
         }
     }
 

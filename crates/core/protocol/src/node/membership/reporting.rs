@@ -18,6 +18,7 @@ impl<S: Clone> Membership<S> {
         }
         if state.phase == Phase::Running && self.output_token.is_some() {
             self.participant.issue_commands(context, state);
+            self.services.issue_commands(context, state, self.queries);
         }
         self.requests.retain(|request| match request {
             Request::Stop => !state.stop_requested,
@@ -38,6 +39,9 @@ impl<S: Clone> Membership<S> {
             has_verified_links: verify_links(state, own, &mut self.prober, now),
             stop_requested: self.requests.contains(&Request::Stop),
             drain_requests: self.requests.iter().filter_map(get_drained).collect(),
+            speed: self.services.speed,
+            spare_timeout: context.config.spare_timeout,
+            failed_spare_requests: self.services.list_failed_requests(),
             fault: context.fault.clone(),
             ..self.participant.create_report(state, own, self.queries)
         };

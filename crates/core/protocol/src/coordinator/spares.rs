@@ -1,0 +1,66 @@
+//! Decisions that refill the pool of spares.
+//!
+//! The log numbers each request and names the node that makes it, so a change of leader neither
+//! repeats nor loses one. There are never more open requests than missing nodes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use respare_types::Incarnation;
+
+use super::{ChangeTimer, Coordinator, View};
+use crate::entry::Entry;
+use crate::state::Phase;
+
+/// Each failed request doubles the delay before the next one, up to this many times.
+const MAX_DOUBLING_COUNT: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct RequestTimers {
+    /// When this leader first saw each open request.
+    opened_at: BTreeMap<u32, Duration>,
+    last_failure: ChangeTimer<u32>,
+}
+
+impl Coordinator {
+    pub(super) fn decide_spare_request(&mut self, View { state, now, .. }: View) -> Option<Entry> {
+        if state.phase != Phase::Running || state.is_finished() {
+            return None;
+        }
+        let (requester, timeout) = self.choose_requester()?;
+        let timers = &mut self.request_timers;
+        timers.opened_at.retain(|request, _| state.spare_requests.contains_key(request));
+        for (&request, previous) in &state.spare_requests {
+            let report = self.reports.get(previous).map(|received| &received.report);
+            let mut failures = report.into_iter().flat_map(|report| &report.failed_spare_requests);
+            if let Some((_, reason)) = failures.find(|(failed, _)| *failed == request) {
+                return Some(Entry::FailSpareRequest { request, reason: reason.clone() });
+            }
+            if now - *timers.opened_at.entry(request).or_insert(now) >= timeout {
+                let reason = "no node joined within --spare-timeout".to_owned();
+                return Some(Entry::FailSpareRequest { request, reason });
+            }
+            // Only a shared output directory tells whether the lost requester had run the command.
+            if !state.members.contains_key(previous) && state.output_token.is_some() {
+                return Some(Entry::RequestSpare { request, requester });
+            }
+        }
+        let failure_count = state.counters.failed_request_count;
+        let delay =
+            state.config.failure_timeout * ((1 << failure_count.min(MAX_DOUBLING_COUNT)) - 1);
+        let is_due = timers.last_failure.get_elapsed(failure_count, now) >= delay;
+        let request = state.counters.last_spare_request + 1;
+        (is_due && state.count_missing_spares() > 0)
+            .then_some(Entry::RequestSpare { request, requester })
+    }
+
+    /// Returns a healthy member that has a spare command, with its timeout for requests.
+    fn choose_requester(&self) -> Option<(Incarnation, Duration)> {
+        self.reports.iter().find_map(|(&member, received)| {
+            let timeout = received.report.spare_timeout?;
+            let is_healthy =
+                received.report.fault.is_none() && !self.detector.get_suspects().contains(&member);
+            is_healthy.then_some((member, timeout))
+        })
+    }
+}

@@ -1,0 +1,83 @@
+//! Checks the requests for spares, the draining of slow nodes and the retry of aborted epochs.
+
+use respare_protocol::JobState;
+use respare_protocol::state::{EpochPurpose, Phase};
+
+use super::Checker;
+use crate::model::agent::{Host, get_host_index};
+use crate::{TIMEOUT, Time};
+
+/// The longest delay of a retry, plus the time that a new leader needs for the members' reports.
+const RETRY_TIMEOUT: Time = 2 * TIMEOUT;
+
+impl Checker<'_> {
+    /// Returns whether the command for `request` runs, which a shared directory allows only once.
+    pub fn record_spare_command(&mut self, request: u32) -> bool {
+        let is_first = self.spare_commands.insert(request);
+        assert!(
+            is_first || self.scenario.has_shared_file_system,
+            "spares: the command of request {request} runs twice"
+        );
+        is_first
+    }
+
+    pub(super) fn check_services(
+        &mut self,
+        hosts: &[Host],
+        previous: &JobState,
+        state: &JobState,
+        now: Time,
+    ) {
+        if state.counters.last_spare_request > previous.counters.last_spare_request
+            && state.index == previous.index + 1
+        {
+            let usable_count =
+                state.members.values().filter(|member| member.stripe.is_some()).count()
+                    + state.get_available_spares().count();
+            let limit = state.config.get_required_node_count() + state.config.layout.spare_count;
+            assert!(
+                usable_count + state.spare_requests.len() <= limit as usize,
+                "spares: more nodes are requested than the job lacks"
+            );
+        }
+        for &(stripe, shard_index) in state.slow_slots.difference(&previous.slow_slots) {
+            let holder = previous.stripes[stripe as usize].slots[shard_index as usize].holder;
+            let host = get_host_index(holder.expect("a slow slot has a holder"));
+            assert!(
+                hosts[host].slowness.is_some(),
+                "liveness: healthy host {host} is drained as slow"
+            );
+        }
+        self.check_retry(previous, state, now);
+    }
+
+    /// Requires that a periodic epoch that was aborted without a rollback opens again without delay.
+    fn check_retry(&mut self, previous: &JobState, state: &JobState, now: Time) {
+        if state.open.is_some()
+            || state.generation != previous.generation
+            || state.phase != Phase::Running
+        {
+            let due_at = self
+                .retry_due_at
+                .take()
+                .filter(|_| state.open.is_some_and(|open| open.purpose == EpochPurpose::Periodic));
+            // A node that has died may be the leader, whose successor needs an election first.
+            let delay = now.saturating_sub(due_at.unwrap_or(now).max(self.healed_at + 2 * TIMEOUT));
+            assert!(
+                delay <= RETRY_TIMEOUT
+                    || self.tolerance.has_permanent_impairment()
+                    || self.tolerance.is_exceeded,
+                "P5: an aborted epoch is retried {delay} microseconds late"
+            );
+            return;
+        }
+        let is_aborted = previous.saved == state.saved
+            && previous.open.is_some_and(|open| open.purpose == EpochPurpose::Periodic);
+        let was_repairing = previous.stripes.iter().any(|stripe| stripe.repair.is_some());
+        if is_aborted
+            || self.retry_due_at.is_some() && (was_repairing || previous.recovery.is_some())
+        {
+            self.retry_due_at = Some(now);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Runs the user's commands that request nodes from a scheduler, and withdraws the requests.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Condvar, Mutex};
+use std::time::Duration;
+
+use respare_agent::SpareProvider;
+use respare_types::JobId;
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde::{Deserialize, Serialize};
+
+use crate::values::parse_duration;
+
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
+pub struct SpareOptions {
+    /// A shell command that requests one node from the scheduler. It runs once for each spare that
+    /// the pool lacks, and should lead to a `respare agent --join`.
+    #[arg(long, value_name = "COMMAND")]
+    spare_command: Option<String>,
+    /// A shell command that withdraws all requests when the job has ended. It may run several times.
+    #[arg(long, value_name = "COMMAND", requires = "spare_command")]
+    spare_cancel_command: Option<String>,
+    /// How long to wait for a requested node before requesting another.
+    #[arg(long, value_name = "D", default_value = "1h", value_parser = parse_duration)]
+    spare_timeout: Duration,
+}
+
+pub struct SpareCommands {
+    options: SpareOptions,
+    output_directory: PathBuf,
+    has_requested: AtomicBool,
+    /// The process groups of the commands that are still running.
+    running: Mutex<HashSet<Pid>>,
+    command_ended: Condvar,
+}
+
+impl SpareCommands {
+    /// Returns `None` without `--spare-command`.
+    pub fn new(options: &SpareOptions, output_directory: PathBuf) -> Option<Self> {
+        options.spare_command.as_ref()?;
+        let (has_requested, running, command_ended) = Default::default();
+        Some(Self {
+            options: options.clone(),
+            output_directory,
+            has_requested,
+            running,
+            command_ended,
+        })
+    }
+
+    pub fn has_requested(&self) -> bool {
+        self.has_requested.load(Ordering::Relaxed)
+    }
+
+    /// Runs the cancel command, and terminates the commands that still run after `grace_period`. In
+    /// that time, an agent that a command runs in the foreground ends by itself.
+    pub fn withdraw_requests(&self, job: JobId, grace_period: Duration) {
+        if let Some(script) = &self.options.spare_cancel_command
+            && let Err(error) = self.run_script(script, job, None)
+        {
+            tracing::warn!("--spare-cancel-command failed: {error}");
+        }
+        let running = self.running.lock().expect("no holder panics");
+        let result = self
+            .command_ended
+            .wait_timeout_while(running, grace_period, |groups| !groups.is_empty());
+        for &group in result.expect("no holder panics").0.iter() {
+            // The command may be exiting.
+            let _ = kill_process_group(group, Signal::TERM);
+        }
+    }
+
+    fn run_script(&self, script: &str, job: JobId, request: Option<u32>) -> io::Result<()> {
+        let mut command = Command::new("/bin/sh");
+        // In a group of its own, the command survives a signal to this node.
+        command.args(["-c", script]).process_group(0).stdin(Stdio::null()).stdout(io::stderr());
+        command.env("RESPARE_JOB_ID", job.to_string());
+        command.env("RESPARE_OUTPUT_DIRECTORY", &self.output_directory);
+        command.envs(request.map(|request| ("RESPARE_SPARE_REQUEST", request.to_string())));
+        for name in respare_slurm::list_step_variables() {
+            command.env_remove(name);
+        }
+        let mut child = command.spawn()?;
+        let group = Pid::from_child(&child);
+        self.running.lock().expect("no holder panics").insert(group);
+        let status = child.wait();
+        self.running.lock().expect("no holder panics").remove(&group);
+        self.command_ended.notify_all();
+        let status = status?;
+        status.success().then_some(()).ok_or_else(|| io::Error::other(status.to_string()))
+    }
+}
+
+impl SpareProvider for SpareCommands {
+    fn get_timeout(&self) -> Duration {
+        self.options.spare_timeout
+    }
+
+    fn request_spare(&self, job: JobId, request: u32) -> Result<(), String> {
+        self.has_requested.store(true, Ordering::Relaxed);
+        // The coordinator passes the requests of a lost node on, whether or not it had made them.
+        let marker = self.output_directory.join(format!(".respare/spare-request-{job}-{request}"));
+        match File::create_new(&marker) {
+            Ok(_) => {}
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
+            Err(error) => return Err(format!("cannot create {}: {error}", marker.display())),
+        }
+        let script = self.options.spare_command.as_ref().expect("`new` requires it");
+        let result = self.run_script(script, job, Some(request));
+        result.map_err(|error| format!("--spare-command failed: {error}"))
+    }
+}
