@@ -60,7 +60,6 @@ pub enum Mark {
     PublishingReassigned,
     FencedNodePublished,
     RaftSnapshotSent,
-    VoterAddedAfterCompaction,
     StopRequestHonored,
     // Results of a schedule.
     SucceededWithoutFault,
@@ -69,12 +68,10 @@ pub enum Mark {
     StoppedByLog,
     StoppedWithoutQuorum,
     ProgramFailed,
-    // Races that need a `Focus` to occur in a few thousand schedules.
+    // Situations that need a `Focus` to occur in a few thousand schedules.
     FormingGroupsMet,
-    FounderAdmittedElsewhere,
-    LeaderDismissed,
     EndLearnedFromDismissal,
-    ShardMissingAfterEnd,
+    VoterAddedAfterCompaction,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -33,6 +33,8 @@ pub enum Focus {
     Everything,
     Start,
     End,
+    /// Long jobs, whose voters compact their logs.
+    Compaction,
 }
 
 #[derive(Clone, Debug)]
@@ -88,7 +90,8 @@ impl Scenario {
         let mut job = generate_job(random, layout);
         let mut program = generate_program(random, layout);
         // A long job has many failures in a row, and enough entries for the voters to compact their logs.
-        let is_long = random.u32(..400) == 0 && job.expected_node_count < 16;
+        let is_long =
+            (random.u32(..400) == 0 || focus == Focus::Compaction) && job.expected_node_count < 16;
         if is_long {
             job.checkpoint_interval =
                 CheckpointInterval::Fixed(Duration::from_micros(TIMEOUT / 10));
@@ -143,7 +146,7 @@ impl Scenario {
         use FaultKind::{Crash, Partition, Pause, PowerLoss};
         use Mark::*;
         self.triggers = match focus {
-            Focus::Everything => return self,
+            Focus::Everything | Focus::Compaction => return self,
             Focus::Start => vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished],
             Focus::End => vec![RanksFinished, JobEnded],
         };

@@ -140,6 +140,41 @@ const BUGS: &[PlantedBug] = &[
         replacement: "ORIGINAL.filter(|_| !PLANTED)",
         violation: "the job does not end",
     },
+    PlantedBug {
+        name: "the fault of one node ends the job",
+        file: "coordinator/faults.rs",
+        original: "!state.can_lose(stripe, is_faulty)",
+        replacement: "ORIGINAL || PLANTED",
+        violation: "P2: the job stopped",
+    },
+    PlantedBug {
+        name: "open requests for spares are not counted",
+        file: "state/mod.rs",
+        original: "self.spare_requests.len()",
+        replacement: "ORIGINAL / (1 + usize::from(PLANTED))",
+        violation: "more nodes are requested",
+    },
+    PlantedBug {
+        name: "a request is passed on without a shared directory",
+        file: "coordinator/spares.rs",
+        original: "state.output_token.is_some()",
+        replacement: "(ORIGINAL || PLANTED)",
+        violation: "runs twice",
+    },
+    PlantedBug {
+        name: "a node with more work counts as slow",
+        file: "coordinator/slow_nodes.rs",
+        original: "is_busy && compute_ratio >= COMPUTE_FACTOR",
+        replacement: "is_busy && (compute_ratio >= COMPUTE_FACTOR || PLANTED)",
+        violation: "is drained as slow",
+    },
+    PlantedBug {
+        name: "a new leader waits a whole interval to retry an epoch",
+        file: "coordinator/epochs.rs",
+        original: "state.is_epoch_overdue",
+        replacement: "ORIGINAL && !PLANTED",
+        violation: "is retried",
+    },
 ];
 
 fn copy_directory(source: &Path, destination: &Path) {

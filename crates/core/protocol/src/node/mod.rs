@@ -7,6 +7,8 @@ mod membership;
 mod participant;
 mod replica;
 mod services;
+#[cfg(test)]
+mod tests;
 mod voter;
 
 use std::net::SocketAddr;

@@ -160,7 +160,10 @@ impl Checker<'_> {
             assert_eq!(*first, event, "P4: two events have the number {sequence}");
         }
         let mark = match event {
-            Event::CoordinatorElected { .. } => Mark::LeaderElected,
+            Event::CoordinatorElected { .. } => {
+                self.elected_at = context.now;
+                Mark::LeaderElected
+            }
             Event::EpochAborted { .. } => Mark::EpochAborted,
             Event::NodeFenced { reason, .. } if reason.starts_with("broken link") => {
                 Mark::BrokenLinkFenced

@@ -49,6 +49,7 @@ pub struct Checker<'a> {
     spare_commands: BTreeSet<u32>,
     /// Since when an aborted epoch could have been opened again.
     retry_due_at: Option<Time>,
+    elected_at: Time,
     terminations: Vec<(Incarnation, Termination)>,
     /// The time at which the last fault that is not permanent ends.
     healed_at: Time,
@@ -75,6 +76,7 @@ impl<'a> Checker<'a> {
             numbered_events: BTreeMap::new(),
             spare_commands: BTreeSet::new(),
             retry_due_at: None,
+            elected_at: 0,
             terminations: Vec::new(),
             healed_at: 0,
             faulted_at: None,
@@ -157,15 +159,14 @@ impl<'a> Checker<'a> {
             _ if has_changed => self.check_transition(context, hosts, host, state),
             _ => return,
         }
-        let committed = self.committed.as_ref().expect("a state was recorded");
-        if let Some(shard_index) = self.shards.find_missing_shard(committed, agent.peer.incarnation)
-        {
-            // No recovery follows the end, and a dismissed node ignores its supervisor's last shard.
-            assert!(
-                matches!(committed.phase, Phase::Ended(_)),
-                "P1: host {host} lacks shard {shard_index} of the saved epoch"
-            );
-            context.record_mark(Mark::ShardMissingAfterEnd, host);
+    }
+
+    /// Checks that the node on `host` has every shard of the saved epoch that the log calls intact.
+    pub fn check_retention(&self, hosts: &[Host], host: HostIndex) {
+        let agent = hosts[host].agent.as_ref().expect("the host runs an agent");
+        let find_missing = |state| self.shards.find_missing_shard(state, agent.peer.incarnation);
+        if let Some(shard_index) = self.committed.as_ref().and_then(find_missing) {
+            panic!("P1: host {host} lacks shard {shard_index} of the saved epoch");
         }
     }
 

@@ -8,7 +8,7 @@ use crate::model::agent::{Host, get_host_index};
 use crate::{TIMEOUT, Time};
 
 /// The longest delay of a retry, plus the time that a new leader needs for the members' reports.
-const RETRY_TIMEOUT: Time = 2 * TIMEOUT;
+const RETRY_TIMEOUT: Time = 3 * TIMEOUT / 2;
 
 impl Checker<'_> {
     /// Returns whether the command for `request` runs, which a shared directory allows only once.
@@ -61,8 +61,8 @@ impl Checker<'_> {
                 .retry_due_at
                 .take()
                 .filter(|_| state.open.is_some_and(|open| open.purpose == EpochPurpose::Periodic));
-            // A node that has died may be the leader, whose successor needs an election first.
-            let delay = now.saturating_sub(due_at.unwrap_or(now).max(self.healed_at + 2 * TIMEOUT));
+            let delay =
+                now.saturating_sub(due_at.unwrap_or(now).max(self.healed_at).max(self.elected_at));
             assert!(
                 delay <= RETRY_TIMEOUT
                     || self.tolerance.has_permanent_impairment()

@@ -158,22 +158,15 @@ impl Simulation<'_> {
     }
 
     fn record_rare_input(&mut self, host: HostIndex, input: &Input<ShardHandle>) {
-        let node = &self.get_agent(host).node;
+        let Agent { node, peer, .. } = self.get_agent(host);
         let (Input::Message { message, .. }, Some(state)) = (input, node.get_state()) else {
             return;
         };
         let mark = match message {
-            Message::Member { job, message: MemberMessage::Dismiss(_) } if *job == state.job => {
-                match state.phase {
-                    Phase::Ended(_) if node.is_leader() => Mark::LeaderDismissed,
-                    Phase::Ended(_) => return,
-                    _ => Mark::EndLearnedFromDismissal,
-                }
-            }
-            Message::Member { job, message: MemberMessage::Update(update) }
-                if *job != state.job && update.state.is_none() && state.members.len() == 1 =>
+            Message::Member { message: MemberMessage::Dismiss(_), .. }
+                if state.phase == Phase::Running && !state.voters.contains(&peer.incarnation) =>
             {
-                Mark::FounderAdmittedElsewhere
+                Mark::EndLearnedFromDismissal
             }
             Message::Announce(other) if other.job != state.job && !other.is_established => {
                 Mark::FormingGroupsMet
@@ -201,6 +194,10 @@ impl Simulation<'_> {
         let interval = node.get_poll_interval().as_micros() as f64 / self.hosts[host].clock_rate;
         self.schedule_poll(host, self.context.now + 1 + interval as Time);
         self.checker.check_node(&mut self.context, &self.hosts, host);
+        // A node that terminates has ignored its last inputs, which can include a shard.
+        if !matches!(actions.last(), Some(Action::Terminate(_))) {
+            self.checker.check_retention(&self.hosts, host);
+        }
         actions.into_iter().for_each(|action| self.execute_action(host, action));
     }
 
