@@ -5,6 +5,7 @@
 
 pub mod checker;
 mod corruption;
+pub mod frames;
 pub mod history;
 pub mod network;
 mod sampler;

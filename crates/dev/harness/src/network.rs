@@ -69,10 +69,20 @@ pub fn create_host(index: u8) -> Result<File> {
 
 /// Runs the nftables `script` in the host of the process `pid`, and returns its output.
 fn run_nft(pid: u32, script: &str) -> Result<String> {
+    run_in_host(pid, ["nft", script])
+}
+
+/// Limits what the host of `pid` sends to `rate`, such as `100mbit`.
+pub fn limit_link_rate(pid: u32, rate: &str) -> Result<()> {
+    let command = format!("tc qdisc add dev eth0 root tbf rate {rate} burst 128kb latency 20ms");
+    run_in_host(pid, command.split(' ')).map(drop)
+}
+
+fn run_in_host<'a>(pid: u32, command: impl IntoIterator<Item = &'a str>) -> Result<String> {
     let namespace = format!("/proc/{pid}/ns/net");
     let is_own = std::fs::read_link(&namespace)? == std::fs::read_link("/proc/self/ns/net")?;
     ensure!(!is_own, "process {pid} is not in a test namespace");
-    run_command(Command::new("nsenter").arg(format!("--net={namespace}")).args(["nft", script]))
+    run_command(Command::new("nsenter").arg(format!("--net={namespace}")).args(command))
 }
 
 /// Applies the nftables `rule` at `hook`, `input` or `output`, in the host of `pid`.

@@ -4,9 +4,12 @@ use std::path::{Component, Path};
 
 use futures::FutureExt;
 use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::TestRunner;
+use respare_harness::frames::create_raw_frame;
 use respare_net::frame::{encode_frame, read_frame};
 use respare_output_client::name::check_output_name;
-use respare_protocol::{Message, Report};
+use respare_protocol::{Entry, MemberMessage, Message};
 use respare_types::{Layout, Rank};
 
 fn decode_frame<T: serde::de::DeserializeOwned>(mut frame: &[u8]) -> std::io::Result<T> {
@@ -39,21 +42,17 @@ proptest! {
     }
 
     #[test]
-    fn a_control_frame_is_rejected_or_has_a_stable_encoding(body in generate_body()) {
-        let frame = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
-        if let Ok(message) = decode_frame::<Message>(&frame) {
-            let encoded = encode_frame(&message)?;
-            prop_assert_eq!(encode_frame(&decode_frame::<Message>(&encoded)?)?, encoded);
-        }
-        if let Ok(report) = decode_frame::<Report>(&frame) {
-            prop_assert_eq!(decode_frame::<Report>(&encode_frame(&report)?)?, report);
-        }
-    }
-
-    #[test]
-    fn a_truncated_or_oversized_frame_is_an_error(body in generate_body(), shift in 0..32u32) {
-        let length = (body.len() as u32).saturating_add(1 << shift);
-        prop_assert!(decode_frame::<u8>(&[&length.to_le_bytes()[..], &body].concat()).is_err());
+    fn a_frame_with_a_wrong_length_or_byte_is_an_error(
+        body in generate_body(),
+        index in any::<prop::sample::Index>(),
+        mask in 1..=u8::MAX,
+    ) {
+        let mut frame = create_raw_frame(&body);
+        prop_assert!(decode_frame::<()>(&frame).is_ok());
+        let index = index.index(frame.len());
+        prop_assert!(decode_frame::<()>(&frame[..index]).is_err());
+        frame[index] ^= mask;
+        prop_assert!(decode_frame::<()>(&frame).is_err());
     }
 
     #[test]
@@ -72,5 +71,29 @@ proptest! {
             }
             prop_assert_eq!(next_rank, rank_count);
         }
+    }
+}
+
+/// Returns how many of 20,000 random frames decode as `T`. Each of those must encode stably.
+fn count_stable_values<T: serde::Serialize + serde::de::DeserializeOwned>() -> usize {
+    let mut runner = TestRunner::deterministic();
+    let bodies = (0..20_000).map(|_| generate_body().new_tree(&mut runner).unwrap().current());
+    let values = bodies.filter_map(|body| decode_frame::<T>(&create_raw_frame(&body)).ok());
+    let frames = values.map(|value| encode_frame(&value).unwrap());
+    frames
+        .inspect(|frame| {
+            assert_eq!(&encode_frame(&decode_frame::<T>(frame).unwrap()).unwrap(), frame)
+        })
+        .count()
+}
+
+#[test]
+fn a_control_frame_is_rejected_or_has_a_stable_encoding() {
+    for count in [
+        count_stable_values::<Message>(),
+        count_stable_values::<MemberMessage>(),
+        count_stable_values::<Entry>(),
+    ] {
+        assert!((100..19_900).contains(&count), "{count} frames were accepted");
     }
 }

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{Dialer, Endpoint, Service};
 use respare_protocol::state::Phase;
-use respare_protocol::{Action, Input, JobState, Node, NodeConfig, Request, SpeedProbe, Termination};
+use respare_protocol::{
+    Action, Input, JobState, Node, NodeConfig, Request, SpeedProbe, Termination,
+};
 use respare_shard::{Shard, run_in_background};
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::interval::compute_background_cost;

@@ -50,8 +50,8 @@ impl SpeedProber {
                 ..sample_ranks(&pids, &mut samples.lock().expect("no holder panics"))
             };
             let (sender, receiver) = tokio::sync::oneshot::channel();
- respare_shard::run_in_background(move || _ = sender.send(measure()));
- let mut speed = receiver.await.ok()?;
+            respare_shard::run_in_background(move || _ = sender.send(measure()));
+            let mut speed = receiver.await.ok()?;
             // Nodes on loopback have no link.
             for &peer in probe.peers.iter().filter(|peer| !peer.address.ip().is_loopback()) {
                 let result = timeout(probe.timeout, measure_exchange(&dialer, peer)).await;

@@ -12,7 +12,9 @@ use anyhow::{Context, ensure};
 use respare_agent::admin::AdminRequest;
 use respare_agent::{AgentExit, Reporter, addresses};
 use respare_net::Secret;
-use respare_publisher::{check_output_directory, OutputError, StdoutUpdate, get_staged_logs_path, has_job_succeeded};
+use respare_publisher::{
+    OutputError, StdoutUpdate, check_output_directory, get_staged_logs_path, has_job_succeeded,
+};
 use respare_slurm::failure_options::find_missing_options;
 use respare_slurm::rendezvous::Rendezvous;
 use respare_slurm::{SlurmStep, launcher, lifetime};

@@ -17,8 +17,8 @@ use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::stdin::{self, Spool};
 use crate::spares::{SpareCommands, SpareOptions};
+use crate::stdin::{self, Spool};
 use crate::values::{
     Setting, parse_count_or_auto, parse_duration, parse_duration_or_never, parse_interval,
     parse_rate, parse_size,

@@ -64,6 +64,16 @@ pub fn parse_count_or_auto(text: &str) -> anyhow::Result<Setting<u32>> {
     count.transpose().context("expected `auto` or a number")
 }
 
+/// Accepts `0.4` and `40%`.
+pub fn parse_fraction(text: &str) -> anyhow::Result<f64> {
+    let (number, scale) =
+        text.trim().strip_suffix('%').map_or((text, 1.0), |number| (number, 100.0));
+    let fraction = number.trim().parse::<f64>().ok().map(|number| number / scale);
+    fraction
+        .filter(|fraction| (0.0..=1.0).contains(fraction))
+        .context("expected 0 to 1, or 0% to 100%")
+}
+
 /// `K`, `M`, `G` and `T` alone are powers of 1,024, as in Slurm. `GB` is 10^9 bytes.
 pub fn parse_size(text: &str) -> anyhow::Result<u64> {
     let is_prefix_only = text.trim_end().to_lowercase().ends_with(['k', 'm', 'g', 't', 'p']);

@@ -60,7 +60,7 @@ fn start_until_saved(command: &JobCommand) -> Job {
 #[test]
 fn plan_sizes_the_production_case() {
     let plan = read_json(PRODUCTION_CASE, None);
-    assert_eq!((&plan["worker_count"], &plan["parity_node_count"]), (&128.into(), &16.into()));
+    assert_eq!((&plan["worker_count"], &plan["parity_node_count"]), (&128.into(), &4.into()));
     assert_eq!(
         (&plan["mode"], &plan["worker_memory_bytes"]),
         (&"background".into(), &192_000_000_000u64.into())
@@ -70,7 +70,7 @@ fn plan_sizes_the_production_case() {
     assert!((plan["disk_checkpoints"]["goodput"].as_f64().unwrap() - 0.535).abs() < 0.002);
     let (expected, spares) =
         (plan["expected_failure_count"].as_f64().unwrap(), plan["spare_count"].as_f64().unwrap());
-    assert!((22.5..24.0).contains(&expected) && spares > expected + 3.0 * expected.sqrt());
+    assert!((21.0..22.0).contains(&expected) && spares > expected + 3.0 * expected.sqrt());
 
     let tight = read_json(&format!("{PRODUCTION_CASE} --node-memory 160GB"), None);
     assert_eq!(tight["mode"], "blocking");
@@ -78,11 +78,54 @@ fn plan_sizes_the_production_case() {
     expect_refusal(&format!("{PRODUCTION_CASE} --node-memory 100GB"), None, "too little memory");
 }
 
+#[test]
+fn plan_models_requested_spares_changed_state_and_failure_domains() {
+    let read_plan = |options: &str| read_json(&format!("{PRODUCTION_CASE} {options}"), None);
+    // 21.4 failures, each of which finds 3 requests open with a chance of 3e-5, and 2 with 2e-3.
+    let requested = read_plan("--replacement-time 10m");
+    assert_eq!(requested["spare_count"], 3);
+    let ratio = requested["goodput_per_node_hour"].as_f64().unwrap()
+        / requested["goodput"].as_f64().unwrap();
+    assert!((ratio - 128.0 / 135.0).abs() < 1e-9);
+    assert_eq!(
+        read_plan("--replacement-time 100h")["spare_count"],
+        read_plan("--parity 2")["spare_count"]
+    );
+
+    // The copy takes 1.28 s, and the encoding of the whole state costs 2 s.
+    let cost = read_plan("--changed-fraction 25%")["cost_seconds"].as_f64().unwrap();
+    assert!((cost - 1.78).abs() < 1e-6, "{cost}");
+    expect_refusal(&format!("{PRODUCTION_CASE} --changed-fraction 25"), None, "0 to 1");
+
+    assert_eq!(requested["tolerated_neighbor_count"], 4);
+    for (options, stripe_count, domain_count) in
+        [("4", 4, 2), ("16", 8, 1), ("16 --stripe-width 64", 2, 0)]
+    {
+        let plan = read_plan(&format!("--nodes-per-domain {options}"));
+        assert_eq!(
+            (&plan["stripe_count"], &plan["tolerated_domain_count"]),
+            (&stripe_count.into(), &domain_count.into())
+        );
+    }
+}
+
+#[test]
+fn plan_counts_restarts_without_parity_and_scales_the_disk_time() {
+    expect_refusal(&format!("{PRODUCTION_CASE} --parity 0"), None, "would make no progress");
+    // A run of one mean time between failures needs e - 1 times its length.
+    let plan = read_json(&format!("{PRODUCTION_CASE} --parity 0 --run-length 3h"), None);
+    assert!((0.54..0.582).contains(&plan["goodput"].as_f64().unwrap()), "{plan}");
+    let small = read_json("plan --ranks 64 --state-size 2GB --json", None);
+    let seconds = small["disk_checkpoints"]["checkpoint_seconds"].as_f64().unwrap();
+    assert!((seconds - 1200.0 / 64.0).abs() < 0.01, "{seconds}");
+}
+
 /// The measurements are those of journal/separate-machines.md.
 #[test]
 fn plan_matches_measurements_on_separate_machines() {
     let read_figure = |options: &str, name: &str| {
-        let job = "plan --json --ranks-per-node 8 --state-size 64MiB --copy-rate 8GB/s";
+        let job =
+            "plan --json --ranks-per-node 8 --stripe-width 16 --state-size 64MiB --copy-rate 8GB/s";
         read_json(&format!("{job} {options}"), None)[name].as_f64().unwrap()
     };
     let one_stripe = "--ranks 128 --node-cpus 2 --link-rate 200MB/s --encoding-rate 165MB/s";
@@ -293,4 +336,24 @@ fn join_says_what_it_waits_for() {
         None,
         "--join waits up to 1s for a running job: no job has started in absent",
     );
+}
+
+#[test]
+fn drain_fails_if_a_failure_takes_the_last_spare() {
+    let command = create_ocean_command(1 << 60)
+        .with_option("--spares", 1)
+        .with_option("--failure-timeout", "30s");
+    let job = start_until_saved(&command);
+    let workers = job.get_cluster().list_workers(0);
+    // The stopped worker holds up the drain's epoch, and its death then takes the spare.
+    job.signal_node(workers[0], Signal::STOP).unwrap();
+    let (directory, arguments) =
+        (job.get_output_directory().to_owned(), format!("drain {} --output-directory", workers[1]));
+    std::thread::scope(|scope| {
+        scope.spawn(|| expect_refusal(&arguments, Some(&directory), "no spare is left"));
+        while !read_stdout("status --output-directory", Some(&directory)).contains("draining") {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        job.signal_node(workers[0], Signal::KILL).unwrap();
+    });
 }

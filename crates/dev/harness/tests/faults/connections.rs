@@ -6,6 +6,7 @@ use std::net::{SocketAddr, TcpStream};
 use anyhow::{Result, ensure};
 use rand::prelude::*;
 use respare_driver::{Cluster, Rank};
+use respare_harness::frames::create_raw_frame;
 use respare_harness::{Scenario, TIMEOUT};
 use respare_net::{ConnectError, Dialer, PROTOCOL_VERSION, Secret, Service};
 use respare_types::{JobId, Peer};
@@ -121,12 +122,11 @@ fn create_bad_frame(random: &mut StdRng) -> Vec<u8> {
     let limit = *[2, 8, 255].choose(random).expect("the list is not empty");
     let body: Vec<u8> =
         (0..random.random_range(0..200)).map(|_| random.random_range(0..=limit)).collect();
-    let length = match random.random_range(0..8) {
-        0 => u32::MAX,
-        1 => 60 << 20,
-        _ => body.len() as u32,
-    };
-    [&length.to_le_bytes()[..], &body].concat()
+    let mut frame = create_raw_frame(&body);
+    if let Some(length) = [u32::MAX, 60 << 20].get(random.random_range(0..8)) {
+        frame[..4].copy_from_slice(&length.to_le_bytes());
+    }
+    frame
 }
 
 #[test]
@@ -138,6 +138,7 @@ fn malformed_frames_after_the_handshake_are_harmless() -> Result<()> {
     let services = [
         Service::Control,
         Service::Admin,
+        Service::SpeedProbe,
         Service::Transfer,
         Service::Rank { generation, source: Rank(u32::MAX), destination: Rank(1) },
         Service::Rank { generation, source: Rank(0), destination: Rank(u32::MAX) },

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use respare_driver::{JobStatus, Signal};
+use respare_driver::{JobStatus, NodeId, Signal};
 use respare_harness::history::FaultKind;
 use respare_harness::{Scenario, Setup};
 
@@ -111,4 +111,30 @@ fn agents_that_lost_the_quorum_leave_the_reason_and_their_logs() -> Result<()> {
     let directory = directory.map(|(_, path)| PathBuf::from(path)).unwrap_or_default();
     ensure!(fs::read_dir(directory).is_ok_and(|logs| logs.count() > 0), "{}", result.stderr);
     Ok(())
+}
+
+#[test]
+fn job_without_spares_starts_although_a_node_is_killed_before_the_start() -> Result<()> {
+    let setup =
+        create_setup().with_option("--spares", 0).with_option("--unrecoverable-timeout", "20s");
+    let mut scenario = setup.start()?;
+    scenario.wait_for_event(is_event!(NodeStarted))?;
+    scenario.kill_nodes(&[NodeId(0)])?;
+    scenario.wait_for_event(is_event!(EpochSaved))?;
+    scenario.finish().map(drop)
+}
+
+/// No quorum is left to commit the success, but the only worker survives and publishes.
+#[test]
+fn job_that_loses_its_quorum_after_publishing_everything_succeeds() -> Result<()> {
+    let setup =
+        create_setup().with_option("--ranks", 1).with_option("--unrecoverable-timeout", "5s");
+    let (mut scenario, cluster) = setup.start_and_save()?;
+    let mut voters = cluster.voters.clone();
+    voters.retain(|voter| !cluster.list_workers(0).contains(voter));
+    scenario.remove_step_delay()?;
+    scenario.wait_for_event(is_event!(RanksFinished))?;
+    // The job may have ended already.
+    let _ = scenario.kill_nodes(&voters);
+    scenario.wait_for_exit(&[0]).map(drop)
 }

@@ -5,7 +5,9 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use respare_driver::{Cluster, NodeId, PosixSession, Role};
 use respare_harness::history::FaultKind;
-use respare_harness::network::{add_rule, count_matched_packets, remove_rules, run_command};
+use respare_harness::network::{
+    add_rule, count_matched_packets, limit_link_rate, remove_rules, run_command,
+};
 use respare_harness::{Scenario, Setup};
 
 use crate::endings::{create_agents_setup, finish_without_stopped_agents, start_and_print};
@@ -273,4 +275,20 @@ fn output_disk_becomes_full() -> Result<()> {
         Ok(trial.has_exited()?.then_some(()))
     })?;
     check_message(&scenario.wait_for_exit(&[1])?, &["No space left"])
+}
+
+#[test]
+fn worker_with_a_slow_link_is_drained() -> Result<()> {
+    let (mut scenario, cluster) =
+        start_hosts(create_setup().with_option("--slow-node-timeout", "10s"))?;
+    let worker = cluster.list_workers(0)[1];
+    scenario.record_fault(FaultKind::Drain, &[worker]);
+    limit_link_rate(get_pid(&cluster, worker), "50mbit")?;
+    scenario.wait_for_event(
+        is_event!(SlowNodeDetected { node, reason } if *node == worker && reason.contains("link")),
+    )?;
+    scenario.wait_for_event(is_fenced(worker))?;
+    scenario.wait_for_redundancy()?;
+    assert_eq!(scenario.finish()?.count_events(is_event!(NodeFenced)), 1);
+    Ok(())
 }

@@ -157,7 +157,7 @@ impl<'a> Checker<'a> {
                 self.check_transition(context, hosts, host, state);
             }
             _ if has_changed => self.check_transition(context, hosts, host, state),
-            _ => return,
+            _ => {}
         }
     }
 

@@ -63,13 +63,22 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
         Ending::Finished(outcome) => outcome.clone(),
         Ending::Interrupted(signal) => Outcome::describe_interruption(*signal),
     };
+    let stdout_result = printer.join().expect("the printer does not panic");
+    // A worker sends the end of its stdout last, so the nodes were lost after they had published
+    // everything. The staged output remains if no coordinator has recorded another result.
+    if matches!((&outcome, &stdout_result), (Outcome::Unrecoverable(_), Ok(true)))
+        && job
+            .is_some_and(|job| respare_publisher::has_staged_output(&options.output_directory, job))
+    {
+        outcome = Outcome::Succeeded;
+    }
     if let Some(job) = job {
         respare_publisher::mark_job_finished(&options.output_directory, job, &outcome)
             .unwrap_or_else(|error| tracing::warn!("{error}"));
         // The launcher has already ended the commands that were still running.
         spare_commands.inspect(|commands| commands.withdraw_requests(job, Duration::ZERO));
     }
-    if let Err(error) = printer.join().expect("the printer does not panic")
+    if let Err(error) = stdout_result
         && outcome == Outcome::Succeeded
     {
         outcome = Outcome::Failed(format!("{error:#}"));
@@ -85,13 +94,14 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     })
 }
 
-fn print_stdout(worker_count: u32, updates: mpsc::Receiver<StdoutUpdate>) -> anyhow::Result<()> {
+/// Returns whether all of stdout is printed; it is not if its reader has left.
+fn print_stdout(worker_count: u32, updates: mpsc::Receiver<StdoutUpdate>) -> anyhow::Result<bool> {
     let mut merger = StdoutMerger::new(worker_count);
     let mut stdout = std::io::BufWriter::new(std::io::stdout());
     let result = updates.iter().try_for_each(|update| merger.add_update(update, &mut stdout));
     match result.and_then(|()| stdout.flush()) {
         // The reader has seen enough, as `head` has.
-        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(()),
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(false),
         result => {
             result.context("cannot write to stdout; the output directory has the ranks' logs")?
         }
@@ -100,5 +110,5 @@ fn print_stdout(worker_count: u32, updates: mpsc::Receiver<StdoutUpdate>) -> any
         merger.is_complete(),
         "stdout is incomplete; the output directory has the ranks' logs"
     );
-    Ok(())
+    Ok(true)
 }

@@ -91,6 +91,35 @@ fn job_survives_nodes_and_the_batch_host_with_spares_of_a_second_job() -> Result
 }
 
 #[test]
+fn job_requests_a_node_for_each_lost_one_and_withdraws_the_last_request() -> Result<()> {
+    let cluster = SlurmCluster::start(9, "")?;
+    let job = cluster.run_shell(&format!(
+        "STEP_COUNT={ENDLESS_STEP_COUNT} sbatch --parsable --nodelist=n[0-6] \
+         $REPOSITORY/examples/job-spares-on-demand.sbatch --checkpoint-interval 300ms --ram-directory {}",
+        cluster.ram_directory.path().display()
+    ))?;
+    wait_for_progress(&cluster, |status| status["spare_count"] == 1)?;
+    // The cluster has two idle nodes, so the third request stays in the queue.
+    for (node, expected) in [("n3", "R R"), ("n5", "R R R"), ("n6", "PD R R R")] {
+        cluster.kill_nodes(&[node.into()]);
+        cluster.run_shell(&format!("scontrol update NodeName={node} State=DOWN Reason=killed"))?;
+        cluster.wait_until(&format!("the queue is {expected}"), || {
+            Ok(cluster.run_shell("squeue -h -o %t | sort | xargs")? == expected)
+        })?;
+        wait_for_progress(&cluster, |status| status["spare_count"] == u32::from(node != "n6"))?;
+    }
+    cluster.run_shell("respare stop --output-directory ocean-output")?;
+    cluster.wait_for_job(&job)?;
+    let states = ["2", "3", "4"].map(|job| cluster.wait_for_job(job));
+    assert_eq!(
+        states.into_iter().collect::<Result<Vec<_>>>()?,
+        ["COMPLETED", "COMPLETED", "CANCELLED"]
+    );
+    assert_eq!(cluster.count_events(|event| matches!(event, Event::SpareRequested { .. }))?, 3);
+    compare_with_reference(&cluster, ".").map(drop)
+}
+
+#[test]
 fn job_under_salloc_survives_its_first_node_being_set_down() -> Result<()> {
     let mut cluster = SlurmCluster::start(8, "")?;
     cluster.start_daemon(&format!(

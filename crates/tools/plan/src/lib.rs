@@ -18,6 +18,10 @@ pub const SPARE_CONFIDENCE: f64 = 0.999;
 pub struct Scenario {
     pub layout: Layout,
     pub rank_state_bytes: f64,
+    /// The share of the state that an epoch encodes and sends.
+    pub changed_fraction: f64,
+    /// The nodes of one failure domain.
+    pub domain_size: u32,
     pub node_memory_bytes: Option<f64>,
     pub node_cpu_count: f64,
     pub link_rate: f64,
@@ -32,7 +36,12 @@ pub struct Scenario {
     pub mean_time_between_failures: f64,
     pub detection_time: f64,
     pub initialization_time: f64,
-    pub disk_checkpoint_time: f64,
+    /// The wait for a requested spare; `None` reserves all spares at the start.
+    pub replacement_time: Option<f64>,
+    /// The rate at which the whole job writes to or reads from the shared file system.
+    pub disk_rate: f64,
+    /// The measured time of a checkpoint on disk, which replaces the modelled one.
+    pub disk_checkpoint_time: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -56,11 +65,17 @@ pub struct Estimate {
     pub failure_free_overhead: f64,
     pub goodput: f64,
     pub goodput_per_node_hour: f64,
+    /// Per run, if nodes fail independently.
     pub unrecoverable_probability: f64,
+    /// The most neighboring nodes whose common failure the job survives.
+    pub tolerated_neighbor_count: u32,
+    /// The whole failure domains whose common failure the job survives.
+    pub tolerated_domain_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct DiskEstimate {
+    pub checkpoint_seconds: f64,
     pub interval_seconds: f64,
     pub goodput: f64,
 }
@@ -86,12 +101,15 @@ impl Scenario {
         let stripe_width = layout.get_stripe_workers(0).len() as u32;
         let (k, m) = (f64::from(stripe_width), f64::from(layout.parity_count));
         let copy_seconds = shard_bytes / self.copy_rate;
-        let cpu_seconds = if m == 0.0 { 0.0 } else { shard_bytes / self.encoding_rate };
-        let get_transfer_seconds =
-            |bytes: f64| (bytes / self.link_rate).max(cpu_seconds / self.node_cpu_count);
-        let encoding_seconds =
-            if m == 0.0 { 0.0 } else { get_transfer_seconds(shard_bytes * (k + m - 1.0) / k) };
-        let rebuild_seconds = get_transfer_seconds(shard_bytes);
+        let get_transfer_seconds = |bytes: f64, traffic_factor: f64| {
+            (bytes * traffic_factor / self.link_rate)
+                .max(bytes / self.encoding_rate / self.node_cpu_count)
+        };
+        // Finding the changes still reads the whole state, so the copy is not scaled.
+        let encoded_bytes = if m == 0.0 { 0.0 } else { shard_bytes * self.changed_fraction };
+        let cpu_seconds = encoded_bytes / self.encoding_rate;
+        let encoding_seconds = get_transfer_seconds(encoded_bytes, (k + m - 1.0) / k);
+        let rebuild_seconds = get_transfer_seconds(shard_bytes, 1.0);
         let (stall_seconds, save_seconds, cost_seconds) = match mode {
             CheckpointMode::Background => {
                 let background = compute_background_cost(
@@ -127,17 +145,29 @@ impl Scenario {
         let node_failure_rate = 1.0 / (self.mean_time_between_failures * f64::from(worker_count));
         let wall_seconds = self.run_length / goodput;
         let expected_failure_count = node_failure_rate * f64::from(member_count) * wall_seconds;
-        let spare_count = count_spares(expected_failure_count, member_count);
+        let reserved_count = count_spares(expected_failure_count, member_count);
+        let spare_count = match self.replacement_time {
+            // Without parity no node is ever replaced.
+            _ if m == 0.0 => 0,
+            Some(time) => {
+                count_pool_spares(expected_failure_count, time / wall_seconds, reserved_count)
+            }
+            None => reserved_count,
+        };
         // A stripe is lost if m more of its nodes fail before a failure is repaired.
         let overlap_probability =
             (node_failure_rate * (self.detection_time + rebuild_seconds)).min(1.0);
         let other_node_count = u64::from(stripe_width + layout.parity_count - 1);
         let loss_rate =
             binomial(other_node_count, layout.parity_count.into()) * overlap_probability.powf(m);
+        // After an unrecoverable loss, the job starts again from the beginning.
+        let loss_count = (expected_failure_count * loss_rate).max(f64::MIN_POSITIVE);
+        let goodput = goodput * (loss_count / loss_count.exp_m1());
+        let stripe_count = layout.get_stripe_count();
         Estimate {
             stripe_width,
             worker_count,
-            stripe_count: layout.get_stripe_count(),
+            stripe_count,
             parity_node_count: member_count - worker_count,
             spare_count,
             expected_failure_count,
@@ -155,17 +185,22 @@ impl Scenario {
             goodput,
             goodput_per_node_hour: goodput * f64::from(worker_count)
                 / (f64::from(member_count) + spare_count as f64),
-            unrecoverable_probability: -(-expected_failure_count * loss_rate).exp_m1(),
+            unrecoverable_probability: -(-loss_count).exp_m1(),
+            tolerated_neighbor_count: layout.parity_count * stripe_count,
+            tolerated_domain_count: layout.parity_count / self.domain_size.div_ceil(stripe_count),
         }
     }
 
     /// Estimates the same job with checkpoints on disk, restarted at once on a replacement node.
     pub fn estimate_disk_checkpoints(&self) -> DiskEstimate {
-        let cost = self.disk_checkpoint_time;
+        let job_bytes = self.rank_state_bytes * f64::from(self.layout.rank_count);
+        let modelled = (job_bytes / self.disk_rate).max(self.get_shard_bytes() / self.link_rate);
+        let cost = self.disk_checkpoint_time.unwrap_or(modelled);
         let interval_seconds =
             ((2.0 * cost * self.mean_time_between_failures).sqrt() - cost).max(cost);
         let restart_seconds = self.detection_time + self.initialization_time + cost;
         DiskEstimate {
+            checkpoint_seconds: cost,
             interval_seconds,
             goodput: self.compute_goodput(interval_seconds, cost, restart_seconds),
         }
@@ -192,4 +227,16 @@ fn count_spares(expected_failure_count: f64, member_count: u32) -> u64 {
             .expect("the CDF reaches 1"),
         _ => mean as u64,
     }
+}
+
+/// Returns the smallest pool, up to `limit`, that no failure finds empty if each one is answered by
+/// a new node after `wait_fraction` of the run. The requests that are open at a failure are those of
+/// the failures in that time, a Poisson count.
+fn count_pool_spares(expected_failure_count: f64, wait_fraction: f64, limit: u64) -> u64 {
+    let mean = expected_failure_count * wait_fraction;
+    let Ok(open_requests) = Poisson::new(mean) else { return limit.min(1) };
+    let is_enough = |&count: &u64| {
+        expected_failure_count * open_requests.sf(count - 1) <= 1.0 - SPARE_CONFIDENCE
+    };
+    ((mean as u64).max(1)..limit).find(is_enough).unwrap_or(limit)
 }

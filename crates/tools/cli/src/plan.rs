@@ -1,17 +1,18 @@
 //! `respare plan`: sizes a job before it runs.
 
-mod model;
-
+use std::num::NonZeroU32;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use respare_plan::{DiskEstimate, Estimate, SPARE_CONFIDENCE, Scenario};
 use respare_types::Layout;
 
 use crate::table::{format_seconds, format_table};
-use crate::values::{parse_duration, parse_duration_or_zero, parse_rate, parse_size};
-use model::{DiskEstimate, Estimate, SPARE_CONFIDENCE, Scenario};
+use crate::values::{
+    parse_duration, parse_duration_or_zero, parse_fraction, parse_rate, parse_size,
+};
 
 const COMPARED_STRIPE_WIDTHS: [u32; 5] = [8, 16, 32, 64, 128];
 /// Bounds every derived time, so that it is representable.
@@ -24,6 +25,16 @@ pub struct PlanArguments {
     /// The protected state of one rank.
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     state_size: u64,
+    /// The share of the state that an epoch sends: `changed_bytes` over `state_bytes` in the event
+    /// log of a trial run.
+    #[arg(long, value_name = "F", default_value = "1", value_parser = parse_fraction)]
+    changed_fraction: f64,
+    /// The nodes that can fail together, such as those of a blade [default: none are known].
+    #[arg(long, value_name = "N")]
+    nodes_per_domain: Option<NonZeroU32>,
+    /// The wait for a node that --spare-command requests [default: all spares are reserved at the start].
+    #[arg(long, value_name = "D", value_parser = parse_duration_or_zero)]
+    replacement_time: Option<Duration>,
     /// The memory of a node that state and snapshots may use [default: enough].
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     node_memory: Option<u64>,
@@ -55,9 +66,12 @@ pub struct PlanArguments {
     /// The program's own start-up, which an MPI program repeats after every failure.
     #[arg(long, value_name = "D", default_value = "0s", value_parser = parse_duration_or_zero)]
     initialization_time: Duration,
-    /// The time to write or read one checkpoint on the shared file system, for comparison.
-    #[arg(long, value_name = "D", default_value = "20m", value_parser = parse_duration)]
-    disk_checkpoint_time: Duration,
+    /// The rate of the shared file system, for the comparison with checkpoints on disk.
+    #[arg(long, value_name = "RATE", default_value = "6827MB/s", value_parser = parse_rate)]
+    disk_rate: u64,
+    /// The time to write or read one checkpoint on disk [default: the job's state at --disk-rate].
+    #[arg(long, value_name = "D", value_parser = parse_duration, conflicts_with = "disk_rate")]
+    disk_checkpoint_time: Option<Duration>,
     /// Print JSON.
     #[arg(long)]
     json: bool,
@@ -73,11 +87,13 @@ struct Plan {
 }
 
 pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
-    let layout = arguments.layout.to_layout(0);
+    let layout = arguments.layout.choose_layout(0, arguments.nodes_per_domain);
     layout.validate()?;
     let scenario = Scenario {
         layout,
         rank_state_bytes: arguments.state_size as f64,
+        changed_fraction: arguments.changed_fraction,
+        domain_size: arguments.nodes_per_domain.map_or(1, NonZeroU32::get),
         node_memory_bytes: arguments.node_memory.map(|bytes| bytes as f64),
         node_cpu_count: arguments.node_cpus.unwrap_or(layout.ranks_per_node).into(),
         link_rate: arguments.link_rate as f64,
@@ -88,7 +104,9 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         mean_time_between_failures: arguments.mean_time_between_failures.as_secs_f64(),
         detection_time: arguments.failure_timeout.as_secs_f64(),
         initialization_time: arguments.initialization_time.as_secs_f64(),
-        disk_checkpoint_time: arguments.disk_checkpoint_time.as_secs_f64(),
+        replacement_time: arguments.replacement_time.map(|time| time.as_secs_f64()),
+        disk_rate: arguments.disk_rate as f64,
+        disk_checkpoint_time: arguments.disk_checkpoint_time.map(|time| time.as_secs_f64()),
     };
     let shard_size = ByteSize(scenario.get_shard_bytes() as u64);
     ensure!(
@@ -101,9 +119,12 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
     let job = scenario.estimate_job(mode);
     ensure!(
         job.goodput >= 1e-3,
-        "the job would make no progress: a recovery takes {} and --mean-time-between-failures is {}",
-        format_seconds(job.recovery_seconds + job.save_seconds),
+        "the job would make no progress: --mean-time-between-failures is {}, a recovery takes {}, and \
+         with --parity {} a run ends in an unrecoverable loss with a chance of {}",
         format_seconds(scenario.mean_time_between_failures),
+        format_seconds(job.recovery_seconds + job.save_seconds),
+        layout.parity_count,
+        format_percentage(job.unrecoverable_probability),
     );
     let layouts = COMPARED_STRIPE_WIDTHS.map(|stripe_width| Layout { stripe_width, ..layout });
     let layouts = layouts.into_iter().filter(|layout| layout.validate().is_ok());
@@ -119,7 +140,7 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
     crate::print_result(&if arguments.json {
         serde_json::to_string_pretty(&plan)?
     } else {
-        format_plan(&plan)
+        format_plan(&plan, arguments)
     })
 }
 
@@ -127,8 +148,22 @@ fn format_percentage(fraction: f64) -> String {
     format!("{:.2}%", 100.0 * fraction)
 }
 
-fn format_plan(plan: &Plan) -> String {
+fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
     let Plan { link_bytes_per_second, job, disk_checkpoints: disk, other_stripe_widths } = plan;
+    let spare_source = match arguments.replacement_time {
+        Some(_) => "refilled by --spare-command",
+        None => "all reserved at the start",
+    };
+    let correlated_loss = match (arguments.nodes_per_domain, job.tolerated_domain_count) {
+        (Some(size), 0) => format!(
+            "the loss of one domain of {size} nodes ends the job; lower --stripe-width or raise --parity"
+        ),
+        (Some(size), count) => format!("survives {count} labelled domains of {size} nodes at once"),
+        (None, _) => format!(
+            "more than {} neighboring nodes at once end the job; see --nodes-per-domain",
+            job.tolerated_neighbor_count
+        ),
+    };
     let summary = [
         (
             "Layout",
@@ -140,7 +175,7 @@ fn format_plan(plan: &Plan) -> String {
         (
             "Spares needed",
             format!(
-                "--spares {} ({:.1} failures expected; enough for {:.1}% of runs)",
+                "--spares {}, {spare_source} ({:.1} failures expected; enough for {:.1}% of runs)",
                 job.spare_count,
                 job.expected_failure_count,
                 100.0 * SPARE_CONFIDENCE
@@ -181,11 +216,13 @@ fn format_plan(plan: &Plan) -> String {
             "Chance of an unrecoverable loss",
             format!("{:.1e} per run, if nodes fail independently", job.unrecoverable_probability),
         ),
+        ("Correlated failures", correlated_loss),
         (
             "With disk checkpoints",
             format!(
-                "goodput {}, interval {}",
+                "goodput {}, checkpoint {}, interval {}",
                 format_percentage(disk.goodput),
+                format_seconds(disk.checkpoint_seconds),
                 format_seconds(disk.interval_seconds)
             ),
         ),
@@ -198,10 +235,18 @@ fn format_plan(plan: &Plan) -> String {
             format_percentage(estimate.goodput),
             format_percentage(estimate.goodput_per_node_hour),
             format!("{:.1e}", estimate.unrecoverable_probability),
+            estimate.tolerated_neighbor_count.to_string(),
         ]
     });
-    let header =
-        ["Stripe width", "Parity nodes", "Spares", "Goodput", "Per node-hour", "Loss chance"];
+    let header = [
+        "Stripe width",
+        "Parity nodes",
+        "Spares",
+        "Goodput",
+        "Per node-hour",
+        "Loss chance",
+        "Neighbors survived",
+    ];
     let summary = summary.into_iter().map(|(name, value)| vec![name.to_owned(), value]);
     format!("{}\n\n{}", format_table(&[], summary), format_table(&header, widths))
 }

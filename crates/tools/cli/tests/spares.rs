@@ -1,0 +1,176 @@
+//! Spares that are requested on demand, spares that are faulty, and nodes that are slow.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use respare_driver::{
+    Event, Job, JobCommand, NodeId, PosixSession, Rank, Signal, get_binary, poll_until,
+};
+use rustix::thread::{CpuSet, sched_getaffinity};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const OPTIONS: &str = "--ranks 2 --parity 1 --checkpoint-interval 200ms";
+const ARGUMENTS: &str = "--state-size 1MiB --output-interval 1000000 --restart --steps 1000000000";
+
+fn create_command(spare_count: u32) -> JobCommand {
+    let mut command = JobCommand::new(get_binary("respare"), get_binary("respare-ocean"));
+    command.launcher.extend(OPTIONS.split(' ').map(Into::into));
+    command.with_option("--spares", spare_count).with_arguments(ARGUMENTS.split(' '))
+}
+
+/// Returns a shell command that runs a spare with `program`.
+fn format_join_command(program: &Path) -> String {
+    format!(
+        "exec '{}' agent --join --interface lo {OPTIONS} --output-directory \"$RESPARE_OUTPUT_DIRECTORY\" \
+         -- '{}' {ARGUMENTS}",
+        get_binary("respare").display(),
+        program.display()
+    )
+}
+
+fn wait_for_epochs(job: &mut Job, count: usize) -> Result<()> {
+    job.skip_events()?;
+    let is_saved = |event: &Event| matches!(event, Event::EpochSaved { .. });
+    (0..count).try_for_each(|_| job.wait_for_event(TIMEOUT, is_saved).map(drop))
+}
+
+fn wait_for_node(job: &mut Job, number: u32) -> Result<()> {
+    let is_admitted =
+        |event: &Event| matches!(event, Event::RoleAssigned { node, .. } if node.0 == number);
+    job.wait_for_event(TIMEOUT, is_admitted).map(drop)
+}
+
+fn read_lines(path: &Path) -> Vec<String> {
+    let text = std::fs::read_to_string(path).unwrap_or_default();
+    let mut lines = Vec::from_iter(text.lines().map(str::to_owned));
+    lines.sort();
+    lines
+}
+
+fn stop_job(job: Job) -> Result<respare_driver::JobResult> {
+    job.get_session().signal_process(job.get_session().get_pid(), Signal::USR1)?;
+    let result = job.wait(TIMEOUT)?;
+    result.check_success()?;
+    Ok(result)
+}
+
+#[test]
+fn each_lost_node_is_requested_once_across_leader_changes() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let [requests, gate, cancelled] =
+        ["requests", "gate", "cancelled"].map(|name| directory.path().join(name));
+    // The scheduler holds each request until the gate exists.
+    let script = format!(
+        "echo $RESPARE_SPARE_REQUEST >>'{}'; until test -e '{}'; do sleep 0.1; done; {}",
+        requests.display(),
+        gate.display(),
+        format_join_command(&get_binary("respare-ocean"))
+    );
+    let command = create_command(4).with_option("--spare-command", script);
+    let cancel_script = format!("echo $RESPARE_JOB_ID >>'{}'", cancelled.display());
+    let mut job = command.with_option("--spare-cancel-command", cancel_script).start()?;
+    for _ in 0..4 {
+        wait_for_epochs(&mut job, 3)?;
+        job.signal_node(job.get_cluster().leader.context("no leader")?, Signal::KILL)?;
+        job.wait_for_event(TIMEOUT, |event| matches!(event, Event::SpareRequested { .. }))?;
+    }
+    wait_for_epochs(&mut job, 3)?;
+    assert_eq!(read_lines(&requests), ["1", "2", "3", "4"]);
+
+    std::fs::write(&gate, "")?;
+    wait_for_node(&mut job, 10)?;
+    wait_for_epochs(&mut job, 3)?;
+    assert_eq!((read_lines(&requests).len(), read_lines(&cancelled).len()), (4, 0));
+    stop_job(job)?;
+    assert_eq!(read_lines(&cancelled).len(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_failing_command_is_repeated_after_growing_delays() -> Result<()> {
+    let mut job = create_command(1).with_option("--spare-command", "exit 7").start()?;
+    wait_for_epochs(&mut job, 2)?;
+    job.signal_node(job.get_cluster().list_workers(0)[0], Signal::KILL)?;
+    let is_failure = |event: &Event| matches!(event, Event::SpareRequestFailed { reason, .. } if reason.contains('7'));
+    let mut wait_for_failure = || job.wait_for_event(TIMEOUT, is_failure).map(|record| record.time);
+    let times = [wait_for_failure()?, wait_for_failure()?, wait_for_failure()?];
+    // One and three failure timeouts.
+    assert!(times[1] - times[0] > 1.5 && times[2] - times[1] > 5.5, "{times:?}");
+    stop_job(job).map(drop)
+}
+
+#[test]
+fn a_spare_without_the_program_is_fenced_and_the_next_one_takes_over() -> Result<()> {
+    let mut job = create_command(0).start()?;
+    wait_for_epochs(&mut job, 2)?;
+    let program = job.get_directory().join("ocean");
+    std::fs::copy(get_binary("respare-ocean"), &program)?;
+    let mut spares = Vec::new();
+    for (number, program) in [(3, &program), (4, &get_binary("respare-ocean"))] {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format_join_command(program)]);
+        spares.push(PosixSession::start(
+            command.env("RESPARE_OUTPUT_DIRECTORY", job.get_output_directory()),
+        )?);
+        wait_for_node(&mut job, number)?;
+    }
+    std::fs::remove_file(program)?;
+    job.signal_node(job.get_cluster().list_workers(0)[0], Signal::KILL)?;
+    job.wait_for_event(TIMEOUT, |event| {
+        matches!(event, Event::NodeFenced { node: NodeId(3), reason } if reason.contains("No such file"))
+    })?;
+    let status = poll_until(TIMEOUT, || spares[0].get_exit_status())?;
+    assert_eq!(status.and_then(|status| status.code()), Some(2));
+    wait_for_epochs(&mut job, 2)?;
+    assert!(job.get_cluster().list_workers(0).contains(&NodeId(4)));
+    Ok(())
+}
+
+#[test]
+fn a_fault_of_every_node_ends_the_job_with_status_2() -> Result<()> {
+    let result = create_command(3).with_option("--node-memory", "1MiB").run(TIMEOUT)?;
+    let last_line = result.stderr.lines().last().unwrap_or_default();
+    assert!(
+        result.status.code() == Some(2) && last_line.contains("not enough memory"),
+        "{}",
+        result.stderr
+    );
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_shares_its_cpu_is_drained_and_its_slot_only_once() -> Result<()> {
+    let mut job = create_command(2).with_option("--slow-node-timeout", "2s").start()?;
+    wait_for_epochs(&mut job, 2)?;
+    let allowed = sched_getaffinity(None)?;
+    let cpu = (0..CpuSet::MAX_CPU).rfind(|&cpu| allowed.is_set(cpu)).context("no CPU")?.to_string();
+    let start_competitor = |_| {
+        PosixSession::start(Command::new("taskset").args([
+            "-c",
+            &cpu,
+            "sh",
+            "-c",
+            "while :; do :; done",
+        ]))
+    };
+    let _competitors = (0..12).map(start_competitor).collect::<Result<Vec<_>>>()?;
+    let slow_down_rank = |job: &Job| -> Result<NodeId> {
+        let process = &job.get_cluster().ranks[&Rank(1)];
+        let output =
+            Command::new("taskset").args(["-pc", &cpu, &process.pid.to_string()]).output()?;
+        anyhow::ensure!(output.status.success(), "{output:?}");
+        Ok(process.node)
+    };
+    let slow_node = slow_down_rank(&job)?;
+    job.wait_for_event(TIMEOUT, |event| {
+        matches!(event, Event::NodeFenced { node, reason } if *node == slow_node && reason == "drained")
+    })?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. }))?;
+    slow_down_rank(&job)?;
+    std::thread::sleep(Duration::from_secs(5));
+    let result = stop_job(job)?;
+    assert_eq!(result.count_events(|event| matches!(event, Event::SlowNodeDetected { .. })), 1);
+    Ok(())
+}
