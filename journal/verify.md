@@ -1,25 +1,41 @@
-# Finding a forgotten variable
+# What `respare verify` compares
 
 ## Problem
 
-A model that omits one variable from its saved state restores without an error and gives slightly
-wrong results. The check must be repeatable, work for programs that run for milliseconds, and not
-blame a restore for timings.
+Version 0.1 ignored a word or a byte only if it differed between plain runs. It rejected a correct
+ROMS in three of four tries: a short timing such as `0.001` is often equal in three plain runs and
+differs in the restored one, and the bytes of a NetCDF-4 file depend on more than its data. It also
+passed programs whose results vary, since it ignored whatever varied, and it stopped comparing a text
+at the first line that only some runs print. With images there can be no checkpoint calls to step through.
 
 ## Options
 
-| Option | Outcome |
+| Option | Result |
 |---|---|
-| Run `respare run` with a short interval and kill ranks | Not built. Where epochs fall depends on timing, so two runs cannot be compared at equal steps, and a short program ends before its second epoch. |
-| A test mode in the rank library | Not built. It would check other code than the one that runs in production. |
-| One production supervisor in the `verify` process, whose ranks wait in the call after each epoch | Chosen. It adds one flag to the supervisor, and every snapshot falls on a chosen call. |
+| More plain runs | A timing of `0.000` stays equal in any number of them, and ROMS's `VmSize` changes only with a restore. Not built. |
+| Ignore each line that varies | Hides a wrong value beside a timing. Not built. |
+| A control run with distorted clocks | Finds every dependence on time without words to recognize, but misses `rdtsc`, process ids and memory usage, and changes programs with timeouts. Not built. |
+| Only the user's patterns | Exact, and kept as `--strict`. ROMS needs 8 patterns and GROMACS 13, so it is no default. |
+| **Fields with evidence** | Chosen. Lines are aligned by their text without numbers and dates. A number is ignored if it varies between plain runs *and* its label or table heading shows a timing; it is assumed to be one, and listed with both values, if only its label or column shows it. Any other variation fails the check. |
 
-Ranks are always relaunched. A rollback in place keeps an unsaved variable at nearly its right value,
-which would hide the defect.
+A plain run precedes and another follows the restored one, so a date that differs in the restored run
+differs between them too.
 
-Comparing every call would copy the state in every step. The runs compare at about 40 calls instead,
-and rerun with 64 snapshots inside the first differing range until it is one call long.
+NetCDF is read with `netcdf-reader` and `hdf5-reader`, which need no C library at a site. If they
+cannot decode a file, it is compared as bytes, which is at least as strict. `netcdf-reader` refuses to
+read characters as bytes and decodes them lossily, so a character variable that is not UTF-8 takes that path.
 
-Ignoring each line that differs between plain runs would hide `energy 5.1 time 0.02`, so only the
-varying words are ignored. A third kind of run, with snapshots but without restores, separates a
-restart writer that changes the state from a restore that does.
+## Trial of the recognition
+
+Two plain `mpiexec` runs of each program of [real-models.md](real-models.md), with no pattern:
+
+| Program | Variation that was not recognized |
+|---|---|
+| MITgcm, LAMMPS, Quantum ESPRESSO, CloverLeaf, mpi4py with h5py | None |
+| ROMS | The order in which `mpiexec` interleaves the ranks' lines, which respare's logs per rank do not have |
+| GROMACS | `DD step 79 load imb.: force 17.9% pme mesh/force 0.457`; it needs `--ignore-lines` |
+
+## What can still pass
+
+A wrong value is accepted, and listed, if its own label names CPU time, wall time, memory or a process
+id, or if it has at most three digits and stands in a varying column of a timing table.
