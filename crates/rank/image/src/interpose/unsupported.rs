@@ -1,7 +1,7 @@
 //! Calls that create kernel state which no listing shows. The first one refuses all later cuts.
 
 use std::ffi::{c_int, c_long, c_void};
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use libc::clockid_t;
 
@@ -10,6 +10,8 @@ use crate::CriticalSection;
 const SYSTEM_V: &str = "uses System V IPC (semget, msgget or shmget)";
 
 static OBSTACLE: OnceLock<&'static str> = OnceLock::new();
+/// The ids from `shmget`. UCX creates and removes a segment when it is loaded, to test its hooks.
+static SEGMENTS: Mutex<Vec<c_int>> = Mutex::new(Vec::new());
 
 /// `obstacle` completes "rank N ...".
 fn record_obstacle(obstacle: &'static str) {
@@ -18,7 +20,29 @@ fn record_obstacle(obstacle: &'static str) {
 }
 
 pub fn find_obstacle() -> Option<&'static str> {
-    OBSTACLE.get().copied()
+    let mut segments = SEGMENTS.lock().unwrap_or_else(PoisonError::into_inner);
+    segments.retain(|&id| does_segment_exist(id));
+    OBSTACLE.get().copied().or((!segments.is_empty()).then_some(SYSTEM_V))
+}
+
+fn does_segment_exist(id: c_int) -> bool {
+    let mut status = std::mem::MaybeUninit::<libc::shmid_ds>::uninit();
+    // SAFETY: `IPC_STAT` only writes to `status`.
+    let result = unsafe { libc::shmctl(id, libc::IPC_STAT, status.as_mut_ptr()) };
+    result == 0
+        || !matches!(
+            std::io::Error::last_os_error().raw_os_error(),
+            Some(libc::EINVAL | libc::EIDRM)
+        )
+}
+
+fn record_segment(create: impl FnOnce() -> c_int) -> c_int {
+    let _section = CriticalSection::enter();
+    let id = create();
+    if id >= 0 {
+        SEGMENTS.lock().unwrap_or_else(PoisonError::into_inner).push(id);
+    }
+    id
 }
 
 pub fn record_system_call(number: c_long) {
@@ -42,7 +66,7 @@ interpose! {
         = |next| create_object(SYSTEM_V, || next(key, count, flags));
     fn msgget(key: c_int, flags: c_int) -> c_int = |next| create_object(SYSTEM_V, || next(key, flags));
     fn shmget(key: c_int, size: usize, flags: c_int) -> c_int
-        = |next| create_object(SYSTEM_V, || next(key, size, flags));
+        = |next| record_segment(|| next(key, size, flags));
 
     fn telldir(directory: *mut c_void) -> c_long = |next| {
         create_object("has called telldir, whose result a restore invalidates", || next(directory))
