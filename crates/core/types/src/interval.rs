@@ -9,7 +9,7 @@ const IMBALANCE_FACTOR: f64 = 1.5;
 /// Interval in checkpoint costs while the failure rate is unknown; the overhead is below 1%.
 const UNKNOWN_RATE_FACTOR: f64 = 110.0;
 /// Shortest interval in checkpoint costs; the overhead is at most 4%.
-const MINIMUM_FACTOR: f64 = 25.0;
+pub const MINIMUM_FACTOR: f64 = 25.0;
 /// Shortest automatic interval, which bounds the load on the shared file system for tiny states.
 const MINIMUM_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of epochs from which the checkpoint cost is estimated.

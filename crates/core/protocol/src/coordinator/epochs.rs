@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use respare_types::event::{Outcome, Role};
-use respare_types::interval::estimate_save_cost;
+use respare_types::interval::{MINIMUM_FACTOR, estimate_save_cost};
 use respare_types::ranks::{CheckpointMode, Cut, SnapshotSummary};
 use respare_types::transfer::combine_manifest_digests;
 use respare_types::{Epoch, Generation, Incarnation, Step};
@@ -103,6 +103,7 @@ impl Coordinator {
         });
         match drained {
             Some(member) => Some(EpochPurpose::Drain(member.peer.incarnation)),
+            None if idle_time < get_refusal_delay(state) => None,
             None => (interval_time >= interval? || state.is_epoch_overdue)
                 .then_some(EpochPurpose::Periodic),
         }
@@ -283,6 +284,14 @@ impl Coordinator {
              step {step}; receive every message before the next checkpoint call"
         )))
     }
+}
+
+/// Returns the delay of the next periodic epoch while the program keeps refusing. The ranks that do
+/// not refuse copy their state in every attempt.
+fn get_refusal_delay(state: &JobState) -> Duration {
+    const PROMPT_ATTEMPT_COUNT: u32 = 3;
+    let saved = state.saved.filter(|_| state.counters.refusal_count >= PROMPT_ATTEMPT_COUNT);
+    saved.map_or(Duration::ZERO, |saved| saved.statistics.cost.mul_f64(MINIMUM_FACTOR))
 }
 
 fn compute_statistics(

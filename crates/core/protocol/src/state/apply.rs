@@ -115,6 +115,7 @@ impl JobState {
                 if self.open.is_some_and(|open| open.epoch == epoch) =>
             {
                 self.counters.abort_count += 1;
+                self.counters.refusal_count += u32::from(cause == AbortCause::Refused);
                 self.counters.failed_encoding_count +=
                     u32::from(cause == AbortCause::TransferFailed);
                 self.counters.deadline_count += u32::from(cause == AbortCause::Deadline);

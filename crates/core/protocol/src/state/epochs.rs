@@ -61,6 +61,7 @@ impl JobState {
             self.counters.fault_count = 0;
         }
         self.counters.abort_count = 0;
+        self.counters.refusal_count = 0;
         self.counters.failed_encoding_count = 0;
         self.counters.deadline_count = commit.deadline_count;
         self.is_epoch_overdue = false;

@@ -134,6 +134,8 @@ pub struct Counters {
     pub failed_request_count: u32,
     /// Epochs aborted since the last commit.
     pub abort_count: u32,
+    /// Of those, the epochs whose cut the program refused.
+    pub refusal_count: u32,
     /// Of those, the epochs whose encoding failed.
     pub failed_encoding_count: u32,
     /// The doublings of the transfer deadline: one more for each miss, and fewer after a fast epoch.
