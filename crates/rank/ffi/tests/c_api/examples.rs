@@ -53,10 +53,13 @@ fn check_example(family: Family, name: &str) -> Result<()> {
     assert!(!list_published_files(&plain_directory)?.is_empty());
 
     let command = workspace.create_job(&program, 3)?.with_option("--ranks-per-node", 2);
-    let result = workspace.run_under_kills(&command.with_arguments(ARGUMENTS))?;
-    assert_eq!(String::from_utf8_lossy(&result.stdout), plain_stdout);
-    fs::remove_dir_all(result.output_directory.join("stdout"))?;
-    assert_eq!(compare_directories(&plain_directory, &result.output_directory)?, [""; 0]);
+    for snapshot in ["image", "regions"] {
+        let command = command.clone().with_option("--snapshot", snapshot);
+        let result = workspace.run_under_kills(&command.with_arguments(ARGUMENTS))?;
+        assert_eq!(String::from_utf8_lossy(&result.stdout), plain_stdout, "{snapshot}");
+        fs::remove_dir_all(result.output_directory.join("stdout"))?;
+        assert_eq!(compare_directories(&plain_directory, &result.output_directory)?, [""; 0]);
+    }
     Ok(())
 }
 
@@ -91,7 +94,7 @@ fn spare_reserves_one_buffer_per_restart_file() -> Result<()> {
     const FILE_BYTES: u64 = 4 << 20;
     let workspace = Workspace::create()?;
     let program = build_example(&workspace, Family::OpenMpi, "c_restart_files")?;
-    let command = workspace.create_job(&program, 4)?.with_option("--ranks-per-node", 2);
+    let command = workspace.create_regions_job(&program, 4)?.with_option("--ranks-per-node", 2);
     let arguments = ["--state-size", &FILE_BYTES.to_string(), "--steps", "130"];
     let mut job = workspace.start_throttled(&command.with_arguments(arguments))?;
     wait_for_saved_step(&mut job, 6)?;

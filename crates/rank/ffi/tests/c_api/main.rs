@@ -8,6 +8,8 @@ mod input;
 mod installation;
 mod output;
 mod process_manager;
+mod regions;
 mod shared_memory;
+mod stdin;
 mod support;
 mod unstaged;

@@ -13,10 +13,7 @@ use crate::support::{
 
 pub const RANK_COUNT: u32 = 3;
 
-test_both_families!(
-    #[ignore = "needs images"]
-    collective_files_survive_kills
-);
+test_both_families!(collective_files_survive_kills);
 
 fn write_files(directory: &Path, files: &[(String, &str)]) -> Result<()> {
     for (name, content) in files {
@@ -80,12 +77,17 @@ fn output_modes_survive_kills() -> Result<()> {
         (0..100).flat_map(|step| (0..RANK_COUNT).map(move |rank| format!("{step:03}:{rank:03} ")));
     fs::write(expected.join("shared-log"), slices.collect::<String>())?;
     let command = workspace.create_job(program, RANK_COUNT)?;
+    check_under_kills(
+        &workspace,
+        &command.clone().with_option("--snapshot", "regions"),
+        &[],
+        &expected,
+    )?;
     let result = check_under_kills(&workspace, &command, &[], &expected)?;
     command.with_option("--checkpoint-interval", "never").run(TIMEOUT)?.check_identical(&result)
 }
 
 #[test]
-#[ignore = "needs images"]
 fn relative_paths_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_relative_paths.c")?;
@@ -108,7 +110,6 @@ fn relative_paths_survive_kills() -> Result<()> {
 }
 
 #[test]
-#[ignore = "needs images"]
 fn absolute_paths_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_absolute_paths.c")?;
@@ -130,7 +131,6 @@ fn absolute_paths_survive_kills() -> Result<()> {
 }
 
 #[test]
-#[ignore = "needs images"]
 fn cpp_file_streams_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("c++", "output_file_streams.cpp")?;
@@ -140,14 +140,12 @@ fn cpp_file_streams_survive_kills() -> Result<()> {
 }
 
 #[test]
-#[ignore = "needs images"]
 fn c_and_cpp_input_positions_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     check_input_program(&workspace, &workspace.compile_program("c++", "input_streams.cpp")?)
 }
 
 #[test]
-#[ignore = "needs images"]
 fn fortran_input_positions_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let module = get_repository_path("include/respare.f90");
@@ -171,33 +169,25 @@ fn check_input_program(workspace: &Workspace, program: &Path) -> Result<()> {
 }
 
 #[test]
-#[ignore = "needs images"]
 fn fortran_units_survive_kills() -> Result<()> {
-    check_fortran_program("output_units.f90")
+    check_fortran_program("output_units.f90", "-O2")
 }
 
 #[test]
-#[ignore = "needs images"]
 fn fortran_units_without_open_survive_kills() -> Result<()> {
-    check_fortran_program("output_implicit_units.f90")
+    check_fortran_program("output_implicit_units.f90", "-O2")
 }
 
 #[test]
-#[ignore = "needs images"]
-fn open_unit_of_static_libgfortran_is_refused() -> Result<()> {
-    let workspace = Workspace::create()?;
-    let module = get_repository_path("include/respare.f90");
-    let arguments = [module.as_ref(), "-static-libgfortran".as_ref()];
-    let program = workspace.compile_with("gfortran", &arguments, "output_units.f90")?;
-    write_files(&workspace.get_path("launch"), &[("input".to_owned(), "3\n")])?;
-    let result = workspace.create_job(program, 1)?.run(TIMEOUT)?;
-    check_failure(&result, 1, "link without -static-libgfortran")
+fn units_of_static_libgfortran_survive_kills() -> Result<()> {
+    check_fortran_program("output_units.f90", "-static-libgfortran")
 }
 
-fn check_fortran_program(source: &str) -> Result<()> {
+fn check_fortran_program(source: &str, option: &str) -> Result<()> {
     let workspace = Workspace::create()?;
     let module = get_repository_path("include/respare.f90");
-    let program = workspace.compile_with("gfortran", &[module.as_ref()], source)?;
+    let program =
+        workspace.compile_with("gfortran", &[module.as_ref(), option.as_ref()], source)?;
     let inputs = [("input".to_owned(), "3\n4\n")];
     let expected = run_plainly(&workspace, &program, &inputs)?;
     check_under_kills(&workspace, &workspace.create_job(program, RANK_COUNT)?, &inputs, &expected)

@@ -130,6 +130,14 @@ impl Workspace {
             .with_option("--checkpoint-interval", "20ms"))
     }
 
+    pub fn create_regions_job(
+        &self,
+        program: impl AsRef<OsStr>,
+        rank_count: u32,
+    ) -> Result<JobCommand> {
+        Ok(self.create_job(program, rank_count)?.with_option("--snapshot", "regions"))
+    }
+
     /// Starts `command`, whose steps become ever slower until `finish_throttled`.
     pub fn start_throttled(&self, command: &JobCommand) -> Result<Job> {
         let throttle =

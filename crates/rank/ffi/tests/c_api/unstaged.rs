@@ -47,7 +47,6 @@ fn write_outside_staging_is_refused_unless_declared() -> Result<()> {
 }
 
 #[test]
-#[ignore = "needs images"]
 fn temporary_directory_holds_scratch_files_but_no_results() -> Result<()> {
     let workspace = Workspace::create()?;
     let command = create_action_job(&workspace)?;

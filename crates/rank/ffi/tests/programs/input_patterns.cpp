@@ -101,8 +101,7 @@ int main(int argument_count, char **arguments) {
     if (pattern == "closed") record = read_record(), close_input();
 
     for (uint64_t step = first_step; step < STEP_COUNT; step++) {
-        // Ignoring the status must not make a wrong result succeed.
-        if (respare_checkpoint(step) < 0 && pattern != "lazy-unchecked") return 1;
+        if (respare_checkpoint(step) < 0) return 1;
         const bool is_first = step == first_step;
         if (pattern == "lazy-periodic" && step % PERIOD != 0) continue;
         if (pattern == "reopen") close_input();

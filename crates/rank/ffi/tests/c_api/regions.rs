@@ -1,0 +1,67 @@
+//! `--snapshot regions` is exact without kernel state, and refuses the first cut that has any.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use respare_driver::JobCommand;
+
+use crate::output::{RANK_COUNT, check_under_kills, run_plainly};
+use crate::support::{TIMEOUT, Workspace, check_failure, get_repository_path};
+
+#[test]
+fn kernel_state_is_refused_without_a_failure() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let program = workspace.compile_program("cc", "kernel_state.c")?;
+    fs::write(workspace.get_path("input"), "input\n")?;
+    let command = workspace.create_regions_job(program, 1)?;
+    let command = JobCommand { stdin: Some(workspace.get_path("input")), ..command };
+    for (kind, message) in [
+        ("reader", "holds \"file\" open"),
+        ("writer", "holds \"file\" open"),
+        ("appender", "holds \"file\" open"),
+        ("unlinked", "(deleted)\" open"),
+        ("listing", "open at a checkpoint call"),
+        ("mapping", "maps \"file\""),
+        ("child", "has a child process"),
+        ("background", "is writing \"late\""),
+        ("directory", "has changed its working directory to \"next\""),
+        ("stdin", "has a position in stdin"),
+    ] {
+        let job = workspace.start_throttled(&command.clone().with_arguments([kind]))?;
+        check_failure(&job.wait(TIMEOUT)?, 2, message).context(kind)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn open_unit_is_refused_with_every_fortran_runtime() -> Result<()> {
+    let module = get_repository_path("include/respare.f90");
+    for (compiler, option) in [("gfortran", "-static-libgfortran"), ("flang-new-19", "-O2")] {
+        let workspace = Workspace::create()?;
+        let program = workspace.compile_with(
+            compiler,
+            &[module.as_ref(), option.as_ref()],
+            "output_late_open.f90",
+        )?;
+        let job = workspace.start_throttled(&workspace.create_regions_job(program, 1)?)?;
+        check_failure(&job.wait(TIMEOUT)?, 2, "holds \"late-0\" open").context(compiler)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn closed_files_and_redirected_stdout_survive_kills() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let program = workspace.compile_program("cc", "kernel_state.c")?;
+    let script = workspace.write_script(&format!(
+        "{{ echo before; {program:?}; echo after; }} > stdout-$RESPARE_RANK"
+    ))?;
+    let expected = run_plainly(&workspace, &script, &[])?;
+    check_under_kills(
+        &workspace,
+        &workspace.create_regions_job(script, RANK_COUNT)?,
+        &[],
+        &expected,
+    )
+    .map(drop)
+}
