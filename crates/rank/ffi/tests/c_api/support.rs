@@ -101,7 +101,8 @@ impl Workspace {
                 .args(arguments)
                 .arg(get_repository_path("crates/rank/ffi/tests/programs").join(source))
                 .args([format!("-L{library_directory}"), format!("-Wl,-rpath,{library_directory}")])
-                .args(["-lrespare", "-o"])
+                // Unlike RUNPATH, RPATH precedes the debug directory in the LD_LIBRARY_PATH of cargo.
+                .args(["-Wl,--disable-new-dtags", "-lrespare", "-o"])
                 .arg(&program),
         )?;
         Ok(program)
