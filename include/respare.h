@@ -94,8 +94,8 @@ int respare_complete_checkpoint(int is_valid);
  * close the file before that call. A name has one writing rank, unless the mode is shared. */
 int respare_get_output_path(const char *name, int mode, char *path, size_t capacity);
 
-/* Adds a function that flushes buffered output before each save, such as an open HDF5 file. It must
- * not call respare. C and C++ streams and gfortran units are flushed without this. */
+/* Adds a function that flushes the program's own stdout buffer before regions are saved. It must not
+ * call respare. An image holds all buffers, so with images the function is not called. */
 int respare_add_flush_function(void (*function)(void));
 
 #ifdef __cplusplus
