@@ -49,8 +49,10 @@ fn write_outside_staging_is_refused_unless_declared() -> Result<()> {
 #[test]
 fn temporary_directory_holds_scratch_files_but_no_results() -> Result<()> {
     let workspace = Workspace::create()?;
-    let command = create_action_job(&workspace)?;
-    for action in ["append", "hold", "extend"] {
+    let command = create_action_job(&workspace)?.with_option("--snapshot", "regions");
+    let result = add_action(&command, "hold", &workspace.get_path("hold")).run(TIMEOUT)?;
+    check_failure(&result, 2, "open at a checkpoint call")?;
+    for action in ["append", "extend"] {
         let result = add_action(&command, action, &workspace.get_path(action)).run(TIMEOUT)?;
         check_failure(&result, 2, "keeps content across checkpoint calls in the temporary file")?;
     }
