@@ -102,7 +102,7 @@ fn agents_refuse_a_stdin_that_may_differ_between_nodes() -> Result<()> {
         create_job(&workspace, "stdin_lines.c")?.with_option("--unrecoverable-timeout", "3s");
     let result =
         use_agents(&workspace, command.clone(), r#"echo $$ | "$RESPARE" "$@""#)?.run(TIMEOUT)?;
-    check_failure(&result, 2, "bytes with BLAKE3 digest")?;
+    check_failure(&result, 2, "-bytes-with-digest-")?;
 
     let command = use_agents(&workspace, command, r#"yes | "$RESPARE" "$@""#)?;
     let mut job = workspace.start_throttled(&command)?;

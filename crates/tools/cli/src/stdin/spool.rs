@@ -31,7 +31,7 @@ pub enum Scope {
 pub struct Spool {
     directory: PathBuf,
     scope: Scope,
-    /// What was known of stdin at the start, in words. It must be equal on all nodes.
+    /// What was known of stdin at the start, as one word. It must be equal on all nodes.
     pub description: String,
     /// Whether a restore on any node is known to see the same bytes.
     pub is_equal_on_all_nodes: bool,
@@ -76,7 +76,7 @@ impl Spool {
         let mut spool = Self {
             directory: ram_directory.join("stdin"),
             scope,
-            description: "no data".into(),
+            description: "empty".into(),
             is_equal_on_all_nodes: scope == Scope::Job,
         };
         fs::create_dir(&spool.directory)?;
@@ -91,10 +91,9 @@ impl Spool {
         if length > 0 && is_complete {
             let digest =
                 blake3::Hasher::new().update_reader(File::open(spool.get_data_path())?)?.finalize();
-            spool.description =
-                format!("{length} bytes with BLAKE3 digest {:.16}", digest.to_hex());
+            spool.description = format!("{length}-bytes-with-digest-{:.16}", digest.to_hex());
         } else if length > 0 {
-            spool.description = "a pipe that has not ended".into();
+            spool.description = "unfinished-pipe".into();
         }
         if !is_complete {
             let copy = move || super::exit_on_error(copier.copy_on_demand());
