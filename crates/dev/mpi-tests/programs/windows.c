@@ -149,11 +149,13 @@ static void run_dynamic_window(void) {
 
 /* The program keeps pointers into the segments of other ranks. */
 static void run_shared_windows(void) {
-    MPI_Comm node;
+    MPI_Comm worker, node;
     MPI_Win windows[2];
     MPI_Aint size;
     int *own, *neighbor, *table, node_rank, node_size, unit;
-    MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, rank, MPI_INFO_NULL, &node);
+    /* Under mpiexec all ranks share a node, and under respare only those of one worker. */
+    MPI_Comm_split(MPI_COMM_WORLD, rank < 2 ? 0 : rank, rank, &worker);
+    MPI_Comm_split_type(worker, MPI_COMM_TYPE_SHARED, rank, MPI_INFO_NULL, &node);
     MPI_Comm_rank(node, &node_rank), MPI_Comm_size(node, &node_size);
     MPI_Win_allocate_shared(1500 * sizeof(int), sizeof(int), MPI_INFO_NULL, node, &own, &windows[0]);
     MPI_Win_shared_query(windows[0], (node_rank + 1) % node_size, &size, &unit, &neighbor);

@@ -81,6 +81,8 @@ pub(crate) fn configure_libraries(context: &GenerationContext, command: &mut Com
         set_default(command, "HWLOC_COMPONENTS", "-pci,-linuxio,-opencl,-gl");
         set_default(command, "OMPI_MCA_pml", "ob1");
         set_default(command, "OMPI_MCA_btl", "^ofi,openib,uct,usnic");
+        // Debian disables pt2pt, without which Open MPI 4 has no window that spans workers.
+        set_default(command, "OMPI_MCA_osc", "^ucx");
     }
     // Open MPI 5 finds no route between two nodes on one host through any other interface.
     let hosts = context.exchange.get_workers().iter().map(|peer| peer.address.ip());

@@ -208,4 +208,6 @@ pub enum Language {
     Fortran,
     /// Attribute values are `INTEGER`, as in MPI 1.
     LegacyFortran,
+    /// A user operation of Intel MPI's `mpi_f08`, which gets the addresses of its two pointers.
+    IntelFortran2008,
 }

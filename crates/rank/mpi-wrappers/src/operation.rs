@@ -40,6 +40,13 @@ extern "C" fn run_callback(
             if language != Language::C {
                 handle = conversion::convert_to_fortran(Kind::Datatype, handle) as Handle;
             }
+            let pointers = [input, output];
+            let [input, output] = match language {
+                Language::IntelFortran2008 => {
+                    pointers.each_ref().map(|word| &raw const *word as usize)
+                }
+                _ => pointers,
+            };
             std::mem::transmute::<usize, Callback>(function)(input, output, length, &mut handle);
         });
     }

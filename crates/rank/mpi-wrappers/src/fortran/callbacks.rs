@@ -1,5 +1,6 @@
 //! Attributes and callbacks, whose values and calling conventions depend on the language.
 
+use super::arguments::write_error_code;
 use crate::abi::{Handle, Kind, Language};
 use crate::call::Argument;
 use crate::function::{Function, Outcome};
@@ -42,18 +43,17 @@ pub(super) fn get_attribute(
 }
 
 /// A new handle is virtual, and therefore the same in Fortran.
-pub(super) fn create_operation(function: Argument, is_commutative: bool, result: Argument) -> i32 {
-    let function = function.get_word();
-    let handle = operation::create_operation(
-        Function::Op_create,
-        function,
-        is_commutative,
-        Language::Fortran,
-    );
-    report_outcome(Kind::Operation, 0, handle.map(|handle| result.write(handle as i32)))
+pub(super) fn create_operation(language: Language, arguments: &[Argument]) {
+    let &[function, flag, result, code, ..] = arguments else { unreachable!() };
+    let (function, is_commutative) = (function.get_word(), flag.read::<i32>() != 0);
+    let handle =
+        operation::create_operation(Function::Op_create, function, is_commutative, language);
+    let outcome = handle.map(|handle| result.write(handle as i32));
+    write_error_code(code, report_outcome(Kind::Operation, 0, outcome));
 }
 
-pub(super) fn create_error_handler(function: Argument, result: Argument) -> i32 {
+pub(super) fn create_error_handler(arguments: &[Argument]) {
+    let &[function, result, code, ..] = arguments else { unreachable!() };
     result.write(error_handler::create_handler(function.get_word(), Language::Fortran) as i32);
-    0
+    write_error_code(code, 0);
 }

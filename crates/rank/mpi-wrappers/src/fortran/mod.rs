@@ -11,6 +11,8 @@ mod info;
 mod mpich;
 mod open_mpi;
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::ffi::c_void;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
@@ -19,7 +21,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use respare_image::{fail_unsupported, patch_function_entries};
 
-use crate::abi::select;
+use crate::abi::{is_open_mpi, select};
+use crate::call::Call;
 use crate::library::{Library, list_loaded_objects};
 
 static HAS_FORTRAN_LIBRARY: AtomicBool = AtomicBool::new(false);
@@ -67,23 +70,41 @@ fn refuse_call(description: &str) {
     fail_unsupported(&format!("calls {description}, which process images do not support"))
 }
 
+/// With MPICH's binary interface, a handle is its own integer.
+pub(crate) fn convert_integer(call: Call) -> usize {
+    if is_open_mpi() {
+        refuse_call(&format!("MPI_{}", call.function.get_name()));
+    }
+    call.arguments[0].get_integer() as u32 as usize
+}
+
+/// Removes what a Fortran compiler adds to a name. The names of C functions have mixed case.
+fn normalize_name(name: &str) -> Cow<'_, str> {
+    match name.bytes().any(|byte| byte.is_ascii_lowercase()) {
+        true => name.trim_end_matches('_').into(),
+        false => name.to_ascii_lowercase().into(),
+    }
+}
+
 fn patch_library(library: &Library) {
     let replacements = select::<fn() -> _>(mpich::list_replacements, open_mpi::list_replacements)();
     let patches = library.exports.iter().filter(|export| export.is_function).filter_map(|export| {
-        let name = export.name.to_str().ok()?;
-        let (_, target) = replacements.iter().find(|(names, _)| names.contains(&name))?;
+        let name = normalize_name(export.name.to_str().ok()?);
+        let (_, target) = replacements.iter().find(|(names, _)| names.contains(&&*name))?;
         Some((export.address, *target))
     });
     // SAFETY: each replacement has the signature of its entry, and none of these is running: the
     // program is in `MPI_Init`, or in its first call through a newly loaded library.
-    unsafe { patch_function_entries(&Vec::from_iter(patches)) }.unwrap_or_else(|error| {
-        let path = library.path.display();
-        fail_unsupported(&format!("cannot redirect the Fortran functions of {path}: {error}"))
-    });
+    unsafe { patch_function_entries(&Vec::from_iter(BTreeMap::from_iter(patches))) }
+        .unwrap_or_else(|error| {
+            let path = library.path.display();
+            fail_unsupported(&format!("cannot redirect the Fortran functions of {path}: {error}"))
+        });
 }
 
 pub(crate) fn install_replacements(mpi_library: &Library) {
     arguments::find_sentinels(mpi_library);
+    mpich::detect_intel_mpi(mpi_library);
     patch_library(mpi_library);
     find_fortran_library();
 }

@@ -2,11 +2,25 @@
 //!
 //! The sentinels such as `MPI_IN_PLACE` need nothing: the bindings register them, not `MPI_Init`.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::callbacks::{self, create_error_handler, create_operation};
 use super::{Replacements, define_replacements, refuse_call};
 use crate::abi::{Handle, Kind, Language};
 use crate::call::Argument;
+use crate::library::Library;
 use crate::{attribute, generalized};
+
+static IS_INTEL_MPI: AtomicBool = AtomicBool::new(false);
+
+pub(super) fn detect_intel_mpi(library: &Library) {
+    IS_INTEL_MPI.store(library.find_export(c"MPII_Op_set_f08").is_some(), Relaxed);
+}
+
+fn get_f08_language() -> Language {
+    if IS_INTEL_MPI.load(Relaxed) { Language::IntelFortran2008 } else { Language::Fortran }
+}
 
 fn get_handle(argument: Argument) -> Handle {
     argument.get_integer() as u32 as Handle
@@ -53,13 +67,19 @@ pub(super) fn list_replacements() -> Replacements {
         "MPII_Keyval_set_proxy" => attribute::use_fortran_callbacks(get_handle(arguments[0])),
         "MPII_Grequest_set_lang_f77" => generalized::use_fortran_callbacks(get_handle(arguments[0])),
         // These callbacks are called in the same way in both languages.
-        "MPII_Op_set_fc" | "MPII_Errhandler_set_fc" | "MPII_Op_set_f08" => (),
+        "MPII_Op_set_fc" | "MPII_Errhandler_set_fc" => (),
 
-        // These are part of the Fortran library of MPICH 5.
-        "MPII_op_create" => create_operation(arguments[0], arguments[1].get_integer() != 0, arguments[2]),
-        "MPII_errhan_create" | "MPII_Comm_create_errhandler" | "MPII_File_create_errhandler"
-            | "MPII_Win_create_errhandler" => create_error_handler(arguments[0], arguments[1]),
+        // In MPICH 5 these bindings use extensions of the C interface.
+        "pmpi_op_create" => create_operation(Language::Fortran, arguments),
+        "mpi_op_create_f08" | "pmpir_op_create_f08" => create_operation(get_f08_language(), arguments),
+        "pmpi_errhandler_create" | "pmpi_comm_create_errhandler"
+            | "pmpi_file_create_errhandler" | "pmpi_win_create_errhandler"
+            | "mpi_comm_create_errhandler_f08" | "pmpir_comm_create_errhandler_f08"
+            | "mpi_file_create_errhandler_f08" | "pmpir_file_create_errhandler_f08"
+            | "mpi_win_create_errhandler_f08" | "pmpir_win_create_errhandler_f08" =>
+            create_error_handler(arguments),
 
+        "MPII_Op_set_f08" => refuse_call("MPI_Op_create_c of mpi_f08"),
         "MPII_Op_set_cxx" => refuse_call("MPI::Op::Init of the C++ bindings"),
         "MPII_Errhandler_set_cxx" => refuse_call("Create_errhandler of the C++ bindings"),
         "MPII_Op_set_fc_ilp64" => refuse_call("MPI_Op_create with 8-byte integers"),

@@ -66,11 +66,8 @@ pub(super) fn list_replacements() -> Replacements {
         "ompi_type_get_attr_f" => get_attribute(Datatype, Fortran, arguments),
         "ompi_win_get_attr_f" => get_attribute(Window, Fortran, arguments),
         "ompi_comm_create_errhandler_f" | "ompi_file_create_errhandler_f" | "ompi_win_create_errhandler_f" =>
-            write_error_code(arguments[2], create_error_handler(arguments[0], arguments[1])),
-        "ompi_op_create_f" => write_error_code(
-            arguments[3],
-            create_operation(arguments[0], arguments[1].read::<i32>() != 0, arguments[2]),
-        ),
+            create_error_handler(arguments),
+        "ompi_op_create_f" => create_operation(Fortran, arguments),
         "ompi_grequest_start_f" => start_generalized_request(arguments),
         "ompi_info_get_f" => info::get_value(arguments),
         "ompi_info_get_string_f" => info::get_value_and_length(arguments),

@@ -145,9 +145,9 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
     let (mut rank, mut rank_count) = (0, 0);
     call_virtual!(Comm_rank, communicator, &mut rank)?;
     call_virtual!(Comm_size, communicator, &mut rank_count)?;
-    // For one rank, the libraries allocate private memory, which cannot be mapped again.
-    let is_shared = flavor == Flavor::Shared && rank_count > 1;
-    let is_allocated = matches!(flavor, Flavor::Allocated | Flavor::Shared) && !is_shared;
+    // Open MPI 4 can allocate a window for one rank, but cannot always create one.
+    let is_shared = flavor == Flavor::Shared || flavor == Flavor::Allocated && rank_count == 1;
+    let is_allocated = flavor == Flavor::Allocated && !is_shared;
     let mapping = is_allocated.then(|| MmapMut::map_anon(size.max(1))).transpose();
     let mapping = mapping.map_err(|_| Error::new(abi::get_memory_error()))?;
     let base = mapping.as_ref().map_or(base, |mapping| mapping.as_ptr() as usize);
@@ -215,6 +215,9 @@ pub(crate) fn free(call: Call) -> Outcome {
         collective::run_blocking_call(state, || {
             // Other ranks can still be accessing this one's memory.
             require_real!(Barrier, real_communicator);
+            if let Memory::Shared(memory) = &window.memory {
+                memory.return_private_pages();
+            }
             for real in [window.real, window.locks.get_real_window()].iter_mut() {
                 require_real!(Win_unlock_all, *real);
                 require_real!(Win_free, real);

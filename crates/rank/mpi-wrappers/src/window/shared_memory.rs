@@ -33,8 +33,16 @@ pub struct SharedMemory {
     pub alias: Range<usize>,
     /// The displacement of the alias in the real window.
     pub real_offset: usize,
+    real_address: usize,
     /// This member's equal share of the memory, at the last cut.
     saved_share: Vec<u8>,
+}
+
+fn require_mapping(result: i64) {
+    if result < 0 {
+        let error = io::Error::last_os_error();
+        fail_unsupported(&format!("cannot map the memory of an allocated MPI window: {error}"));
+    }
 }
 
 impl SharedMemory {
@@ -56,7 +64,13 @@ impl SharedMemory {
             fail_unsupported(&format!("has shared windows of more than {limit} bytes"));
         }
         aliases.insert(start, start + length);
-        Self { segments, alias: start..start + length, real_offset: 0, saved_share: Vec::new() }
+        Self {
+            segments,
+            alias: start..start + length,
+            real_offset: 0,
+            real_address: 0,
+            saved_share: Vec::new(),
+        }
     }
 
     /// Creates the real window, and maps it at the alias. It is collective.
@@ -65,17 +79,33 @@ impl SharedMemory {
         let (info, mut base, mut window) = (Kind::Info.get_real_null(), 0_usize, 0_usize);
         call_real!(Win_allocate_shared, size, 1, info, communicator, &mut base, &mut window)?;
         call_real!(Win_shared_query, window, 0, &mut size, &mut 0, &mut base)?;
-        self.real_offset = base.next_multiple_of(PAGE_BYTES) - base;
-        let (source, flags) = (base + self.real_offset, libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED);
+        self.real_address = base.next_multiple_of(PAGE_BYTES);
+        self.real_offset = self.real_address - base;
+        self.replace_private_pages(libc::MAP_SHARED);
+        let (source, flags) = (self.real_address, libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED);
         // SAFETY: with an old size of 0, the call only adds a mapping, in a range that is ours.
-        let result = unsafe {
+        require_mapping(unsafe {
             libc::syscall(libc::SYS_mremap, source, 0, self.alias.len(), flags, self.alias.start)
-        };
-        if result < 0 {
-            let error = io::Error::last_os_error();
-            fail_unsupported(&format!("cannot map the memory of MPI_Win_allocate_shared: {error}"));
-        }
+        });
         Ok(window)
+    }
+
+    /// For one rank the libraries allocate private memory, which cannot be mapped twice.
+    fn replace_private_pages(&self, kind: i32) {
+        if self.segments.len() == 1 {
+            let (address, length) = (self.real_address, self.alias.len());
+            let (protection, flags) =
+                (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_ANONYMOUS | libc::MAP_FIXED);
+            // SAFETY: the pages lie inside the real window, and their content is not needed.
+            require_mapping(unsafe {
+                libc::syscall(libc::SYS_mmap, address, length, protection, flags | kind, -1, 0)
+            });
+        }
+    }
+
+    /// Precedes `MPI_Win_free`, which can give the pages back to `malloc`.
+    pub fn return_private_pages(&self) {
+        self.replace_private_pages(libc::MAP_PRIVATE);
     }
 
     fn get_share(&self, rank: i32) -> Range<usize> {
