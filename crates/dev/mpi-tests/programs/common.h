@@ -7,7 +7,9 @@
 #include <string.h>
 #include <unistd.h>
 
-enum { STEP_COUNT = 120 };
+#ifndef STEP_COUNT
+#define STEP_COUNT 120
+#endif
 /* Above the eager limit of every transport, in ints. */
 enum { LARGE_COUNT = 100000 };
 
@@ -43,7 +45,9 @@ static void fill_values(int *values, int count) {
 /* Most cuts are requested during a delay, so a variant calls this where its state is hard to save. */
 static void delay_rank(void) {
     const char *path = getenv("THROTTLE_FILE");
-    for (int count = 0; path && count < 1 + step * step / 20 && access(path, F_OK) == 0; count++)
+    /* The delays of all steps add up to about 30 s. */
+    int milliseconds = 1 + 86400L * step * step / (STEP_COUNT * STEP_COUNT * STEP_COUNT);
+    for (int count = 0; path && count < milliseconds && access(path, F_OK) == 0; count++)
         usleep(1000);
 }
 

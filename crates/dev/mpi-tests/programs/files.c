@@ -131,7 +131,7 @@ static void run_file_series(void) {
         RECORD(class), RECORD(file_error_count);
         /* MPICH 4.0 miscounts the references of a handler that a new file inherits. */
         MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN);
-        sprintf(name, "series-%d-%d", rank < 2 ? 0 : rank, step / 30);
+        sprintf(name, "series-%d-%d", rank < 2 ? 0 : rank, step / 10);
         file = open_file(communicator, name, MPI_MODE_CREATE | MPI_MODE_WRONLY | MPI_MODE_APPEND, MPI_INFO_NULL);
         MPI_File_set_errhandler(MPI_FILE_NULL, handler);
         MPI_File_get_position(file, &size), RECORD(size);

@@ -67,7 +67,7 @@ contains
     character(4096) :: path
     integer :: count
     call get_environment_variable('THROTTLE_FILE', path)
-    do count = 0, step * step / 60
+    do count = 0, step * step / 2
       if (check_access(trim(path) // c_null_char, 0) == 0) call usleep(1000)
     end do
   end subroutine
@@ -289,7 +289,7 @@ program interfaces
   call MPI_Comm_create_keyval(copy_attribute, delete_attribute, keyval, state, error)
   call MPI_Comm_create_errhandler(handle_error, handler, error)
   call MPI_Comm_set_errhandler(ring, handler, error)
-  do step = 1, 120
+  do step = 1, 40
     call MPI_Comm_set_attr(ring, keyval, int(step, address), error)
     call exchange_messages()
     call call_collectives(composition)

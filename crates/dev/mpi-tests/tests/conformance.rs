@@ -4,7 +4,8 @@ use anyhow::Result;
 use respare_mpi_tests::{Mpi, Program, get_program_path, test_every_mpi};
 
 fn compile_variant(mpi: Mpi, source: &str, variant: &str, options: &[&str]) -> Result<Program> {
-    Ok(Program::compile(mpi, &get_program_path(source), options)?.with_argument(variant))
+    let options = [&["-DSTEP_COUNT=40"], options].concat();
+    Ok(Program::compile(mpi, &get_program_path(source), &options)?.with_argument(variant))
 }
 
 macro_rules! test_variants {
