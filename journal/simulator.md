@@ -150,3 +150,23 @@ traces omit messages.
 | 9388780 | Protocol | The only seed node crashed during `Electing`. Another voter took over, and the group returned to `Forming`. The restarted seed node founded a second group, which the other restarted agents joined. Leaders announce only to seed nodes, and a group ignores an inferior group's announcement, so neither dissolved. With 6 agents in each group and 9 required, the start was refused. | Answer an inferior group's announcement with an announcement. |
 | 9483293 | Protocol | The only seed node and three other members crashed just before the claim, and the three survivors ran the job. The seed node dissolved its new group at each announcement, and founded another before the next one, so no restarted agent joined the job. 3 s after the job's success they started a second job. There was no shared file system, so the claim did not stop them. The schedule ends at that violation, so the second job's output was not checked. | A dissolved node joins the leader that the announcement names. |
 | 9356064 | Checker | Injected resets failed 57 consecutive encodings over 130 s, and the job stopped at its retry limit, as intended. The checker counts no reset as a failure. | Excuse that stop if every one of those encodings had an injected reset. |
+
+## Closing the open violations
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Two groups never merge | Only the inferior group announced itself. | The superior group answers. A dissolving leader forwards the answer to its members, unless its group is complete and may have claimed the output. |
+| The job runs twice | A dissolved seed founded again at once. | It first asks its successor, and a node that has heard of an established job founds no other. |
+| `job_finished failed` after `succeeded` | A group that never started wrote its refusal to the shared log. | It does not if another job owns the output directory. |
+| 57 reset encodings | Checker. | The stop is accepted if the injector has reset more transfers than the retry limit since the last commit. |
+| New: "their agents have exited" for four live nodes | Adding a fault kind reshuffled the schedules, and seed 1741 showed it. A voter behind a refusing firewall marked nodes as gone, became leader after the repair, and counted the age of the marks as proof. | Refusals must repeat, expire, and restart at an election. The first two alone did not fix the seed: the refusals had really lasted. |
+
+The four regression tests with fixed seeds could not fail, since any change to the protocol or the
+scenario replays something else. Focused schedules with a coverage mark replace one. The races of two
+others occurred 1 and 3 times in 8,000 focused schedules, so they are played message by message. The fourth
+tested an exemption of the checker, "no retention check after the end", whose mark never occurred. The
+exemption is now only the poll in which a node terminates, so there is less to excuse and that test is gone.
+
+The frame tests built frames without a checksum. Once repaired, the one against real agents failed: the
+decoder ignored bytes after a value, so random frames were valid drain requests. Such frames are now
+refused, and the test omits frames short enough to be a valid request.

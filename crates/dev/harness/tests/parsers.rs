@@ -47,12 +47,13 @@ proptest! {
         index in any::<prop::sample::Index>(),
         mask in 1..=u8::MAX,
     ) {
-        let mut frame = create_raw_frame(&body);
-        prop_assert!(decode_frame::<()>(&frame).is_ok());
+        let mut frame = encode_frame(&body)?;
+        prop_assert_eq!(decode_frame::<Vec<u8>>(&frame)?, body);
+        prop_assert!(decode_frame::<()>(&frame).is_err(), "bytes after the value are accepted");
         let index = index.index(frame.len());
-        prop_assert!(decode_frame::<()>(&frame[..index]).is_err());
+        prop_assert!(decode_frame::<Vec<u8>>(&frame[..index]).is_err());
         frame[index] ^= mask;
-        prop_assert!(decode_frame::<()>(&frame).is_err());
+        prop_assert!(decode_frame::<Vec<u8>>(&frame).is_err());
     }
 
     #[test]
@@ -78,7 +79,10 @@ proptest! {
 fn count_stable_values<T: serde::Serialize + serde::de::DeserializeOwned>() -> usize {
     let mut runner = TestRunner::deterministic();
     let bodies = (0..20_000).map(|_| generate_body().new_tree(&mut runner).unwrap().current());
-    let values = bodies.filter_map(|body| decode_frame::<T>(&create_raw_frame(&body)).ok());
+    let values = bodies.filter_map(|body| {
+        let excess = postcard::take_from_bytes::<T>(&body).map_or(0, |(_, rest)| rest.len());
+        decode_frame::<T>(&create_raw_frame(&body[..body.len() - excess])).ok()
+    });
     let frames = values.map(|value| encode_frame(&value).unwrap());
     frames
         .inspect(|frame| {

@@ -88,5 +88,12 @@ pub async fn read_chunked<T: DeserializeOwned>(
 }
 
 fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        Ok((_, rest)) => {
+            let message = format!("a frame has {} bytes after its value", rest.len());
+            Err(io::Error::new(io::ErrorKind::InvalidData, message))
+        }
+        Err(error) => Err(io::Error::new(io::ErrorKind::InvalidData, error)),
+    }
 }

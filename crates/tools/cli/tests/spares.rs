@@ -63,7 +63,7 @@ fn each_lost_node_is_requested_once_across_leader_changes() -> Result<()> {
         ["requests", "gate", "cancelled"].map(|name| directory.path().join(name));
     // The scheduler holds each request until the gate exists.
     let script = format!(
-        "echo $RESPARE_SPARE_REQUEST >>'{}'; until test -e '{}'; do sleep 0.1; done; {}",
+        "echo $RESPARE_SPARE_REQUEST $PPID >>'{}'; until test -e '{}'; do sleep 0.1; done; {}",
         requests.display(),
         gate.display(),
         format_join_command(&get_binary("respare-ocean"))
@@ -71,13 +71,19 @@ fn each_lost_node_is_requested_once_across_leader_changes() -> Result<()> {
     let command = create_command(4).with_option("--spare-command", script);
     let cancel_script = format!("echo $RESPARE_JOB_ID >>'{}'", cancelled.display());
     let mut job = command.with_option("--spare-cancel-command", cancel_script).start()?;
-    for _ in 0..4 {
+    for round in 0..4 {
         wait_for_epochs(&mut job, 3)?;
-        job.signal_node(job.get_cluster().leader.context("no leader")?, Signal::KILL)?;
+        // The leader and the agent that has made the last request die in turn.
+        let cluster = job.get_cluster();
+        let requester_pid = read_lines(&requests).last().and_then(|line| line[2..].parse().ok());
+        let requester = cluster.list_nodes(|node| node.pid == requester_pid).pop();
+        let node = if round % 2 == 0 { cluster.leader } else { requester };
+        job.signal_node(node.context("no node to kill")?, Signal::KILL)?;
         job.wait_for_event(TIMEOUT, |event| matches!(event, Event::SpareRequested { .. }))?;
     }
     wait_for_epochs(&mut job, 3)?;
-    assert_eq!(read_lines(&requests), ["1", "2", "3", "4"]);
+    let numbers = read_lines(&requests).into_iter().map(|line| line[..1].to_owned());
+    assert_eq!(Vec::from_iter(numbers), ["1", "2", "3", "4"]);
 
     std::fs::write(&gate, "")?;
     wait_for_node(&mut job, 10)?;

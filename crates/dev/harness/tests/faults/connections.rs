@@ -117,11 +117,14 @@ fn idle_and_garbled_connections_are_closed() -> Result<()> {
 }
 
 /// Returns an oversized, truncated or well-delimited frame of random content.
-fn create_bad_frame(random: &mut StdRng) -> Vec<u8> {
+fn create_bad_frame(random: &mut StdRng, service: Service) -> Vec<u8> {
+    // A shorter frame can be an operator's valid request to stop the job or to drain a node.
+    let minimum_length = if service == Service::Admin { 7 } else { 0 };
     // Small bytes are valid enum tags and lengths, so they get further into a decoder.
     let limit = *[2, 8, 255].choose(random).expect("the list is not empty");
-    let body: Vec<u8> =
-        (0..random.random_range(0..200)).map(|_| random.random_range(0..=limit)).collect();
+    let body: Vec<u8> = (0..random.random_range(minimum_length..200))
+        .map(|_| random.random_range(0..=limit))
+        .collect();
     let mut frame = create_raw_frame(&body);
     if let Some(length) = [u32::MAX, 60 << 20].get(random.random_range(0..8)) {
         frame[..4].copy_from_slice(&length.to_le_bytes());
@@ -150,7 +153,7 @@ fn malformed_frames_after_the_handshake_are_harmless() -> Result<()> {
         for (index, service) in services.iter().cycle().take(300).enumerate() {
             let mut stream = job.runtime.block_on(dialer.connect(peer, *service))?.into_std()?;
             // The agent may close the connection first.
-            let _ = stream.write_all(&create_bad_frame(&mut random));
+            let _ = stream.write_all(&create_bad_frame(&mut random, *service));
             if index < 30 {
                 open_streams.push(stream);
             }

@@ -129,11 +129,13 @@ fn job_without_spares_starts_although_a_node_is_killed_before_the_start() -> Res
 fn job_that_loses_its_quorum_after_publishing_everything_succeeds() -> Result<()> {
     let setup =
         create_setup().with_option("--ranks", 1).with_option("--unrecoverable-timeout", "5s");
-    let (mut scenario, cluster) = setup.start_and_save()?;
+    let (mut scenario, cluster) =
+        setup.with_arguments(&["--final-files", "2000"]).start_and_save()?;
+    let directory = scenario.get_job().get_output_directory().join("final-0");
     let mut voters = cluster.voters.clone();
     voters.retain(|voter| !cluster.list_workers(0).contains(voter));
     scenario.remove_step_delay()?;
-    scenario.wait_for_event(is_event!(RanksFinished))?;
+    scenario.wait_until("publishing has begun", |_| Ok(directory.exists().then_some(())))?;
     // The job may have ended already.
     let _ = scenario.kill_nodes(&voters);
     scenario.wait_for_exit(&[0]).map(drop)
