@@ -7,11 +7,14 @@
 //!   kills thus come before its end on any machine.
 //! - Each rank prints [`START_MARKER`] to stderr right after `MPI_Init`. A further marker shows
 //!   that a rank started again instead of resuming.
+//!
+//! `$SCRATCH_DIRECTORY` is an empty temporary directory for one run.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -65,28 +68,48 @@ pub struct Program {
     pub arguments: Vec<OsString>,
     /// Further options of `respare run`.
     pub options: Vec<(&'static str, String)>,
+    /// The names and contents of files in the launch directory. The first is also stdin.
+    pub inputs: Vec<(&'static str, String)>,
     pub rank_count: u32,
     pub kill_count: u32,
 }
 
 impl Program {
-    /// Compiles `source` as C if its extension is `c`, otherwise as Fortran. `options` follow it.
+    /// Compiles `source` as C or C++ if its extension is `c` or `cpp`, otherwise as Fortran.
+    /// `options` follow it.
     pub fn compile(mpi: Mpi, source: &Path, options: &[&str]) -> Result<Self> {
-        let directory = tempfile::tempdir()?;
-        let is_c = source.extension().is_some_and(|extension| extension == "c");
+        let program = Self::new(mpi)?;
+        let is_c =
+            source.extension().is_some_and(|extension| extension == "c" || extension == "cpp");
         let mut compiler =
             if is_c { mpi.create_c_compiler() } else { mpi.create_fortran_compiler() };
         compiler.args(["-O1", "-g", "-pthread", "-o", "program", "-I"]).arg(get_program_path(""));
-        run_command(compiler.arg(source).args(options).current_dir(&directory))?;
-        let kill_count = std::env::var(KILL_COUNT_VARIABLE).map_or(Ok(3), |text| text.parse())?;
+        run_command(compiler.arg(source).args(options).current_dir(&program.directory), None)?;
+        Ok(program)
+    }
+
+    /// Returns a program without an executable; see [`Self::wrap_in_script`].
+    pub fn new(mpi: Mpi) -> Result<Self> {
         Ok(Self {
             mpi,
-            directory,
+            directory: tempfile::tempdir()?,
             arguments: Vec::new(),
             options: Vec::new(),
+            inputs: Vec::new(),
             rank_count: 4,
-            kill_count,
+            kill_count: std::env::var(KILL_COUNT_VARIABLE).map_or(Ok(3), |text| text.parse())?,
         })
+    }
+
+    /// Makes `script` the program. It finds the previous executable at `$0.wrapped`.
+    pub fn wrap_in_script(self, script: &str) -> Result<Self> {
+        let path = self.get_path("program");
+        if path.exists() {
+            fs::rename(&path, self.get_path("program.wrapped"))?;
+        }
+        fs::write(&path, script)?;
+        fs::set_permissions(path, fs::Permissions::from_mode(0o755))?;
+        Ok(self)
     }
 
     pub fn with_argument(mut self, argument: impl Into<OsString>) -> Self {
@@ -103,15 +126,24 @@ impl Program {
         Ok(tempfile::Builder::new().prefix(name).tempdir_in(&self.directory)?.keep())
     }
 
-    /// Returns a job with a short checkpoint interval that runs in an empty directory.
+    /// Returns a new directory with the inputs, and the path of stdin.
+    fn create_launch_directory(&self, name: &str) -> Result<(PathBuf, Option<PathBuf>)> {
+        let directory = self.create_empty_directory(name)?;
+        self.inputs.iter().try_for_each(|(name, text)| fs::write(directory.join(name), text))?;
+        let stdin = self.inputs.first().map(|(name, _)| directory.join(name));
+        Ok((directory, stdin))
+    }
+
+    /// Returns a job with a short checkpoint interval that runs in a new directory.
     pub fn create_job(&self) -> Result<JobCommand> {
         let command = JobCommand::new(get_binary("respare"), self.get_path("program"));
         let command = self
             .options
             .iter()
             .fold(command, |command, (name, value)| command.with_option(name, value));
-        let working_directory = Some(self.create_empty_directory("launch")?);
-        Ok(JobCommand { working_directory, ..command }
+        let (directory, stdin) = self.create_launch_directory("launch")?;
+        Ok(JobCommand { working_directory: Some(directory), stdin, ..command }
+            .with_variable("SCRATCH_DIRECTORY", self.create_empty_directory("scratch")?)
             .with_arguments(&self.arguments)
             .with_variable("THROTTLE_FILE", self.get_path("throttled"))
             .with_option("--ranks", self.rank_count)
@@ -169,10 +201,12 @@ impl Program {
 
     /// Runs the program with `mpiexec`, and returns its stdout and its working directory.
     pub fn run_reference(&self) -> Result<(String, PathBuf)> {
-        let directory = self.create_empty_directory("reference")?;
+        let (directory, stdin) = self.create_launch_directory("reference")?;
         let mut command = self.mpi.create_mpiexec(self.rank_count);
         command.arg(self.get_path("program")).args(&self.arguments).current_dir(&directory);
-        Ok((run_command(command.env("THROTTLE_FILE", ""))?, directory))
+        command.env("SCRATCH_DIRECTORY", self.create_empty_directory("scratch")?);
+        let stdout = run_command(command.env("THROTTLE_FILE", ""), stdin.as_deref())?;
+        Ok((stdout, directory))
     }
 
     /// Fails unless a run under kills has the files and, in any order, the stdout lines of `mpiexec`.
@@ -180,6 +214,13 @@ impl Program {
         let (expected_stdout, expected_directory) = self.run_reference()?;
         let result = self.run_under_kills()?;
         compare_lines(&expected_stdout, str::from_utf8(&result.stdout)?)?;
+        // An unchanged input is published only if the program has opened it for writing.
+        for (name, text) in &self.inputs {
+            let path = expected_directory.join(name);
+            if fs::read(&path)? == text.as_bytes() && !result.output_directory.join(name).exists() {
+                fs::remove_file(path)?;
+            }
+        }
         let mut differences = compare_directories(&expected_directory, &result.output_directory)?;
         differences.retain(|difference| !difference.starts_with("stdout/rank-"));
         ensure!(differences.is_empty(), "the files differ: {}", differences.join("; "));
@@ -209,10 +250,11 @@ fn compare_lines(expected: &str, actual: &str) -> Result<()> {
 }
 
 /// Returns the stdout of `command`, which must succeed within [`TIMEOUT`].
-fn run_command(command: &mut Command) -> Result<String> {
+fn run_command(command: &mut Command, stdin: Option<&Path>) -> Result<String> {
     let directory = tempfile::tempdir()?;
     let [stdout, stderr] = ["stdout", "stderr"].map(|name| directory.path().join(name));
-    command.stdin(Stdio::null()).stdout(File::create(&stdout)?).stderr(File::create(&stderr)?);
+    command.stdin(File::open(stdin.unwrap_or("/dev/null".as_ref()))?);
+    command.stdout(File::create(&stdout)?).stderr(File::create(&stderr)?);
     let session = PosixSession::start(command)?;
     let status = poll_until(TIMEOUT, || session.get_exit_status())?;
     let is_successful = status.is_some_and(|status| status.success());

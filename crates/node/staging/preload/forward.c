@@ -279,11 +279,24 @@ static void log_unstaged_write(int directory, const char *path) {
     errno = saved_errno;
 }
 
+/* Replaces /proc/ID by /proc/self for the result of getpid, which a restored rank keeps although
+ * the kernel has given it another id. */
+static bool redirect_own_process(struct message *message, const char **path) {
+    if (strncmp(*path, "/proc/", 6) != 0 || (*path)[6] < '1' || (*path)[6] > '9') return false;
+    char *rest;
+    if (strtol(*path + 6, &rest, 10) != getpid() || (*rest && *rest != '/')) return false;
+    snprintf((char *)message->bytes, sizeof message->bytes, "/proc/self/.%s", rest);
+    *path = (const char *)message->bytes;
+    return true;
+}
+
 static enum forward_result resolve_call(struct message *message, const char **path, enum call_kind kind,
                                  int directory, int flags) {
+    if (*path && kind != CALL_RESOLVE && redirect_own_process(message, path)) return FORWARD_PROCEED;
     if (!*path || **path == 0 || !start_request(message, kind)) return FORWARD_PROCEED;
     bool is_change = kind == CALL_REMOVE_FILE || kind == CALL_CHANGE_ATTRIBUTES ||
-                     kind == CALL_RUN_STATIC ||
+                     kind == CALL_RUN_STATIC || kind == CALL_MAKE_DIRECTORY ||
+                     kind == CALL_REMOVE_DIRECTORY || kind == CALL_MAKE_SYMBOLIC_LINK ||
                      (kind == CALL_OPEN && flags & (O_ACCMODE | O_CREAT | O_TRUNC));
     int is_candidate = put_path(message, directory, *path, is_change);
     if (is_candidate <= 0) return is_candidate ? fail_for_length() : FORWARD_PROCEED;

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `path_calls`, `segments`, `preload/` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers` |
+//! | Images save temporary files | `temporary` |
 //! | An epoch is sealed | `timeline`, `rounds`, `sealer` |
 //! | A saved epoch is published | `background` |
 
@@ -18,6 +19,7 @@ mod sealer;
 mod segments;
 mod server;
 mod service;
+mod temporary;
 #[cfg(test)]
 mod tests;
 mod timeline;

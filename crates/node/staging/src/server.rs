@@ -191,6 +191,12 @@ impl Server {
                 self.has_round_failed = false;
             }
             (Command::AddClient { client_id, client }, _) => {
+                let generation = client.get_generation();
+                for old in
+                    self.clients.values_mut().filter(|old| old.get_generation() != generation)
+                {
+                    old.unstaged_files.temporary_paths.remove_new_paths();
+                }
                 self.ranks_by_client_id.retain(|_, rank| *rank != client.rank);
                 self.ranks_by_client_id.insert(client_id, client.rank);
                 self.clients.insert(client.rank, client);
@@ -329,6 +335,10 @@ impl Server {
             Operation::ReportUnprotected { cause } => {
                 return Err(OutputError::Unprotected(format!("rank {} {cause}", client.rank)));
             }
+            Operation::ListTemporaryPaths { previous_path } => {
+                let paths = &mut client.unstaged_files.temporary_paths;
+                Reply::Path(paths.encode_paths_after(OsStr::from_bytes(previous_path).as_ref()))
+            }
             Operation::FindProtectedPath { paths } => {
                 let path = paths.iter().find(|path| workspace.is_protected_path(path));
                 path.cloned().map_or(Reply::Done, Reply::Path)
@@ -363,6 +373,9 @@ impl Server {
         if matches!(&reply, Reply::Path(path) | Reply::CopiedPath { path, .. } if path.starts_with(self.directory.staging.as_os_str().as_encoded_bytes()))
         {
             client.page.uses_files.store(true, Release);
+        }
+        if !client.unstaged_files.temporary_paths.is_empty() {
+            client.page.uses_temporary_files.store(true, Release);
         }
         call.reply(&reply, &[]);
         Ok(())

@@ -12,6 +12,7 @@ use rustix::fs::{Access as Permission, CWD, RenameFlags, access, renameat_with};
 
 use crate::location::{LocatedCall, Location, Policy};
 use crate::path_calls::{is_write_open, reply_with_path};
+use crate::temporary::TemporaryPaths;
 
 /// Fortran appends without `O_APPEND`. A temporary file counts as appended to once it has grown
 /// between this many consecutive steps that open it.
@@ -35,7 +36,10 @@ struct WatchedFile {
 
 /// The unstaged files that one rank has opened for writing.
 #[derive(Default)]
-pub struct UnstagedFiles(HashMap<PathBuf, WatchedFile>);
+pub struct UnstagedFiles {
+    files: HashMap<PathBuf, WatchedFile>,
+    pub temporary_paths: TemporaryPaths,
+}
 
 fn refuse_write(path: &Path, policy: Policy) -> OutputError {
     let cause = match policy {
@@ -79,9 +83,10 @@ impl UnstagedFiles {
     pub fn serve_call(
         &mut self,
         call: &PathCall,
-        LocatedCall { source, target }: &LocatedCall,
+        located @ LocatedCall { source, target }: &LocatedCall,
         label: u64,
     ) -> Result<Option<Reply>> {
+        self.temporary_paths.record_call(call, located);
         if let Some(source) = source {
             let is_rename = matches!(call, PathCall::Rename { .. });
             if is_rename {
@@ -128,7 +133,11 @@ impl UnstagedFiles {
     }
 
     fn check_open(&mut self, path: &Path, policy: Policy, flags: i32, label: u64) -> Result<()> {
-        if policy == Policy::Unprotected || !(is_write_open(flags) || flags & libc::O_CREAT != 0) {
+        let is_imaged = policy == Policy::Temporary && self.temporary_paths.is_imaged;
+        if is_imaged
+            || policy == Policy::Unprotected
+            || !(is_write_open(flags) || flags & libc::O_CREAT != 0)
+        {
             return Ok(());
         }
         let metadata = fs::metadata(path).ok();
@@ -140,7 +149,7 @@ impl UnstagedFiles {
             return Ok(());
         }
         let version = metadata.as_ref().map(get_version);
-        let previous = self.0.get(path);
+        let previous = self.files.get(path);
         let mut file = WatchedFile { policy, version, label, growth_count: 0 };
         let is_refused = if policy == Policy::ReadOnly {
             // Fortran opens even its inputs for writing, so only a change of one is an error.
@@ -170,23 +179,25 @@ impl UnstagedFiles {
         if is_refused {
             return Err(refuse_write(path, policy));
         }
-        self.0.insert(path.into(), file);
+        self.files.insert(path.into(), file);
         Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.files.is_empty()
     }
 
     /// Checks the files at a cut, at which the rank holds `writable_paths` open for writing.
     pub fn check_cut(&mut self, writable_paths: &[PathBuf]) -> Result<()> {
         let mut result = Ok(());
-        self.0.retain(|path, file| {
+        self.files.retain(|path, file| {
             let Ok(metadata) = fs::metadata(path) else { return false };
             let is_held = writable_paths.contains(path);
             let is_result = match file.policy {
                 Policy::Unprotected => false,
-                Policy::Temporary => is_held && metadata.len() > 0,
+                Policy::Temporary => {
+                    !self.temporary_paths.is_imaged && is_held && metadata.len() > 0
+                }
                 Policy::ReadOnly => true,
             };
             if is_result && file.version != Some(get_version(&metadata)) {

@@ -36,6 +36,16 @@ pub struct SuspendedProcess {
     pub resume: unsafe fn(&'static &'static dyn LowerHalf) -> !,
 }
 
+/// A device and an inode number.
+pub type FileId = (u64, u64);
+
+/// The kernel's numbers of an open file at a cut, and after its restore.
+#[derive(Clone, Copy, Debug)]
+pub struct InodeChange {
+    pub old: FileId,
+    pub new: FileId,
+}
+
 pub struct OutputPathRequest<'a> {
     pub name: &'a str,
     /// The discriminant of an `OutputMode`.
@@ -55,6 +65,9 @@ pub trait LowerHalf: Sync {
     /// Returns the current values of the variables that differ between generations, as
     /// `NAME=VALUE`. Needs no thread pointer of the lower half.
     fn get_generation_variables(&self) -> &[CString];
+
+    /// Returns the files that the restore has opened. Needs no thread pointer of the lower half.
+    fn get_inode_changes(&self) -> &[InodeChange];
 
     /// Returns whether the job resumes from an image. Needs no thread pointer of the lower half.
     fn is_resuming(&self) -> bool;

@@ -16,7 +16,8 @@ pub mod system_call;
 pub mod thread_pointer;
 
 pub use interface::{
-    Handshake, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess, compute_process_digest,
+    FileId, Handshake, InodeChange, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess,
+    compute_process_digest,
 };
 pub use layout::*;
 pub use patch::patch_function_entries;

@@ -5,6 +5,8 @@ use std::ops::RangeInclusive;
 use crate::system_call::invoke;
 
 pub const SIGNALS: RangeInclusive<i32> = 1..=64;
+/// glibc's `SIGSETXID`, with which a cut suspends threads.
+pub const SUSPENSION_SIGNAL: i32 = 33;
 const MASK_BYTES: usize = size_of::<u64>();
 
 /// The kernel's `struct sigaction`.

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicUsize, compiler_
 use std::time::Duration;
 
 use respare_image_abi::context::{Context, call_with_context};
-use respare_image_abi::signal_action::{SignalAction, replace_signal_mask};
+use respare_image_abi::signal_action::{SUSPENSION_SIGNAL, SignalAction, replace_signal_mask};
 use respare_image_abi::system_call::{
     get_process_id, get_thread_id, invoke, wait_for_change, wake_waiters,
 };
@@ -27,7 +27,6 @@ use crate::signals::SA_RESTORER;
 use crate::thread_state::{CpuSet, RESTORED, ThreadState};
 use crate::thread_storage::get_thread_storage;
 
-const SUSPENSION_SIGNAL: c_int = 33;
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_micros(500);
 

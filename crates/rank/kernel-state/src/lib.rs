@@ -5,6 +5,7 @@
 
 #![cfg(target_arch = "x86_64")]
 
+mod children;
 mod descriptors;
 mod error;
 mod libc_hooks;
@@ -14,11 +15,15 @@ mod proc_file;
 mod process;
 mod timers;
 
+use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
+use std::time::SystemTime;
 
+use respare_image_abi::InodeChange;
 use serde::{Deserialize, Serialize};
 
-use crate::descriptors::DescriptorTable;
+use crate::descriptors::OpenFiles;
+pub use crate::descriptors::SharedMapping;
 use crate::error::Context;
 pub use crate::error::{Error, Obstacle};
 pub use crate::libc_hooks::invoke_and_record;
@@ -31,9 +36,18 @@ use crate::timers::Timers;
 /// The kernel state of one cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KernelState {
-    descriptors: DescriptorTable,
+    files: OpenFiles,
     attributes: ProcessAttributes,
     timers: Timers,
+    first_start_time: SystemTime,
+}
+
+/// The files that a rank depends on without a descriptor.
+pub struct FileUses<'a> {
+    /// Its shared mappings of files that the job changes.
+    pub mappings: &'a [SharedMapping],
+    /// The paths in temporary directories that it has created, written or removed.
+    pub temporary_paths: &'a [PathBuf],
 }
 
 /// Knows which kernel state belongs to the lower half. A process has one.
@@ -46,13 +60,14 @@ pub struct ProcessAudit {
 impl ProcessAudit {
     /// Takes over the descriptors that the launcher has passed to MPI, and changes their variables.
     /// Every other open descriptor is the application's, and every one that this libc creates from
-    /// now on is the lower half's. No other thread may use descriptors meanwhile.
-    pub fn start() -> Result<Self, Error> {
+    /// now on is the lower half's. No other thread may use descriptors meanwhile. `start_time` is
+    /// that of the process.
+    pub fn start(start_time: SystemTime) -> Result<Self, Error> {
         let status = ProcFile::read("/proc/self/status").context("read /proc/self/status")?;
         ownership::start().context("reserve descriptor numbers for MPI")?;
         libc_hooks::install_hooks().context("replace functions of the second libc")?;
         Ok(Self {
-            locations: Locations::from_environment(),
+            locations: Locations::from_environment(start_time),
             confinement: Confinement::parse(&status),
             lower_timer_ids: Default::default(),
         })
@@ -68,23 +83,30 @@ impl ProcessAudit {
         result.context("reserve descriptor numbers for MPI")
     }
 
-    pub fn capture(&self) -> Result<KernelState, Obstacle> {
+    pub fn capture(&self, files: &FileUses<'_>) -> Result<KernelState, Obstacle> {
         let access = ExclusiveAccess::acquire()?;
-        process::check_children()?;
+        children::check_children()?;
         let timers = Timers::capture(&self.lock_lower_timer_ids())?;
         let attributes = ProcessAttributes::capture(&self.confinement, &timers)?;
-        let descriptors = DescriptorTable::capture(&self.locations, &access)?;
-        Ok(KernelState { descriptors, attributes, timers })
+        let files = OpenFiles::capture(files, &self.locations, &access)?;
+        Ok(KernelState {
+            files,
+            attributes,
+            timers,
+            first_start_time: self.locations.first_start_time,
+        })
     }
 
-    /// Replaces the application's kernel state by `state`. Staged files must have their saved
-    /// content, and all signals must be blocked in the calling thread.
-    pub fn restore(&self, state: &KernelState) -> Result<(), Error> {
+    /// Replaces the application's kernel state by `state`. Memory and staged files must have their
+    /// saved content, and all signals must be blocked in the calling thread.
+    pub fn restore(&mut self, state: &KernelState) -> Result<Vec<InodeChange>, Error> {
         let access = ExclusiveAccess::acquire().map_err(std::io::Error::other);
         let access = access.context("restore the descriptors")?;
-        state.descriptors.restore(&self.locations, &access)?;
+        self.locations.first_start_time = state.first_start_time;
+        state.files.restore(&self.locations, &access)?;
         state.attributes.restore()?;
-        state.timers.restore()
+        state.timers.restore()?;
+        state.files.list_inode_changes().context("inspect the restored descriptors")
     }
 
     fn lock_lower_timer_ids(&self) -> MutexGuard<'_, Vec<i32>> {

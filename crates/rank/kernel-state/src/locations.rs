@@ -2,12 +2,12 @@
 
 use std::env;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
+use respare_output_client::protocol::{
+    LAUNCH_DIRECTORY_VARIABLE, OUTPUT_DIRECTORY_VARIABLE, UNPROTECTED_DIRECTORIES_VARIABLE,
+};
 use respare_rank_ipc::environment;
-
-const LAUNCH_DIRECTORY_VARIABLE: &str = "RESPARE_STAGED_LAUNCH_DIRECTORY";
-const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_STAGED_OUTPUT_DIRECTORY";
-const UNPROTECTED_DIRECTORIES_VARIABLE: &str = "RESPARE_UNPROTECTED_DIRECTORIES";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -29,10 +29,12 @@ pub struct Locations {
     directories: Vec<(PathBuf, Location)>,
     /// The inodes of the pipes to the agent.
     pub stream_inodes: [Option<u64>; 2],
+    /// When the rank's first process started. An older file is not its work.
+    pub first_start_time: SystemTime,
 }
 
 impl Locations {
-    pub fn from_environment() -> Self {
+    pub fn from_environment(first_start_time: SystemTime) -> Self {
         let mut directories = Vec::new();
         let mut add_directory = |path: PathBuf, location| directories.push((path, location));
         let unprotected_list = env::var_os(UNPROTECTED_DIRECTORIES_VARIABLE).unwrap_or_default();
@@ -56,7 +58,7 @@ impl Locations {
         }
         let stream_inodes = [environment::STDOUT_INODE, environment::STDERR_INODE]
             .map(|name| env::var(name).ok()?.parse().ok());
-        Self { directories, stream_inodes }
+        Self { directories, stream_inodes, first_start_time }
     }
 
     pub fn classify_path(&self, path: &Path) -> Location {

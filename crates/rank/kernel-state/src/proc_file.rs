@@ -61,3 +61,7 @@ pub fn list_descriptor_numbers() -> io::Result<Vec<i32>> {
 pub fn list_thread_ids() -> io::Result<Vec<i32>> {
     Ok(list_numbers("/proc/self/task")?.0)
 }
+
+pub fn list_process_ids() -> io::Result<Vec<i32>> {
+    Ok(list_numbers("/proc")?.0)
+}

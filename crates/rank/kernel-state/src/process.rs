@@ -4,9 +4,10 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
 use std::{env, io};
 
+use respare_image_abi::signal_action::SUSPENSION_SIGNAL;
 use rustix::fs::Mode;
 use rustix::io::Errno;
-use rustix::process::{Signal, WaitId, WaitIdOptions};
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Error, Obstacle, check_result};
@@ -39,33 +40,6 @@ impl Confinement {
             ))),
         }
     }
-}
-
-pub fn check_children() -> Result<(), Obstacle> {
-    let options = WaitIdOptions::EXITED
-        | WaitIdOptions::NOHANG
-        | WaitIdOptions::NOWAIT
-        | WaitIdOptions::from_bits_retain(libc::__WALL as u32);
-    match rustix::process::waitid(WaitId::All, options) {
-        Err(Errno::CHILD) => Ok(()),
-        Ok(Some(_)) => {
-            Err(Obstacle::transient("has not waited for a child process that has exited"))
-        }
-        result => {
-            result.context("list its child processes")?;
-            Err(Obstacle::transient(format!("has a running child process{}", describe_child())))
-        }
-    }
-}
-
-/// Returns the name of one child in parentheses, if the kernel lists children.
-fn describe_child() -> String {
-    let read_child_name = |thread_id| {
-        let children = std::fs::read_to_string(format!("/proc/self/task/{thread_id}/children"));
-        let path = format!("/proc/{}/status", children.ok()?.split_whitespace().next()?);
-        Some(format!(" ({})", ProcFile::read(path).ok()?.list_values("Name").next()?))
-    };
-    list_thread_ids().into_iter().flatten().find_map(read_child_name).unwrap_or_default()
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,6 +143,7 @@ fn capture_pending_signals(status: &ProcFile, timers: &Timers) -> Result<u64, Ob
             refused_signals |= status.get_number("SigPnd", 16).context(action)?;
         }
     }
+    refused_signals &= !(1 << (SUSPENSION_SIGNAL - 1));
     if refused_signals != 0 {
         let signal = refused_signals.trailing_zeros() + 1;
         return Err(Obstacle::transient(format!("has signal {signal} pending")));

@@ -4,8 +4,8 @@ use std::thread;
 use std::time::Duration;
 
 use respare_coding::{SegmentHasher, gather_in_parallel};
-use respare_image_abi::SuspendedProcess;
-use respare_kernel_state::{KernelState, ProcessAudit};
+use respare_image_abi::{InodeChange, SuspendedProcess};
+use respare_kernel_state::{FileUses, KernelState, ProcessAudit};
 use respare_output_client::OutputClient;
 use respare_rank_ipc::{
     ImageTrailer, LaunchRecord, LiveSnapshot, MappingCache, MonotonicTime, RankMessage,
@@ -108,12 +108,15 @@ impl Imager {
         output: &OutputClient,
         process: SuspendedProcess,
     ) -> Result<(CapturedMemory, Vec<u8>), RankMessage> {
-        let kernel_state = self.audit.capture().map_err(|obstacle| RankMessage::CutRefused {
-            obstacle: obstacle.to_string(),
-            is_transient: obstacle.is_transient,
-        })?;
         let memory = capture_memory(&mut self.catalog, output.list_mappings())
             .map_err(|obstacle| RankMessage::CutRefused { obstacle, is_transient: false })?;
+        let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
+        let files = FileUses { mappings: &memory.shared_mappings, temporary_paths };
+        let kernel_state =
+            self.audit.capture(&files).map_err(|obstacle| RankMessage::CutRefused {
+                obstacle: obstacle.to_string(),
+                is_transient: obstacle.is_transient,
+            })?;
         let resume_address = process.resume as usize;
         let description = ProcessDescription { space: &memory.space, kernel_state, resume_address };
         let process = &postcard::to_stdvec(&description).expect("a description is serializable");
@@ -131,11 +134,12 @@ impl Imager {
         }
     }
 
-    /// Starts MPI and replaces the upper half. Returns the address of its `resume` function.
+    /// Starts MPI and replaces the upper half. Returns the address of its `resume` function, and
+    /// the new inodes of its files.
     ///
     /// # Safety
     /// No thread uses the upper half any more.
-    pub unsafe fn restore_image(&mut self, output: &mut OutputClient) -> usize {
+    pub unsafe fn restore_image(&mut self, output: &mut OutputClient) -> (usize, Vec<InodeChange>) {
         let (SupervisorMessage::Relaunch(launch), _) = self.link.receive() else {
             unreachable!("a resumed generation starts with the launch record");
         };
@@ -163,8 +167,10 @@ impl Imager {
         let description = description.unwrap_or_else(|error| fail_restore(&error.to_string()));
         restorer.finish(&description.space).unwrap_or_else(|cause| fail_restore(&cause));
         let result = self.audit.restore(&description.kernel_state);
-        result.unwrap_or_else(|error| fail_restore(&error.to_string()));
-        description.resume_address
+        let inode_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        // No rank may use a lock or a temporary file that another has yet to restore.
+        self.mpi.inspect(MpiLibrary::wait_for_ranks);
+        (description.resume_address, inode_changes)
     }
 }
 

@@ -8,12 +8,14 @@ use respare_rank_ipc::MpiLaunch;
 const MPICH_COMM_WORLD: usize = 0x4400_0000;
 
 type InitThreadFunction = unsafe extern "C" fn(usize, usize, c_int, &mut c_int) -> c_int;
+type BarrierFunction = unsafe extern "C" fn(usize) -> c_int;
 type ProbeFunction = unsafe extern "C" fn(c_int, c_int, usize, &mut c_int, &mut [u64; 8]) -> c_int;
 
 /// An initialized MPI library.
 #[derive(Clone, Copy)]
 pub(crate) struct MpiLibrary {
     probe: ProbeFunction,
+    barrier: BarrierFunction,
     world: usize,
     pub thread_level: c_int,
 }
@@ -41,7 +43,7 @@ impl MpiLibrary {
     /// An error completes "rank N ...".
     pub fn initialize(launch: &MpiLaunch) -> Result<Self, String> {
         let (library, dependencies) = launch.libraries.split_last().ok_or("has no MPI library")?;
-        // SAFETY: the application has loaded the same libraries. Both functions have these
+        // SAFETY: the application has loaded the same libraries. The functions have these
         // signatures in every MPI, since a handle is passed in one integer register.
         unsafe {
             // The MPI library's own search then finds each dependency by its SONAME. One that
@@ -60,6 +62,7 @@ impl MpiLibrary {
             let init_thread: InitThreadFunction =
                 std::mem::transmute(find_function(c"PMPI_Init_thread")?);
             let probe: ProbeFunction = std::mem::transmute(find_function(c"PMPI_Iprobe")?);
+            let barrier: BarrierFunction = std::mem::transmute(find_function(c"PMPI_Barrier")?);
             let mut thread_level = 0;
             let error = init_thread(0, 0, launch.thread_level, &mut thread_level);
             if error != 0 {
@@ -69,8 +72,13 @@ impl MpiLibrary {
                 0 => MPICH_COMM_WORLD,
                 address => address,
             };
-            Ok(Self { probe, world, thread_level })
+            Ok(Self { probe, barrier, world, thread_level })
         }
+    }
+
+    pub fn wait_for_ranks(&self) {
+        // SAFETY: the call accesses no memory of the caller.
+        unsafe { (self.barrier)(self.world) };
     }
 
     /// Lets the library send what it has queued, for which other ranks may wait.

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use respare_image_abi::context::resume_context;
 use respare_image_abi::{
-    Handshake, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess, thread_pointer,
+    Handshake, InodeChange, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess,
+    thread_pointer,
 };
 use respare_kernel_state::ProcessAudit;
 use respare_output_client::{OutputClient, OutputMode};
@@ -41,6 +42,7 @@ struct Runtime {
     output_path: Mutex<Vec<u8>>,
     main_thread_pointer: usize,
     generation_variables: Vec<CString>,
+    inode_changes: OnceLock<Vec<InodeChange>>,
     is_resuming: bool,
     is_stop_requested: AtomicBool,
 }
@@ -56,10 +58,11 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
     result
         .unwrap_or_else(|error| fail_unsupported(&format!("cannot start a second libc: {error}")));
     let generation_variables = list_generation_variables(handshake.preload_list);
-    let audit = require_audit(ProcessAudit::start());
+    let audit = require_audit(ProcessAudit::start(handshake.started_at));
     let ((link, resume), output) = require_audit(audit.run_mpi_initialization(|| {
         (AgentLink::join(), require_success(STAGE_OUTPUT, OutputClient::connect()))
     }));
+    require_success(STAGE_OUTPUT, output.announce_images());
     let link = Box::leak(Box::new(link));
     let imager = Imager {
         link,
@@ -76,6 +79,7 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
         output_path: Mutex::default(),
         main_thread_pointer: thread_pointer::get(),
         generation_variables,
+        inode_changes: OnceLock::new(),
         is_resuming: resume.is_some(),
         is_stop_requested: resume.is_some_and(|resume| resume.is_stop_requested).into(),
     }));
@@ -119,6 +123,10 @@ impl LowerHalf for Runtime {
         &self.generation_variables
     }
 
+    fn get_inode_changes(&self) -> &[InodeChange] {
+        self.inode_changes.get().map_or(&[], Vec::as_slice)
+    }
+
     fn is_resuming(&self) -> bool {
         self.is_resuming
     }
@@ -146,7 +154,9 @@ impl LowerHalf for Runtime {
         type ResumeFunction = unsafe fn(&'static &'static dyn LowerHalf) -> !;
         // SAFETY: the caller has ended the upper half. The address is `SuspendedProcess::resume`.
         unsafe {
-            let address = lock_state(&self.imager).restore_image(&mut lock_state(&self.output));
+            let (address, inode_changes) =
+                lock_state(&self.imager).restore_image(&mut lock_state(&self.output));
+            self.inode_changes.get_or_init(|| inode_changes);
             let resume = std::mem::transmute::<usize, ResumeFunction>(address);
             resume(INTERFACE.get().expect("the runtime has started"))
         }

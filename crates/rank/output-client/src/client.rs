@@ -19,7 +19,7 @@ use rustix::fs::{FileType, fstat};
 use crate::agent::{Agent, receive_reply};
 use crate::open_files::list_open_files;
 use crate::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage, get_step_label};
-use crate::protocol::{Operation, OutputMode, Reply};
+use crate::protocol::{Operation, OutputMode, Reply, TEMPORARY_LIST_BYTES};
 use crate::write_detector::WriteDetector;
 
 /// This many paths of any length fit into a request.
@@ -130,6 +130,33 @@ impl OutputClient {
         self.agent.report_unprotected(cause)
     }
 
+    /// Tells the agent that the rank's images save its temporary files, which it then need not refuse.
+    pub fn announce_images(&self) -> io::Result<()> {
+        self.agent.call(Operation::ListTemporaryPaths { previous_path: Vec::new() }).map(drop)
+    }
+
+    /// Lists the paths that the rank has changed in temporary directories, in ascending order.
+    pub fn list_temporary_paths(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::<PathBuf>::new();
+        let mut has_more = self.page.uses_temporary_files.load(Acquire);
+        while has_more {
+            let previous_path =
+                paths.last().cloned().unwrap_or_default().into_os_string().into_vec();
+            let bytes = self.request_path(Operation::ListTemporaryPaths { previous_path })?;
+            has_more = bytes.len() >= TEMPORARY_LIST_BYTES;
+            let names = bytes.split(|&byte| byte == 0).filter(|name| !name.is_empty());
+            paths.extend(names.map(|name| OsString::from_vec(name.into()).into()));
+        }
+        Ok(paths)
+    }
+
+    fn request_path(&self, operation: Operation) -> io::Result<Vec<u8>> {
+        match self.agent.call(operation)? {
+            Reply::Path(path) => Ok(path),
+            reply => Err(io::Error::other(format!("expected a path from the agent: {reply:?}"))),
+        }
+    }
+
     /// Returns the one descriptor that the client keeps open.
     pub fn get_descriptor(&self) -> BorrowedFd<'_> {
         self.pipe.as_fd()
@@ -150,10 +177,8 @@ impl OutputClient {
         is_shared: bool,
     ) -> io::Result<PathBuf> {
         let (name, call) = (name.to_owned(), self.call_count);
-        match self.agent.call(Operation::GetOutputPath { name, mode, is_shared, call })? {
-            Reply::Path(path) => Ok(OsString::from_vec(path).into()),
-            reply => Err(io::Error::other(format!("expected a path from the agent: {reply:?}"))),
-        }
+        let path = self.request_path(Operation::GetOutputPath { name, mode, is_shared, call })?;
+        Ok(OsString::from_vec(path).into())
     }
 
     pub(crate) fn get_generation(&self) -> Generation {

@@ -43,6 +43,8 @@ pub struct Page {
     pub is_reinitializing: AtomicBool,
     /// Set by the agent once it has given the rank a path to write to.
     pub uses_files: AtomicBool,
+    /// Set by the agent once the rank has changed a path in a temporary directory.
+    pub uses_temporary_files: AtomicBool,
     /// Whether the program marks its steps itself.
     pub has_checkpoint_calls: AtomicBool,
     /// Twice the bytes that the agent has read from the stdout pipe, plus 1 while it reads.

@@ -17,6 +17,8 @@ pub const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_STAGED_OUTPUT_DIRECTORY";
 /// change without asking the agent.
 pub const UNPROTECTED_DIRECTORIES_VARIABLE: &str = "RESPARE_UNPROTECTED_DIRECTORIES";
 pub const MAX_MESSAGE_BYTES: usize = 192 << 10;
+/// A shorter answer to [`Operation::ListTemporaryPaths`] is the last one.
+pub const TEMPORARY_LIST_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 
 /// How a staged file changes the published file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,9 @@ pub enum Operation {
     FindProtectedPath { paths: Vec<Vec<u8>> },
     /// Ends the job, whose output a restore would falsify. `cause` completes "rank N ...".
     ReportUnprotected { cause: String },
+    /// Answered with the paths after `previous_path` that the rank has changed in temporary
+    /// directories, each followed by a zero byte. The rank's images then save these files.
+    ListTemporaryPaths { previous_path: Vec<u8> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

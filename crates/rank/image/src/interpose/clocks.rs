@@ -2,15 +2,15 @@
 //! value at the cut, as the saved timers do.
 
 use std::ffi::c_int;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicI64, compiler_fence};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use libc::{clock_t, clockid_t, rusage, timespec, timeval};
 use respare_image_abi::system_call::invoke;
 use respare_rank_ipc::MonotonicTime;
 
-use super::{get_record, get_restore_count};
+use super::{get_record, read_adjusted};
 
 pub const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 /// glibc's `clock_t` of `times` counts hundredths of a second.
@@ -161,20 +161,6 @@ pub extern "C" fn reset_cpu_clocks() {
     let totals = [&CLOCK_OFFSETS[PROCESS_CLOCKS.len() - 1], &thread.total];
     for offset in usages.flat_map(|usage| &usage.0).chain(totals) {
         offset.current.store(0, Relaxed);
-    }
-}
-
-/// Calls `read`, and after a restore `adjust`, until no restore has happened between the two.
-#[inline(always)]
-fn read_adjusted<R: Copy>(read: impl Fn() -> R, adjust: impl Fn(R) -> R) -> R {
-    loop {
-        let restore_count = get_restore_count();
-        compiler_fence(SeqCst);
-        let result = if restore_count == 0 { read() } else { adjust(read()) };
-        compiler_fence(SeqCst);
-        if get_restore_count() == restore_count {
-            return result;
-        }
     }
 }
 

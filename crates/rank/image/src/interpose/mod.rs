@@ -1,7 +1,8 @@
 //! The functions of libc that would show the application that it was suspended or restored.
 //!
 //! Their frames hold nothing to drop across a blocking call, because `pthread_cancel` and
-//! `longjmp` leave through them.
+//! `longjmp` leave through them. Their ABI is "C": with `panic = "abort"`, "C-unwind" would add a
+//! landing pad that aborts a cancellation.
 
 /// Exports C functions. Each body calls the definition that it hides as `$next`.
 macro_rules! interpose {
@@ -10,8 +11,8 @@ macro_rules! interpose {
         $(, version $version:literal)? = |$next:ident| $body:expr;
     )*) => {$(
         #[unsafe(no_mangle)]
-        unsafe extern "C-unwind" fn $name($($parameter: $type),*) -> $result {
-            type Function = unsafe extern "C-unwind" fn($($type),*) -> $result;
+        unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
+            type Function = unsafe extern "C" fn($($type),*) -> $result;
             static NEXT: super::NextDefinition = super::NextDefinition::new(
                 concat!(stringify!($name), "\0"),
                 concat!($($version,)? "\0"),
@@ -35,17 +36,17 @@ macro_rules! interpose {
     )*};
 }
 
-mod children;
 mod clocks;
 mod deadlines;
 mod identity;
+mod inodes;
 mod lock_owners;
 mod unsupported;
 mod waits;
 
 use std::ffi::c_int;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicUsize, compiler_fence};
 
 pub(crate) use self::clocks::read_host_time;
 use crate::thread_storage::get_thread_storage;
@@ -69,6 +70,20 @@ fn get_record() -> &'static ThreadRecord {
 #[inline]
 fn get_restore_count() -> u32 {
     RESTORE_COUNT.load(Relaxed)
+}
+
+/// Calls `read`, and after a restore `adjust`, until no restore has happened between the two.
+#[inline(always)]
+fn read_adjusted<R: Copy>(read: impl Fn() -> R, adjust: impl Fn(R) -> R) -> R {
+    loop {
+        let restore_count = get_restore_count();
+        compiler_fence(SeqCst);
+        let result = if restore_count == 0 { read() } else { adjust(read()) };
+        compiler_fence(SeqCst);
+        if get_restore_count() == restore_count {
+            return result;
+        }
+    }
 }
 
 struct NextDefinition {
@@ -157,7 +172,7 @@ pub(crate) fn resume(is_restored: bool) {
     if is_restored {
         clocks::restore_process_clocks();
         identity::restore_process_id();
-        children::record_generation_variables();
+        inodes::apply_changes(crate::lower::get_lower_half().get_inode_changes());
         RESTORE_COUNT.fetch_add(1, Relaxed);
     }
 }

@@ -5,6 +5,7 @@ use std::os::fd::{FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 use std::{fmt, fs, io};
 
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, major, minor};
@@ -64,6 +65,11 @@ impl FileVersion {
         let modification_time = (status.st_mtime, status.st_mtime_nsec as i64);
         Self { size_bytes: status.st_size as u64, modification_time }
     }
+
+    pub fn get_modification_time(&self) -> SystemTime {
+        let (seconds, nanoseconds) = self.modification_time;
+        SystemTime::UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
+    }
 }
 
 impl fmt::Display for FileVersion {
@@ -94,15 +100,18 @@ pub struct NamedFile {
 
 /// Returns whether the kernel's path of `descriptor` still leads to it.
 pub fn is_linked(descriptor: &OpenDescriptor) -> bool {
-    let name = descriptor.path.file_name().unwrap_or_default().as_bytes();
+    is_path_linked(&descriptor.path, descriptor.status.st_ino)
+}
+
+pub fn is_path_linked(path: &Path, inode: u64) -> bool {
+    let name = path.file_name().unwrap_or_default().as_bytes();
     // An NFS client renames an open file instead of removing it.
     let is_nfs_remnant = name
         .strip_prefix(b".nfs")
         .is_some_and(|suffix| suffix.len() >= 16 && suffix.iter().all(u8::is_ascii_hexdigit));
-    let has_same_inode = |status: Stat| (status.st_dev, status.st_ino) == descriptor.get_inode();
+    let has_same_inode = |status: Stat| status.st_ino == inode;
     !is_nfs_remnant
-        && (!name.ends_with(b" (deleted)")
-            || rustix::fs::stat(&descriptor.path).is_ok_and(has_same_inode))
+        && (!name.ends_with(b" (deleted)") || rustix::fs::stat(path).is_ok_and(has_same_inode))
 }
 
 /// Returns the path of a file of `/proc` or `/sys` that has the same meaning in another process.
@@ -160,6 +169,11 @@ impl NamedFile {
         Ok(Some(Self { path, origin }))
     }
 
+    /// Returns a file of the output directory that only a mapping refers to.
+    pub fn from_output_path(path: &Path) -> Self {
+        Self { path: SavedPath::new(path), origin: Origin::Output { needs_working_copy: true } }
+    }
+
     pub fn restore(
         &self,
         descriptions: &[Description],
@@ -182,7 +196,7 @@ impl NamedFile {
         result.map_err(|error| self.path.add_to_error(error))
     }
 
-    fn open(&self, flags: OFlags) -> io::Result<OwnedFd> {
+    pub fn open(&self, flags: OFlags) -> io::Result<OwnedFd> {
         let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
         match self.origin {
             Origin::Output { needs_working_copy } => {

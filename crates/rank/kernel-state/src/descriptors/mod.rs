@@ -4,10 +4,12 @@ mod directory;
 mod events;
 mod file;
 mod locks;
+mod mappings;
 mod pipe;
 mod scratch_file;
 mod socket;
 mod stdin;
+mod temporary;
 
 use std::collections::HashMap;
 use std::ffi::OsString;
@@ -16,6 +18,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
+use respare_image_abi::{FileId, InodeChange};
 use respare_output_client::stdin::is_job_stdin;
 use rustix::fs::{FileType, OFlags, SeekFrom, Stat, fcntl_getfl, fcntl_setfl};
 use rustix::io::DupFlags;
@@ -25,10 +28,14 @@ use self::directory::Directory;
 use self::events::EventObject;
 use self::file::NamedFile;
 use self::locks::Lock;
+use self::mappings::SavedMapping;
+pub use self::mappings::SharedMapping;
 use self::pipe::Pipe;
 use self::scratch_file::ScratchFile;
 use self::socket::SocketPair;
 use self::stdin::Stdin;
+use self::temporary::TemporaryEntry;
+use crate::FileUses;
 use crate::error::{Context, Error, Obstacle};
 use crate::locations::Locations;
 use crate::ownership::{
@@ -67,7 +74,7 @@ impl OpenDescriptor {
         Ok(Self { number, status, path, flags, offset: details.get_number("pos", 10)?, details })
     }
 
-    fn get_inode(&self) -> (u64, u64) {
+    fn get_inode(&self) -> FileId {
         (self.status.st_dev, self.status.st_ino)
     }
 
@@ -134,6 +141,7 @@ enum Object {
 struct Description {
     /// Each number, and whether `exec` closes it.
     numbers: Vec<(RawFd, bool)>,
+    file_id: FileId,
     flags: u32,
     offset: u64,
     locks: Vec<Lock>,
@@ -171,10 +179,18 @@ impl Description {
 type InheritedDescriptors = HashMap<RawFd, (OwnedFd, Stat)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DescriptorTable(Vec<(Object, Vec<Description>)>);
+pub struct OpenFiles {
+    objects: Vec<(Object, Vec<Description>)>,
+    mappings: Vec<SavedMapping>,
+    temporary_entries: Vec<TemporaryEntry>,
+}
 
-impl DescriptorTable {
-    pub fn capture(locations: &Locations, access: &ExclusiveAccess) -> Result<Self, Obstacle> {
+impl OpenFiles {
+    pub fn capture(
+        files: &FileUses<'_>,
+        locations: &Locations,
+        access: &ExclusiveAccess,
+    ) -> Result<Self, Obstacle> {
         let mut descriptors = Vec::new();
         for (number, status) in access.list_application_descriptors().context("list descriptors")? {
             let descriptor = OpenDescriptor::inspect(number, status);
@@ -188,25 +204,31 @@ impl DescriptorTable {
             }
             descriptors.push(descriptor);
         }
-        let mut entries = Vec::new();
+        let mut objects = Vec::new();
         for group in group_by_object(&descriptors)? {
             let descriptions = capture_descriptions(&group)?;
             let object = capture_object(&group, &descriptions, &descriptors, locations)?;
-            entries.push((object, descriptions));
+            objects.push((object, descriptions));
         }
-        Ok(Self(entries))
+        let capture_mapping = |mapping| SavedMapping::capture(mapping, &descriptors, locations);
+        let mappings = files.mappings.iter().map(capture_mapping).collect::<Result<_, _>>()?;
+        let temporary_entries =
+            temporary::capture_entries(files.temporary_paths, &descriptors, locations)?;
+        Ok(Self { objects, mappings, temporary_entries })
     }
 
     pub fn restore(&self, locations: &Locations, access: &ExclusiveAccess) -> Result<(), Error> {
         let inherited = self.occupy_numbers(access).context("restore the descriptor numbers")?;
-        for (object, descriptions) in &self.0 {
+        temporary::restore_entries(&self.temporary_entries)?;
+        for (object, descriptions) in &self.objects {
             let number = descriptions[0].numbers[0].0;
             restore_object(object, descriptions, &inherited, locations)
                 .context(format_args!("restore descriptor {number}"))?;
         }
+        self.mappings.iter().try_for_each(SavedMapping::restore)?;
         // Closing any descriptor of a file releases the POSIX locks on it.
         drop(inherited);
-        for (object, descriptions) in &self.0 {
+        for (object, descriptions) in &self.objects {
             let number = descriptions[0].numbers[0].0;
             if let Object::Event(event) = object {
                 event
@@ -221,9 +243,19 @@ impl DescriptorTable {
         Ok(())
     }
 
+    /// Must follow [`Self::restore`].
+    pub fn list_inode_changes(&self) -> io::Result<Vec<InodeChange>> {
+        let descriptions = self.objects.iter().flat_map(|(_, descriptions)| descriptions);
+        let find_change = |description: &Description| {
+            let status = rustix::fs::fstat(description.get_descriptor())?;
+            Ok(InodeChange { old: description.file_id, new: (status.st_dev, status.st_ino) })
+        };
+        descriptions.map(find_change).collect()
+    }
+
     /// Opens all saved numbers, so that no temporary descriptor takes one, and closes the others.
     fn occupy_numbers(&self, access: &ExclusiveAccess) -> io::Result<InheritedDescriptors> {
-        let descriptions = self.0.iter().flat_map(|(_, descriptions)| descriptions);
+        let descriptions = self.objects.iter().flat_map(|(_, descriptions)| descriptions);
         let numbers = descriptions.flat_map(|description| &description.numbers);
         let numbers: std::collections::BTreeSet<_> = numbers.map(|&(number, _)| number).collect();
         let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
@@ -286,6 +318,7 @@ fn capture_descriptions(group: &[&OpenDescriptor]) -> Result<Vec<Description>, O
         }
         let description = Description {
             numbers: vec![entry],
+            file_id: descriptor.get_inode(),
             flags: (descriptor.flags & LASTING_FLAGS).bits(),
             offset: descriptor.offset,
             locks: locks::capture_locks(descriptor)?,

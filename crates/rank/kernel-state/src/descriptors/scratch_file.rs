@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use rustix::buffer::spare_capacity;
@@ -19,6 +20,8 @@ use crate::locations::{Location, Locations};
 
 /// Every cut copies the whole content.
 const MAX_CONTENT_SIZE: ByteSize = ByteSize::gib(4);
+/// The kernel takes the times of files from a coarse clock.
+const MAX_TIMESTAMP_LAG: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Placement {
@@ -28,7 +31,7 @@ enum Placement {
     },
     /// The former directory, if the file was in a temporary one.
     Unlinked(Option<SavedPath>),
-    /// With `is_shareable` the rank neither writes nor locks the file, so an equal one will do.
+    /// With `is_shareable` the rank does not change the file, and other ranks can have it open.
     Named {
         path: SavedPath,
         is_shareable: bool,
@@ -64,6 +67,7 @@ impl ScratchFile {
         locations: &Locations,
     ) -> Result<Self, Obstacle> {
         let first = group[0];
+        let location = locations.classify_path(&first.path);
         let version = FileVersion::new(&first.status);
         if version.size_bytes > MAX_CONTENT_SIZE.as_u64() {
             return Err(first.refuse(&format!(
@@ -85,18 +89,23 @@ impl ScratchFile {
                 .and_then(|reader| read_content(reader, size_bytes)),
         };
         let content = content.context(format_args!("read {}", first.path.display()))?;
+        let is_named = is_linked(first) && !matches!(location, Location::Output { .. });
+        // Fortran opens even its inputs for writing.
+        let is_input = is_named
+            && locks.is_empty()
+            && version.get_modification_time() + MAX_TIMESTAMP_LAG < locations.first_start_time;
         let writer = group.iter().find(|descriptor| descriptor.is_writable());
-        if writer.is_some_and(|writer| locks::has_other_holder(writer, locks)) {
+        if writer.is_some_and(|writer| !is_input && locks::has_other_holder(writer, locks)) {
             return Err(first.refuse("a scratch file that another process also writes"));
         }
-        let placement = if is_linked(first) && !is_output(&first.path, locations) {
-            let is_shareable = writer.is_none() && locks.is_empty();
+        let placement = if is_named {
+            let is_shareable = is_input || writer.is_none() && locks.is_empty();
             Placement::Named { path: SavedPath::new(&first.path), is_shareable }
         } else if let Some(name) = parse_memory_file_name(&first.path) {
             let seals = rustix::fs::fcntl_get_seals(first).context("read the seals of a memfd")?;
             Placement::Memory { name: SavedPath::new(name), seals: seals.bits() }
         } else {
-            let is_local = locations.classify_path(&first.path) == Location::NodeLocal;
+            let is_local = location == Location::NodeLocal;
             Placement::Unlinked(first.path.parent().filter(|_| is_local).map(SavedPath::new))
         };
         Ok(Self { placement, mode: first.status.st_mode & 0o7777, version, content })
@@ -134,17 +143,29 @@ impl ScratchFile {
 
     /// Replaces the inode, which a paused rank of an earlier generation can still write.
     fn create_named(&self, path: &SavedPath, is_shareable: bool) -> io::Result<File> {
-        if is_shareable
-            && let Ok(file) = path.open_directly(OFlags::RDONLY)
-            && FileVersion::new(&rustix::fs::fstat(&file)?) == self.version
-        {
-            return Ok(file.into());
+        let open_equal_file = || {
+            let file =
+                File::from(path.open_directly(OFlags::RDONLY).ok().filter(|_| is_shareable)?);
+            let is_equal = FileVersion::new(&rustix::fs::fstat(&file).ok()?) == self.version
+                && read_content(&file, self.content.len()).ok()? == self.content;
+            is_equal.then_some(file)
+        };
+        if let Some(file) = open_equal_file() {
+            return Ok(file);
         }
         let directory = path.as_path().parent().unwrap_or(Path::new("/"));
         fs::create_dir_all(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(&self.content)?;
-        Ok(file.persist(path.as_path())?)
+        if is_shareable {
+            self.restore_attributes(file.as_file())?;
+        }
+        match file.persist_noclobber(path.as_path()) {
+            Ok(file) => Ok(file),
+            Err(error) => {
+                open_equal_file().map_or_else(|| Ok(error.file.persist(path.as_path())?), Ok)
+            }
+        }
     }
 
     fn restore_attributes(&self, file: &File) -> io::Result<()> {
@@ -153,6 +174,8 @@ impl ScratchFile {
             let (tv_sec, tv_nsec) = self.version.modification_time;
             let time = Timespec { tv_sec, tv_nsec };
             rustix::fs::futimens(file, &Timestamps { last_access: time, last_modification: time })?;
+        }
+        if status.st_mode & 0o7777 != self.mode {
             rustix::fs::fchmod(file, Mode::from_raw_mode(self.mode))?;
         }
         if let Placement::Memory { seals, .. } = self.placement {
@@ -160,10 +183,6 @@ impl ScratchFile {
         }
         Ok(())
     }
-}
-
-fn is_output(path: &Path, locations: &Locations) -> bool {
-    matches!(locations.classify_path(path), Location::Output { .. })
 }
 
 fn parse_memory_file_name(path: &Path) -> Option<&Path> {

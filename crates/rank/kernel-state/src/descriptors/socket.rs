@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::event::PollFlags;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendFlags, SocketAddrUnix,
+    AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendFlags, SocketAddrAny,
     SocketFlags, SocketType, netlink,
 };
 use serde::{Deserialize, Serialize};
@@ -40,8 +40,10 @@ pub struct SocketPair {
 
 /// Returns the inode of the other end, or refuses a socket that `socketpair` has not created.
 pub fn find_peer_inode(descriptor: &OpenDescriptor) -> Result<u64, Obstacle> {
-    let is_unnamed =
-        |address| SocketAddrUnix::try_from(address).is_ok_and(|name| name.is_unnamed());
+    let is_unnamed = |address: SocketAddrAny| {
+        address.address_family() == AddressFamily::UNIX
+            && address.addr_len() as usize == size_of::<libc::sa_family_t>()
+    };
     let is_pair = rustix::net::getsockname(descriptor).is_ok_and(is_unnamed)
         && rustix::net::getpeername(descriptor).ok().flatten().is_some_and(is_unnamed);
     if !is_pair {

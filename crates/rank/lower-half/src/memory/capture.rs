@@ -10,6 +10,7 @@ use std::os::unix::fs::{FileExt, FileTypeExt};
 
 use respare_image_abi::system_call::invoke;
 use respare_image_abi::{PAGE_BYTES, WINDOW};
+use respare_kernel_state::SharedMapping;
 
 use super::maps::{MapsEntry, PageMap, iterate_entries, list_untouched_mappings, read_proc_file};
 use super::process_layout::ProcessLayout;
@@ -22,6 +23,7 @@ const SHARED_ZEROS_NAME: &[u8] = b"/dev/zero (deleted)";
 /// The upper half at a cut. While it exists, all saved pages are readable.
 pub(crate) struct CapturedMemory {
     pub space: AddressSpace,
+    pub shared_mappings: Vec<SharedMapping>,
 }
 
 impl CapturedMemory {
@@ -73,6 +75,7 @@ pub(crate) fn capture_memory(
         file_indexes: HashMap::new(),
         page_map: PageMap::open().map_err(describe_error)?,
         untouched_ranges: None,
+        shared_mappings: Vec::new(),
     };
     for entry in iterate_entries(&maps).filter(|entry| !entry.is_kernel_mapping()) {
         for range in subtract_ranges(entry.range.clone(), &lower_ranges) {
@@ -82,7 +85,7 @@ pub(crate) fn capture_memory(
             scan.add_mapping(&entry, backing).map_err(describe_error)?;
         }
     }
-    let memory = CapturedMemory { space: scan.space };
+    let memory = CapturedMemory { space: scan.space, shared_mappings: scan.shared_mappings };
     memory.protect_unreadable_mappings(libc::PROT_READ);
     Ok(memory)
 }
@@ -94,6 +97,7 @@ struct Scan<'a> {
     file_indexes: HashMap<(u64, &'a [u8]), Option<usize>>,
     page_map: PageMap,
     untouched_ranges: Option<Vec<Range<usize>>>,
+    shared_mappings: Vec<SharedMapping>,
 }
 
 impl<'a> Scan<'a> {
@@ -118,10 +122,11 @@ impl<'a> Scan<'a> {
             Some(self.space.files.len() - 1)
         });
         if entry.is_shared && (index.is_none() || entry.protection & libc::PROT_WRITE != 0) {
-            let path = path.display();
-            return Err(format!(
-                "has a shared mapping of {path}, which can change outside its image"
-            ));
+            let MapsEntry { protection, offset, inode, .. } = *entry;
+            let (range, path) = (entry.range.clone(), path.into());
+            self.shared_mappings.push(SharedMapping { range, protection, offset, inode, path });
+            // The kernel state replaces these zeros with the file.
+            return Ok(Some(Backing::Zeros));
         }
         Ok(index.map(|index| Backing::File { index, offset: entry.offset }))
     }

@@ -1,0 +1,86 @@
+//! Finds the processes that a rank has started. An image holds none of them.
+
+use std::iter::successors;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use respare_image_abi::signal_action::SignalAction;
+use rustix::io::Errno;
+use rustix::process::{WaitId, WaitIdOptions};
+
+use crate::error::{Context, Obstacle};
+use crate::proc_file::{ProcFile, list_process_ids, list_thread_ids};
+
+/// The page faults of all awaited children when the last search found no background process.
+static SEARCHED_FAULT_COUNT: AtomicI64 = AtomicI64::new(0);
+
+pub fn check_children() -> Result<(), Obstacle> {
+    let options = WaitIdOptions::EXITED
+        | WaitIdOptions::NOHANG
+        | WaitIdOptions::NOWAIT
+        | WaitIdOptions::from_bits_retain(libc::__WALL as u32);
+    match rustix::process::waitid(WaitId::All, options) {
+        Err(Errno::CHILD) => check_background_processes(),
+        Ok(Some(_)) => {
+            Err(Obstacle::transient("has not waited for a child process that has exited"))
+        }
+        result => {
+            result.context("list its child processes")?;
+            Err(Obstacle::transient(format!("has a running child process{}", describe_child())))
+        }
+    }
+}
+
+/// Returns the name of one child in parentheses, if the kernel lists children.
+fn describe_child() -> String {
+    let read_child_name = |thread_id| {
+        let children = std::fs::read_to_string(format!("/proc/self/task/{thread_id}/children"));
+        let (name, _) = read_status(children.ok()?.split_whitespace().next()?.parse().ok()?)?;
+        Some(format!(" ({name})"))
+    };
+    list_thread_ids().into_iter().flatten().find_map(read_child_name).unwrap_or_default()
+}
+
+/// Finds a process that has outlived a child, as after `system("gzip history &")`. The search reads
+/// all of `/proc`, so it runs only after a child has ended.
+fn check_background_processes() -> Result<(), Obstacle> {
+    // SAFETY: zeros are a valid value, and the call writes only to it.
+    let fault_count = unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_CHILDREN, &mut usage);
+        usage.ru_minflt
+    };
+    let action = SignalAction::read(libc::SIGCHLD);
+    let are_children_counted =
+        action.handler != libc::SIG_IGN && action.flags & libc::SA_NOCLDWAIT as u64 == 0;
+    if are_children_counted && fault_count == SEARCHED_FAULT_COUNT.load(Relaxed) {
+        return Ok(());
+    }
+    let (own_id, own_tag) = (rustix::process::getpid().as_raw_pid(), read_tag(0));
+    let ancestor_ids: Vec<_> = successors(Some(own_id), |&id| Some(read_status(id)?.1)).collect();
+    let process_ids = list_process_ids().context("list the processes")?.into_iter();
+    let other_ids = process_ids.filter(|id| read_tag(*id) == own_tag && !ancestor_ids.contains(id));
+    // A wrapper script starts its own children again.
+    let mut statuses = other_ids.filter_map(read_status);
+    if let Some((name, _)) = statuses.find(|&(_, parent_id)| read_tag(parent_id) != own_tag) {
+        return Err(Obstacle::transient(format!("has left a background process ({name}) running")));
+    }
+    SEARCHED_FAULT_COUNT.store(fault_count, Relaxed);
+    Ok(())
+}
+
+/// Returns the value of `RLIMIT_LOCKS`, with which the agent tags a rank and its descendants.
+fn read_tag(process_id: i32) -> Option<u64> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: the call writes only to `limit`.
+    let result =
+        unsafe { libc::prlimit(process_id, libc::RLIMIT_LOCKS, std::ptr::null(), &mut limit) };
+    (result == 0).then_some(limit.rlim_cur)
+}
+
+/// Returns the name and the parent of a process that has not exited.
+fn read_status(process_id: i32) -> Option<(String, i32)> {
+    let status = ProcFile::read(format!("/proc/{process_id}/status")).ok()?;
+    status.list_values("State").next().filter(|state| !state.starts_with('Z'))?;
+    Some((status.list_values("Name").next()?.into(), status.get_number("PPid", 10).ok()? as i32))
+}
