@@ -189,7 +189,8 @@ fn kills_give_advice_for_each_cause() {
 #[test]
 fn images_are_verified_by_kills_and_need_no_registration() {
     let options = "--snapshot auto --restores 2 --ranks 2";
-    let report = check_report(options, "400 slow timings forget-counter forget-sum", 0, "\nOK:");
+    let report =
+        check_report(options, "400 slow timings peak-memory forget-counter forget-sum", 0, "\nOK:");
     assert!(
         report.starts_with("Restored at steps ") && report.contains("run 2, restored\n"),
         "{report}"

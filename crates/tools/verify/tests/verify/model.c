@@ -34,6 +34,17 @@ static void write_file(const char *path, const char *mode, const void *data, siz
     if (!file || fwrite(data, 1, size, file) != size || fclose(file)) respare_abort(1, path);
 }
 
+/* Reads the peak as ROMS does, which fails if it needs more than 32 bits. */
+static void report_peak_memory(void) {
+    FILE *status = fopen("/proc/self/status", "r");
+    char line[4096];
+    long kilobytes = 0;
+    while (fgets(line, sizeof line, status)) sscanf(line, "VmPeak: %ld", &kilobytes);
+    fclose(status);
+    if (kilobytes <= 0 || kilobytes > INT32_MAX) respare_abort(1, "VmPeak overflows");
+    printf("VmPeak = %ld\n", kilobytes);
+}
+
 int main(int argument_count, char **arguments) {
     (void)argument_count;
     uint64_t step_count = strtoull(arguments[1], NULL, 10), step = 0;
@@ -84,5 +95,6 @@ int main(int argument_count, char **arguments) {
                    has_option("timings") ? timer : 0);
         }
     }
+    if (has_option("peak-memory")) report_peak_memory();
     return check(respare_finalize());
 }
