@@ -19,8 +19,25 @@ pub(crate) fn is_disconnection(error: &io::Error) -> bool {
     matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe)
 }
 
+/// A failure that the process manager has observed.
+#[derive(Debug)]
+pub enum ManagerFailure {
+    Rank(RankFailure),
+    /// This node cannot run MPI ranks, for this reason. Another node may be able to.
+    Node(String),
+}
+
+impl From<io::Error> for ManagerFailure {
+    fn from(error: io::Error) -> Self {
+        Self::Node(format!("cannot start MPI ranks: {error}"))
+    }
+}
+
 pub(crate) struct GenerationContext {
     pub layout: Layout,
+    /// The end of each application's range of ranks.
+    pub application_ends: Vec<u32>,
+    pub interface: Option<String>,
     pub is_oversubscribed: bool,
     pub exchange: Exchange,
     pub directory: PathBuf,
@@ -30,7 +47,7 @@ pub(crate) struct GenerationContext {
     pub connected_ranks: Mutex<BTreeSet<u32>>,
     /// Whether the ranks have begun to compute without MPI.
     pub is_closed: AtomicBool,
-    pub on_failure: Box<dyn Fn(RankFailure) + Send + Sync>,
+    pub on_failure: Box<dyn Fn(ManagerFailure) + Send + Sync>,
 }
 
 impl GenerationContext {
@@ -57,7 +74,8 @@ impl GenerationContext {
     }
 
     pub fn report_error(&self, rank: Rank, description: String) {
-        (self.on_failure)(RankFailure { rank, kind: RankFailureKind::Errored, description });
+        let failure = RankFailure { rank, kind: RankFailureKind::Errored, description };
+        (self.on_failure)(ManagerFailure::Rank(failure));
     }
 
     pub fn report_abort(&self, rank: Rank, error_code: i32, message: &str) {
@@ -76,7 +94,7 @@ impl GenerationContext {
 
     /// Reports a failure of the process manager itself, which a new generation can repair.
     pub fn report_crash(&self, description: String) {
-        (self.on_failure)(self.create_crash(description));
+        (self.on_failure)(ManagerFailure::Rank(self.create_crash(description)));
     }
 
     /// Fences the local ranks. Fails if a rank of an earlier generation may have reached them.
@@ -84,12 +102,7 @@ impl GenerationContext {
         match self.fence.guard_ranks(&self.directory, is_before_exchange) {
             Ok(false) => Ok(()),
             Ok(true) => Err("received a connection from outside its generation".to_owned()),
-            Err(error) => {
-                tracing::warn!(
-                    "cannot fence the MPI sockets of the ranks against old ranks: {error}"
-                );
-                Ok(())
-            }
+            Err(error) => Err(format!("cannot be fenced against old ranks: {error}")),
         }
     }
 

@@ -14,6 +14,8 @@ use elf::abi::PT_INTERP;
 use elf::endian::AnyEndian;
 use serde::{Deserialize, Serialize};
 
+use crate::applications::Application;
+
 const PMIX_LIBRARY_NAME: &str = "libpmix.so.2";
 /// The plugin of Open MPI 4 that contains its bundled PMIx.
 const BUNDLED_PMIX_LIBRARY_NAME: &str = "mca_pmix_pmix3x.so";
@@ -59,6 +61,8 @@ pub enum SelectionError {
         "{program} links {library}, which starts only under the site's launcher; set --mpi-launcher"
     )]
     LauncherRequired { program: PathBuf, library: PathBuf },
+    #[error("one program links an MPI that needs {0}, another one that needs {1}; use one MPI")]
+    MixedKinds(MpiKind, MpiKind),
 }
 
 /// How agents start the ranks of a program.
@@ -67,6 +71,10 @@ pub struct MpiSettings {
     pub kind: MpiKind,
     /// The site's launcher as a shell command. If set, it is the process manager.
     pub launcher: Option<String>,
+    /// The programs of the colon form. If it is empty, all ranks run the supervisor's program.
+    pub applications: Vec<Application>,
+    /// The network interface for MPI's TCP traffic. `None` lets MPI choose.
+    pub interface: Option<String>,
     /// `None` if only a running rank can show which library it loads.
     pub(crate) pmix_library: Option<PathBuf>,
 }
@@ -120,7 +128,19 @@ impl MpiSettings {
             .or(pmix.cloned())
             .or(sibling.filter(|path| path.exists()));
         let kind = requested.or(detection.map(|(kind, _)| kind)).unwrap_or_default();
-        Ok(Self { kind, launcher, pmix_library })
+        Ok(Self { kind, launcher, pmix_library, ..Self::default() })
+    }
+
+    /// Adds what `other` has found out about another program of the job.
+    pub fn merge_program(&mut self, other: Self) -> Result<(), SelectionError> {
+        match (self.kind, other.kind) {
+            (MpiKind::Auto, kind) => (self.kind, self.pmix_library) = (kind, other.pmix_library),
+            (kind, other_kind) if other_kind != MpiKind::Auto && other_kind != kind => {
+                return Err(SelectionError::MixedKinds(kind, other_kind));
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Returns whether ranks need a process manager, because they may use MPI.

@@ -87,7 +87,19 @@ pub(crate) fn configure_libraries(context: &GenerationContext, command: &mut Com
     // Open MPI 5 finds no route between two nodes on one host through any other interface.
     let hosts = context.exchange.get_workers().iter().map(|peer| peer.address.ip());
     let is_one_host = hosts.filter(|host| !host.is_loopback()).collect::<HashSet<_>>().len() <= 1;
-    if is_one_host && env::var_os("OMPI_MCA_btl_tcp_if_exclude").is_none() {
-        set_default(command, "OMPI_MCA_btl_tcp_if_include", "lo");
+    let interface = if is_one_host { Some("lo") } else { context.interface.as_deref() };
+    if let Some(interface) =
+        interface.filter(|_| env::var_os("OMPI_MCA_btl_tcp_if_exclude").is_none())
+    {
+        set_default(command, "OMPI_MCA_btl_tcp_if_include", interface);
+    }
+    if let Some(interface) = &context.interface {
+        for name in ["FI_TCP_IFACE", "FI_SOCKETS_IFACE", "MPIR_CVAR_NEMESIS_TCP_NETWORK_IFACE"] {
+            set_default(command, name, interface);
+        }
+        // UCX would take the name of an IP interface as a ban on RDMA.
+        if !has_fabric_device() {
+            set_default(command, "UCX_NET_DEVICES", interface);
+        }
     }
 }

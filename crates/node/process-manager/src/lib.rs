@@ -3,6 +3,7 @@
 //! [`MpiSettings::select_for_program`] decides once how the program starts. A [`ProcessManager`] then serves the
 //! ranks of one node for one generation.
 
+mod applications;
 mod cleanup;
 mod context;
 mod detection;
@@ -13,7 +14,9 @@ mod manager;
 mod pmi;
 mod pmix;
 
+pub use applications::{Application, ApplicationError, parse_applications};
 pub use cleanup::remove_orphaned_segments;
+pub use context::ManagerFailure;
 pub use detection::{MpiKind, MpiSettings, SelectionError, list_libraries};
 pub use launcher::proxy::run_launcher_proxy;
 pub use manager::{ProcessManager, ProcessManagerConfig};

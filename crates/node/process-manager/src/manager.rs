@@ -17,7 +17,7 @@ use crate::cleanup::{
     GenerationDirectory, MARKER_DIRECTORY, MARKER_DIRECTORY_VARIABLE, MARKER_LIBRARY,
     record_mapped_segments,
 };
-use crate::context::{GenerationContext, is_disconnection};
+use crate::context::{GenerationContext, ManagerFailure, is_disconnection};
 use crate::fence::{Fence, format_directory_name};
 use crate::launcher::{Proxies, bind_proxy_listener};
 use crate::pmi::PmiServer;
@@ -68,15 +68,14 @@ impl ProcessManager {
     pub async fn start(
         config: ProcessManagerConfig,
         exchange: Exchange,
-        on_failure: impl Fn(RankFailure) + Send + Sync + 'static,
-    ) -> Result<Self, RankFailure> {
+        on_failure: impl Fn(ManagerFailure) + Send + Sync + 'static,
+    ) -> Result<Self, ManagerFailure> {
         let (generation, worker_index) = (exchange.get_generation(), exchange.get_worker_index());
         let create_failure = |kind| {
             let rank = Rank(config.layout.get_worker_ranks(worker_index).start);
-            move |error: io::Error| RankFailure {
-                rank,
-                kind,
-                description: format!("cannot start under MPI: {error}"),
+            move |error: io::Error| {
+                let description = format!("cannot start under MPI: {error}");
+                ManagerFailure::Rank(RankFailure { rank, kind, description })
             }
         };
         let create_error = create_failure(RankFailureKind::Errored);
@@ -85,9 +84,15 @@ impl ProcessManager {
         assert!(settings.is_enabled(), "a program without MPI has no process manager");
 
         let path = config.ram_directory.join(format_directory_name(config.job, &exchange));
-        let directory = GenerationDirectory::create(path.clone()).map_err(create_error)?;
+        let directory = GenerationDirectory::create(path.clone())?;
         let context = Arc::new(GenerationContext {
             layout: config.layout,
+            application_ends: settings
+                .applications
+                .iter()
+                .map(|application| application.ranks.end)
+                .collect(),
+            interface: settings.interface.clone(),
             is_oversubscribed: config.is_oversubscribed,
             fence: Fence::new(config.job, config.ram_directory),
             exchange,
@@ -99,12 +104,11 @@ impl ProcessManager {
             on_failure: Box::new(on_failure),
         });
         let mut tasks = JoinSet::new();
-        let exclude_old_ranks = context.fence.exclude_old_ranks(&context.exchange);
+        let exclude_old_ranks = || context.fence.exclude_old_ranks(&context.exchange);
         let server = if let Some(command) = &settings.launcher {
             // The launcher starts after the barrier, when every worker listens.
-            let listener =
-                bind_proxy_listener(&context.namespace, worker_index).map_err(create_error)?;
-            exclude_old_ranks.await.map_err(create_crash)?;
+            let listener = bind_proxy_listener(&context.namespace, worker_index)?;
+            exclude_old_ranks().await.map_err(create_crash)?;
             let proxies = Proxies::start(&context, command, listener, &mut tasks).await;
             Server::Launcher(proxies.map_err(|error| match is_disconnection(&error) {
                 true => create_crash(error),
@@ -115,20 +119,16 @@ impl ProcessManager {
                 (settings.kind != MpiKind::Pmix).then(|| PmiServer::start(&context, &mut tasks));
             let pmix = (settings.kind != MpiKind::Pmi)
                 .then(|| PmixServer::start(&context, &settings, &mut tasks));
-            let pmi = pmi.transpose().map_err(create_error)?;
-            let pmix = pmix.transpose().map_err(create_error)?;
+            let pmi = pmi.transpose()?;
+            let pmix = pmix.transpose()?;
             if settings.is_required() {
-                exclude_old_ranks.await.map_err(create_crash)?;
+                exclude_old_ranks().await.map_err(create_crash)?;
             }
             Server::BuiltIn { pmi, pmix }
         };
         let yield_library = config.is_oversubscribed.then_some(environment::YIELD_LIBRARY);
         let libraries = [MARKER_LIBRARY].into_iter().chain(yield_library);
-        let preload_libraries = libraries
-            .map(PreloadLibrary::create)
-            .collect::<io::Result<_>>()
-            .map_err(create_error)?;
-        let context = context.clone();
+        let preload_libraries = libraries.map(PreloadLibrary::create).collect::<io::Result<_>>()?;
         Ok(Self {
             context,
             settings,

@@ -12,6 +12,7 @@ use tokio::net::UnixStream;
 use tokio::sync::Barrier;
 use tokio::task::JoinSet;
 
+use crate::applications::find_application_index;
 use crate::cleanup::{get_segment_name, record_segment};
 use crate::context::GenerationContext;
 
@@ -130,7 +131,10 @@ impl Node {
                 "response_to_init rc=0 pmi_version=1 pmi_subversion=1".to_owned()
             }
             "get_maxes" => format!("maxes rc=0 {LIMITS}"),
-            "get_appnum" => "appnum rc=0 appnum=0".to_owned(),
+            "get_appnum" => format!(
+                "appnum rc=0 appnum={}",
+                find_application_index(&context.application_ends, rank.0)
+            ),
             "get_my_kvsname" => format!("my_kvsname rc=0 kvsname={}", context.namespace),
             "get_universe_size" => format!("universe_size rc=0 size={}", context.layout.rank_count),
             "put" => {

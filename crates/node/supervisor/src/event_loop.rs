@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use respare_net::{Accepted, Dialer, Service};
-use respare_process_manager::ProcessManager;
+use respare_process_manager::{ManagerFailure, ProcessManager};
 use respare_rank_ipc::{Greeting, RankIdentity, RankMessage};
 use respare_shard::{AllocationError, Buffer, BufferPool, Part, ReadError};
 use respare_staging::{OutputEvent, OutputService};
@@ -57,7 +57,8 @@ pub(crate) enum ProcessInput {
 
 /// The result of a task of one generation.
 pub(crate) enum TaskResult {
-    ProcessManagerStarted(Result<Box<ProcessManager>, RankFailure>),
+    ProcessManagerStarted(Box<ProcessManager>),
+    NodeFaulty(String),
     Failed(RankFailure),
     ChannelDialed {
         source: Rank,
@@ -77,6 +78,15 @@ pub(crate) enum TaskResult {
     },
     /// The task has no result.
     Finished,
+}
+
+impl From<ManagerFailure> for TaskResult {
+    fn from(failure: ManagerFailure) -> Self {
+        match failure {
+            ManagerFailure::Rank(failure) => Self::Failed(failure),
+            ManagerFailure::Node(reason) => Self::NodeFaulty(reason),
+        }
+    }
 }
 
 /// The queue is bounded by its producers: each has one request per rank or one command per decision.

@@ -12,6 +12,8 @@ use crate::rank::Stage;
 
 /// A shell exits with this status if SIGKILL ended its command.
 const SHELL_STATUS_AFTER_SIGKILL: i32 = 128 + libc::SIGKILL;
+/// A shell or the dynamic loader exits with these if it cannot execute the program.
+const LAUNCH_FAILURE_STATUSES: [i32; 2] = [126, 127];
 
 impl Worker {
     pub(crate) fn handle_process_end(&mut self, index: usize, input: &ProcessInput) {
@@ -45,6 +47,17 @@ impl Worker {
             (_, Some(signal)) => (RankFailureKind::Crashed, describe_signal(signal)),
             (Some(SHELL_STATUS_AFTER_SIGKILL), _) if !is_exiting => {
                 (RankFailureKind::Killed, "was killed by SIGKILL inside its wrapper".into())
+            }
+            // The program has run before, so this node lacks one of its files.
+            (Some(code), _)
+                if LAUNCH_FAILURE_STATUSES.contains(&code)
+                    && process.session.is_none()
+                    && self.plan.generation.0 > 0 =>
+            {
+                rank.stage = Stage::Failed;
+                let fault =
+                    format!("rank {} exited with status {code} before it started", rank.rank);
+                return self.context.emit_node_fault(fault);
             }
             _ if is_wrapped && !is_exiting && !process.is_connected() => {
                 return self.report_signal_behind_wrapper(index);

@@ -131,11 +131,11 @@ impl Worker {
         };
         let (inputs, generation) = (self.context.inputs.clone(), self.plan.generation);
         let on_failure =
-            move |failure| inputs.send(Input::Task(generation, TaskResult::Failed(failure)));
+            move |failure| inputs.send(Input::Task(generation, TaskResult::from(failure)));
         let exchange = self.exchange.clone();
         self.spawn_task(async move {
             let result = ProcessManager::start(config, exchange, on_failure).await;
-            TaskResult::ProcessManagerStarted(result.map(Box::new))
+            result.map(Box::new).map_or_else(TaskResult::from, TaskResult::ProcessManagerStarted)
         });
     }
 
@@ -186,11 +186,12 @@ impl Worker {
 
     pub fn handle_task_result(&mut self, result: TaskResult) {
         match result {
-            TaskResult::ProcessManagerStarted(Ok(manager)) => {
+            TaskResult::ProcessManagerStarted(manager) => {
                 self.process_manager = Some(Rc::new(RefCell::new(*manager)));
                 self.can_launch = true;
             }
-            TaskResult::ProcessManagerStarted(Err(failure)) | TaskResult::Failed(failure) => {
+            TaskResult::NodeFaulty(reason) => self.context.emit_node_fault(reason),
+            TaskResult::Failed(failure) => {
                 // After `MPI_Abort` a rank can end by a signal, which must not cause a rollback.
                 if failure.kind == RankFailureKind::Errored
                     && let Some(index) = self.find_index(failure.rank)

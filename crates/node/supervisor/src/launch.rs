@@ -26,8 +26,7 @@ impl Worker {
         if self.can_launch
             && let Err(error) = self.try_launch_missing_processes()
         {
-            let program = &self.context.config.program;
-            self.context.emit_node_fault(format!("cannot execute {program:?}: {error}"));
+            self.context.emit_node_fault(format!("cannot start a rank: {error}"));
             self.can_launch = false;
         }
     }
@@ -71,9 +70,15 @@ impl Worker {
 /// Returns the command of a rank, without the settings of MPI and of the output.
 fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildCommand> {
     let config = &context.config;
-    let mut command = Command::new(&config.program);
+    let mut applications = config.mpi.applications.iter();
+    let (program, arguments) = applications
+        .find(|application| application.ranks.contains(&identity.rank.0))
+        .map_or((&config.program, &config.arguments), |application| {
+            (&application.program, &application.arguments)
+        });
+    let mut command = Command::new(program);
     command
-        .args(&config.arguments)
+        .args(arguments)
         .env(environment::SOCKET, &context.socket_name)
         .env(environment::RANK, identity.rank.to_string())
         .env(environment::RANK_COUNT, config.layout.rank_count.to_string())

@@ -126,7 +126,11 @@ impl ChildCommand {
         let pid = Pid::from_raw(result?).expect("the parent gets a positive pid");
         if let Some(error) = state.error {
             let _ = process::waitpid(Some(pid), WaitOptions::empty());
-            return Err(error);
+            let program = self.command.get_program();
+            return Err(io::Error::new(
+                error.kind(),
+                format!("cannot execute {program:?}: {error}"),
+            ));
         }
         Ok(Child { pid, exits })
     }

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -33,6 +34,7 @@ use crate::stdin::{Scope, Spool};
 use crate::values::parse_duration_or_zero;
 
 pub const SRUN_SUBCOMMAND: &str = "srun-step";
+const MINIMUM_SECRET_BYTES: usize = 16;
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -166,6 +168,7 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let options = &arguments.job;
     let layout = options.get_layout();
     let mut program = options.validate()?;
+    program.mpi.interface = arguments.listen.interface.as_deref().map(|name| name.trim().into());
     let step = SlurmStep::from_environment(arguments.step_per_node)?;
     let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
     let failure_domain = arguments.domain.find_label(&host_name)?;
@@ -434,11 +437,20 @@ impl AgentArguments {
 }
 
 pub fn read_secret(path: &Path) -> anyhow::Result<Vec<u8>> {
-    let secret = std::fs::read(path)
-        .with_context(|| format!("cannot read the secret file {}", path.display()))?;
+    let describe_failure = || format!("cannot read the secret file {}", path.display());
+    let mode = std::fs::metadata(path).with_context(describe_failure)?.mode() & 0o777;
     ensure!(
-        !secret.trim_ascii().is_empty(),
-        "the secret file {} is empty; fill it with `head -c 32 /dev/urandom | base64`",
+        mode & 0o007 == 0,
+        "the secret file {} has mode {mode:03o}, so any user can access it; create a new secret, \
+         with `chmod 600`",
+        path.display()
+    );
+    let secret = std::fs::read(path).with_context(describe_failure)?;
+    let length = secret.trim_ascii().len();
+    ensure!(
+        length >= MINIMUM_SECRET_BYTES,
+        "the secret file {} has {length} bytes and needs {MINIMUM_SECRET_BYTES}; fill it with \
+         `head -c 32 /dev/urandom | base64`",
         path.display()
     );
     Ok(secret)

@@ -11,10 +11,10 @@ pub struct ListenOptions {
     /// [default: the interface that leads to the seeds, or Slurm's address of this node].
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<String>,
-    /// Listen on this network interface, such as `ib0`. It carries heartbeats, checkpoints and the
-    /// built-in communicator.
+    /// Listen on this network interface, such as `ib0`. It carries heartbeats, checkpoints, the
+    /// built-in communicator and MPI's TCP traffic.
     #[arg(long, value_name = "NAME", conflicts_with = "listen")]
-    interface: Option<String>,
+    pub interface: Option<String>,
 }
 
 impl ListenOptions {

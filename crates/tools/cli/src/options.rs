@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use respare_agent::{AgentConfig, HostResources, Reporter};
 use respare_net::Secret;
-use respare_process_manager::{MpiKind, MpiSettings};
+use respare_process_manager::{MpiKind, MpiSettings, parse_applications};
 use respare_protocol::{CheckpointInterval, Fingerprint, JobConfig};
 use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{Layout, NodeId};
@@ -134,7 +134,7 @@ pub struct JobOptions {
     /// A directory on tmpfs for restart files and MPI segments.
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     pub ram_directory: PathBuf,
-    /// The program and its arguments.
+    /// The program and its arguments. For several programs: `-n 8 ./ocean : -n 2 ./ice`.
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     pub command: Vec<OsString>,
 }
@@ -169,6 +169,22 @@ pub struct Program {
 
 fn truncate_digest(digest: blake3::Hash) -> u64 {
     u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
+}
+
+impl Program {
+    /// Adds another program of the colon form.
+    fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+        let digests = [self.digest, other.digest].map(u64::to_le_bytes);
+        self.digest = truncate_digest(blake3::hash(digests.as_flattened()));
+        for (name, value) in other.host_properties {
+            let words = self.host_properties.entry(name).or_insert_with(|| value.clone());
+            if *words != value {
+                *words += &format!(" {value}");
+            }
+        }
+        self.snapshot = self.snapshot.or(other.snapshot);
+        Ok(self.mpi.merge_program(other.mpi)?)
+    }
 }
 
 impl LayoutOptions {
@@ -207,7 +223,20 @@ impl JobOptions {
             "--failure-timeout is {:?}; it must be at least {MINIMUM_FAILURE_TIMEOUT:?}",
             self.failure_timeout
         );
-        let name = &self.command[0];
+        let mut applications = parse_applications(&self.command, self.layout.ranks)?;
+        let mut programs = Vec::new();
+        for application in &mut applications {
+            let program = self.inspect_program(&application.program)?;
+            application.program = program.path.clone().into();
+            programs.push(program);
+        }
+        let mut program = programs.remove(0);
+        programs.into_iter().try_for_each(|other| program.merge(other))?;
+        program.mpi.applications = applications;
+        Ok(program)
+    }
+
+    fn inspect_program(&self, name: &std::ffi::OsStr) -> anyhow::Result<Program> {
         let path = which::which(name).ok().with_context(|| {
             format!("the program {} is not an executable file, here or on PATH", name.display())
         })?;

@@ -142,3 +142,28 @@ fn agents_that_cannot_start_are_a_configuration_error() -> Result<()> {
     assert!(result.status.code() == Some(2) && stderr.contains("Too many open files"), "{stderr}");
     Ok(())
 }
+
+#[test]
+fn job_recovers_while_nobody_reads_the_stderr_of_its_agents() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    // Each agent's stderr is a pipe that each rank overfills at its start.
+    let agent_script = format!(
+        r#"mkfifo "$0.$$"; exec {} agent "$@" 2<>"$0.$$""#,
+        get_binary("respare").display()
+    );
+    std::fs::write(directory.path().join("agent"), agent_script)?;
+    let mut command = create_command("--ranks 2 --checkpoint-interval 100ms", ENDLESS_STEP_COUNT);
+    let cluster = [get_binary("respare-test-cluster").into(), "--node-count=7".into(), "sh".into()];
+    command
+        .launcher
+        .splice(..2, cluster.into_iter().chain([directory.path().join("agent").into()]));
+    command.program.splice(..0, ["sh", "-c", r#"seq 30000 >&2; exec "$@""#, "sh"].map(Into::into));
+    let mut job = command.start()?;
+    wait_for_epoch(&mut job)?;
+    job.signal_node(job.get_cluster().list_workers(0)[1], Signal::KILL)?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. }))?;
+    wait_for_epoch(&mut job)?;
+    let events = job.read_events()?.iter();
+    assert_eq!(events.filter(|record| matches!(record.event, Event::NodeFenced { .. })).count(), 1);
+    Ok(())
+}

@@ -164,11 +164,22 @@ fn status_and_metrics_follow_a_failure() {
         read_stdout("status --output-directory", directory).contains("survives 2 more failures")
     );
 
-    expect_refusal(
-        "status --secret-file Cargo.toml --output-directory",
-        directory,
-        "is not the secret of the job",
-    );
+    let secret_file = tempfile::NamedTempFile::new().unwrap();
+    for (secret, mode, message) in [
+        ("the secret of another job", 0o600, "is not the secret of the job"),
+        ("the secret of another job", 0o604, "has mode 604"),
+        ("x\n", 0o600, "has 1 bytes and needs 16"),
+    ] {
+        std::fs::write(&secret_file, secret).unwrap();
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
+        std::fs::set_permissions(&secret_file, permissions).unwrap();
+        let path = secret_file.path().display();
+        expect_refusal(
+            &format!("status --secret-file {path} --output-directory"),
+            directory,
+            message,
+        );
+    }
 
     let mut server = Command::new(get_binary("respare"));
     server.args(["metrics", "--listen", "127.0.0.1:0", "--output-directory"]).args(directory);

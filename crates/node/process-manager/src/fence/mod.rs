@@ -6,28 +6,28 @@
 //!
 //! 1. No rank proceeds in `MPI_Init` before every worker has killed the old ranks on its host, including those of
 //!    fenced agents.
-//! 2. The listening sockets of ranks drop connection requests from all other hosts.
+//! 2. The listening sockets of ranks drop connection requests from the other hosts of old ranks.
 
 mod filter;
 mod processes;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, DirEntry};
 use std::io;
-use std::net::IpAddr;
-use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, Once};
 use std::time::Duration;
 
 use respare_net::exchange::Exchange;
 use respare_types::{Generation, Incarnation, JobId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
 use rustix::process::{Pid, geteuid};
-use socket2::{SockAddr, Socket};
+use socket2::{SockAddr, SockFilter, Socket};
 use tokio::sync::OnceCell;
 
+use self::filter::{build_job_filter, fold_address};
 use crate::cleanup::remove_generation_directory;
 
 /// Bounds the wait for a killed rank that is stuck in the kernel. It cannot send any more.
@@ -57,10 +57,14 @@ fn list_host_entries(ram_directory: &Path) -> impl Iterator<Item = DirEntry> {
         .flat_map(move |entry| list_entries(&entry.path()))
 }
 
-/// Kills the old ranks on this host and removes their files, and returns their pidfds. Other workers
+/// Kills the old ranks on this host and removes their files, and returns the ranks. Other workers
 /// do that for their own ranks, which may still have to copy their state.
-fn remove_old_ranks(job: JobId, ram_directory: &Path, exchange: &Exchange) -> Vec<OwnedFd> {
-    let mut handles = Vec::new();
+fn remove_old_ranks(
+    job: JobId,
+    ram_directory: &Path,
+    exchange: &Exchange,
+) -> Vec<processes::ProcessIdentity> {
+    let mut killed_processes = Vec::new();
     let mut other_workers: HashSet<_> =
         exchange.get_workers().iter().map(|peer| peer.incarnation).collect();
     other_workers.remove(&get_local_incarnation(exchange));
@@ -71,19 +75,49 @@ fn remove_old_ranks(job: JobId, ram_directory: &Path, exchange: &Exchange) -> Ve
             && generation < exchange.get_generation()
             && !other_workers.contains(&incarnation)
         {
-            handles.extend(processes::kill_recorded_processes(&entry.path()));
+            killed_processes.extend(processes::kill_recorded_processes(&entry.path()));
             remove_generation_directory(&entry.path());
         }
     }
-    handles
+    killed_processes
+}
+
+/// The folded addresses of the host of each worker that this agent has seen in a generation.
+static KNOWN_WORKERS: Mutex<BTreeMap<Incarnation, Vec<u32>>> = Mutex::new(BTreeMap::new());
+
+/// The hosts of one generation.
+struct Hosts {
+    addresses: BTreeSet<u32>,
+    filter: Vec<SockFilter>,
+}
+
+/// Exchanges the addresses of this host, and of the workers that have left, with all workers.
+async fn exchange_hosts(exchange: &Exchange, is_local: bool) -> io::Result<Hosts> {
+    let interfaces = if is_local { Vec::new() } else { if_addrs::get_if_addrs()? };
+    let own_addresses: Vec<u32> =
+        interfaces.iter().map(|interface| fold_address(&interface.ip())).collect();
+    let workers = exchange.get_workers();
+    let mut former_workers = KNOWN_WORKERS.lock().unwrap().clone();
+    workers.iter().for_each(|worker| drop(former_workers.remove(&worker.incarnation)));
+    let data = postcard::to_stdvec(&(own_addresses, former_workers)).map_err(io::Error::other)?;
+    let contributions = exchange.allgather("mpi-start", data).await.map_err(io::Error::other)?;
+    let (mut addresses, mut known_workers) = (BTreeSet::new(), KNOWN_WORKERS.lock().unwrap());
+    for (worker, data) in workers.iter().zip(contributions) {
+        let (worker_addresses, former_workers): (Vec<u32>, BTreeMap<Incarnation, Vec<u32>>) =
+            postcard::from_bytes(&data).map_err(io::Error::other)?;
+        addresses.extend(&worker_addresses);
+        known_workers.insert(worker.incarnation, worker_addresses);
+        known_workers.extend(former_workers);
+    }
+    let known_addresses = known_workers.values().flatten().copied().collect();
+    Ok(Hosts { filter: build_job_filter(&addresses, &known_addresses), addresses })
 }
 
 pub(crate) struct Fence {
     job: JobId,
     ram_directory: PathBuf,
-    /// The addresses of the hosts of this generation, once all workers have applied rule 1. `None`
-    /// if all nodes use the loopback network.
-    host_addresses: OnceCell<Option<BTreeSet<IpAddr>>>,
+    /// Set once all workers have applied rule 1; to `None` if all use the loopback network.
+    hosts: OnceCell<Option<Hosts>>,
     /// The socket cookies of the listeners that have a filter.
     filtered_listeners: Mutex<HashSet<u64>>,
     rank_pids: Mutex<Vec<Pid>>,
@@ -91,30 +125,23 @@ pub(crate) struct Fence {
 
 impl Fence {
     pub fn new(job: JobId, ram_directory: PathBuf) -> Self {
-        let (host_addresses, filtered_listeners, rank_pids) = Default::default();
-        Self { job, ram_directory, host_addresses, filtered_listeners, rank_pids }
+        let (hosts, filtered_listeners, rank_pids) = Default::default();
+        Self { job, ram_directory, hosts, filtered_listeners, rank_pids }
     }
 
     /// Applies rule 1, once, and waits until all workers have applied it.
     pub async fn exclude_old_ranks(&self, exchange: &Exchange) -> io::Result<()> {
-        self.host_addresses.get_or_try_init(|| self.run_start_barrier(exchange)).await.map(drop)
+        self.hosts.get_or_try_init(|| self.run_start_barrier(exchange)).await.map(drop)
     }
 
-    async fn run_start_barrier(&self, exchange: &Exchange) -> io::Result<Option<BTreeSet<IpAddr>>> {
+    async fn run_start_barrier(&self, exchange: &Exchange) -> io::Result<Option<Hosts>> {
         let (job, ram_directory) = (self.job, &self.ram_directory);
         // New ranks need the memory, ports and device contexts of the old ones.
         let exits = processes::wait_for_exits(remove_old_ranks(job, ram_directory, exchange));
-        tokio::time::timeout(EXIT_TIMEOUT, exits).await.unwrap_or(Ok(()))?;
+        let _ = tokio::time::timeout(EXIT_TIMEOUT, exits).await;
         let is_local = exchange.get_workers().iter().all(|peer| peer.address.ip().is_loopback());
-        let interfaces = if is_local { Vec::new() } else { if_addrs::get_if_addrs()? };
-        let addresses: Vec<IpAddr> = interfaces.iter().map(|interface| interface.ip()).collect();
-        let data = postcard::to_stdvec(&addresses).map_err(io::Error::other)?;
-        let mut host_addresses = BTreeSet::new();
-        for data in exchange.allgather("mpi-start", data).await.map_err(io::Error::other)? {
-            let addresses: Vec<IpAddr> = postcard::from_bytes(&data).map_err(io::Error::other)?;
-            host_addresses.extend(addresses);
-        }
-        Ok((!is_local).then_some(host_addresses))
+        let hosts = exchange_hosts(exchange, is_local).await?;
+        Ok((!is_local).then_some(hosts))
     }
 
     pub fn add_rank_process(&self, pid: u32) {
@@ -136,9 +163,30 @@ impl Fence {
     /// `is_before_exchange` says that peers cannot know the address of a new listener yet.
     pub fn guard_ranks(&self, directory: &Path, is_before_exchange: bool) -> io::Result<bool> {
         let pids = self.list_rank_processes();
-        processes::record_processes(directory, &pids)?;
-        let Some(Some(host_addresses)) = self.host_addresses.get() else { return Ok(false) };
-        let program = filter::build_filter(host_addresses);
+        match processes::record_processes(directory, &pids) {
+            // A later generation has removed the directory, and kills these ranks.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            result => result?,
+        }
+        let Some(Some(hosts)) = self.hosts.get() else { return Ok(false) };
+        match self.filter_listeners(hosts, pids, is_before_exchange) {
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::NOSYS | Errno::PERM)) =>
+            {
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| tracing::warn!("MPI's sockets get no filter against old ranks, because pidfd_getfd fails: {error}"));
+                Ok(false)
+            }
+            result => result,
+        }
+    }
+
+    fn filter_listeners(
+        &self,
+        hosts: &Hosts,
+        pids: Vec<Pid>,
+        is_before_exchange: bool,
+    ) -> io::Result<bool> {
         let mut has_foreign_connection = false;
         for pid in pids {
             let mut listener_ports = HashSet::new();
@@ -146,7 +194,7 @@ impl Fence {
                 if socket.is_listener()? {
                     listener_ports.insert(get_local_port(socket)?);
                     if self.filtered_listeners.lock().unwrap().insert(socket.cookie()?) {
-                        socket.attach_filter(&program)?;
+                        socket.attach_filter(&hosts.filter)?;
                         has_foreign_connection |=
                             is_before_exchange && has_pending_connection(socket)?;
                     }
@@ -157,7 +205,7 @@ impl Fence {
             processes::visit_tcp_sockets(pid, |socket| {
                 if let Some(peer) = socket.peer_addr().ok().as_ref().and_then(SockAddr::as_socket) {
                     has_foreign_connection |= listener_ports.contains(&get_local_port(socket)?)
-                        && !host_addresses.contains(&peer.ip().to_canonical());
+                        && !hosts.addresses.contains(&fold_address(&peer.ip().to_canonical()));
                 }
                 Ok(())
             })?;

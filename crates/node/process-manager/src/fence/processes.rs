@@ -2,22 +2,21 @@
 
 use std::fs;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use procfs::process::{FDTarget, MMapPath, Process};
 use rustix::io::Errno;
 use rustix::process::{
-    Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open, pidfd_send_signal,
+    Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open,
 };
 use socket2::{Protocol, Socket};
-use tokio::io::unix::AsyncFd;
 
 const RECORD_NAME: &str = "processes";
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-fn parse_pid(text: &str) -> Option<Pid> {
-    Pid::from_raw(text.parse().ok()?)
-}
+/// A pid and a start time, which identify a process even after its pid is reused.
+pub(super) type ProcessIdentity = (i32, u64);
 
 fn open_process(pid: Pid) -> Option<Process> {
     Process::new(pid.as_raw_pid()).ok()
@@ -44,37 +43,41 @@ pub(super) fn list_mapped_files(pid: Pid) -> impl Iterator<Item = PathBuf> {
     })
 }
 
-/// Returns `PID START_TIME`, which identifies a process even after its pid is reused.
-fn read_identity(pid: Pid) -> Option<String> {
-    Some(format!("{pid} {}", open_process(pid)?.stat().ok()?.starttime))
+/// Returns `None` once the process has released its memory and its sockets.
+fn read_identity(pid: i32) -> Option<ProcessIdentity> {
+    let status = Process::new(pid).ok()?.stat().ok()?;
+    (status.state != 'Z' || status.num_threads > 1).then_some((pid, status.starttime))
+}
+
+fn is_running(identity: ProcessIdentity) -> bool {
+    read_identity(identity.0) == Some(identity)
 }
 
 pub(super) fn record_processes(directory: &Path, pids: &[Pid]) -> io::Result<()> {
-    let identities: Vec<_> = pids.iter().copied().filter_map(read_identity).collect();
+    let identities: Vec<_> =
+        pids.iter().filter_map(|pid| read_identity(pid.as_raw_pid())).collect();
     let temporary_path = directory.join(RECORD_NAME).with_extension("new");
-    fs::write(&temporary_path, identities.join("\n"))?;
+    fs::write(&temporary_path, postcard::to_stdvec(&identities).map_err(io::Error::other)?)?;
     fs::rename(temporary_path, directory.join(RECORD_NAME))
 }
 
-/// Kills the processes that are recorded in `directory`, and returns their pidfds.
-pub(super) fn kill_recorded_processes(directory: &Path) -> Vec<OwnedFd> {
-    let kill_process = |identity: &str| {
-        let pid = parse_pid(identity.split(' ').next()?)?;
-        let handle = pidfd_open(pid, PidfdFlags::empty()).ok()?;
-        let is_killed =
-            read_identity(pid)? == identity && pidfd_send_signal(&handle, Signal::KILL).is_ok();
-        is_killed.then_some(handle)
-    };
-    let record = fs::read_to_string(directory.join(RECORD_NAME)).unwrap_or_default();
-    record.lines().filter_map(kill_process).collect()
+/// Kills the processes that are recorded in `directory`, and returns them. Linux 4.18 has no pidfd.
+pub(super) fn kill_recorded_processes(directory: &Path) -> Vec<ProcessIdentity> {
+    let record = fs::read(directory.join(RECORD_NAME)).unwrap_or_default();
+    let mut identities: Vec<ProcessIdentity> = postcard::from_bytes(&record).unwrap_or_default();
+    identities.retain(|&identity| {
+        is_running(identity)
+            && Pid::from_raw(identity.0).is_some_and(|pid| kill_process(pid, Signal::KILL).is_ok())
+    });
+    identities
 }
 
-pub(super) async fn wait_for_exits(handles: Vec<OwnedFd>) -> io::Result<()> {
-    for handle in handles {
-        // SAFETY: the `AsyncFd` owns the descriptor, which nothing else closes or replaces.
-        drop(unsafe { AsyncFd::register(handle) }?.readable().await?);
+pub(super) async fn wait_for_exits(identities: Vec<ProcessIdentity>) {
+    for identity in identities {
+        while is_running(identity) {
+            tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        }
     }
-    Ok(())
 }
 
 /// Calls `visit` with a duplicate of each TCP socket of `pid`, which may exit meanwhile.
@@ -83,7 +86,8 @@ pub(super) fn visit_tcp_sockets(
     mut visit: impl FnMut(&Socket) -> io::Result<()>,
 ) -> io::Result<()> {
     let handle = match pidfd_open(pid, PidfdFlags::empty()) {
-        Err(Errno::SRCH) => return Ok(()),
+        // A process that is being reaped gives ENOENT or EINVAL, depending on the kernel.
+        Err(Errno::SRCH | Errno::NOENT | Errno::INVAL) => return Ok(()),
         result => result?,
     };
     let descriptors = open_process(pid).and_then(|process| process.fd().ok());

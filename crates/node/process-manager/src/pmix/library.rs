@@ -61,9 +61,11 @@ struct ServerModule {
 pub(super) enum Attribute {
     Bool(bool),
     Text(String),
+    U16(u16),
     U32(u32),
     Rank(u32),
     Map(CompressedMap),
+    Array(Vec<(&'static str, Attribute)>),
 }
 
 /// A node or rank list in the encoding of libpmix, which can contain null bytes.
@@ -200,16 +202,21 @@ impl Library {
     fn create_info(&self, key: &str, attribute: &Attribute) -> Result<Info, String> {
         let mut info = Info { key: [0; _], flags: 0, value: [0; _] };
         info.key[..511][..key.len()].copy_from_slice(key.as_bytes());
-        let text;
+        let (text, array);
         let (data, type_code): (*const c_void, u16) = match attribute {
             Attribute::Bool(value) => (ptr::from_ref(value).cast(), 1),
             Attribute::Text(value) => {
                 text = create_c_string(value)?;
                 (text.as_ptr().cast(), 3)
             }
+            Attribute::U16(value) => (ptr::from_ref(value).cast(), 13),
             Attribute::U32(value) => (ptr::from_ref(value).cast(), 14),
             Attribute::Rank(value) => (ptr::from_ref(value).cast(), 40),
             Attribute::Map(map) => (map.0.cast(), 49),
+            Attribute::Array(attributes) => {
+                array = self.build_array(attributes)?;
+                (ptr::from_ref(&array).cast(), 39)
+            }
         };
         let value: Pointer = info.value.as_mut_ptr().cast();
         // SAFETY: the signature is that of pmix.h, under the names since and before version 4.1.1.

@@ -38,6 +38,7 @@ pub(crate) struct Setup {
     pub namespace: String,
     pub directory: PathBuf,
     pub layout: Layout,
+    pub application_ends: Vec<u32>,
     pub worker_index: u32,
 }
 
@@ -94,6 +95,7 @@ impl ServerProcess {
             namespace: context.namespace.clone(),
             directory: context.directory.clone(),
             layout: context.layout,
+            application_ends: context.application_ends.clone(),
             worker_index: context.exchange.get_worker_index(),
         };
         write_chunked(&mut stream, &setup).await?;
@@ -163,10 +165,7 @@ impl PmixServer {
             let Err(error) = serve_ranks(&context, settings, listener).await;
             match is_disconnection(&error) {
                 true => context.report_crash(format!("lost its PMIx server: {error}")),
-                false => context.report_error(
-                    Rank(context.get_local_ranks().start),
-                    format!("cannot start under MPI: {error}"),
-                ),
+                false => (context.on_failure)(error.into()),
             }
         });
         Ok(Self { address })

@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use super::library::{Attribute, Library, Upcall};
 use super::{Notification, SERVER_NAMESPACE, Setup, SetupResult};
+use crate::applications::find_application_index;
 use crate::context::is_disconnection;
 
 /// Serves the agent on standard input until the agent closes it, then exits the process.
@@ -92,6 +93,22 @@ fn join_values(values: impl Iterator<Item = impl ToString>, separator: &str) -> 
     values.map(|value| value.to_string()).collect::<Vec<_>>().join(separator)
 }
 
+/// libpmix derives nothing from the maps once any rank is described, so this gives the location too.
+fn describe_rank(setup: &Setup, rank: u32) -> (&'static str, Attribute) {
+    use Attribute::{Rank, Text, U16, U32};
+    let ranks_per_node = setup.layout.ranks_per_node;
+    let (worker_index, local_rank) = (rank / ranks_per_node, (rank % ranks_per_node) as u16);
+    let attributes = vec![
+        ("pmix.rank", Rank(rank)),
+        ("pmix.appnum", U32(find_application_index(&setup.application_ends, rank) as u32)),
+        ("pmix.hname", Text(get_node_name(worker_index))),
+        ("pmix.nodeid", U32(worker_index)),
+        ("pmix.lrank", U16(local_rank)),
+        ("pmix.nrank", U16(local_rank)),
+    ];
+    ("pmix.pdata", Attribute::Array(attributes))
+}
+
 /// Returns the address on which libpmix listens.
 fn start_library(
     setup: &Setup,
@@ -115,13 +132,12 @@ fn start_library(
     let local_ranks = layout.get_worker_ranks(*worker_index);
     let format_ranks = |worker_index| join_values(layout.get_worker_ranks(worker_index), ",");
     // libpmix derives the node, the local rank and the node rank of each rank from the two maps.
-    let attributes = [
+    let mut attributes = vec![
         ("pmix.jobid", Text(namespace.clone())),
         ("pmix.univ.size", U32(layout.rank_count)),
         ("pmix.job.size", U32(layout.rank_count)),
         ("pmix.max.size", U32(layout.rank_count)),
-        ("pmix.job.napps", U32(1)),
-        ("pmix.appnum", U32(0)),
+        ("pmix.job.napps", U32(setup.application_ends.len().max(1) as u32)),
         ("pmix.num.nodes", U32(workers.end)),
         (
             "pmix.nmap",
@@ -135,6 +151,10 @@ fn start_library(
         ("pmix.nsdir", Text(directory)),
         ("pmix.tdir.rmclean", Attribute::Bool(true)),
     ];
+    match setup.application_ends.len() {
+        0 | 1 => attributes.push(("pmix.appnum", U32(0))),
+        _ => attributes.extend((0..layout.rank_count).map(|rank| describe_rank(setup, rank))),
+    }
     library.register_namespace(namespace, local_ranks.len(), &attributes)?;
     local_ranks.clone().try_for_each(|rank| library.register_client(namespace, rank))?;
     library.get_address(namespace, local_ranks.start)

@@ -22,6 +22,8 @@ pub fn list_trials() -> Vec<libtest_mimic::Trial> {
         hung_rank_that_ignores_a_rollback_is_relaunched,
         broken_channel_is_reported,
         missing_program_is_a_node_fault,
+        program_that_a_wrapper_no_longer_finds_is_a_node_fault,
+        unusable_ram_directory_is_a_node_fault,
         large_node_launches_all_its_ranks,
         no_descendant_survives_a_relaunch_or_a_shutdown,
         rank_has_its_environment_and_limits,
@@ -117,6 +119,22 @@ fn missing_program_is_a_node_fault() {
     let mut cluster = Cluster::start(&[], |config| config.program = "/no/such/model".into());
     let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
     assert!(message.contains(r#"cannot execute "/no/such/model": No such file"#), "{message}");
+}
+
+fn program_that_a_wrapper_no_longer_finds_is_a_node_fault() {
+    let script = r#"[ $RESPARE_GENERATION = 0 ] || exec /no/such/model; exec "$@""#;
+    let mut cluster = Cluster::start(&["raw"], |config| wrap_in_shell(config, script));
+    cluster.save_epoch(Background, 0);
+    cluster.generation.0 += 1;
+    cluster.start_generation();
+    let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
+    assert!(message.contains("exited with status 127 before it started"), "{message}");
+}
+
+fn unusable_ram_directory_is_a_node_fault() {
+    let mut cluster = Cluster::start(&[], |config| config.ram_directory = "/dev/null/ram".into());
+    let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
+    assert!(message.contains("cannot start MPI ranks: Not a directory"), "{message}");
 }
 
 /// Returns the rest of every stderr line of `generation` that starts with `prefix`.

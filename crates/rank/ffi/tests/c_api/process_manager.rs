@@ -123,3 +123,18 @@ fn reduction_order_is_constant_and_that_of_mpiexec() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn colon_form_starts_several_programs_in_one_world() -> Result<()> {
+    for mpi in Mpi::ALL {
+        let workspace = Workspace::create()?;
+        let program = workspace.compile_with_mpi(mpi, "application_number.c")?;
+        let command = workspace.create_job(&program, 4)?.with_option("--ranks-per-node", 2);
+        let command = command.with_arguments(["ocean", ":", "-n", "3", "env"]);
+        let result = command.with_arguments([program]).with_arguments(["ice"]).run(TIMEOUT)?;
+        result.check_success().with_context(|| format!("{mpi:?}"))?;
+        let expected = "0 ocean 0 3\n1 ice 1 3\n2 ice 1 3\n3 ice 1 3\n";
+        assert_eq!(str::from_utf8(&result.stdout)?, expected, "{mpi:?}");
+    }
+    Ok(())
+}
