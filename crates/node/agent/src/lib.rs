@@ -68,6 +68,8 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
             }
             Exit::Terminated(Termination::Ended { outcome, .. }) => {
                 if let Some(job) = history.supervised_job {
+                    // The leader redials a closed connection, and must be refused.
+                    rustix::net::shutdown(listener, rustix::net::Shutdown::Read)?;
                     ending::finish_output_after_leader(config, job, &outcome);
                 }
                 AgentExit::JobEnded(outcome)

@@ -152,7 +152,7 @@ impl Cluster {
         cluster
     }
 
-    pub fn start_generation(&self) {
+    fn start_generation(&self) {
         for (node, worker_index) in self.nodes.iter().zip(0..) {
             node.supervisor.send(RankCommand::StartGeneration(GenerationPlan {
                 generation: self.generation,

@@ -125,8 +125,7 @@ fn program_that_a_wrapper_no_longer_finds_is_a_node_fault() {
     let script = r#"[ $RESPARE_GENERATION = 0 ] || exec /no/such/model; exec "$@""#;
     let mut cluster = Cluster::start(&["raw"], |config| wrap_in_shell(config, script));
     cluster.save_epoch(Background, 0);
-    cluster.generation.0 += 1;
-    cluster.start_generation();
+    cluster.roll_back();
     let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
     assert!(message.contains("exited with status 127 before it started"), "{message}");
 }
