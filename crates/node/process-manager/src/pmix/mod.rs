@@ -191,9 +191,7 @@ impl PmixServer {
             .env("PMIX_SERVER_TMPDIR", &context.directory)
             .env("PMIX_SYSTEM_TMPDIR", &context.directory);
         // The handshake waits for the slowest worker; 0 is no timeout.
-        for component in ["base", "tcp"] {
-            command.env(format!("PMIX_MCA_ptl_{component}_handshake_wait_time"), "0");
-        }
+        command.env("PMIX_MCA_ptl_base_handshake_wait_time", "0");
         // Wrapper scripts read the OMPI_COMM_WORLD variables, for example to choose a GPU.
         command
             .env("OMPI_COMM_WORLD_RANK", rank.to_string())

@@ -1,0 +1,34 @@
+# Reduction order
+
+A restore starts a new MPI library. Any choice of algorithm that depends on the calls made so far
+therefore changes the bits after a failure.
+
+## What was found
+`reduction_order.c` repeats 5 kinds of reduction at 3 sizes 24 times on new communicators, with ranks
+arriving in a changing order, as 4 ranks on one node and as 5 ranks on two.
+
+| MPI | Without a pin | Cause |
+|---|---|---|
+| MPICH 5.0.2, MVAPICH 4.1 | Changes on one node | `MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD`, default 5 |
+| MPICH 4.0.2, Intel MPI 2021.18 | Constant | Both contain the same threshold, so the pin covers them too |
+| Open MPI 4.1.4, 5.0.11 | Constant | |
+
+MPICH's source shows two more dependencies: shared-memory collectives fall back to another algorithm
+once `MPIR_CVAR_COLL_SHM_LIMIT_PER_NODE` (64 MiB) is used up, by whichever communicators came first;
+and their tree follows the host's topology if `HYDRA_USER_PROVIDED_BINDING` is set.
+
+## Options
+1. Never use shared-memory collectives (a huge threshold). Constant, but it differs from a plain
+   `mpiexec` run at every call after the fourth.
+2. Always use them. It differs from a plain run only in a communicator's first four collectives, of
+   any kind, which in a model are usually broadcasts. Chosen; the test compares with `mpiexec`. The
+   threshold is `INT_MIN`, because the counter is an `int` that wraps. The memory limit is raised
+   to the largest value whose product with 1,024 fits an `int`. A short-lived communicator now sets
+   up shared memory at its first collective; that cost is not measured.
+
+HCOLL, UCC, Open MPI's `adapt` and Intel's external collectives and tuner are turned off as a
+precaution, without a reproduction: there is no fabric here, and `I_MPI_TUNING_MODE=auto` did not change
+any result of the test. `I_MPI_CBWR` is not set, since Intel MPI was constant without it.
+
+MVAPICH2 2.3 builds its two-level communicator after 16 collectives (`shmem_coll_count_threshold`).
+No build was available and no variable for it was confirmed, so it is not pinned.
