@@ -2,41 +2,48 @@
 
 use respare_image::{enter_world_collective, is_cut_requested, report_waiting};
 
-use crate::abi::{Handle, Kind};
+use crate::abi::{self, Handle, Kind};
 use crate::call::{Call, Parameter, RealCall, RecordedCall, require_recreated};
-use crate::function::Outcome;
+use crate::function::{Function, Outcome};
 use crate::handle_table::is_virtual;
 use crate::negotiation::compute_hash;
 use crate::request::{Definition, Operation, Phase, Request};
 use crate::state::{Backoff, State, StateGuard, lock_state};
 use crate::{call_real, communicator, cut};
 
-/// Counts a collective of the sequence that `find_sequence` returns, after a cut if one is due.
+/// A rank can wait in a collective for a whole run, for example one that has no work. So this many
+/// synchronizing collectives of each communicator are preceded by a barrier that allows cuts. That
+/// costs about a millisecond in all, and a communicator with more of them is unlikely to be idle.
+const ENTRY_BARRIER_COUNT: u32 = 256;
+
 #[inline(always)]
-fn count_collective(find_sequence: impl Fn(&State) -> Outcome<Handle>) -> Outcome<StateGuard> {
+fn record_collective(state: &mut State, sequence: Handle) {
+    state.negotiator.count_collective(sequence);
+    if !state.negotiator.outbox.is_empty() {
+        cut::send_outbox(state);
+    }
+}
+
+/// Counts a collective, after a cut if one is due.
+#[inline(always)]
+fn count_collective(mut state: StateGuard, sequence: Handle) -> StateGuard {
     let mut backoff = Backoff::default();
-    loop {
-        let mut state = lock_state();
-        let sequence = find_sequence(&state)?;
-        if !is_cut_requested() || !cut::serve_cut(&mut state, true) {
-            state.negotiator.count_collective(sequence);
-            if !state.negotiator.outbox.is_empty() {
-                cut::send_outbox(&mut state);
-            }
-            return Ok(state);
-        }
+    while is_cut_requested() && cut::serve_cut(&mut state, true) {
         drop(state);
         backoff.pass_lock();
+        state = lock_state();
     }
+    record_collective(&mut state, sequence);
+    state
 }
 
 /// Counts a collective on `communicator`. Before the lock is released, the collective must be
 /// complete or be included in `active_collective_count`.
 #[inline(always)]
 pub(crate) fn begin_collective(communicator: Handle) -> Outcome<StateGuard> {
-    count_collective(|state| {
-        Ok(state.communicators[communicator::resolve(state, communicator)?].sequence)
-    })
+    let state = lock_state();
+    let sequence = state.communicators[communicator::resolve(&state, communicator)?].sequence;
+    Ok(count_collective(state, sequence))
 }
 
 /// Runs a blocking collective on `communicator`. No cut happens while `run` does, which makes the
@@ -61,11 +68,58 @@ pub fn run_blocking_call<T>(state: &mut StateGuard, call: impl FnOnce() -> T) ->
     result
 }
 
+/// Returns whether no rank can leave the collective before all have entered it.
+#[inline(always)]
+fn is_synchronizing(function: Function) -> bool {
+    use Function::*;
+    matches!(function, Barrier | Allreduce | Allreduce_c | Allgather | Allgather_c)
+}
+
+/// Waits for all members in a way that allows cuts. The barrier is counted when it completes, so a
+/// cut treats it as not begun, and a restored rank begins it again.
+#[cold]
+fn wait_in_entry_barrier(handle: Handle) -> Outcome {
+    let mut backoff = Backoff::default();
+    loop {
+        let mut state = lock_state();
+        let is_begun = state.communicators[handle].entry_barrier.is_some();
+        if !is_cut_requested() || !cut::serve_cut(&mut state, !is_begun) {
+            let (communicator, mut flag) = (&mut state.communicators[handle], 0_i32);
+            let mut request = communicator.entry_barrier.take().unwrap_or(0);
+            if request == 0 {
+                call_real!(Ibarrier, communicator.real, &mut request)?;
+            }
+            call_real!(Test, &mut request, &mut flag, abi::get_status_ignore())?;
+            if flag != 0 {
+                communicator.entry_barrier_count += 1;
+                let sequence = communicator.sequence;
+                record_collective(&mut state, sequence);
+                return Ok(());
+            }
+            communicator.entry_barrier = Some(request);
+        }
+        drop(state);
+        report_waiting(true);
+        backoff.pass_lock();
+    }
+}
+
 #[inline(always)]
 pub fn run_blocking(call: Call) -> Outcome {
     let [communicator] = call.get_last_arguments();
-    let mut state = begin_collective(communicator.get_word())?;
-    if state.communicators[communicator::resolve(&state, communicator.get_word())?].is_world {
+    let mut state = lock_state();
+    let handle = communicator::resolve(&state, communicator.get_word())?;
+    if is_synchronizing(call.function)
+        && state.communicators[handle].entry_barrier_count < ENTRY_BARRIER_COUNT
+    {
+        drop(state);
+        wait_in_entry_barrier(handle)?;
+        state = lock_state();
+    }
+    let (sequence, is_world) =
+        (state.communicators[handle].sequence, state.communicators[handle].is_world);
+    let mut state = count_collective(state, sequence);
+    if is_world {
         enter_world_collective();
     }
     let real_call = RealCall::translate(&state, call);
@@ -127,7 +181,7 @@ pub fn create_persistent(call: Call) -> Outcome {
 }
 
 pub(crate) fn start_persistent(handle: Handle, sequence: Handle) -> Outcome {
-    let mut state = count_collective(|_| Ok(sequence))?;
+    let mut state = count_collective(lock_state(), sequence);
     let request = &mut state.requests.table[handle];
     call_real!(Start, &mut request.real)?;
     request.operation =

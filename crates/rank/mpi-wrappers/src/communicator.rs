@@ -23,6 +23,9 @@ pub const SELF: Handle = WORLD + 1;
 /// A duplicate of `MPI_COMM_WORLD` for messages of the runtime that must survive a restore.
 pub(crate) const INTERNAL: Handle = WORLD + 2;
 
+/// Each takes one of the library's context ids, of which MPICH has 2,048.
+const MAX_RETIRED_COUNT: usize = 32;
+
 pub struct Communicator {
     /// Counts its collectives.
     pub sequence: Handle,
@@ -35,6 +38,9 @@ pub struct Communicator {
     /// The messages that this rank has sent, less those that it has taken from the lower half.
     pub(crate) message_balance: i64,
     pub(crate) buffered_messages: VecDeque<BufferedMessage>,
+    /// The request of the nonblocking barrier in which this rank waits before a collective.
+    pub(crate) entry_barrier: Option<RealHandle>,
+    pub(crate) entry_barrier_count: u32,
     pub(crate) constructor: Function,
     /// Whether it is a result of `MPI_COMM_TYPE_SHARED`.
     pub(crate) is_shared: bool,
@@ -109,6 +115,8 @@ fn insert(
         remote_members,
         message_balance: 0,
         buffered_messages: VecDeque::new(),
+        entry_barrier: None,
+        entry_barrier_count: 0,
         constructor,
         is_shared: false,
         has_hints: false,
@@ -135,18 +143,32 @@ pub(crate) fn connect_predefined(state: &mut State) {
 
 #[inline(always)]
 pub(crate) fn release(state: &mut State, handle: Handle) {
-    if state.communicators.get(handle).is_some_and(|entry| entry.reference_count == 1) {
-        destroy(state, handle);
-    } else if let Some(entry) = state.communicators.get_mut(handle) {
+    if let Some(entry) = state.communicators.get_mut(handle) {
         entry.reference_count -= 1;
+        if entry.reference_count == 0 {
+            retire(state, handle);
+        }
     }
 }
 
+/// Keeps a freed communicator for a while. Other members may go on for hours before they free it,
+/// and a restore needs all members to create it again.
 #[cold]
-fn destroy(state: &mut State, handle: Handle) {
-    if let Some(mut communicator) = state.communicators.remove(handle) {
+fn retire(state: &mut State, handle: Handle) {
+    let sequence = state.communicators[handle].sequence;
+    state.negotiator.sequences.retire(sequence);
+    state.remove_properties(Kind::Communicator, handle);
+    state.retired_communicators.push_back(handle);
+    destroy_retired(state, MAX_RETIRED_COUNT);
+}
+
+/// Destroys all but the newest `kept_count` retired communicators.
+pub(crate) fn destroy_retired(state: &mut State, kept_count: usize) {
+    let count = state.retired_communicators.len().saturating_sub(kept_count);
+    for handle in state.retired_communicators.drain(..count) {
+        let mut communicator =
+            state.communicators.remove(handle).expect("a retired communicator is in the table");
         state.negotiator.sequences.remove(communicator.sequence);
-        state.remove_properties(Kind::Communicator, handle);
         require_real!(Comm_free, &mut communicator.real);
     }
 }
@@ -295,7 +317,7 @@ pub fn set_info(call: Call) -> Outcome {
 
 pub fn free(call: Call) -> Outcome {
     let (kind, handle) = call.get_object();
-    if lock_state().communicators.get(handle).is_none() {
+    if lock_state().communicators.get(handle).is_none_or(|entry| entry.reference_count == 0) {
         return Err(Error::new(abi::COMMUNICATOR_ERROR));
     }
     attribute::delete_attributes(kind, handle)?;

@@ -3,33 +3,20 @@
 use respare_image::{MpiLayer, decline_requested_cut, is_cut_requested, take_requested_cut};
 
 use crate::abi::{self, RealHandle, Status};
-use crate::negotiation::{Action, Activity, Decision, Message, Obstacle};
+use crate::negotiation::{Action, Activity, CutPlan, Decision, Message, Obstacle, Tally};
 use crate::predefined::Predefined;
 use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{REQUIRED_VARIABLES, clock, drain, recreation, request, require_real};
+use crate::{REQUIRED_VARIABLES, clock, communicator, drain, recreation, request, require_real};
 
 const NEGOTIATION_TAG: i32 = 0;
 /// For messages from a rank to itself, which convert between packed and typed data.
 pub(crate) const COPY_TAG: i32 = 1;
-const MAX_MESSAGE_SIZE: usize = 64;
+const MAX_MESSAGE_SIZE: usize = 128;
 const MIN_REAPED_SEND_COUNT: usize = 64;
 
 /// A further kind of object that takes part in cuts. Its collectives are counted by
 /// `collective::run_collective`, so none is under way at a cut.
 pub trait Extension: Sync {
-    /// Returns why the program must continue before a cut is possible, completing "rank N ...".
-    fn find_obstacle(&self, _: &State) -> Option<String> {
-        None
-    }
-
-    /// Returns whether [`Self::quiesce`] has work. If so on any rank, it is called on all ranks.
-    fn needs_quiescing(&self, _: &State) -> bool {
-        false
-    }
-
-    /// Completes operations that are in flight. All ranks are stopped, and make MPI progress.
-    fn quiesce(&self, _: &mut State) {}
-
     /// See [`MpiLayer::save_state`].
     fn save_state(&self, state: &mut State) -> Result<(), String>;
 
@@ -55,7 +42,7 @@ pub(crate) struct Control {
     send_limit: usize,
     /// Keeps other threads out of MPI from `quiesce` to `resume`.
     quiescence: Option<StateGuard>,
-    obstacle: Option<String>,
+    obstacle: Option<Obstacle>,
 }
 
 impl Control {
@@ -171,37 +158,37 @@ pub(crate) fn serve_cut(state: &mut StateGuard, is_at_collective: bool) -> bool 
             Action::Continue => return false,
             Action::Hold => return true,
             Action::Freeze => backoff.spin(),
-            Action::Finish(Decision::Cut { needs_drain }) => {
-                if needs_drain {
-                    drain::drain(state);
-                }
+            Action::Finish(Decision::Cut(plan)) => {
+                prepare_cut(state, plan);
                 take_requested_cut();
                 return false;
             }
             Action::Finish(Decision::Decline(obstacle)) => {
-                let own_reason = find_obstacle(state).filter(|_| obstacle == Obstacle::Busy);
-                decline_requested_cut(own_reason.as_deref().unwrap_or(describe_obstacle(obstacle)));
+                decline_requested_cut(describe_obstacle(obstacle));
                 return false;
             }
         }
     }
 }
 
+fn prepare_cut(state: &mut State, plan: CutPlan) {
+    if !plan.keeps_retired {
+        communicator::destroy_retired(state, 0);
+    }
+    if plan.needs_drain {
+        drain::drain(state);
+    }
+}
+
 fn describe_obstacle(obstacle: Obstacle) -> &'static str {
     match obstacle {
-        Obstacle::Busy => {
-            "finds no moment without an unfinished collective, file operation or access epoch on some rank"
-        }
+        Obstacle::Busy => "finds no moment without an unfinished collective on some rank",
         Obstacle::Mismatch => {
             "finds a collective that only some of its ranks have begun, or a communicator or a \
              persistent collective that only some of its ranks have freed"
         }
         Obstacle::Timeout => "finds no moment at which all ranks are in MPI calls",
     }
-}
-
-fn find_obstacle(state: &State) -> Option<String> {
-    EXTENSIONS.iter().find_map(|extension| extension.find_obstacle(state))
 }
 
 fn advance_negotiation(state: &mut State, is_at_collective: bool) -> Action {
@@ -215,15 +202,12 @@ fn advance_negotiation(state: &mut State, is_at_collective: bool) -> Action {
     if state.control.active_collective_count > 0 || state.negotiator.is_about_to_vote() {
         request::test_active_requests(state);
     }
-    let activity = Activity {
-        is_at_collective,
-        is_in_collective: state.control.active_collective_count > 0,
-        is_obstructed: find_obstacle(state).is_some(),
-    };
+    let activity =
+        Activity { is_at_collective, is_in_collective: state.control.active_collective_count > 0 };
     let mut negotiator = std::mem::take(&mut state.negotiator);
     let action = negotiator.advance(now, activity, || drain::count_outstanding(state));
     state.negotiator = negotiator;
-    if matches!(action, Action::Finish(Decision::Cut { .. })) {
+    if matches!(action, Action::Finish(Decision::Cut(_))) {
         // The children are frozen and need the decision now. Earlier sends may never be received.
         let earlier_sends = std::mem::take(&mut state.control.sends);
         let decisions = state.negotiator.outbox.drain(..);
@@ -258,34 +242,32 @@ impl MpiLayer for Layer {
 
     fn quiesce(&self) {
         let mut state = lock_state();
+        request::test_active_requests(&mut state);
+        let is_blocked =
+            state.control.active_collective_count > request::count_active_collectives(&state);
+        let checksums = state.negotiator.sequences.compute_checksums();
         // The sums of 32-bit parts cannot overflow.
-        let checksum = state.negotiator.sequences.compute_checksum();
-        let [first, second, third, fourth] =
-            [0, 32, 64, 96].map(|shift| u64::from((checksum >> shift) as u32));
-        let own_obstacle = find_obstacle(&state).or_else(|| {
-            let blocking_count =
-                state.control.active_collective_count - request::count_active_collectives(&state);
-            (blocking_count > 0)
-                .then(|| "has a thread in a collective at its checkpoint call".into())
+        let values = std::array::from_fn(|index| match index {
+            0 => is_blocked.into(),
+            1 => drain::count_outstanding(&state) as u64,
+            _ => u64::from((checksums[(index - 2) / 4] >> ((index - 2) % 4 * 32)) as u32),
         });
-        let outstanding_count = drain::count_outstanding(&state) as u64;
-        let values =
-            [first, second, third, fourth, own_obstacle.is_some().into(), outstanding_count];
-        let [parts @ .., obstacle_count, outstanding_count] = state.control.sum_over_ranks(values);
-        let checksum =
-            parts.iter().rev().fold(0_u128, |sum, &part| (sum << 32).wrapping_add(part.into()));
-        if obstacle_count != 0 || checksum != 0 {
-            let obstacle = if obstacle_count != 0 { Obstacle::Busy } else { Obstacle::Mismatch };
-            state.control.obstacle = own_obstacle.or(Some(describe_obstacle(obstacle).into()));
-        } else if outstanding_count != 0 {
-            drain::drain(&mut state);
+        let [blocked_count, outstanding_count, parts @ ..] =
+            state.control.sum_over_ranks::<10>(values);
+        let checksums = [&parts[..4], &parts[4..]].map(|parts| {
+            parts.iter().rev().fold(0_u128, |sum, &part| (sum << 32).wrapping_add(part.into()))
+        });
+        match (Tally { checksums, outstanding_count: outstanding_count as i64 }).find_plan() {
+            _ if blocked_count != 0 => state.control.obstacle = Some(Obstacle::Busy),
+            None => state.control.obstacle = Some(Obstacle::Mismatch),
+            Some(plan) => prepare_cut(&mut state, plan),
         }
         lock_state().control.quiescence = Some(state);
     }
 
     fn save_state(&self) -> Result<(), String> {
         let mut state = lock_state();
-        state.control.obstacle.take().map_or(Ok(()), Err)?;
+        state.control.obstacle.take().map(describe_obstacle).map_or(Ok(()), Err)?;
         clock::save_clock();
         recreation::capture_objects(&mut state);
         EXTENSIONS.iter().try_for_each(|extension| extension.save_state(&mut state))

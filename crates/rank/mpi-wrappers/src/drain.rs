@@ -6,8 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::abi::{self, ANY_TAG, Status};
-use crate::communicator::INTERNAL;
-use crate::cut::EXTENSIONS;
+use crate::communicator::{Communicator, INTERNAL};
+use crate::handle_table::Entry;
+
 use crate::point_to_point::{self, Mode, NOTICE_TAG};
 use crate::probe::{self, BufferedMessage};
 use crate::request::{self, Operation, Phase, Request};
@@ -26,16 +27,16 @@ struct Notice {
     acknowledgement_tag: i32,
 }
 
-fn count_messages_and_requests(state: &State) -> i64 {
-    let balance: i64 =
-        state.communicators.iter().map(|(_, communicator)| communicator.message_balance).sum();
-    balance + request::count_active_requests(state) as i64
+fn count_messages(state: &State, is_included: impl Fn(&Entry<Communicator>) -> bool) -> i64 {
+    let communicators = state.communicators.iter().filter(|(_, entry)| is_included(entry));
+    communicators.map(|(_, communicator)| communicator.message_balance).sum()
 }
 
-/// The sum over all ranks is 0 if no drain is needed, and positive otherwise.
+/// The sum over all ranks is 0 if no drain is needed, and positive otherwise. Retired communicators
+/// are left out, since some of their members may have destroyed them.
 pub fn count_outstanding(state: &State) -> i64 {
-    let extensions = EXTENSIONS.iter().filter(|extension| extension.needs_quiescing(state));
-    count_messages_and_requests(state) + extensions.count() as i64
+    let message_count = count_messages(state, |entry| entry.reference_count > 0);
+    message_count + request::count_active_requests(state) as i64
 }
 
 /// Receives the messages that no posted receive matches.
@@ -69,11 +70,12 @@ pub fn drain(state: &mut State) {
         .sort_handles(|request| get_receive_ordinal(request).filter(|_| request.is_active()));
     receives.into_iter().rev().for_each(|handle| point_to_point::suspend_receive(state, handle));
     probe::buffer_matched_messages(state);
-    EXTENSIONS.iter().for_each(|extension| extension.quiesce(state));
+
     loop {
         buffer_unexpected_messages(state);
         request::test_active_requests(state);
-        if state.control.sum_over_ranks([count_messages_and_requests(state) as u64]) == [0] {
+        let count = count_messages(state, |_| true) + request::count_active_requests(state) as i64;
+        if state.control.sum_over_ranks([count as u64]) == [0] {
             return;
         }
     }

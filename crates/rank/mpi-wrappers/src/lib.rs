@@ -30,6 +30,7 @@ mod history_probe;
 pub mod info;
 pub mod library;
 mod lifecycle;
+mod lookup;
 pub mod negotiation;
 pub mod operation;
 mod point_to_point;

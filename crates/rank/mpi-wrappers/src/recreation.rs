@@ -56,6 +56,7 @@ pub fn recreate_objects(state: &mut State) {
         .sort_handles(|communicator| Some(sequences.get(communicator.sequence).id))
     {
         let communicator = &mut state.communicators[handle];
+        communicator.entry_barrier = None;
         if handle > INTERNAL {
             let tag = sequences.get(communicator.sequence).id % TAG_COUNT;
             communicator.real = recreate_communicator(communicator, tag as i32);

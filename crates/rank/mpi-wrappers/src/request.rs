@@ -33,8 +33,6 @@ pub(crate) enum Operation {
         _arrays: Vec<Vec<usize>>,
         duplication: Option<Box<Duplication>>,
     },
-    /// Completes without the help of any other program, and is waited for before a cut.
-    External,
 }
 
 pub(crate) struct Send {
@@ -110,11 +108,6 @@ pub fn insert_complete(state: &mut State, status: Status) -> Handle {
     state.requests.table.insert(0, Request::new(Operation::None, Phase::Complete(status, Ok(()))))
 }
 
-/// Wraps a request of the lower half that completes while the other ranks only make MPI progress.
-pub fn insert_external(state: &mut State, real: RealHandle) -> Handle {
-    state.requests.table.insert(real, Request::new(Operation::External, Phase::Active))
-}
-
 /// Gives up the application's handle.
 pub(crate) fn detach(state: &mut State, handle: Handle) {
     let requests = &mut state.requests;
@@ -187,7 +180,7 @@ pub(crate) fn record_completion(
             let communicator = objects.iter().find(|(kind, _)| *kind == Kind::Communicator);
             communicator.map_or(outcome, |&(_, communicator)| attribute(communicator))
         }
-        Operation::External | Operation::None => outcome,
+        Operation::None => outcome,
     };
     set_complete(state, handle, status, outcome);
 }

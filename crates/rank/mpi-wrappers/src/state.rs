@@ -1,7 +1,7 @@
 //! Everything that the wrappers know about a rank, and the lock that protects it.
 
 use std::cell::UnsafeCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::MaybeUninit;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::AtomicUsize;
@@ -33,6 +33,8 @@ const SPIN_COUNT: u32 = 256;
 #[derive(Default)]
 pub struct State {
     pub communicators: Table<Communicator>,
+    /// Those without references, the oldest first.
+    pub(crate) retired_communicators: VecDeque<Handle>,
     pub datatypes: Datatypes,
     pub error_handlers: Table<ErrorHandler>,
     pub files: Table<crate::file::File>,
@@ -221,10 +223,8 @@ impl StateGuard {
         }
         OWNER.store(0, Release);
         let result = call();
-        let guard = lock_state();
         // `self` takes over the lock, and has its own critical section.
-        let mut guard = guard;
-        guard.is_nested = true;
+        lock_state().is_nested = true;
         result
     }
 }

@@ -44,9 +44,25 @@ const DECLINE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    pub checksum: u128,
+    /// Without and with the retired sequences.
+    pub checksums: [u128; 2],
     /// The sum is 0 if there is nothing to drain.
     pub outstanding_count: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutPlan {
+    pub needs_drain: bool,
+    /// Some sequence is retired on only some of its members, so the others still need it.
+    pub keeps_retired: bool,
+}
+
+impl Tally {
+    /// Returns `None` unless the sum over all ranks allows a cut.
+    pub fn find_plan(self) -> Option<CutPlan> {
+        let keeps_retired = self.checksums.iter().position(|&checksum| checksum == 0)? == 1;
+        Some(CutPlan { needs_drain: keeps_retired || self.outstanding_count != 0, keeps_retired })
+    }
 }
 
 /// Why a round has failed.
@@ -85,7 +101,7 @@ pub enum Message {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
-    Cut { needs_drain: bool },
+    Cut(CutPlan),
     Decline(Obstacle),
 }
 
@@ -106,8 +122,6 @@ pub struct Activity {
     pub is_at_collective: bool,
     /// A collective that the rank has begun is not complete.
     pub is_in_collective: bool,
-    /// The program must continue before a cut is possible.
-    pub is_obstructed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -208,7 +222,8 @@ impl Negotiator {
             (Message::Freeze, _) => self.phase = Phase::FreezeRequested,
             (Message::Vote { round, tally }, Phase::Collecting) if round == self.round => {
                 self.answer_count += 1;
-                self.tally.checksum = self.tally.checksum.wrapping_add(tally.checksum);
+                self.tally.checksums = [0, 1]
+                    .map(|index| self.tally.checksums[index].wrapping_add(tally.checksums[index]));
                 self.tally.outstanding_count += tally.outstanding_count;
             }
             (Message::Veto { round }, _) if round == self.round => self.is_vetoed = true,
@@ -225,7 +240,7 @@ impl Negotiator {
         activity: Activity,
         count_outstanding: impl FnOnce() -> i64,
     ) -> Action {
-        let must_continue = self.sequences.is_behind() || activity.is_obstructed;
+        let must_continue = self.sequences.is_behind();
         let can_vote = !must_continue && !activity.is_in_collective;
         self.arm(now);
         if self.phase == Phase::Settling && self.is_settled(now, activity, can_vote) {
@@ -234,8 +249,8 @@ impl Negotiator {
         }
         if self.phase == Phase::FreezeRequested {
             if can_vote {
-                let checksum = self.sequences.compute_checksum();
-                self.tally = Tally { checksum, outstanding_count: count_outstanding() };
+                let checksums = self.sequences.compute_checksums();
+                self.tally = Tally { checksums, outstanding_count: count_outstanding() };
                 (self.phase, self.phase_started_at, self.answer_count) =
                     (Phase::Collecting, now, 0);
                 self.send_to_children(Message::Freeze);
@@ -308,11 +323,11 @@ impl Negotiator {
             self.veto(Phase::Retracted, now);
         } else if self.phase == Phase::Collecting && self.answer_count == self.count_children() {
             self.phase = Phase::Voted;
-            self.send_to_parent(Message::Vote { round: self.round, tally: self.tally });
-            if is_root && self.tally.checksum == 0 {
-                self.decide(Decision::Cut { needs_drain: self.tally.outstanding_count != 0 });
-            } else if is_root {
-                self.fail_round(Obstacle::Mismatch, now);
+            match self.tally.find_plan() {
+                _ if self
+                    .send_to_parent(Message::Vote { round: self.round, tally: self.tally }) => {}
+                Some(plan) => self.decide(Decision::Cut(plan)),
+                None => self.fail_round(Obstacle::Mismatch, now),
             }
         } else if is_root && now >= self.phase_started_at + self.timeout {
             self.record_timeout(now);
@@ -362,7 +377,7 @@ impl Negotiator {
     }
 
     fn finish(&mut self, decision: Decision, now: Duration) -> Action {
-        let is_cut = matches!(decision, Decision::Cut { .. });
+        let is_cut = matches!(decision, Decision::Cut(_));
         self.sequences.reset(is_cut);
         (self.phase, self.holding_since, self.is_released) = (Phase::Idle, None, false);
         (self.finished_at, self.collective_count) = (now, 0);

@@ -27,6 +27,8 @@ pub struct Sequence {
     /// World ranks, in the same order on all members.
     pub members: Arc<[i32]>,
     pub own_index: usize,
+    /// The application has freed it.
+    is_retired: bool,
 }
 
 #[derive(Default)]
@@ -39,10 +41,15 @@ pub struct Sequences {
 
 impl Sequences {
     pub fn insert(&mut self, id: u64, members: Arc<[i32]>, own_index: usize) -> Handle {
-        let sequence = Sequence { id, count: 0, announced_count: 0, members, own_index };
+        let sequence =
+            Sequence { id, count: 0, announced_count: 0, members, own_index, is_retired: false };
         let handle = self.table.insert(0, sequence);
         self.handles.insert(id, handle);
         handle
+    }
+
+    pub fn retire(&mut self, handle: Handle) {
+        self.table[handle].is_retired = true;
     }
 
     pub fn remove(&mut self, handle: Handle) {
@@ -116,8 +123,15 @@ impl Sequences {
     }
 
     /// The sum over all ranks is 0 if each sequence exists on all of its members, with one count.
-    pub fn compute_checksum(&self) -> u128 {
-        self.table.iter().fold(0, |checksum, (_, sequence)| {
+    /// The first checksum leaves out the retired sequences.
+    pub fn compute_checksums(&self) -> [u128; 2] {
+        [false, true].map(|has_retired| self.compute_checksum(has_retired))
+    }
+
+    fn compute_checksum(&self, has_retired: bool) -> u128 {
+        let sequences =
+            self.table.iter().filter(|(_, sequence)| has_retired || !sequence.is_retired);
+        sequences.fold(0, |checksum, (_, sequence)| {
             let [high, low] = [0, 1].map(|salt| compute_hash((salt, sequence.id, sequence.count)));
             let hash = u128::from(high) << 64 | u128::from(low);
             match sequence.own_index {

@@ -1,0 +1,129 @@
+/* States in which a cut is hard to find, or easy to get wrong. */
+#include "common.h"
+
+/* The sparse exchange of PETSc and hypre. It loses a message if a cut completes a synchronous send
+ * that its receiver has not matched. */
+static void run_sparse_exchange(void) {
+    enum { MESSAGE_COUNT = 6 };
+    FOR_EACH_STEP {
+        int values[MESSAGE_COUNT], received_count = 0, is_done = 0, sum = 0, tag = step % 2;
+        MPI_Request sends[MESSAGE_COUNT], barrier = MPI_REQUEST_NULL;
+        MPI_Status statuses[MESSAGE_COUNT];
+        fill_values(values, MESSAGE_COUNT);
+        for (int index = 0; index < MESSAGE_COUNT; index++)
+            MPI_Issend(&values[index], 1, MPI_INT, right, tag, MPI_COMM_WORLD, &sends[index]);
+        /* Cuts fall here, while no message is matched. */
+        for (int count = 0, flag; count < 8; count++) {
+            if (count % 4 == 0) delay_rank();
+            MPI_Iprobe(left, 99, MPI_COMM_WORLD, &flag, MPI_STATUS_IGNORE);
+        }
+        while (!is_done) {
+            int flag, value;
+            MPI_Iprobe(MPI_ANY_SOURCE, tag, MPI_COMM_WORLD, &flag, MPI_STATUS_IGNORE);
+            if (flag) {
+                MPI_Recv(&value, 1, MPI_INT, left, tag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+                sum += value * ++received_count;
+                if (rank == 0) usleep(300);
+            }
+            if (barrier != MPI_REQUEST_NULL) {
+                MPI_Test(&barrier, &is_done, MPI_STATUS_IGNORE);
+            } else {
+                MPI_Testall(MESSAGE_COUNT, sends, &flag, statuses);
+                if (flag) MPI_Ibarrier(MPI_COMM_WORLD, &barrier);
+            }
+        }
+        CHECK(received_count == MESSAGE_COUNT);
+        RECORD(sum);
+    }
+}
+
+/* All ranks but the last one compute. */
+static void compute_without_last_rank(void) {
+    MPI_Comm workers;
+    MPI_Comm_split(MPI_COMM_WORLD, rank < rank_count - 1 ? 0 : MPI_UNDEFINED, rank, &workers);
+    if (workers == MPI_COMM_NULL) return;
+    FOR_EACH_STEP {
+        double value = (digest >> 11) / 3.0, sum;
+        delay_rank();
+        MPI_Allreduce(&value, &sum, 1, MPI_DOUBLE, MPI_SUM, workers);
+        RECORD(sum);
+    }
+    MPI_Comm_free(&workers);
+}
+
+/* The last rank waits in MPI_Finalize, and has freed a communicator that the others still hold. */
+static void run_finalizing_rank(void) {
+    MPI_Comm duplicate;
+    MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+    compute_without_last_rank();
+    MPI_Comm_free(&duplicate);
+}
+
+static void run_rank_in_barrier(void) {
+    compute_without_last_rank();
+    MPI_Barrier(MPI_COMM_WORLD);
+}
+
+/* The root is many broadcasts ahead of the others, on communicators that come and go. */
+static void run_leading_root(void) {
+    FOR_EACH_STEP {
+        MPI_Comm duplicate;
+        MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+        if (rank != 1) delay_rank();
+        for (int count = 0; count < 20; count++) {
+            int value = digest >> 40;
+            MPI_Bcast(&value, 1, MPI_INT, 1, duplicate);
+            RECORD(value);
+        }
+        MPI_Comm_free(&duplicate);
+    }
+}
+
+/* Only live datatypes are kept, and the clock never runs backwards. */
+static void run_short_lived_datatypes(void) {
+    double previous_time = MPI_Wtime();
+    MPI_Datatype first_handle = MPI_DATATYPE_NULL;
+    FOR_EACH_STEP {
+        for (int count = 0; count < 1700; count++) {
+            MPI_Datatype vector;
+            int size;
+            MPI_Type_vector(1 + count % 7, 2, 3, MPI_INT, &vector);
+            MPI_Type_commit(&vector);
+            MPI_Type_size(vector, &size);
+            RECORD(size);
+            if (first_handle == MPI_DATATYPE_NULL) first_handle = vector;
+            /* The wrappers reuse the entry of a freed datatype. */
+            CHECK(!*getenv("THROTTLE_FILE") || vector == first_handle);
+            MPI_Type_free(&vector);
+        }
+        delay_rank();
+        MPI_Barrier(MPI_COMM_WORLD);
+        double time = MPI_Wtime();
+        CHECK(time >= previous_time);
+        previous_time = time;
+    }
+}
+
+static MPI_Info early_info = MPI_INFO_NULL;
+
+/* MPI 4 allows info objects before MPI_Init. */
+__attribute__((constructor)) static void create_early_info(int argc, char **argv) {
+    if (argc < 2 || strcmp(argv[1], "early_info")) return;
+    MPI_Info_create(&early_info);
+    MPI_Info_set(early_info, "key", "early value");
+}
+
+static void run_early_info(void) {
+    FOR_EACH_STEP {
+        char value[32] = {0};
+        int flag;
+        delay_rank();
+        MPI_Barrier(MPI_COMM_WORLD);
+        MPI_Info_get(early_info, "key", sizeof(value) - 1, value, &flag);
+        CHECK(flag && !strcmp(value, "early value"));
+    }
+    MPI_Info_free(&early_info);
+}
+
+MAIN(VARIANT(sparse_exchange), VARIANT(finalizing_rank), VARIANT(rank_in_barrier), VARIANT(leading_root),
+     VARIANT(short_lived_datatypes), VARIANT(early_info))
