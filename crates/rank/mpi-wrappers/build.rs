@@ -93,7 +93,7 @@ fn format_wrapper(Function { name, handler, parameters, return_type }: &Function
     format!(
         "unsafe extern \"C-unwind\" fn wrap_{name}({declarations}) -> {return_type} {{
             let call = Call {{ function: Function::{name}, arguments: &[{arguments}] }};
-            crate::{handler}(call).finish(call)
+            crate::{handler}(call).finish(move || (Function::{name}, [{arguments}]))
         }}\n"
     )
 }
@@ -123,7 +123,7 @@ fn main() {
             pub const ALL: [Self; FUNCTION_COUNT] = [{all}];
             /// Returns the name without `MPI_`.
             pub fn get_name(self) -> &'static str {{ match self {{ {names} }} }}
-            #[inline]
+            #[inline(always)]
             pub fn get_parameters(self) -> &'static [Parameter] {{ match self {{ {parameters} }} }}
             pub fn get_wrapper(self) -> usize {{ match self {{ {addresses} }} }}
         }}

@@ -9,7 +9,7 @@ use respare_image_abi::context::call_with_context;
 use respare_image_abi::{IMAGE_STACK, SuspendedProcess};
 use respare_rank_ipc::MonotonicTime;
 
-use crate::lower::{get_control_block, get_lower_half, with_lower_half};
+use crate::lower::{call_lower, get_control_block, get_lower_half, with_lower_half};
 use crate::signals::SignalActions;
 use crate::suspension::resume_process;
 use crate::{checkpoint_calls, environment, interpose, process};
@@ -94,25 +94,53 @@ pub(crate) fn announce_finalization() {
 }
 
 /// Counts a blocking collective of all ranks, which is a step unless the program has its own.
+/// Pass the result to [`call_lower_in_step`].
 #[inline]
-pub fn enter_world_collective() {
+pub fn enter_world_collective() -> Option<u64> {
     let step = WORLD_COLLECTIVE_COUNT.load(Relaxed) + 1;
     WORLD_COLLECTIVE_COUNT.store(step, Relaxed);
     get_control_block().record_progress();
     if !checkpoint_calls::is_library_loaded() {
-        enter_step(step);
-    } else if !IS_COMPUTING.load(Relaxed)
+        record_stdout_step(step);
+        return Some(step);
+    }
+    if !IS_COMPUTING.load(Relaxed)
         && let Some(&ready_at) = MPI_READY_AT.get()
         && MonotonicTime::now().duration_since(ready_at) > FIRST_CALL_TIMEOUT
     {
         announce_computing();
     }
+    None
+}
+
+/// Like [`call_lower`], and attributes later stdout to a result of [`enter_world_collective`]. That
+/// saves a second switch of the thread pointer.
+///
+/// # Safety
+/// As for [`call_lower`].
+#[inline(always)]
+pub unsafe fn call_lower_in_step<R>(step: Option<u64>, call: impl FnOnce() -> R) -> R {
+    // SAFETY: the method runs entirely in the lower half, and the caller restricts `call`.
+    unsafe {
+        call_lower(
+            #[inline(always)]
+            || {
+                step.inspect(|&step| get_lower_half().enter_step(step, false));
+                call()
+            },
+        )
+    }
+}
+
+#[inline]
+fn record_stdout_step(step: u64) {
+    STDOUT_STEP.store(STDOUT_STEP.load(Relaxed).max(step.saturating_add(1)), Relaxed);
 }
 
 /// Attributes later stdout to `step`.
 #[inline]
 pub(crate) fn enter_step(step: u64) {
-    STDOUT_STEP.store(STDOUT_STEP.load(Relaxed).max(step.saturating_add(1)), Relaxed);
+    record_stdout_step(step);
     let is_checkpoint_call = checkpoint_calls::is_library_loaded();
     with_lower_half(|lower_half| lower_half.enter_step(step, is_checkpoint_call));
 }

@@ -186,21 +186,48 @@ impl Call<'_> {
 
 /// What a handler can return.
 pub trait ReturnValue<T> {
-    fn finish(self, call: Call) -> T;
+    /// `get_call` runs only after an error, so the arguments can otherwise stay in registers.
+    fn finish<const N: usize>(self, get_call: impl FnOnce() -> (Function, [Argument; N])) -> T;
 }
 
 impl ReturnValue<usize> for Outcome {
     #[inline(always)]
-    fn finish(self, call: Call) -> usize {
-        self.map_or_else(|error| error_handler::report_call_error(call, error) as usize, |()| 0)
+    fn finish<const N: usize>(self, get_call: impl FnOnce() -> (Function, [Argument; N])) -> usize {
+        let Err(error) = self else { return 0 };
+        let (function, arguments) = get_call();
+        error_handler::report_call_error(Call { function, arguments: &arguments }, error) as usize
     }
 }
 
 impl<T> ReturnValue<T> for T {
     #[inline(always)]
-    fn finish(self, _: Call) -> T {
+    fn finish<const N: usize>(self, _: impl FnOnce() -> (Function, [Argument; N])) -> T {
         self
     }
+}
+
+#[inline(always)]
+fn translate_argument(
+    state: &State,
+    call: Call,
+    parameter: Parameter,
+    argument: Argument,
+    arrays: &mut Vec<Vec<usize>>,
+) -> usize {
+    match parameter {
+        Parameter::Handle(kind) => state.get_real(kind, argument.0),
+        Parameter::Weights => predefined::translate_weights(argument.0),
+        Parameter::Datatypes(length) => {
+            add_datatypes(state, &call.list_datatypes(state, length, argument), arrays)
+        }
+        _ => argument.0,
+    }
+}
+
+/// Returns the address of the new array of real handles.
+fn add_datatypes(state: &State, handles: &[Handle], arrays: &mut Vec<Vec<usize>>) -> usize {
+    let handles = handles.iter().map(|&handle| state.get_real(Kind::Datatype, handle));
+    arrays.push_mut(Kind::Datatype.pack(handles)).as_ptr() as usize
 }
 
 /// A call with real handles. It is valid only while the state is locked.
@@ -215,24 +242,21 @@ impl RealCall {
     /// Translates the input handles. Handles that the call returns need [`Self::redirect`].
     #[inline(always)]
     pub fn translate(state: &State, call: Call) -> Self {
-        let mut real = Self { function: call.function, words: [0; _], arrays: Vec::new() };
-        for (index, (parameter, argument)) in call.list_parameters().enumerate() {
-            real.words[index] = match parameter {
-                Parameter::Handle(kind) => state.get_real(kind, argument.0),
-                Parameter::Weights => predefined::translate_weights(argument.0),
-                Parameter::Datatypes(length) => {
-                    real.add_datatypes(state, &call.list_datatypes(state, length, argument))
+        let (parameters, mut arrays) = (call.function.get_parameters(), Vec::new());
+        // In a wrapper the parameters are constants, and unrolling lets the compiler use that.
+        macro_rules! translate_each {
+            ($($index:literal)*) => {[$(
+                match (parameters.get($index), call.arguments.get($index)) {
+                    (Some(&parameter), Some(&argument)) => translate_argument(state, call, parameter, argument, &mut arrays),
+                    _ => 0,
                 }
-                _ => argument.0,
-            };
+            ),*]};
         }
-        real
-    }
-
-    fn add_datatypes(&mut self, state: &State, handles: &[Handle]) -> usize {
-        let handles = handles.iter().map(|&handle| state.get_real(Kind::Datatype, handle));
-        self.arrays.push(Kind::Datatype.pack(handles));
-        self.arrays[self.arrays.len() - 1].as_ptr() as usize
+        Self {
+            function: call.function,
+            words: translate_each!(0 1 2 3 4 5 6 7 8 9 10 11 12),
+            arrays,
+        }
     }
 
     /// Replaces the first argument that is declared as `parameter`.
@@ -244,8 +268,13 @@ impl RealCall {
     }
 
     #[inline(always)]
+    pub fn get_words(&self) -> &[usize] {
+        &self.words[..self.function.get_parameters().len()]
+    }
+
+    #[inline(always)]
     pub fn run(&self) -> Outcome {
-        self.function.call(&self.words[..self.function.get_parameters().len()])
+        self.function.call(self.get_words())
     }
 
     /// Runs a call that returns a handle of this kind.
@@ -312,14 +341,15 @@ impl RecordedCall {
             real.words[index] = match argument {
                 RecordedArgument::Word(word) => *word,
                 RecordedArgument::Handle(kind, handle) => state.get_real(*kind, *handle),
-                RecordedArgument::Datatypes(handles) => real.add_datatypes(state, handles),
+                RecordedArgument::Datatypes(handles) => {
+                    add_datatypes(state, handles, &mut real.arrays)
+                }
                 RecordedArgument::Array(bytes) => {
                     // The copy has the alignment that the elements need.
                     let words = bytes.chunks(8).map(|chunk| {
                         chunk.iter().rev().fold(0, |word, &byte| word << 8 | usize::from(byte))
                     });
-                    real.arrays.push(words.collect());
-                    real.arrays[real.arrays.len() - 1].as_ptr() as usize
+                    real.arrays.push_mut(words.collect()).as_ptr() as usize
                 }
             };
         }
@@ -340,12 +370,12 @@ pub fn require_recreated(function: Function, outcome: Outcome<RealHandle>) -> Re
 }
 
 /// Handles a local call that creates no object, or one that can be read back from the lower half.
-#[inline]
+#[inline(always)]
 pub fn forward(call: Call) -> Outcome {
     let mut state = lock_state();
     let mut real_call = RealCall::translate(&state, call);
-    match call.list_parameters().last() {
-        Some((Parameter::NewHandle(kind), result)) => {
+    match (call.function.get_parameters().last(), call.arguments.last()) {
+        (Some(&Parameter::NewHandle(kind)), Some(result)) => {
             let real = real_call.create(kind)?;
             result.write_handle(kind, 0, state.adopt(kind, real));
             Ok(())

@@ -9,41 +9,52 @@ use respare_image::{CriticalSection, call_lower};
 use crate::call::Call;
 use crate::function::Function;
 
-/// Both hold the bits of a number of seconds.
+/// In nanoseconds. The sum of the offset and the host's clock wraps around.
 static OFFSET: AtomicU64 = AtomicU64::new(0);
 static SAVED_TIME: AtomicU64 = AtomicU64::new(0);
 
 fn call_real_clock(function: Function) -> f64 {
+    type Clock = extern "C" fn() -> f64;
     // SAFETY: `MPI_Wtime` and `MPI_Wtick` have this type.
-    unsafe {
-        call_lower(|| {
-            std::mem::transmute::<usize, extern "C" fn() -> f64>(function.get_lower_address())()
-        })
-    }
+    unsafe { call_lower(|| std::mem::transmute::<usize, Clock>(function.get_lower_address())()) }
 }
 
-fn read_seconds() -> f64 {
+#[inline(always)]
+fn read_host_clock() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes `time`.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+#[inline(always)]
+fn read_nanoseconds() -> u64 {
     let _section = CriticalSection::enter();
-    call_real_clock(Function::Wtime) + f64::from_bits(OFFSET.load(Relaxed))
+    read_host_clock().wrapping_add(OFFSET.load(Relaxed))
 }
 
 pub fn read_clock() -> Duration {
-    Duration::try_from_secs_f64(read_seconds()).unwrap_or_default()
+    Duration::from_nanos(read_nanoseconds())
 }
 
 pub fn get_time(_: Call) -> f64 {
-    read_seconds()
+    read_nanoseconds() as f64 / 1e9
 }
 
 pub fn get_resolution(_: Call) -> f64 {
     call_real_clock(Function::Wtick)
 }
 
+/// Adopts the origin of the library's own clock.
+pub fn start_clock() {
+    SAVED_TIME.store((call_real_clock(Function::Wtime) * 1e9) as u64, Relaxed);
+    restore_clock();
+}
+
 pub fn save_clock() {
-    SAVED_TIME.store(read_seconds().to_bits(), Relaxed);
+    SAVED_TIME.store(read_nanoseconds(), Relaxed);
 }
 
 pub fn restore_clock() {
-    let offset = f64::from_bits(SAVED_TIME.load(Relaxed)) - call_real_clock(Function::Wtime);
-    OFFSET.store(offset.next_up().to_bits(), Relaxed);
+    OFFSET.store(SAVED_TIME.load(Relaxed).wrapping_sub(read_host_clock()), Relaxed);
 }

@@ -1,10 +1,10 @@
 //! Collectives. Each runs as the application has called it, so its result has the same bits.
 
-use respare_image::{enter_world_collective, is_cut_requested, report_waiting};
+use respare_image::{call_lower_in_step, enter_world_collective, is_cut_requested, report_waiting};
 
 use crate::abi::{self, Handle, Kind};
 use crate::call::{Call, Parameter, RealCall, RecordedCall, require_recreated};
-use crate::function::{Function, Outcome};
+use crate::function::{Error, Function, Outcome};
 use crate::handle_table::is_virtual;
 use crate::negotiation::compute_hash;
 use crate::request::{Definition, Operation, Phase, Request};
@@ -119,11 +119,21 @@ pub fn run_blocking(call: Call) -> Outcome {
     let (sequence, is_world) =
         (state.communicators[handle].sequence, state.communicators[handle].is_world);
     let mut state = count_collective(state, sequence);
-    if is_world {
-        enter_world_collective();
-    }
+    let step = is_world.then(enter_world_collective).flatten();
     let real_call = RealCall::translate(&state, call);
-    run_blocking_call(&mut state, || real_call.run())
+    // SAFETY: the arguments are the application's, with real handles.
+    let code = run_blocking_call(
+        &mut state,
+        #[inline(always)]
+        || unsafe {
+            call_lower_in_step(
+                step,
+                #[inline(always)]
+                || call.function.invoke(real_call.get_words()),
+            )
+        },
+    );
+    Error::check(code as i32)
 }
 
 /// Returns the request of a collective that the lower half has started.

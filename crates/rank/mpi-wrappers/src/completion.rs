@@ -37,10 +37,13 @@ pub(crate) fn poll<T>(
     is_blocking: bool,
     mut test: impl FnMut(&mut StateGuard) -> Option<T>,
 ) -> Option<T> {
-    wait_until(|state| {
-        let result = test(state);
-        (result.is_some() || !is_blocking).then_some(result)
-    })
+    wait_until(
+        #[inline(always)]
+        |state| {
+            let result = test(state);
+            (result.is_some() || !is_blocking).then_some(result)
+        },
+    )
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -117,9 +120,13 @@ fn try_complete(state: &mut State, handle: Handle, is_query: bool) -> Option<(Co
 }
 
 /// Waits for a request of a blocking call.
-#[inline(always)]
 pub(crate) fn wait_for_request(handle: Handle) -> (Status, Outcome) {
-    wait_until(|state| try_complete(state, handle, false)).0.resolve()
+    wait_until(
+        #[inline(always)]
+        |state| try_complete(state, handle, false),
+    )
+    .0
+    .resolve()
 }
 
 #[inline(always)]
@@ -127,7 +134,11 @@ fn complete_one(call: Call, flag: Option<Argument>) -> Outcome {
     let ([request], [status]) = (call.get_arguments(), call.get_last_arguments());
     let is_query = call.function == Function::Request_get_status;
     let handle = if is_query { request.get_word() } else { request.read_handle(Kind::Request, 0) };
-    let result = poll(flag.is_none(), |state| try_complete(state, handle, is_query));
+    let result = poll(
+        flag.is_none(),
+        #[inline(always)]
+        |state| try_complete(state, handle, is_query),
+    );
     flag.inspect(|flag| flag.write_flag(result.is_some()));
     let Some((completion, is_removed)) = result else { return Ok(()) };
     if is_removed {
@@ -187,6 +198,7 @@ impl RequestArray {
         self.handles.read_handle(Kind::Request, index)
     }
 
+    #[inline(always)]
     fn find_index(&self, state: &State, first_index: usize, progress: Progress) -> Option<usize> {
         (first_index..self.count)
             .find(|&index| get_progress(state, self.get_handle(index)) == progress)
@@ -206,6 +218,7 @@ impl RequestArray {
         (0..self.count).step_by(BATCH_SIZE).for_each(|index| self.test_batch(state, index));
     }
 
+    #[inline(always)]
     fn take(&mut self, state: &mut State, index: usize, status_index: usize) {
         let (completion, is_removed) =
             take_completion(state, self.get_handle(index), self.is_query);
@@ -238,6 +251,7 @@ impl RequestArray {
     }
 }
 
+#[inline(always)]
 pub fn complete_all(call: Call) -> Outcome {
     let (mut array, mut first_index) = (RequestArray::new(call), 0);
     let result = poll(array.is_blocking, |state| {

@@ -144,7 +144,12 @@ impl Function {
     pub(crate) fn call_for_word(self, words: &[usize]) -> usize {
         // SAFETY: the callers pass the application's arguments or their own, with real handles, to a
         // function that every supported library has or that the application has called.
-        unsafe { call_lower(|| self.invoke(words)) }
+        unsafe {
+            call_lower(
+                #[inline(always)]
+                || self.invoke(words),
+            )
+        }
     }
 
     #[inline(always)]

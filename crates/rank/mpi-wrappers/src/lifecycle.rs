@@ -59,6 +59,7 @@ fn initialize(library: &Library, required_level: c_int) -> c_int {
     let early_infos = early_calls::read_infos(library);
     let thread_level = start_mpi(&library.path, required_level, &cut::Layer);
     find_lower_symbols();
+    clock::start_clock();
     let mut state = lock_state();
     state.control.connect();
     state.negotiator =

@@ -22,6 +22,9 @@ pub const NOTICE_TAG: i32 = 0;
 pub const FINALIZATION_TAG: i32 = 1;
 const FIRST_ACKNOWLEDGEMENT_TAG: i32 = 2;
 
+/// A short send is usually complete at once. Testing it then saves its wait a visit to the lower half.
+const MAX_TESTED_COUNT: i64 = 32;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mode {
     /// Also for ready sends: after a cut, the receive may not be posted again yet.
@@ -165,10 +168,13 @@ fn start_real(
     let test_words = [request, &raw mut flag as usize, &raw mut status as usize];
     // SAFETY: the arguments are the application's with real handles, or point to the variables above.
     let (start_code, test_code) = unsafe {
-        call_lower(|| match function.invoke(&words) as i32 {
-            0 if is_tested => (0, Function::Test.invoke(&test_words) as i32),
-            code => (code, 0),
-        })
+        call_lower(
+            #[inline(always)]
+            || match function.invoke(&words) as i32 {
+                0 if is_tested => (0, Function::Test.invoke(&test_words) as i32),
+                code => (code, 0),
+            },
+        )
     };
     Error::check(start_code)?;
     Ok(if flag != 0 || test_code != 0 { Ok((status, Error::check(test_code))) } else { Err(real) })
@@ -371,8 +377,9 @@ pub fn handle_receive(call: Call) -> Outcome {
 pub fn handle_start(call: Call) -> Outcome {
     let mut state = enter_communication();
     let transfer = Transfer::parse(&state, call.get_arguments())?;
-    let handle =
-        start_transfer(&mut state, Mode::find(call.function), &transfer, false)?.insert(&mut state);
+    let mode = Mode::find(call.function);
+    let is_tested = mode == Mode::Standard && transfer.count <= MAX_TESTED_COUNT;
+    let handle = start_transfer(&mut state, mode, &transfer, is_tested)?.insert(&mut state);
     call.arguments[6].write_handle(Kind::Request, 0, handle);
     Ok(())
 }
@@ -438,13 +445,22 @@ pub fn exchange(call: Call) -> Outcome {
         false => Some(start_copied_send(&mut state, Mode::Standard, &outgoing)?),
     };
     let receive = start_transfer(&mut state, Mode::Receive, &incoming, is_blocking);
-    let receive = receive.map(|started| started.insert(&mut state));
-    let (Ok(receive), true) = (receive, is_blocking) else {
-        send.inspect(|&send| request::detach(&mut state, send));
-        return receive.map(|receive| result.write_handle(Kind::Request, 0, receive));
+    let (status, outcome) = match receive {
+        Ok(Started::Complete(status, outcome)) if is_blocking => {
+            drop(state);
+            (status, outcome)
+        }
+        Ok(started) if is_blocking => {
+            let receive = started.insert(&mut state);
+            drop(state);
+            wait_for_request(receive)
+        }
+        _ => {
+            send.inspect(|&send| request::detach(&mut state, send));
+            return receive
+                .map(|started| result.write_handle(Kind::Request, 0, started.insert(&mut state)));
+        }
     };
-    drop(state);
-    let (status, outcome) = wait_for_request(receive);
     result.write_status(0, status, None);
     outcome.and(send.map_or(Ok(()), |send| wait_for_request(send).1))
 }

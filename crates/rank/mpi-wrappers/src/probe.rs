@@ -1,7 +1,7 @@
 //! Messages that a drain has moved to upper memory, and the probes that must see them first.
 
 use crate::abi::{self, ANY_TAG, Handle, Kind, RealHandle, Status};
-use crate::call::{Call, Parameter};
+use crate::call::Call;
 use crate::completion::{poll, wait_for_request};
 use crate::cut::{COPY_TAG, enter_communication};
 use crate::function::{Error, Function, Outcome};
@@ -135,6 +135,7 @@ impl BufferedMessage {
     }
 }
 
+#[inline(always)]
 fn find_buffered(state: &State, communicator: Handle, source: i32, tag: i32) -> Option<usize> {
     state.communicators[communicator].buffered_messages.iter().position(|message| {
         [message.source, abi::get_any_source()].contains(&source)
@@ -220,9 +221,13 @@ fn try_probe(
 #[inline(always)]
 pub fn probe(call: Call) -> Outcome {
     let is_blocking = matches!(call.function, Function::Probe | Function::Mprobe);
-    let message_result = call.find_argument(Parameter::NewHandle(Kind::Message));
-    let result =
-        poll(is_blocking, |state| try_probe(state, call, message_result.is_some()).transpose());
+    let message_result = matches!(call.function, Function::Mprobe | Function::Improbe)
+        .then(|| call.get_last_arguments::<2>()[0]);
+    let result = poll(
+        is_blocking,
+        #[inline(always)]
+        |state| try_probe(state, call, message_result.is_some()).transpose(),
+    );
     let result = result.transpose()?;
     if !is_blocking {
         call.arguments[3].write_flag(result.is_some());

@@ -127,13 +127,23 @@ pub(crate) fn detach(state: &mut State, handle: Handle) {
 /// Removes a request that is not active.
 #[inline(always)]
 pub(crate) fn remove(state: &mut State, handle: Handle) {
-    let Some(mut request) = state.requests.table.remove(handle) else { return };
+    let request = &mut state.requests.table[handle];
+    let (definition, real) = (request.definition.take(), request.real);
     state.requests.detached_count -= usize::from(request.is_detached);
-    match request.definition.take().map(|definition| *definition) {
-        None | Some(Definition::Generalized(_)) => {}
-        Some(Definition::Transfer(_, transfer)) => transfer.release(state),
-        Some(Definition::Collective { call, sequence, .. }) => {
-            require_real!(Request_free, &mut request.real);
+    // It owns no memory now, and dropping it would copy it.
+    std::mem::forget(state.requests.table.remove(handle));
+    if let Some(definition) = definition {
+        release_definition(state, *definition, real);
+    }
+}
+
+#[cold]
+fn release_definition(state: &mut State, definition: Definition, mut real: RealHandle) {
+    match definition {
+        Definition::Generalized(_) => {}
+        Definition::Transfer(_, transfer) => transfer.release(state),
+        Definition::Collective { call, sequence, .. } => {
+            require_real!(Request_free, &mut real);
             state.negotiator.sequences.remove(sequence);
             call.release(state);
         }
