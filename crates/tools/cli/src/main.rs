@@ -12,6 +12,7 @@ mod options;
 mod plan;
 mod report;
 mod run;
+mod secret;
 mod spares;
 mod stdin;
 mod table;

@@ -13,8 +13,8 @@ use respare_net::{ConnectError, Secret};
 use respare_protocol::JobState;
 use respare_types::Peer;
 
-use crate::agent::read_secret;
 use crate::network::resolve_address;
+use crate::secret::read_secret;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -1,0 +1,39 @@
+//! The options of `respare agent`.
+
+use crate::binding::Binding;
+use crate::domains::DomainOptions;
+use crate::network::ListenOptions;
+use crate::options::JobOptions;
+use crate::values::parse_duration_or_zero;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct AgentArguments {
+    /// The addresses of some agents of the job; the same list on every host. Not needed under srun.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "secret_file")]
+    pub seeds: Vec<String>,
+    /// Join the job that runs in --output-directory as a spare, with the addresses and the secret
+    /// that it recorded there.
+    #[arg(long, conflicts_with = "seeds")]
+    pub join: bool,
+    /// A file with the job's secret; the same content on every host. Not needed under srun.
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub listen: ListenOptions,
+    #[command(flatten)]
+    pub domain: DomainOptions,
+    /// How ranks are bound to CPUs.
+    #[arg(long, value_name = "MODE", default_value = "auto", ignore_case = true)]
+    pub bind: Binding,
+    /// Under Slurm, ask the program to stop this long before the time limit; `0s` never does
+    /// [default: a tenth of the time limit, at most 30 minutes].
+    #[arg(long, value_name = "D", value_parser = parse_duration_or_zero)]
+    pub stop_margin: Option<Duration>,
+    /// Under Slurm, every node of the job starts its agent with an srun of its own.
+    #[arg(long)]
+    pub step_per_node: bool,
+    #[command(flatten)]
+    pub job: JobOptions,
+}

@@ -1,0 +1,134 @@
+//! Finds the job: through seeds, through the output directory, or among the agents of a Slurm step.
+
+use super::arguments::AgentArguments;
+use crate::monitor::JobLocation;
+use crate::network::resolve_address;
+use crate::secret::read_secret;
+use anyhow::{Context, ensure};
+use respare_agent::addresses;
+use respare_agent::admin::AdminRequest;
+use respare_publisher::{OutputError, check_output_directory};
+use respare_slurm::failure_options::find_missing_options;
+use respare_slurm::rendezvous::Rendezvous;
+use respare_slurm::{SlurmStep, lifetime};
+use std::net::{SocketAddr, TcpListener};
+use std::time::{Duration, Instant};
+
+const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How this agent reaches its job, and how the job reaches it.
+pub struct Endpoint {
+    pub secret: Vec<u8>,
+    pub seeds: Vec<SocketAddr>,
+    pub listener: TcpListener,
+    pub address: SocketAddr,
+    /// The step whose agents start the job, if they found each other through the output directory.
+    pub founding_step: Option<SlurmStep>,
+}
+
+pub fn print_warning(warning: &str) {
+    crate::print_diagnostic(&format!("WARNING: {warning}"));
+}
+
+/// Warns of the options that `sbatch` and `srun` lack, and returns why the job must not start.
+pub fn check_failure_options(step: &SlurmStep) -> Option<String> {
+    let missing =
+        find_missing_options(step).inspect_err(|error| tracing::warn!("{error:#}")).ok()?;
+    missing.warnings.iter().for_each(|warning| print_warning(warning));
+    (!missing.refusals.is_empty()).then(|| missing.refusals.join("; "))
+}
+
+impl AgentArguments {
+    pub fn discover_job(&self, step: Option<&SlurmStep>) -> anyhow::Result<Endpoint> {
+        let directory = &self.job.output_directory;
+        if self.join {
+            let seeds = self.wait_for_running_job()?;
+            let secret = read_secret(
+                self.secret_file.as_ref().unwrap_or(&crate::get_secret_path(directory)),
+            )?;
+            let (listener, address) = self.listen.bind_listener(0, || Ok(seeds.clone()))?;
+            return Ok(Endpoint { secret, seeds, listener, address, founding_step: None });
+        }
+        let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
+        // An unfinished job may be the one that this agent is meant to join.
+        match check_output_directory(directory, self.job.allow_continuation) {
+            Ok(()) | Err(OutputError::UnfinishedJob { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let Some(secret) = secret.clone().filter(|_| !self.seeds.is_empty()) else {
+            let step = step.context(
+                "this agent cannot find its job; start it with srun, or pass --seeds and --secret-file, or --join",
+            )?;
+            return self.discover_step_agents(step, secret);
+        };
+        let seeds = self.seeds.iter().filter(|seed| !seed.trim().is_empty());
+        let seeds: Vec<SocketAddr> =
+            seeds.map(|seed| resolve_address("--seeds", seed, None)).collect::<Result<_, _>>()?;
+        let first_seed = seeds.first().context("--seeds is empty; give at least one HOST:PORT")?;
+        let (listener, address) =
+            self.listen.bind_listener(first_seed.port(), || Ok(seeds.clone()))?;
+        Ok(Endpoint { secret, seeds, listener, address, founding_step: None })
+    }
+
+    /// Agrees on seeds and a secret with the other agents of `step`.
+    fn discover_step_agents(
+        &self,
+        step: &SlurmStep,
+        secret: Option<Vec<u8>>,
+    ) -> anyhow::Result<Endpoint> {
+        let (directory, layout) = (&self.job.output_directory, self.job.get_layout());
+        let agent_count = step.count_agents()?;
+        let required_count = layout.get_member_count() + layout.get_extra_voter_count();
+        ensure!(
+            agent_count >= required_count,
+            "srun started {agent_count} agents, and this layout needs {required_count} before any spare; ask for \
+             more --nodes (`respare plan` says how many), or pass --join to add spares to a running job"
+        );
+        let rendezvous = Rendezvous::open(directory, step, agent_count)?;
+        rendezvous.share_refusal(step.is_first_task().then_some(|| check_failure_options(step)))?;
+        if self.job.allow_continuation {
+            lifetime::release_abandoned_output(directory, step)?;
+        }
+        let (listener, address) = self.listen.bind_listener(0, || {
+            let name = step
+                .query_node_address()
+                .context("cannot find this node's address; pass --interface")?;
+            // The route lookup needs a port, and sends nothing to it.
+            Ok(vec![resolve_address("Slurm's NodeAddr", &name, Some(1))?])
+        })?;
+        let secret = secret.map_or_else(|| rendezvous.agree_on_secret(), Ok)?;
+        let seeds = rendezvous.agree_on_seeds(address, self.job.unrecoverable_timeout)?;
+        Ok(Endpoint {
+            secret,
+            seeds,
+            listener,
+            address,
+            founding_step: Some(SlurmStep { task_count: agent_count, ..step.clone() }),
+        })
+    }
+
+    /// Returns the addresses of the voters, once one of them answers.
+    fn wait_for_running_job(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        let directory = &self.job.output_directory;
+        let location = JobLocation::new(directory.clone(), self.secret_file.clone());
+        let deadline = Instant::now() + self.job.unrecoverable_timeout;
+        let mut reported_cause = String::new();
+        while let Err(error) = location.send_request(AdminRequest::Status) {
+            let cause = format!("{error:#}");
+            if reported_cause != cause {
+                let timeout = humantime::format_duration(self.job.unrecoverable_timeout);
+                crate::print_diagnostic(&format!(
+                    "--join waits up to {timeout} for a running job: {cause}"
+                ));
+                reported_cause = cause;
+            }
+            if Instant::now() >= deadline {
+                return Err(
+                    error.context("--join found no running job within --unrecoverable-timeout")
+                );
+            }
+            std::thread::sleep(JOIN_POLL_INTERVAL);
+        }
+        Ok(addresses::read_addresses(directory)?)
+    }
+}

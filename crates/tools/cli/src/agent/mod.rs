@@ -1,0 +1,196 @@
+//! `respare agent`: one node of a multi-host job.
+
+mod arguments;
+mod discovery;
+mod reporter;
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use anyhow::Context;
+use respare_agent::{AgentExit, addresses};
+use respare_net::Secret;
+use respare_publisher::has_job_succeeded;
+use respare_slurm::{SlurmStep, launcher, lifetime};
+use respare_types::Rank;
+use respare_types::event::Outcome;
+use rustix::thread::CpuSet;
+
+use crate::binding::{adopt_allocated_cpus, plan_binding};
+use crate::events::EventWriter;
+use crate::host::{HostLoad, divide_host, get_host_name};
+use crate::options::NodeSettings;
+use crate::stdin::{Scope, Spool};
+pub use arguments::AgentArguments;
+use discovery::{Endpoint, check_failure_options, print_warning};
+use reporter::{DirectReporter, warn_on_error};
+
+pub const SRUN_SUBCOMMAND: &str = "srun-step";
+
+pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
+    let options = &arguments.job;
+    let layout = options.get_layout();
+    let mut program = options.validate()?;
+    program.mpi.interface = arguments.listen.interface.as_deref().map(|name| name.trim().into());
+    let step = SlurmStep::from_environment(arguments.step_per_node)?;
+    let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
+    let failure_domain = arguments.domain.find_label(&host_name)?;
+    let owns_cpus = step.as_ref().map(|step| adopt_allocated_cpus(step.cpu_count)).transpose()?;
+    let load = HostLoad { rank_count: layout.ranks_per_node, member_count: 1, spare_count: 0 };
+    let resources = divide_host(options, &load)?;
+    if resources.is_oversubscribed && step.as_ref().is_some_and(SlurmStep::is_first_task) {
+        print_warning(
+            "this agent may use fewer CPUs than --ranks-per-node; pass --exclusive to sbatch and --cpu-bind=none to srun",
+        );
+    }
+
+    let Endpoint { secret, seeds, listener, address, founding_step } =
+        arguments.discover_job(step.as_ref())?;
+    if let Some(step) = step.clone().filter(|step| founding_step.is_none() && step.is_first_task())
+    {
+        // These agents share no file through which all of them could refuse to start.
+        std::thread::spawn(move || check_failure_options(&step).as_deref().map(print_warning));
+    }
+    if let Some(srun_options) = options.mpi_launcher.as_deref().and_then(launcher::strip_srun) {
+        let step = step.as_ref().filter(|_| !arguments.join).context(
+            "with --mpi-launcher srun, one srun must start all agents: a step cannot span jobs, so --join is not possible",
+        )?;
+        launcher::record_node_name(&options.output_directory, step, address)?;
+        program.mpi.launcher = Some(format_srun_launcher(&options.output_directory, srun_options)?);
+    }
+    // Agents on loopback share their host.
+    let owns_cpus = owns_cpus.unwrap_or(!address.ip().is_loopback());
+    let rank_cpus = plan_binding(arguments.bind, layout.ranks_per_node as usize, owns_cpus)?;
+    if let Some(step) = step.filter(|_| arguments.stop_margin != Some(Duration::ZERO)) {
+        let watcher = lifetime::TimeLimitWatcher {
+            slurm_job_id: step.job_id,
+            margin: arguments.stop_margin,
+            leaves_if_spare: arguments.join,
+            secret: Secret::from_bytes(&secret),
+            address,
+            print_diagnostic: crate::print_diagnostic,
+        };
+        std::thread::spawn(|| warn_on_error(watcher.watch_time_limit()));
+    }
+
+    let ram_directory = options.create_ram_directory()?;
+    let stdin = match arguments.join {
+        true => Spool::from_running_job(ram_directory.path(), &options.output_directory),
+        false => Spool::from_stdin(ram_directory.path(), Scope::Node),
+    };
+    let stdin = stdin.context("cannot copy stdin")?;
+    let reporter = Arc::new(DirectReporter {
+        stdin: (!arguments.join).then(|| stdin.clone()),
+        events: Mutex::new(EventWriter::open(options.events.as_deref())?),
+        host_name,
+        command: options.command.clone(),
+        output_directory: options.output_directory.clone(),
+        allow_continuation: options.allow_continuation,
+        generated_secret: (founding_step.is_some() && arguments.secret_file.is_none())
+            .then(|| secret.clone()),
+        founding_step: founding_step.clone(),
+        job: OnceLock::new(),
+        node: OnceLock::new(),
+        has_reported_end: AtomicBool::new(false),
+    });
+    // Spares serve as the voters that stripe 0 is too small to supply.
+    let node_count =
+        layout.get_member_count() + layout.spare_count.max(layout.get_extra_voter_count());
+    let settings = NodeSettings {
+        secret,
+        address,
+        seeds,
+        // The file exists only if a job has run in this directory. A new step is never that job.
+        known_addresses: addresses::read_addresses(&options.output_directory)
+            .ok()
+            .filter(|_| founding_step.is_none())
+            .unwrap_or_default(),
+        node: None,
+        failure_domain,
+        expected_node_count: founding_step.map_or(node_count, |step| step.task_count),
+        ram_directory: ram_directory.path().to_owned(),
+        resources,
+        program,
+        stdin,
+    };
+    let mut config = options.create_agent_config(settings, reporter.clone())?;
+    let configure_stdin = config.configure_rank.take();
+    config.configure_rank = Some(Arc::new(move |rank, child| {
+        configure_stdin.iter().for_each(|configure| configure(rank, child));
+        configure_rank(rank, &rank_cpus, child);
+    }));
+    let spare_commands = options.create_spare_commands()?;
+    config.spare_provider = spare_commands.clone().map(|commands| commands as _);
+    let cleanup = crate::run::Cleanup::spawn(ram_directory)?;
+    let exit = respare_agent::run_agent(&config, &listener)?;
+    drop(cleanup);
+    Ok(match exit {
+        AgentExit::JobEnded(outcome) => {
+            if reporter.job.get().is_some() && reporter.has_reported_end.load(Ordering::Relaxed) {
+                crate::report_unpublished_output(&options.output_directory, &outcome);
+            }
+            let exit_code = crate::report_outcome(&outcome);
+            let is_leader = reporter.has_reported_end.load(Ordering::Relaxed);
+            // Every open request has a requester among the members, and the leader may lack the command.
+            if let Some((commands, &job)) = spare_commands.zip(reporter.job.get())
+                && (is_leader || commands.has_requested())
+            {
+                commands.withdraw_requests(job, options.failure_timeout * 2);
+            }
+            if let Some(&job) = reporter.job.get().filter(|_| is_leader) {
+                warn_on_error(lifetime::release_orphaned_allocation(
+                    &options.output_directory,
+                    job,
+                    crate::print_diagnostic,
+                ));
+            }
+            exit_code
+        }
+        AgentExit::GaveUp(_)
+            if reporter
+                .job
+                .get()
+                .is_some_and(|&job| has_job_succeeded(&options.output_directory, job)) =>
+        {
+            crate::print_diagnostic("the job has succeeded without this node");
+            ExitCode::SUCCESS
+        }
+        AgentExit::GaveUp(outcome) => {
+            // Without a coordinator the agent writes to no shared file, the event log included.
+            reporter.print_unpublished_path();
+            crate::report_outcome(&outcome)
+        }
+        AgentExit::Faulty(fault) => crate::report_outcome(&Outcome::Misconfigured(format!(
+            "this node has left the job: {fault}"
+        ))),
+        AgentExit::Drained => {
+            crate::print_diagnostic("this node is drained");
+            ExitCode::SUCCESS
+        }
+        AgentExit::Interrupted(signal) => {
+            reporter.report_interruption(signal);
+            reporter.print_unpublished_path();
+            crate::get_signal_exit_code(signal)
+        }
+    })
+}
+
+/// Returns the shell command that runs `srun` through this executable.
+fn format_srun_launcher(output_directory: &Path, srun_options: &str) -> anyhow::Result<String> {
+    let (executable, directory) =
+        (std::env::current_exe()?, std::path::absolute(output_directory)?);
+    let words =
+        [&executable.to_string_lossy(), SRUN_SUBCOMMAND, &directory.to_string_lossy(), "--"];
+    Ok(shlex::try_join(words)? + srun_options)
+}
+
+fn configure_rank(rank: Rank, rank_cpus: &[CpuSet], child: &mut respare_agent::ChildCommand) {
+    for name in respare_slurm::list_step_variables() {
+        child.command.env_remove(name);
+    }
+    child.cpus = (rank.0 as usize).checked_rem(rank_cpus.len()).map(|index| rank_cpus[index]);
+    child.ignored_signal = Some(libc::SIGUSR1);
+}

@@ -1,0 +1,101 @@
+//! Where an agent without a launcher sends its events and its stdout.
+
+use crate::events::{EventWriter, create_job_record};
+use crate::stdin::Spool;
+use anyhow::Context;
+use respare_agent::Reporter;
+use respare_publisher::{StdoutUpdate, check_output_directory, get_staged_logs_path};
+use respare_slurm::{SlurmStep, lifetime};
+use respare_types::event::{Event, EventRecord, Outcome};
+use respare_types::{JobId, NodeId};
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, OnceLock};
+
+/// Writes this node's events to the log, and the published stdout of its ranks to stdout.
+pub struct DirectReporter {
+    pub events: Mutex<EventWriter>,
+    pub host_name: String,
+    pub command: Vec<std::ffi::OsString>,
+    pub output_directory: PathBuf,
+    pub allow_continuation: bool,
+    pub founding_step: Option<SlurmStep>,
+    pub generated_secret: Option<Vec<u8>>,
+    /// `None` if this agent has its stdin from the output directory.
+    pub stdin: Option<Spool>,
+    pub job: OnceLock<JobId>,
+    pub node: OnceLock<NodeId>,
+    /// Only the coordinator reports the end of the job.
+    pub has_reported_end: AtomicBool,
+}
+
+impl DirectReporter {
+    /// The agent cannot know whether the job continues, so it reports only on its own node.
+    pub fn report_interruption(&self, signal: i32) {
+        if let Some(&node) = self.node.get() {
+            let event = Outcome::describe_interruption(signal).to_agent_event(node);
+            self.report_event(EventRecord::create_now(event, None));
+        }
+    }
+
+    pub fn print_unpublished_path(&self) {
+        let logs = self.job.get().map(|&job| get_staged_logs_path(&self.output_directory, job));
+        if let Some(logs) = logs.filter(|logs| logs.exists()) {
+            crate::print_diagnostic(&format!(
+                "the ranks' unpublished stdout is in {}",
+                logs.display()
+            ));
+        }
+    }
+}
+
+impl Reporter for DirectReporter {
+    fn report_event(&self, record: EventRecord) {
+        // A group that never got the output directory must not write into the log of the job that has it.
+        if self.job.get().is_none()
+            && matches!(record.event, Event::JobFinished { .. })
+            && check_output_directory(&self.output_directory, self.allow_continuation).is_err()
+        {
+            return;
+        }
+        if let Event::NodeStarted { node, .. } = record.event {
+            let _ = self.node.set(node);
+            let event = Event::HostIdentified { node, host: self.host_name.clone() };
+            self.report_event(EventRecord::create_now(event, None));
+        }
+        self.has_reported_end
+            .fetch_or(matches!(record.event, Event::JobFinished { .. }), Ordering::Relaxed);
+        self.events.lock().expect("no writer panics").write_event(&record);
+    }
+
+    fn report_stdout(&self, update: StdoutUpdate) {
+        let mut stdout = std::io::stdout().lock();
+        // The same bytes are in `stdout/rank-N.log`, so a closed stdout loses nothing.
+        let _ = update
+            .chunks
+            .iter()
+            .try_for_each(|chunk| stdout.write_all(&chunk.bytes))
+            .and_then(|()| stdout.flush());
+    }
+
+    fn report_claim(&self, job: JobId) {
+        if self.job.set(job).is_ok() {
+            self.report_event(create_job_record(job, &self.command));
+        }
+        let directory = &self.output_directory;
+        if let Some(step) = &self.founding_step {
+            warn_on_error(lifetime::record_owner(directory, job, step));
+        }
+        if let Some(stdin) = &self.stdin {
+            warn_on_error(stdin.save_for_joining_agents(directory).context("cannot save stdin"));
+        }
+        if let Some(secret) = &self.generated_secret {
+            warn_on_error(crate::write_private_file(&crate::get_secret_path(directory), secret));
+        }
+    }
+}
+
+pub fn warn_on_error(result: anyhow::Result<()>) {
+    result.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+}
