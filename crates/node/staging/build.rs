@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-const SOURCES: [&str; 5] = [
+const SOURCES: [&str; 6] = [
     "preload/attributes.c",
     "preload/forward.c",
     "preload/programs.c",
     "preload/tree_walk.c",
     "preload/wrappers.c",
+    "preload/writes.c",
 ];
 
 fn main() {

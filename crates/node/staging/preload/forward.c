@@ -16,8 +16,8 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-/* Operation::Path, and the variants of Reply. */
-enum { OPERATION_PATH };
+/* The variants of Operation and Reply. */
+enum { OPERATION_PATH, OPERATION_ANNOUNCE_WRITE_LOG };
 enum { REPLY_UNCHANGED, REPLY_PATH, REPLY_DONE, REPLY_ERROR, REPLY_COPIED_PATH };
 
 /* Shows the rank library that this library is loaded. */
@@ -56,6 +56,8 @@ static const char *read_variable(const char *prefix) {
     return *slot ? *slot + length : "";
 }
 
+static void connect_to_agent(const char *socket_name, const char *client);
+
 /* Also called on demand, since the constructors of other libraries can run first. */
 __attribute__((constructor)) static void read_environment(void) {
     if (agent_address_length || !getenv("RESPARE_OUTPUT_SOCKET")) return;
@@ -63,7 +65,7 @@ __attribute__((constructor)) static void read_environment(void) {
     output_directory = read_variable("RESPARE_STAGED_OUTPUT_DIRECTORY=");
     unprotected_directories = read_variable("RESPARE_UNPROTECTED_DIRECTORIES=");
     write_log_path = getenv("RESPARE_WRITE_LOG");
-    respare_staging_reconnect(getenv("RESPARE_OUTPUT_SOCKET"), getenv("RESPARE_OUTPUT_CLIENT") ?: "");
+    connect_to_agent(getenv("RESPARE_OUTPUT_SOCKET"), getenv("RESPARE_OUTPUT_CLIENT") ?: "");
 }
 
 enum { MAX_ENTRY_BYTES = 160 };
@@ -77,7 +79,7 @@ static void keep_entry(char entry[MAX_ENTRY_BYTES], const char *prefix, const ch
     *slot = entry;
 }
 
-void respare_staging_reconnect(const char *socket_name, const char *client) {
+static void connect_to_agent(const char *socket_name, const char *client) {
     static char socket_entry[MAX_ENTRY_BYTES], client_entry[MAX_ENTRY_BYTES];
     keep_entry(socket_entry, "RESPARE_OUTPUT_SOCKET=", socket_name);
     keep_entry(client_entry, "RESPARE_OUTPUT_CLIENT=", client);
@@ -85,12 +87,17 @@ void respare_staging_reconnect(const char *socket_name, const char *client) {
     set_agent(socket_name, client);
 }
 
+void respare_staging_reconnect(const char *socket_name, const char *client) {
+    connect_to_agent(socket_name, client);
+    announce_write_log(true);
+}
+
 bool has_agent(void) {
     read_environment();
     return agent_address_length != 0;
 }
 
-static void put_integer(struct message *message, unsigned value) {
+static void put_integer(struct message *message, uint64_t value) {
     for (; value >= 0x80; value >>= 7) message->bytes[message->length++] = value | 0x80;
     message->bytes[message->length++] = value;
 }
@@ -218,6 +225,19 @@ static bool exchange_message(struct message *message) {
     syscall(SYS_close, connection);
     errno = EIO;
     return is_answered;
+}
+
+void announce_write_log(bool is_restored) {
+    if (!has_agent()) return;
+    int saved_errno = errno;
+    struct message message;
+    message.length = 0;
+    put_integer(&message, client_id);
+    put_integer(&message, OPERATION_ANNOUNCE_WRITE_LOG);
+    put_integer(&message, get_write_log_address());
+    put_integer(&message, is_restored);
+    exchange_message(&message);
+    errno = saved_errno;
 }
 
 /* Makes the read-only `descriptor` refer to `path`, at the same offset. */

@@ -4,6 +4,7 @@
 
 #include <limits.h>
 #include <stdbool.h>
+#include <stdint.h>
 
 /* The variants of PathCall in respare-output-client's protocol.rs. */
 enum call_kind {
@@ -64,6 +65,11 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
 /* Lets the agent check that `descriptor`, if it reads an input, has missed no write. */
 void check_reader(int descriptor);
 bool has_agent(void);
+void announce_write_log(bool is_restored);
+
+/* Defined in writes.c. */
+uint64_t get_write_log_address(void);
+void note_unlogged_writes(void);
 
 enum { MAX_AGENT_ENTRY_COUNT = 8 };
 /* The entries of the environment that a child process needs, and a null pointer. */

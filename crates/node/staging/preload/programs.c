@@ -1,6 +1,6 @@
 /* Runs and loads the files that the job has written, and keeps child processes staged.
  *
- * The exec functions run after vfork, so they allocate only on the stack and change no global. */
+ * The exec functions run after vfork, so they allocate only on the stack. */
 #include "wrap.h"
 
 #include <elf.h>
@@ -131,6 +131,8 @@ static bool is_agent_entry(text entry) {
  * The program may have cleared its environment, or copied it before a restore. */
 static char *const *fill_environment(char **entries, char *preload_entry, char *const *variables) {
     if (!has_agent()) return variables;
+    /* The child inherits descriptors. After vfork, this reaches the log of its parent. */
+    note_unlogged_writes();
     char **end = entries;
     for (char *const *entry = variables; entry && *entry; entry++)
         if (!is_agent_entry(*entry)) *end++ = *entry;
@@ -215,16 +217,6 @@ DEFINE(int, posix_spawn_file_actions_addchdir_np, (void *actions, text path)) {
     return NEXT(posix_spawn_file_actions_addchdir_np)(actions, path);
 }
 
-/* `system` and `popen` start their shell with an internal call, so `environ` must be complete. */
-static void repair_environment(void) {
-    if (!has_agent()) return;
-    char *const *variables = environ;
-    COMPLETE_ENVIRONMENT(variables);
-    for (char *const *own = agent_entries; *own; own++)
-        if (!starts_with(*own, PRELOAD_PREFIX)) putenv(*own);
-    setenv("LD_PRELOAD", preload_entry + strlen(PRELOAD_PREFIX), true);
-}
-
 static bool is_environment_complete(void) {
     for (char *const *own = agent_entries; *own; own++) {
         char *const *entry = environ;
@@ -234,13 +226,24 @@ static bool is_environment_complete(void) {
     return true;
 }
 
+/* `system` and `popen` start their shell with an internal call, so `environ` must be complete. */
+static void prepare_shell(void) {
+    note_unlogged_writes();
+    if (!has_agent() || is_environment_complete()) return;
+    char *const *variables = environ;
+    COMPLETE_ENVIRONMENT(variables);
+    for (char *const *own = agent_entries; *own; own++)
+        if (!starts_with(*own, PRELOAD_PREFIX)) putenv(*own);
+    setenv("LD_PRELOAD", preload_entry + strlen(PRELOAD_PREFIX), true);
+}
+
 DEFINE(int, system, (text command)) {
-    if (!is_environment_complete()) repair_environment();
+    prepare_shell();
     return NEXT(system)(command);
 }
 
 DEFINE(void *, popen, (text command, text mode)) {
-    if (!is_environment_complete()) repair_environment();
+    prepare_shell();
     return NEXT(popen)(command, mode);
 }
 

@@ -61,7 +61,8 @@ WRAP_BOTH(int, scandir, (text path, void *list, void *filter, void *compare),
           (path, list, filter, compare), CALL_OPEN, AT_FDCWD, O_RDONLY)
 WRAP_BOTH(int, scandirat, (int at, text path, void *list, void *filter, void *compare),
           (at, path, list, filter, compare), CALL_OPEN, at, O_RDONLY)
-WRAP_BOTH(int, truncate, (text path, off_t length), (path, length), CALL_OPEN, AT_FDCWD, O_WRONLY)
+WRAP_BOTH(int, truncate, (text path, off_t length), (path, (note_unlogged_writes(), length)),
+          CALL_OPEN, AT_FDCWD, O_WRONLY)
 
 WRAP_BOTH(int, stat, (text path, void *result), (path, result), INSPECT)
 WRAP_BOTH(int, lstat, (text path, void *result), (path, result), INSPECT_LINK)

@@ -1,6 +1,6 @@
 //! The agent's end of one rank process: its stdout pipe, its shared page and its open files.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::fd::OwnedFd;
@@ -22,6 +22,7 @@ use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 use crate::rounds::{Usage, Usages, add_usage};
 use crate::unstaged::UnstagedFiles;
 use crate::workspace::{Access, Workspace};
+use crate::write_log::{ChangedBlocks, WriteLogs};
 
 /// The default capacity of a pipe.
 const PIPE_BYTES: usize = 64 << 10;
@@ -42,6 +43,9 @@ pub struct Client {
     pub unstaged_files: UnstagedFiles,
     /// The process that makes the checkpoint calls.
     pub rank_process_id: Option<u32>,
+    write_logs: WriteLogs,
+    /// Whether the rank can have written a staged file in the current interval of `write_logs`.
+    is_logging: bool,
     /// The rank and its descendants that have asked for a path.
     process_ids: BTreeSet<u32>,
 }
@@ -89,6 +93,8 @@ impl Client {
             marks: VecDeque::new(),
             unstaged_files: UnstagedFiles::default(),
             rank_process_id: None,
+            write_logs: WriteLogs::default(),
+            is_logging: false,
             process_ids: BTreeSet::new(),
         };
         Ok((client, writer))
@@ -219,20 +225,57 @@ impl Client {
         self.unstaged_files.check_cut(&writable_paths)
     }
 
-    /// Adds the working copies that the rank's processes hold open to `usages`.
-    pub fn add_open_files(&mut self, generation: Generation, usages: &mut Usages) {
-        if !self.page.uses_files.load(Acquire) {
-            return;
+    pub fn add_write_log(&mut self, process_id: u32, address: u64, is_restored: bool) {
+        self.write_logs.add_location(process_id, address);
+        // The program has not run since its files were reopened.
+        if is_restored && self.rank_process_id == Some(process_id) {
+            self.write_logs.start_interval(process_id);
+            self.is_logging = true;
         }
+    }
+
+    /// Call it before a process of the rank gets a path in the staging directory.
+    pub fn note_file_use(&mut self) {
+        self.page.uses_files.store(true, Release);
+        if let Some(process_id) = self.rank_process_id.filter(|_| !self.is_logging) {
+            self.write_logs.start_interval(process_id);
+            self.is_logging = true;
+        }
+    }
+
+    /// Adds the working copies that the rank's processes hold open to `usages`. Returns the blocks
+    /// that the rank has changed since the last call, if they are known.
+    pub fn collect_usages(
+        &mut self,
+        generation: Generation,
+        usages: &mut Usages,
+    ) -> Option<ChangedBlocks> {
+        if !self.page.uses_files.load(Acquire) {
+            return Some(ChangedBlocks::new());
+        }
+        let mut holds_logged_file = false;
         self.process_ids.retain(|&process_id| {
             let Ok(files) = list_open_files(process_id) else { return false };
             for file in files.iter().filter(|file| file.generation == generation.0) {
                 let Some(name) = OutputName::from_path(&file.name) else { continue };
-                let access = if file.is_writable { Access::Write } else { Access::Read };
-                add_usage(usages, name, Usage { access, is_open: true });
+                let access = match file.descriptor {
+                    _ if !file.is_writable => Access::Read,
+                    Some(_) if self.is_logging && self.rank_process_id == Some(process_id) => {
+                        Access::Logged
+                    }
+                    _ => Access::Write,
+                };
+                holds_logged_file |= access == Access::Logged;
+                add_usage(usages, name, Usage { access, is_open: true, blocks: Vec::new() });
             }
             true
         });
+        let was_logging = std::mem::replace(&mut self.is_logging, holds_logged_file);
+        match self.rank_process_id.filter(|_| was_logging) {
+            Some(process_id) => self.write_logs.take_changes(process_id),
+            // What it opened before it became a rank is among the workspace's unlogged names.
+            None => Some(ChangedBlocks::new()),
+        }
     }
 
     /// Fails if the rank writes to a file that is no longer at any of `open_names`, its names at
@@ -240,7 +283,7 @@ impl Client {
     pub fn check_renamed_files(
         &self,
         workspace: &Workspace,
-        open_names: &[OutputName],
+        open_names: &BTreeMap<OutputName, Access>,
     ) -> Result<()> {
         let Some(process_id) = self.rank_process_id.filter(|_| self.page.uses_files.load(Acquire))
         else {
@@ -260,8 +303,7 @@ impl Client {
             {
                 continue;
             }
-            let entry =
-                workspace.find_staged(&name)?.filter(|_| open_names.binary_search(&name).is_ok());
+            let entry = workspace.find_staged(&name)?.filter(|_| open_names.contains_key(&name));
             if entry.is_none_or(|entry| entry.metadata.ino() != file.stx_ino) {
                 return Err(OutputError::Unprotected(format!(
                     "rank {} holds \"{name}\" open for writing while another node renames it; \

@@ -5,7 +5,7 @@
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `path_calls`, `segments`, `preload/` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers` |
 //! | Images save temporary files | `temporary` |
-//! | An epoch is sealed | `timeline`, `rounds`, `sealer` |
+//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer` |
 //! | A saved epoch is published | `background` |
 
 mod background;
@@ -25,5 +25,6 @@ mod tests;
 mod timeline;
 mod unstaged;
 mod workspace;
+mod write_log;
 
 pub use service::{OutputConfig, OutputEvent, OutputService};

@@ -131,7 +131,7 @@ impl Workspace {
     ) -> Result<Reply> {
         // The attributes of the output directory itself are the user's.
         if !name.is_root() {
-            self.record_access(name, Access::Write)?;
+            self.record_access(name, Access::Logged)?;
         }
         if !entry.metadata.is_dir() {
             return self.reply_with_copy(name, entry, true, process_id);
@@ -197,7 +197,7 @@ impl Workspace {
             // A reader follows later writes to the job's own file, whenever that was published.
             Some(entry) if !(is_writing || self.is_own_output(&entry)?) => entry.path,
             Some(entry) if !is_writing => {
-                self.record_access(name, Access::Write)?;
+                self.record_access(name, Access::Logged)?;
                 match self.reply_with_copy(name, &entry, true, process_id) {
                     // The program has made the directory read-only.
                     Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => {
@@ -217,8 +217,12 @@ impl Workspace {
                 return Err(refuse(libc::EACCES));
             }
             Some(entry) => {
-                self.record_access(name, Access::Write)?;
-                return self.reply_with_copy(name, &entry, !has_flags(libc::O_TRUNC), process_id);
+                let keeps_content = !has_flags(libc::O_TRUNC);
+                self.record_access(
+                    name,
+                    if keeps_content { Access::Logged } else { Access::Write },
+                )?;
+                return self.reply_with_copy(name, &entry, keeps_content, process_id);
             }
         };
         Ok(reply_with_path(path))

@@ -8,6 +8,7 @@
 //! worker that learns of the abort first abstains, which cancels the round for all.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use respare_publisher::name::OutputName;
 use respare_types::Epoch;
@@ -25,18 +26,21 @@ pub enum Round {
     Seal(Epoch),
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     pub access: Access,
     pub is_open: bool,
+    /// For [`Access::Logged`], the ranges of block indexes, in any order.
+    pub blocks: Vec<Range<u64>>,
 }
 
 pub type Usages = BTreeMap<OutputName, Usage>;
 
 pub fn add_usage(usages: &mut Usages, name: OutputName, usage: Usage) {
     let merged = usages.entry(name).or_default();
-    *merged =
-        Usage { access: merged.access.max(usage.access), is_open: merged.is_open || usage.is_open };
+    merged.access = merged.access.max(usage.access);
+    merged.is_open |= usage.is_open;
+    merged.blocks.extend(usage.blocks);
 }
 
 #[derive(Debug, Serialize, Deserialize)]

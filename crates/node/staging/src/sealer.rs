@@ -2,8 +2,8 @@
 //!
 //! All of this runs while no rank of the job can change a file.
 
-use std::collections::HashMap;
-use std::fs::File;
+use std::collections::{BTreeSet, HashMap};
+use std::fs::{File, Metadata};
 use std::io::{ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::ffi::OsStringExt;
@@ -35,8 +35,21 @@ const BLOCKS_PER_THREAD: usize = 256;
 enum Version {
     /// Removed, or a symbolic link.
     NoFile,
-    /// `checksums` is `None` if only appended bytes have been read.
-    File { length: u64, checksums: Option<Vec<u64>>, attributes: Attributes },
+    File(FileVersion),
+}
+
+struct FileVersion {
+    length: u64,
+    /// By block. One without a checksum has not been read, and only appends to it are pending.
+    checksums: Vec<Option<u64>>,
+    attributes: Attributes,
+}
+
+impl FileVersion {
+    fn from_published(metadata: &Metadata) -> Self {
+        let attributes = Attributes::from_metadata(metadata);
+        Self { length: metadata.len(), checksums: Vec::new(), attributes }
+    }
 }
 
 /// When a working copy is evicted, so that a long job does not store its output twice.
@@ -130,7 +143,7 @@ impl Sealer {
                     self.retentions.extend(
                         retention.map(|retention| (name.clone(), Retention { epoch, ..retention })),
                     );
-                    self.seal_file(workspace, name, &entry, *usage, epoch)?
+                    self.seal_file(workspace, name, &entry, usage, epoch)?
                 }
                 None => match workspace.find_tail(name)? {
                     Some(tail) => self.seal_tail(workspace, name, &tail)?,
@@ -167,17 +180,18 @@ impl Sealer {
         tail: &Path,
     ) -> Result<Option<ChangeKind>> {
         let source = BlockReader::open(tail)?;
-        let (previous_length, attributes) = match self.versions.get(name) {
-            Some(Version::File { length, attributes, .. }) => (*length, *attributes),
+        let previous = match self.versions.remove(name) {
+            Some(Version::File(version)) => version,
             _ => {
                 let published = workspace.directory.get_published_path(name);
                 let metadata = open_handle(&published).and_then(|handle| handle.metadata());
-                let metadata = metadata.context("inspect", &published)?;
-                (metadata.len(), Attributes::from_metadata(&metadata))
+                FileVersion::from_published(&metadata.context("inspect", &published)?)
             }
         };
-        let (length, attributes) = (source.length, Attributes { modified: None, ..attributes });
-        self.versions.insert(name.clone(), Version::File { length, checksums: None, attributes });
+        let (previous_length, length) = (previous.length, source.length);
+        let attributes = Attributes { modified: None, ..previous.attributes };
+        let version = FileVersion { length, checksums: Vec::new(), attributes };
+        self.versions.insert(name.clone(), Version::File(version));
         let ranges = split_at_blocks(previous_length..length);
         let content = self.copy_ranges(workspace, &source, ranges, None)?;
         let patch = ChangeKind::Patch { content, previous_length, length, attributes };
@@ -189,31 +203,18 @@ impl Sealer {
         workspace: &Workspace,
         name: &OutputName,
         entry: &Entry,
-        usage: Usage,
+        usage: &Usage,
         epoch: Epoch,
     ) -> Result<Option<ChangeKind>> {
-        let source = BlockReader::open(&entry.path)?;
-        let (length, attributes) = (source.length, Attributes::from_metadata(&entry.metadata));
-        let (mut unchanged_block_count, mut idle_time) = (0, Duration::ZERO);
+        let mut idle_time = Duration::ZERO;
         let previous = match self.versions.remove(name) {
             Some(Version::NoFile) => None,
-            Some(Version::File { length, checksums: Some(checksums), attributes }) => {
-                if usage.access == Access::Append && length <= source.length {
-                    unchanged_block_count = (length / BLOCK_BYTES) as usize;
-                }
-                Some((length, checksums, attributes))
-            }
-            // Only appends are pending, so the published file is a prefix of the sealed version.
-            Some(Version::File { length, checksums: None, attributes }) => {
-                let published = workspace.directory.get_published_path(name);
-                Some((length, compute_file_checksums(&published)?, attributes))
-            }
+            Some(Version::File(version)) => Some(version),
             None => match workspace.find_lower(name)?.filter(|lower| lower.metadata.is_file()) {
-                Some(Entry { layer: Layer::Published, path, metadata }) => {
+                Some(Entry { layer: Layer::Published, metadata, .. }) => {
                     let idle_seconds = entry.metadata.ctime().abs_diff(metadata.ctime()) + 1;
                     idle_time = Duration::from_secs(2 * idle_seconds);
-                    let attributes = Attributes::from_metadata(&metadata);
-                    Some((metadata.len(), compute_file_checksums(&path)?, attributes))
+                    Some(FileVersion::from_published(&metadata))
                 }
                 // Fortran opens its inputs for writing.
                 Some(input)
@@ -227,39 +228,38 @@ impl Sealer {
         };
         let retention = Retention { epoch, last_use: Instant::now(), idle_time };
         self.retentions.entry(name.clone()).or_insert(retention);
-        let create_version =
-            |checksums| Version::File { length, checksums: Some(checksums), attributes };
-        let Some((previous_length, previous_checksums, previous_attributes)) = previous else {
-            let ranges = split_at_blocks(0..length);
-            let content = self.copy_ranges(workspace, &source, ranges, Some(&attributes))?;
-            let checksums = content.extents.iter().map(|extent| extent.checksum).collect();
-            self.versions.insert(name.clone(), create_version(checksums));
-            return Ok(Some(ChangeKind::Replace { content, attributes }));
-        };
-        let mut checksums = previous_checksums[..unchanged_block_count].to_vec();
-        checksums.extend(source.compute_checksums(unchanged_block_count as u64 * BLOCK_BYTES)?);
-        let mut ranges = split_at_blocks(0..length);
-        let block_count = ranges.len();
-        ranges.retain(|range| {
-            let index = (range.start / BLOCK_BYTES) as usize;
-            previous_checksums.get(index) != Some(&checksums[index])
-        });
-        self.versions.insert(name.clone(), create_version(checksums));
-        if ranges.is_empty() && length == previous_length && attributes == previous_attributes {
-            return Ok(None);
+
+        let source = BlockReader::open(&entry.path)?;
+        let (length, attributes) = (source.length, Attributes::from_metadata(&entry.metadata));
+        let block_count = length.div_ceil(BLOCK_BYTES) as usize;
+        let (mut checksums, mut patch) = (Vec::new(), None);
+        if let Some(mut previous) = previous {
+            let published = workspace.directory.get_published_path(name);
+            let ranges =
+                find_changed_ranges(&source, &attributes, usage, &published, &mut previous)?;
+            if ranges.is_empty() && length == previous.length && attributes == previous.attributes {
+                self.versions.insert(name.clone(), Version::File(previous));
+                return Ok(None);
+            }
+            // A replacement is atomic for readers, so it is preferred where it costs about the same.
+            patch = (2 * ranges.len() <= block_count).then_some((ranges, previous.length));
+            checksums = previous.checksums;
         }
-        // A replacement is atomic for readers, so it is preferred where it costs about the same.
-        Ok(Some(if 2 * ranges.len() > block_count {
-            let content = self.copy_ranges(
-                workspace,
-                &source,
-                split_at_blocks(0..length),
-                Some(&attributes),
-            )?;
-            ChangeKind::Replace { content, attributes }
-        } else {
-            let content = self.copy_ranges(workspace, &source, ranges, None)?;
-            ChangeKind::Patch { content, previous_length, length, attributes }
+        let (ranges, previous_length) = patch.unzip();
+        let whole_file = previous_length.is_none().then_some(&attributes);
+        let ranges = ranges.unwrap_or_else(|| split_at_blocks(0..length));
+        let content = self.copy_ranges(workspace, &source, ranges, whole_file)?;
+        checksums.resize(block_count, None);
+        for extent in &content.extents {
+            checksums[(extent.offset / BLOCK_BYTES) as usize] = Some(extent.checksum);
+        }
+        let version = FileVersion { length, checksums, attributes };
+        self.versions.insert(name.clone(), Version::File(version));
+        Ok(Some(match previous_length {
+            Some(previous_length) => {
+                ChangeKind::Patch { content, previous_length, length, attributes }
+            }
+            None => ChangeKind::Replace { content, attributes },
         }))
     }
 
@@ -341,8 +341,48 @@ fn has_same_attributes(
     (copy.mode() ^ input.mode()) & 0o777 == 0 && copy.mtime() == input.mtime() && is_same_fraction
 }
 
-fn compute_file_checksums(path: &Path) -> Result<Vec<u64>> {
-    BlockReader::open(path)?.compute_checksums(0)
+/// Returns the blocks of `source` that differ from `previous`. It reads only those that `usage`
+/// admits, and completes the checksums of `previous` from the file `published` where it must.
+fn find_changed_ranges(
+    source: &BlockReader,
+    attributes: &Attributes,
+    usage: &Usage,
+    published: &Path,
+    previous: &mut FileVersion,
+) -> Result<Vec<Range<u64>>> {
+    let get_range =
+        |length: u64, index: u64| index * BLOCK_BYTES..length.min((index + 1) * BLOCK_BYTES);
+    let block_count = source.length.div_ceil(BLOCK_BYTES);
+    let is_resized = source.length != previous.length;
+    // The blocks before this one have the same bounds in both versions.
+    let common_count =
+        if is_resized { source.length.min(previous.length) / BLOCK_BYTES } else { block_count };
+    // A change that no log explains has come through a direct system call.
+    let is_unexplained = usage.blocks.is_empty()
+        && (source.length < previous.length
+            || !is_resized && attributes.modified != previous.attributes.modified);
+    let reads_all = usage.access == Access::Write || is_unexplained;
+    let mut candidates = BTreeSet::new();
+    for blocks in if reads_all { std::slice::from_ref(&(0..u64::MAX)) } else { &usage.blocks } {
+        candidates.extend(blocks.start..blocks.end.min(common_count));
+    }
+
+    previous.checksums.resize(previous.length.div_ceil(BLOCK_BYTES) as usize, None);
+    let unknown = candidates.iter().filter(|&&index| previous.checksums[index as usize].is_none());
+    let unknown = Vec::from_iter(unknown.copied());
+    if !unknown.is_empty() {
+        let published = BlockReader::open(published)?;
+        let ranges = unknown.iter().map(|&index| get_range(published.length, index));
+        let ranges = Vec::from_iter(ranges.filter(|range| !range.is_empty()));
+        for (index, checksum) in unknown.into_iter().zip(published.compute_checksums(&ranges)?) {
+            previous.checksums[index as usize] = Some(checksum);
+        }
+    }
+    let ranges = Vec::from_iter(candidates.iter().map(|&index| get_range(source.length, index)));
+    let changed = candidates.into_iter().zip(source.compute_checksums(&ranges)?);
+    let changed = changed.filter(|&(index, sum)| previous.checksums[index as usize] != Some(sum));
+    let indexes = changed.map(|(index, _)| index).chain(common_count..block_count);
+    Ok(indexes.map(|index| get_range(source.length, index)).collect())
 }
 
 fn split_at_blocks(range: Range<u64>) -> Vec<Range<u64>> {
@@ -375,9 +415,8 @@ impl<'a> BlockReader<'a> {
         })
     }
 
-    fn compute_checksums(&self, start_offset: u64) -> Result<Vec<u64>> {
-        let ranges = split_at_blocks(start_offset..self.length);
-        let slices = process_slices(&ranges, BLOCKS_PER_THREAD, |ranges| {
+    fn compute_checksums(&self, ranges: &[Range<u64>]) -> Result<Vec<u64>> {
+        let slices = process_slices(ranges, BLOCKS_PER_THREAD, |ranges| {
             let mut checksums = Vec::new();
             self.read_ranges(ranges, |_, bytes| {
                 checksums.push(compute_checksum(bytes));

@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::Acquire;
 use std::sync::mpsc::Receiver;
 
 use respare_output_client::protocol::{Operation, PathCall, Reply};
@@ -26,8 +26,8 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use crate::background::{Background, PublishResult};
 use crate::client::Client;
 use crate::listener::{Call, Listener};
-use crate::location::UnstagedDirectories;
-use crate::path_calls::reply_with_path;
+use crate::location::{Location, UnstagedDirectories};
+use crate::path_calls::{is_write_open, reply_with_path};
 use crate::service::{CommandSender, OutputEvent};
 use crate::timeline::{Clients, Timeline};
 use crate::workspace::Workspace;
@@ -314,6 +314,11 @@ impl Server {
         let mut old_workspace = (!is_current).then(|| timeline.workspace.derive(generation));
         let must_wait =
             is_current && !timeline.rounds.may_use_files(is_reinitializing, client.get_cut_epoch());
+        if let Operation::AnnounceWriteLog { address, is_restored } = call.request.operation {
+            client.add_write_log(call.process_id, address, is_restored);
+            call.reply(&Reply::Done, &[]);
+            return Ok(());
+        }
         client.add_process(call.process_id);
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
         // The holder of an old generation's lock may be dead.
@@ -331,7 +336,7 @@ impl Server {
                 client.drain_stdout();
                 Reply::Done
             }
-            Operation::FinishInitialization => return Ok(()),
+            Operation::FinishInitialization | Operation::AnnounceWriteLog { .. } => return Ok(()),
             Operation::ReportUnprotected { cause } => {
                 return Err(OutputError::Unprotected(format!("rank {} {cause}", client.rank)));
             }
@@ -353,6 +358,13 @@ impl Server {
             Operation::Path(path_call) => {
                 let located =
                     workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
+                if let (PathCall::Open { flags, .. }, Location::Staged { name, .. }) =
+                    (path_call, &located.target.location)
+                    && is_write_open(*flags as i32)
+                    && client.rank_process_id != Some(call.process_id)
+                {
+                    workspace.unlogged_names.insert(name.clone());
+                }
                 let label = client.page.label.load(Acquire);
                 match client.unstaged_files.serve_call(path_call, &located, label)? {
                     Some(reply) => reply,
@@ -372,7 +384,7 @@ impl Server {
         };
         if matches!(&reply, Reply::Path(path) | Reply::CopiedPath { path, .. } if path.starts_with(self.directory.staging.as_os_str().as_encoded_bytes()))
         {
-            client.page.uses_files.store(true, Release);
+            client.note_file_use();
         }
         if !client.unstaged_files.temporary_paths.is_empty() {
             client.page.uses_temporary_files.store(true, Release);

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use respare_publisher::directory::find_metadata;
@@ -15,10 +16,11 @@ use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Rank};
 
 use crate::client::{Client, ClientCut, get_position};
-use crate::rounds::{Action, Contribution, Round, Rounds, Usage, Usages};
+use crate::rounds::{Action, Contribution, Round, Rounds, Usage, Usages, add_usage};
 use crate::sealer::{Sealer, reset_names};
 use crate::service::OutputEvent;
-use crate::workspace::{Access, Workspace};
+use crate::workspace::{Access, Workspace, flush_writes};
+use crate::write_log::ChangedBlocks;
 
 pub type Clients = BTreeMap<Rank, Client>;
 
@@ -47,7 +49,9 @@ pub struct Timeline {
     /// The changes of the round in progress.
     changes: Vec<Change>,
     /// The files that were open for writing at the start of the round in progress.
-    open_names: Vec<OutputName>,
+    open_accesses: BTreeMap<OutputName, Access>,
+    /// What local ranks have changed since the last seal; `None` if that is not known.
+    changed_blocks: Option<ChangedBlocks>,
     exchange_count: u64,
     /// The epoch whose record is complete, until the server takes it.
     pub sealed_epoch: Option<Epoch>,
@@ -70,7 +74,8 @@ impl Timeline {
             sealer: Sealer::default(),
             pending_seals: BTreeMap::new(),
             changes: Vec::new(),
-            open_names: Vec::new(),
+            open_accesses: BTreeMap::new(),
+            changed_blocks: Some(ChangedBlocks::new()),
             exchange_count: 0,
             sealed_epoch: None,
             events: Vec::new(),
@@ -150,21 +155,49 @@ impl Timeline {
     }
 
     fn collect_usages(&mut self, clients: &mut Clients) -> Result<Usages> {
-        let accesses = self.workspace.accesses.iter();
-        let mut usages: Usages = accesses
-            .map(|(name, &access)| (name.clone(), Usage { access, is_open: false }))
-            .collect();
+        let mut usages = Usages::new();
         for client in clients.values_mut() {
-            client.add_open_files(self.generation, &mut usages);
+            match client
+                .collect_usages(self.generation, &mut usages)
+                .zip(self.changed_blocks.as_mut())
+            {
+                Some((new_blocks, blocks)) => {
+                    new_blocks
+                        .into_iter()
+                        .for_each(|(inode, new)| blocks.entry(inode).or_default().extend(new));
+                }
+                None => self.changed_blocks = None,
+            }
         }
-        let open_usages =
-            usages.iter().filter(|(_, usage)| usage.is_open && usage.access == Access::Write);
-        self.open_names = open_usages.map(|(name, _)| name.clone()).collect();
+        let written = usages.iter().filter(|(_, usage)| usage.access != Access::Read);
+        self.open_accesses = written.map(|(name, usage)| (name.clone(), usage.access)).collect();
+        for (name, &access) in &self.workspace.accesses {
+            add_usage(&mut usages, name.clone(), Usage { access, ..Usage::default() });
+        }
+        // The round can be cancelled, and a mapping can end before the next one.
+        self.workspace
+            .accesses
+            .extend(usages.iter().map(|(name, usage)| (name.clone(), usage.access)));
         nfs::run_in_snapshot(|| {
-            let mut written = usages.iter().filter(|(_, usage)| usage.access == Access::Write);
-            written.try_for_each(|(name, usage)| self.workspace.flush_writes(name, usage.is_open))
+            usages.iter_mut().try_for_each(|(name, usage)| self.complete_usage(name, usage))
         })?;
         Ok(usages)
+    }
+
+    /// Adds the changed blocks to `usage`, and sends this host's writes to the file server.
+    fn complete_usage(&self, name: &OutputName, usage: &mut Usage) -> Result<()> {
+        let must_flush = usage.access >= Access::Logged && (usage.is_open || nfs::is_used());
+        if usage.access != Access::Logged && !must_flush {
+            return Ok(());
+        }
+        let entry = self.workspace.find_staged(name)?.filter(|entry| entry.metadata.is_file());
+        match entry.as_ref().zip(self.changed_blocks.as_ref()) {
+            Some((entry, blocks)) if !self.workspace.unlogged_names.contains(name) => {
+                usage.blocks = blocks.get(&entry.metadata.ino()).cloned().unwrap_or_default();
+            }
+            _ => usage.access = Access::Write,
+        }
+        entry.filter(|_| must_flush).map_or(Ok(()), |entry| flush_writes(&entry.path))
     }
 
     fn start_exchange(&mut self, contribution: Vec<u8>, clients: &mut Clients) -> Result<()> {
@@ -188,13 +221,14 @@ impl Timeline {
             Action::Nothing | Action::Finish(Round::Start) => Ok(()),
             Action::Work(round, usages) => {
                 for client in clients.values().filter(|_| round != Round::Reset) {
-                    client.check_renamed_files(&self.workspace, &self.open_names)?;
+                    client.check_renamed_files(&self.workspace, &self.open_accesses)?;
                 }
                 nfs::run_in_snapshot(|| self.process_owned_names(round, usages))?;
                 self.start_exchange(Vec::new(), clients)
             }
             Action::Finish(round) => {
                 self.has_superseded_predecessors = true;
+                self.changed_blocks = Some(ChangedBlocks::new());
                 if let Round::Seal(epoch) = round {
                     self.finish_seal(epoch, clients)
                 } else {
@@ -210,8 +244,8 @@ impl Timeline {
             name.compute_owner(self.participant_count) == owner && !name.is_mpi_scratch_file()
         });
         // A file that is open now can change and be closed before the next seal.
-        self.workspace.accesses =
-            self.open_names.drain(..).map(|name| (name, Access::Write)).collect();
+        self.workspace.accesses = std::mem::take(&mut self.open_accesses);
+        self.workspace.unlogged_names.retain(|name| self.workspace.accesses.contains_key(name));
         self.workspace.segment_states.clear();
         let Round::Seal(epoch) = round else { return reset_names(&self.workspace, &usages) };
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch)?;

@@ -54,6 +54,8 @@ pub enum Access {
     #[default]
     Read,
     Append,
+    /// Only in the blocks that their write logs list, and after its end.
+    Logged,
     Write,
 }
 
@@ -81,6 +83,8 @@ pub struct Workspace {
     pub root: PathBuf,
     /// The names that local ranks have changed since the last seal.
     pub accesses: BTreeMap<OutputName, Access>,
+    /// The names in use that a process other than a rank has opened for writing.
+    pub unlogged_names: BTreeSet<OutputName>,
     /// The names whose paths local ranks have asked for since the last seal.
     pub segment_states: HashMap<OutputName, SegmentState>,
     /// The working copies that were last found to equal their originals.
@@ -103,6 +107,7 @@ impl Workspace {
             worker_index,
             is_shared_file_system,
             accesses: BTreeMap::new(),
+            unlogged_names: BTreeSet::new(),
             segment_states: HashMap::new(),
             unchanged_copies: Mutex::default(),
         }
@@ -313,18 +318,6 @@ impl Workspace {
         remove_file_if_present(&temporary)
     }
 
-    /// Lets other hosts read what this one has written to the working copy of `name`. A client
-    /// sends written pages when a descriptor is closed, but not those of a mapping.
-    pub fn flush_writes(&self, name: &OutputName, is_open: bool) -> Result<()> {
-        if !is_open && !nfs::is_used() {
-            return Ok(());
-        }
-        let entry = self.find_staged(name)?.filter(|entry| entry.metadata.is_file());
-        let Some(Entry { path, .. }) = entry else { return Ok(()) };
-        let result = open_for_reading(&path).and_then(|file| nfs::flush_writes(&file));
-        result.tolerate(ErrorKind::NotFound).map(drop).context("write", &path)
-    }
-
     /// Returns the entries of the directory `name` in all layers.
     pub fn list_entries(&self, name: &OutputName) -> Result<Vec<(OutputName, Entry)>> {
         let mut children = BTreeSet::new();
@@ -340,6 +333,13 @@ impl Workspace {
             children.into_iter().map(find_child).filter_map(Result::transpose).collect()
         })
     }
+}
+
+/// Lets other hosts read what this one has written to the working copy `path`. A client sends
+/// written pages when a descriptor is closed, but not those of a mapping.
+pub fn flush_writes(path: &Path) -> Result<()> {
+    let result = open_for_reading(path).and_then(|file| nfs::flush_writes(&file));
+    result.tolerate(ErrorKind::NotFound).map(drop).context("write", path)
 }
 
 /// Lets a rank that opens the working copy `path` read what other NFS clients have written.

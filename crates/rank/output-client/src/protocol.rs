@@ -1,6 +1,6 @@
 //! Requests from a rank's processes to its agent: one postcard message each way per connection.
 //!
-//! `preload/` in `respare-staging` encodes [`Operation::Path`] and decodes [`Reply`] by hand, so
+//! `preload/` in `respare-staging` encodes the first two operations and decodes [`Reply`] by hand, so
 //! the order of those variants and fields is fixed.
 
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,8 @@ pub struct Request {
 pub enum Operation {
     /// A file system call with a path that may be staged or refused.
     Path(PathCall),
+    /// The preloaded library logs writes at `address`. With `is_restored`, an image has replaced it.
+    AnnounceWriteLog { address: u64, is_restored: bool },
     /// Answered with the descriptors of the shared page and of the stdout pipe's read end.
     Attach,
     /// `call` counts the checkpoint calls of this generation.

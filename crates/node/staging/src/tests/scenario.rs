@@ -107,7 +107,7 @@ impl Scenario {
         let epoch = Epoch(self.records.len() as u64 + 1);
         let accesses = std::mem::take(&mut self.workspace.accesses).into_iter();
         let usages: Usages =
-            accesses.map(|(name, access)| (name, Usage { access, is_open: false })).collect();
+            accesses.map(|(name, access)| (name, Usage { access, ..Usage::default() })).collect();
         self.workspace.segment_states.clear();
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch).unwrap();
         let changes = self.sealer.seal_names(&self.workspace, &usages, epoch).unwrap();

@@ -1,13 +1,14 @@
 //! Drives the output service directly, with shell scripts as ranks.
 
 mod overlay;
+mod write_log;
 
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use respare_publisher::{StdoutSink, claim_output_directory};
@@ -23,6 +24,8 @@ struct Node {
     events: Receiver<OutputEvent>,
     launch_directory: TempDir,
     output_directory: PathBuf,
+    /// `PID/task/TID` of the thread that has sent the first event.
+    output_thread: Arc<OnceLock<String>>,
 }
 
 impl Node {
@@ -43,8 +46,15 @@ impl Node {
             stdout_sink,
         };
         let (sender, events) = mpsc::channel();
-        let service = OutputService::spawn(config, move |event| drop(sender.send(event))).unwrap();
-        Self { service, events, launch_directory, output_directory }
+        let output_thread = Arc::<OnceLock<String>>::default();
+        let thread = output_thread.clone();
+        let on_event = move |event| {
+            thread
+                .get_or_init(|| fs::read_link("/proc/thread-self").unwrap().display().to_string());
+            drop(sender.send(event));
+        };
+        let service = OutputService::spawn(config, on_event).unwrap();
+        Self { service, events, launch_directory, output_directory, output_thread }
     }
 
     fn launch_rank(&mut self, generation: u64, shared_file_system: bool, script: &str) -> Child {

@@ -1,0 +1,198 @@
+/* Logs which blocks of which files this process changes. src/write_log.rs reads the log, and
+ * explains why a write that bypasses these functions is noticed. */
+#include "wrap.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+enum { BLOCK_SHIFT = 16, ENTRY_CAPACITY = 16384, OPEN_ENTRY_COUNT = 16, MAX_SPIN_COUNT = 10000 };
+#define LOG_MAGIC 0x676f6c6574697277u
+#define FILE_END INT64_MAX
+
+static struct {
+    uint64_t magic;
+    /* The bytes of all completed writes, to any kind of descriptor. */
+    _Atomic uint64_t byte_count;
+    /* The writes in progress. */
+    _Atomic uint64_t active_count;
+    /* The events after which files may have changed anywhere. */
+    _Atomic uint64_t unlogged_count;
+    uint64_t entry_count;
+    /* A ring. The last OPEN_ENTRY_COUNT entries can still grow at their ends. */
+    struct entry {
+        uint64_t inode, first_block, last_block, write_count;
+    } entries[ENTRY_CAPACITY];
+} write_log;
+
+void note_unlogged_writes(void) { write_log.unlogged_count++; }
+
+uint64_t get_write_log_address(void) {
+    write_log.magic = LOG_MAGIC;
+    return (uintptr_t)&write_log;
+}
+
+static void add_entry(uint64_t inode, uint64_t first_block, uint64_t last_block) {
+    uint64_t count = write_log.entry_count;
+    for (uint64_t age = 1; age <= OPEN_ENTRY_COUNT && age <= count; age++) {
+        struct entry *entry = &write_log.entries[(count - age) % ENTRY_CAPACITY];
+        if (entry->inode == inode && first_block - entry->last_block <= 1) {
+            entry->last_block = last_block;
+            entry->write_count++;
+            return;
+        }
+    }
+    write_log.entries[count % ENTRY_CAPACITY] = (struct entry){inode, first_block, last_block, 1};
+    write_log.entry_count = count + 1;
+}
+
+/* Logs a change of the bytes from `start` up to `end`. */
+static void log_range(int descriptor, uint64_t start, uint64_t end) {
+    static atomic_flag lock = ATOMIC_FLAG_INIT;
+    struct statx status;
+    int saved_errno = errno, flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
+    bool is_known = syscall(SYS_statx, descriptor, "", flags, STATX_TYPE | STATX_INO, &status) == 0;
+    errno = saved_errno;
+    if (is_known && !S_ISREG(status.stx_mode)) return;
+    /* A signal handler can have interrupted the holder of the lock. */
+    for (int spin = 0; is_known && spin < MAX_SPIN_COUNT; spin++) {
+        if (atomic_flag_test_and_set(&lock)) continue;
+        add_entry(status.stx_ino, start >> BLOCK_SHIFT, (end - 1) >> BLOCK_SHIFT);
+        atomic_flag_clear(&lock);
+        return;
+    }
+    note_unlogged_writes();
+}
+
+/* Returns -1 for a pipe or socket. */
+static int64_t read_offset(int descriptor) {
+    int saved_errno = errno;
+    int64_t offset = syscall(SYS_lseek, descriptor, 0L, SEEK_CUR);
+    errno = saved_errno;
+    return offset;
+}
+
+/* Logs `byte_count` bytes that were written at the descriptor's offset, which was `start`. */
+static void log_sequential_write(int descriptor, int64_t start, int64_t byte_count) {
+    int64_t end = read_offset(descriptor);
+    if (end - start == byte_count)
+        log_range(descriptor, start, end);
+    /* The agent reads all that follows the previous end of a file. */
+    else if (!(syscall(SYS_fcntl, descriptor, F_GETFL) & O_APPEND))
+        log_range(descriptor, 0, FILE_END);
+}
+
+/* Evaluates `call`, which writes at `offset`, or at the descriptor's offset if that is -1. */
+#define LOG_WRITE(descriptor, offset, call)                                                        \
+    ({                                                                                             \
+        write_log.active_count++;                                                                  \
+        int64_t start = offset == -1 ? read_offset(descriptor) : offset;                           \
+        ssize_t result = call;                                                                     \
+        if (result > 0 && start >= 0 && offset == -1)                                              \
+            log_sequential_write(descriptor, start, result);                                       \
+        else if (result > 0 && start >= 0)                                                         \
+            log_range(descriptor, start, start + result);                                          \
+        if (result > 0) write_log.byte_count += result;                                            \
+        write_log.active_count--;                                                                  \
+        result;                                                                                    \
+    })
+
+#define WRAP_WRITE(name, parameters, arguments, offset)                                            \
+    DEFINE(ssize_t, name, parameters) { return LOG_WRITE(file, offset, NEXT(name) arguments); }
+
+/* For a call that changes the bytes from `start` on, which the kernel does not count as written. */
+#define WRAP_CHANGE(type, name, parameters, arguments, is_change, start)                           \
+    DEFINE(type, name, parameters) {                                                               \
+        write_log.active_count++;                                                                  \
+        if (is_change) log_range(file, start, FILE_END);                                           \
+        write_log.active_count--;                                                                  \
+        return NEXT(name) arguments;                                                               \
+    }
+
+#define WRAP_OFFSET_CALLS(suffix)                                                                  \
+    WRAP_WRITE(pwrite##suffix, (int file, void *bytes, size_t size, off_t offset),                 \
+               (file, bytes, size, offset), offset)                                                \
+    WRAP_WRITE(pwritev##suffix, (int file, void *parts, int count, off_t offset),                  \
+               (file, parts, count, offset), offset)                                               \
+    WRAP_CHANGE(int, ftruncate##suffix, (int file, off_t length), (file, length), true, length)    \
+    WRAP_CHANGE(int, fallocate##suffix, (int file, int mode, off_t offset, off_t length),          \
+                (file, mode, offset, length), mode & ~FALLOC_FL_KEEP_SIZE, offset)
+
+/* clang-format off */
+WRAP_WRITE(write, (int file, void *bytes, size_t size), (file, bytes, size), -1)
+WRAP_WRITE(writev, (int file, void *parts, int count), (file, parts, count), -1)
+WRAP_OFFSET_CALLS()
+WRAP_OFFSET_CALLS(64)
+WRAP_CHANGE(ssize_t, splice, (int source, void *from, int file, void *to, size_t size, int flags),
+            (source, from, file, to, size, flags), true, 0)
+WRAP_CHANGE(int, ioctl, (int file, unsigned long request, void *argument),
+            (file, request, argument), request == FICLONE || request == FICLONERANGE, 0)
+/* clang-format on */
+
+/* libaio's entry point. */
+DEFINE(int, io_submit, (void *context, long count, void *requests)) {
+    note_unlogged_writes();
+    long result = syscall(SYS_io_submit, context, count, requests);
+    return result < 0 ? -errno : result;
+}
+
+typedef void *map_function(void *address, size_t size, int protection, int flags, int file,
+                           off_t offset);
+/* Null until the constructor has run. An allocator can map memory earlier, also within dlsym. */
+static map_function *next_mmap;
+
+DEFINE(void *, mmap, (void *address, size_t size, int protection, int flags, int file, off_t at)) {
+    /* `mprotect` and `mremap` can later make any part of the file writable. */
+    if (flags & MAP_SHARED && !(flags & MAP_ANONYMOUS) &&
+        (syscall(SYS_fcntl, file, F_GETFL) & O_ACCMODE) == O_RDWR) {
+        write_log.active_count++;
+        log_range(file, 0, FILE_END);
+        write_log.active_count--;
+    }
+    if (next_mmap) return next_mmap(address, size, protection, flags, file, at);
+    return (void *)syscall(SYS_mmap, address, size, (long)protection, (long)flags, (long)file, at);
+}
+
+DEFINE(void *, mmap64, (void *address, size_t size, int protection, int flags, int file, off_t at)) {
+    return wrap_mmap(address, size, protection, flags, file, at);
+}
+
+typedef ssize_t stream_function(FILE *stream, const void *bytes, ssize_t size);
+static stream_function *next_stream_write;
+
+static ssize_t write_stream(FILE *stream, const void *bytes, ssize_t size) {
+    return LOG_WRITE(stream->_fileno, -1, next_stream_write(stream, bytes, size));
+}
+
+/* Streams write through an internal call, which is an entry of a read-only table of glibc. If this
+ * fails, their writes are noticed like any other that is not logged. */
+static void log_stream_writes(void) {
+    enum { TABLE_LENGTH = 21 };
+    stream_function **table = dlsym(RTLD_NEXT, "_IO_file_jumps"), *replacement = write_stream;
+    next_stream_write = dlsym(RTLD_NEXT, "_IO_file_write");
+    int memory = syscall(SYS_openat, AT_FDCWD, "/proc/self/mem", O_WRONLY | O_CLOEXEC);
+    for (int index = 0; table && next_stream_write && index < TABLE_LENGTH; index++)
+        if (table[index] == next_stream_write)
+            syscall(SYS_pwrite64, memory, &replacement, sizeof replacement, &table[index]);
+    syscall(SYS_close, memory);
+}
+
+__attribute__((constructor)) static void start_logging(void) {
+    int saved_errno = errno;
+    next_mmap = dlsym(RTLD_NEXT, "mmap");
+    /* A signal handler may be the first to write, and must not call dlsym. */
+    (void)NEXT(write);
+    log_stream_writes();
+    /* A child inherits descriptors. */
+    pthread_atfork(note_unlogged_writes, NULL, NULL);
+    announce_write_log(false);
+    errno = saved_errno;
+}
