@@ -5,7 +5,7 @@
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `file_system`, `last_message` |
 //! | Files are published | `record`, `publisher`, `publishing_lock` |
-//! | Stdout is published | `stdout_publisher`, `merger` |
+//! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
 //! | File operations that all hosts see alike | `directory`, `attributes`, `nfs`, `change_time` |
 
 pub mod attributes;
@@ -24,6 +24,7 @@ pub mod parallel;
 pub mod publisher;
 pub mod publishing_lock;
 pub mod record;
+mod spool;
 pub mod stdout_publisher;
 
 pub use claim::{
@@ -33,4 +34,5 @@ pub use claim::{
 pub use error::OutputError;
 pub use last_message::format_last_messages;
 pub use merger::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
+pub use spool::{SpoolReader, SpoolWriter, create_spooled_pipe};
 pub use stdout_publisher::StdoutSink;

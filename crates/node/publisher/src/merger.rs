@@ -9,6 +9,8 @@ use std::io::{self, Write};
 use respare_types::{Rank, Step};
 use serde::{Deserialize, Serialize};
 
+use crate::spool::{Spool, SpooledBytes};
+
 /// A longer line, such as binary data, is divided into lines of this length.
 const MAX_LINE_BYTES: usize = 64 << 10;
 
@@ -60,7 +62,8 @@ pub struct StdoutMerger {
     /// Updates that overtook bytes which precede them, by worker index.
     early_updates: HashMap<u32, Vec<StdoutUpdate>>,
     streams: BTreeMap<Rank, RankStream>,
-    unprinted: BTreeMap<(StdoutPosition, Rank, u64), Vec<u8>>,
+    unprinted: BTreeMap<(StdoutPosition, Rank, u64), SpooledBytes>,
+    spool: Spool,
 }
 
 #[derive(Default)]
@@ -91,6 +94,7 @@ impl StdoutMerger {
             early_updates: HashMap::new(),
             streams: BTreeMap::new(),
             unprinted: BTreeMap::new(),
+            spool: Spool::default(),
         }
     }
 
@@ -108,7 +112,7 @@ impl StdoutMerger {
         while let Some(index) =
             updates.iter().position(|next| next.preceding_bytes <= applied_bytes)
         {
-            applied_bytes += self.apply_update(updates.swap_remove(index));
+            applied_bytes += self.apply_update(updates.swap_remove(index))?;
         }
         self.applied_bytes[worker_index as usize] = applied_bytes;
         if !updates.is_empty() {
@@ -118,7 +122,7 @@ impl StdoutMerger {
         // Nothing can precede the text of rank 0 in the current step, which may last the whole job.
         let limit = (watermark, Rank(0), u64::MAX);
         while let Some(entry) = self.unprinted.first_entry().filter(|entry| *entry.key() < limit) {
-            writer.write_all(&entry.remove())?;
+            writer.write_all(&self.spool.take(entry.remove())?)?;
         }
         if self.is_complete() {
             for stream in self.streams.values_mut() {
@@ -138,7 +142,7 @@ impl StdoutMerger {
     }
 
     /// Returns the number of bytes that were new.
-    fn apply_update(&mut self, update: StdoutUpdate) -> u64 {
+    fn apply_update(&mut self, update: StdoutUpdate) -> io::Result<u64> {
         let mut new_bytes = 0;
         for StdoutChunk { rank, offset, position, keeps_lines_whole, bytes } in update.chunks {
             // Every node repeats a chunk with the same bounds.
@@ -148,7 +152,7 @@ impl StdoutMerger {
                 stream.next_offset += bytes.len() as u64;
                 let lines = if keeps_lines_whole { stream.complete_lines(&bytes) } else { bytes };
                 if !lines.is_empty() {
-                    self.unprinted.insert((position, rank, offset), lines);
+                    self.unprinted.insert((position, rank, offset), self.spool.store(lines)?);
                 }
             }
         }
@@ -159,6 +163,6 @@ impl StdoutMerger {
             *self.worker_counts.entry(update.watermark).or_default() += 1;
             *watermark = update.watermark;
         }
-        new_bytes
+        Ok(new_bytes)
     }
 }

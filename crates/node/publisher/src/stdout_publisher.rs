@@ -12,8 +12,9 @@ use crate::directory::{OutputDirectory, STDOUT_DIRECTORY, generate_unique_name, 
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
 use crate::nfs;
+use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publisher::reach_fault_point;
-use crate::record::{Batch, OutputRecord};
+use crate::record::{Batch, OutputRecord, RankState};
 
 /// Receives published stdout on a background thread. Once it returns, the update must reach its
 /// reader even if this node dies, as it does through a pipe.
@@ -35,10 +36,21 @@ pub fn write_logs(
     record: &OutputRecord,
     batches: &[Arc<Batch>],
 ) -> Result<()> {
-    for state in &record.ranks {
+    let write =
+        |states: &[RankState]| write_rank_logs(directory, states, record.watermark, batches);
+    process_slices(&record.ranks, SYNCS_PER_THREAD, write).map(drop)
+}
+
+fn write_rank_logs(
+    directory: &OutputDirectory,
+    states: &[RankState],
+    watermark: StdoutPosition,
+    batches: &[Arc<Batch>],
+) -> Result<()> {
+    for state in states {
         let mut chunks = batches.iter().flat_map(|batch| get_chunks(batch, state.rank)).peekable();
         let start_offset = chunks.peek().map(|chunk| state.log_start + chunk.offset);
-        if start_offset.is_none() && record.watermark != StdoutPosition::End {
+        if start_offset.is_none() && watermark != StdoutPosition::End {
             continue;
         }
         let path = get_log_path(directory, state.rank);

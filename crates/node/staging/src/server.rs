@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 use std::sync::mpsc::Receiver;
+use std::time::Duration;
 
 use respare_output_client::protocol::{Operation, PathCall, Reply};
 use respare_publisher::StdoutSink;
@@ -34,7 +35,10 @@ use crate::workspace::Workspace;
 
 /// The most stdout that a node keeps in memory between two seals.
 const MAX_UNSEALED_BYTES: usize = 8 << 30;
-const LOCK_RETRY_DELAY: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
+/// A lock is held for the copy of a file, which can take minutes while every node waits for it. A
+/// waiter therefore tries again after an eighth of the time that it has waited, within these bounds.
+const MIN_LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_LOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub enum Command {
     StartGeneration { plan: GenerationPlan, ranks: Range<u32> },
@@ -63,7 +67,8 @@ pub struct Server {
     timeline: Option<Timeline>,
     /// The requests that are not answered yet; each blocks one thread of a rank.
     calls: Vec<Call>,
-    is_waiting_for_lock: bool,
+    /// Set while a call waits for a lock.
+    lock_retry_delay: Option<Duration>,
     has_failed: bool,
     /// Whether a round of `timeline` has failed.
     has_round_failed: bool,
@@ -91,7 +96,7 @@ impl Server {
             ranks_by_client_id: HashMap::new(),
             timeline: None,
             calls: Vec::new(),
-            is_waiting_for_lock: false,
+            lock_retry_delay: None,
             has_failed: false,
             has_round_failed: false,
         })
@@ -152,8 +157,9 @@ impl Server {
         let descriptors = descriptors.chain(self.listener.get_descriptors());
         let mut entries: Vec<_> =
             descriptors.map(|descriptor| PollFd::new(descriptor, PollFlags::IN)).collect();
-        let timeout = self.is_waiting_for_lock.then_some(&LOCK_RETRY_DELAY);
-        let result = rustix::io::retry_on_intr(|| rustix::event::poll(&mut entries, timeout));
+        let timeout = self.lock_retry_delay.and_then(|delay| Timespec::try_from(delay).ok());
+        let result =
+            rustix::io::retry_on_intr(|| rustix::event::poll(&mut entries, timeout.as_ref()));
         result.map_err(|error| OutputError::Other(format!("cannot wait for output: {error}")))?;
         let flags: Vec<_> = entries.iter().map(|entry| !entry.revents().is_empty()).collect();
         let mut flags = flags.into_iter();
@@ -269,12 +275,16 @@ impl Server {
     }
 
     fn serve_calls(&mut self) {
-        self.is_waiting_for_lock = false;
+        self.lock_retry_delay = None;
         for call in std::mem::take(&mut self.calls) {
             let (errno, error) = match self.serve_call(&call) {
                 Ok(()) => continue,
                 Err(error @ (OutputError::Frozen | OutputError::Locked)) => {
-                    self.is_waiting_for_lock |= matches!(error, OutputError::Locked);
+                    if matches!(error, OutputError::Locked) {
+                        let limit = self.lock_retry_delay.unwrap_or(MAX_LOCK_RETRY_DELAY);
+                        let delay = call.arrival_time.elapsed() / 8;
+                        self.lock_retry_delay = Some(delay.clamp(MIN_LOCK_RETRY_DELAY, limit));
+                    }
                     self.calls.push(call);
                     continue;
                 }

@@ -4,13 +4,12 @@ mod cleanup;
 mod launcher;
 mod local_agent;
 
-use std::io::Write;
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::Context;
-use respare_publisher::{StdoutMerger, StdoutUpdate};
+use respare_publisher::{StdoutMerger, StdoutUpdate, create_spooled_pipe};
 use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
 
@@ -94,12 +93,18 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// Returns whether all of stdout is printed; it is not if its reader has left.
+const STDOUT_BUFFER_BYTES: usize = 256 << 10;
+
+/// Returns whether all of stdout is printed; it is not if its reader has left. It takes each update
+/// at once, so that what a paused reader has not taken goes to a spool.
 fn print_stdout(worker_count: u32, updates: mpsc::Receiver<StdoutUpdate>) -> anyhow::Result<bool> {
     let mut merger = StdoutMerger::new(worker_count);
-    let mut stdout = std::io::BufWriter::new(std::io::stdout());
-    let result = updates.iter().try_for_each(|update| merger.add_update(update, &mut stdout));
-    match result.and_then(|()| stdout.flush()) {
+    let (reader, writer) = create_spooled_pipe();
+    let printer = std::thread::spawn(|| reader.copy_to(&mut std::io::stdout()));
+    let mut writer = std::io::BufWriter::with_capacity(STDOUT_BUFFER_BYTES, writer);
+    let result = updates.into_iter().try_for_each(|update| merger.add_update(update, &mut writer));
+    drop(writer);
+    match printer.join().expect("the printer does not panic").and(result) {
         // The reader has seen enough, as `head` has.
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(false),
         result => {
