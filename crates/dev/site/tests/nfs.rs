@@ -17,28 +17,32 @@ const RANK_COUNT: u8 = 3;
 const HOST_COUNT: u8 = RANK_COUNT + 3;
 const JOB_OPTIONS: &str = "--parity 1 --spares 2 --checkpoint-interval 300ms --failure-timeout 15s";
 
-/// Runs `program` in the new directory `name` of the export. It kills two workers in turn, each
-/// after a newly saved epoch. Returns the output directory.
-fn run_with_kills(hosts: &[Host], name: &str, program: &str) -> Result<PathBuf> {
+/// Runs `program` in the new directory `name` of the export, and returns the output directory. After
+/// a newly saved epoch each, it kills one worker and pauses another until that is replaced.
+fn run_with_faults(hosts: &[Host], name: &str, program: &str) -> Result<PathBuf> {
     let exported = Path::new(EXPORT_DIRECTORY).join(name);
     let path = exported.display();
     run_script(&format!("mkdir {path}; echo input > {path}/input; chown -R nobody {path}"))?;
     let arguments = format!("--ranks {RANK_COUNT} {JOB_OPTIONS} -- {program}");
     let arguments = Vec::from_iter(arguments.split(' '));
     let mut job = SiteJob::start(hosts, &Path::new(MOUNT_DIRECTORY).join(name), &arguments)?;
-    for worker_index in [0, 1] {
+    for (worker_index, signal) in [(0, Signal::KILL), (1, Signal::STOP)] {
         let saved_step = job.cluster.saved.map_or(0, |(_, step)| step.0);
         job.wait_for_event(
             |event| matches!(event, Event::EpochSaved { step, .. } if step.0 > saved_step),
         )?;
-        job.signal_node(job.cluster.list_workers(0)[worker_index], Signal::KILL)?;
+        let node = job.cluster.list_workers(0)[worker_index];
+        job.signal_node(node, signal)?;
         job.wait_for_event(|event| matches!(event, Event::RedundancyRestored { .. }))?;
+        if signal == Signal::STOP {
+            job.signal_node(node, Signal::CONT)?;
+        }
     }
     let result = job.wait()?;
     result.check_success()?;
     let recoveries =
         result.events.iter().filter(|event| matches!(event, Event::RecoveryCompleted { .. }));
-    ensure!(recoveries.count() == 2, "expected 2 recoveries: {:?}", result.events);
+    ensure!(recoveries.count() >= 2, "expected 2 recoveries: {:?}", result.events);
     ensure!(fs::read_to_string(exported.join("input"))? == "input\n", "the input has changed");
     Ok(exported.join("respare-output"))
 }
@@ -59,7 +63,7 @@ fn check_file_workload(hosts: &[Host]) -> Result<()> {
     run_script(&format!(
         "mkdir /tmp/expected; cd /tmp/expected; echo input > input; {program} {RANK_COUNT}"
     ))?;
-    let actual = run_with_kills(hosts, "files", &program)?;
+    let actual = run_with_faults(hosts, "files", &program)?;
     fs::remove_dir_all(actual.join("stdout"))?;
     check_identical("/tmp/expected".as_ref(), &actual)
 }
@@ -74,7 +78,7 @@ fn check_ocean(hosts: &[Host]) -> Result<()> {
     ))?;
     check_identical(
         "/tmp/ocean/respare-output".as_ref(),
-        &run_with_kills(hosts, "ocean", &program)?,
+        &run_with_faults(hosts, "ocean", &program)?,
     )
 }
 
@@ -93,21 +97,39 @@ fn run_on_nfs(
 }
 
 #[test]
-fn shared_files_survive_kills_on_nfs_3_with_whole_second_timestamps() -> Result<()> {
+fn shared_files_survive_faults_on_nfs_3_with_whole_second_timestamps() -> Result<()> {
     run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=3", check_file_workload)
 }
 
 #[test]
-fn shared_files_survive_kills_on_nfs_4_1() -> Result<()> {
+fn shared_files_survive_faults_on_nfs_4_1() -> Result<()> {
     run_on_nfs(ServerFileSystem::Xfs, "vers=4.1", check_file_workload)
 }
 
 #[test]
-fn ocean_output_survives_kills_on_nfs_3() -> Result<()> {
+fn ocean_output_survives_faults_on_nfs_3() -> Result<()> {
     run_on_nfs(ServerFileSystem::Xfs, "vers=3", check_ocean)
 }
 
 #[test]
-fn ocean_output_survives_kills_on_nfs_4_1() -> Result<()> {
+fn ocean_output_survives_faults_on_nfs_4_1() -> Result<()> {
     run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=4.1", check_ocean)
+}
+
+#[test]
+fn file_system_without_links_is_refused_before_any_rank_starts() -> Result<()> {
+    VirtualMachine::default().run_test(|| {
+        let output = run_script(&format!(
+            "modprobe brd rd_nr=1 rd_size=65536; modprobe --all vfat nls_cp437 nls_ascii
+             busybox mkdosfs /dev/ram0; mount -t vfat /dev/ram0 /mnt; cd /tmp
+             {} run --ranks 1 --failure-timeout 60s --output-directory /mnt/output --events events \\
+                 -- {} 2>&1 || echo status $?
+             cat events",
+            get_guest_binary("respare").display(),
+            get_guest_binary("respare-ocean").display()
+        ))?;
+        let is_refused = output.contains("lacks hard links") && output.contains("status 2");
+        ensure!(is_refused && !output.contains("rank_started"), "{output}");
+        Ok(())
+    })
 }

@@ -114,3 +114,14 @@ fn concurrent_callers_complete_an_interrupted_finish() {
         assert_eq!(path.join(".respare").read_dir().unwrap().count(), 2 + usize::from(has_failed));
     }
 }
+
+#[test]
+fn second_mount_of_a_file_system_that_is_not_known_to_be_coherent_is_refused() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let claim = || claim_output_directory(directory.path(), JobId(1), false);
+    assert_eq!(claim().unwrap(), claim().unwrap());
+    let marker = directory.path().join(format!(".respare/staging-{}/first-mount", JobId(1)));
+    std::fs::remove_file(&marker).unwrap();
+    std::os::unix::fs::symlink("another host", &marker).unwrap();
+    assert!(claim().unwrap_err().to_string().contains("is mounted more than once"));
+}

@@ -210,12 +210,15 @@ DEFINE(int, posix_spawn_file_actions_addopen,
     return NEXT(posix_spawn_file_actions_addopen)(actions, descriptor, path, flags, mode);
 }
 
+/* A program that finds this symbol expects glibc to have it. */
+#if __GLIBC_PREREQ(2, 29)
 DEFINE(int, posix_spawn_file_actions_addchdir_np, (void *actions, text path)) {
     DECLARE_MESSAGE(message);
     if (forward_call(&message, &path, CALL_CHANGE_DIRECTORY, AT_FDCWD, 0) != FORWARD_PROCEED)
         path = "";
     return NEXT(posix_spawn_file_actions_addchdir_np)(actions, path);
 }
+#endif
 
 static bool is_environment_complete(void) {
     for (char *const *own = agent_entries; *own; own++) {

@@ -64,12 +64,8 @@ WRAP_BOTH(int, scandirat, (int at, text path, void *list, void *filter, void *co
 WRAP_BOTH(int, truncate, (text path, off_t length), (path, (note_unlogged_writes(), length)),
           CALL_OPEN, AT_FDCWD, O_WRONLY)
 
-WRAP_BOTH(int, stat, (text path, void *result), (path, result), INSPECT)
-WRAP_BOTH(int, lstat, (text path, void *result), (path, result), INSPECT_LINK)
 WRAP_BOTH(int, statfs, (text path, void *result), (path, result), INSPECT)
 WRAP_BOTH(int, statvfs, (text path, void *result), (path, result), INSPECT)
-WRAP_BOTH(int, fstatat, (int at, text path, void *result, int flags), (at, path, result, flags),
-          INSPECT_AT)
 WRAP(int, statx, (int at, text path, int flags, unsigned mask, void *result),
      (at, path, flags, mask, result), INSPECT_AT)
 /* Programs built with glibc before 2.33 call these instead of stat. */
@@ -181,13 +177,26 @@ __attribute__((destructor)) static void check_open_readers(void) {
 }
 
 /* Before version 2.33, glibc exports no `stat`, so these call the kernel. */
-static int stat_at(text path, void *result, int flags) {
-    FORWARD(int, CALL_INSPECT, AT_FDCWD, flags);
-    return syscall(SYS_newfstatat, AT_FDCWD, path, result, flags);
+static int stat_at(int at, text path, void *result, int flags) {
+    FORWARD(int, INSPECT_AT);
+    return syscall(SYS_newfstatat, at, path, result, flags);
 }
 
-int stat_target(text path, void *result) { return stat_at(path, result, 0); }
-int stat_link(text path, void *result) { return stat_at(path, result, AT_SYMLINK_NOFOLLOW); }
+int stat_target(text path, void *result) { return stat_at(AT_FDCWD, path, result, 0); }
+
+int stat_link(text path, void *result) {
+    return stat_at(AT_FDCWD, path, result, AT_SYMLINK_NOFOLLOW);
+}
+
+#define DEFINE_STATS(suffix)                                                                       \
+    DEFINE(int, stat##suffix, (text path, void *result)) { return stat_target(path, result); }     \
+    DEFINE(int, lstat##suffix, (text path, void *result)) { return stat_link(path, result); }      \
+    DEFINE(int, fstatat##suffix, (int at, text path, void *result, int flags)) {                   \
+        return stat_at(at, path, result, flags);                                                   \
+    }
+
+DEFINE_STATS()
+DEFINE_STATS(64)
 
 /* Makes `glob` list directories through this library. glob_t and glob64_t have the same layout. */
 #define WRAP_GLOB(name)                                                                            \

@@ -260,9 +260,7 @@ impl Client {
                 let Some(name) = OutputName::from_path(&file.name) else { continue };
                 let access = match file.descriptor {
                     _ if !file.is_writable => Access::Read,
-                    Some(_) if self.is_logging && self.rank_process_id == Some(process_id) => {
-                        Access::Logged
-                    }
+                    Some(_) if self.rank_process_id == Some(process_id) => Access::Logged,
                     _ => Access::Write,
                 };
                 holds_logged_file |= access == Access::Logged;
@@ -271,10 +269,14 @@ impl Client {
             true
         });
         let was_logging = std::mem::replace(&mut self.is_logging, holds_logged_file);
-        match self.rank_process_id.filter(|_| was_logging) {
-            Some(process_id) => self.write_logs.take_changes(process_id),
-            // What it opened before it became a rank is among the workspace's unlogged names.
-            None => Some(ChangedBlocks::new()),
+        match self.rank_process_id {
+            Some(process_id) if was_logging => self.write_logs.take_changes(process_id),
+            Some(process_id) if holds_logged_file => {
+                self.write_logs.start_interval(process_id);
+                None
+            }
+            // What it opened before it became a rank is among the workspace's unlogged writers.
+            _ => Some(ChangedBlocks::new()),
         }
     }
 

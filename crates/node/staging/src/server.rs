@@ -373,7 +373,11 @@ impl Server {
                     && is_write_open(*flags as i32)
                     && client.rank_process_id != Some(call.process_id)
                 {
-                    workspace.unlogged_names.insert(name.clone());
+                    workspace
+                        .unlogged_writers
+                        .entry(name.clone())
+                        .or_default()
+                        .insert(call.process_id);
                 }
                 let label = client.page.label.load(Acquire);
                 match client.unstaged_files.serve_call(path_call, &located, label)? {

@@ -192,7 +192,7 @@ impl Timeline {
         }
         let entry = self.workspace.find_staged(name)?.filter(|entry| entry.metadata.is_file());
         match entry.as_ref().zip(self.changed_blocks.as_ref()) {
-            Some((entry, blocks)) if !self.workspace.unlogged_names.contains(name) => {
+            Some((entry, blocks)) if !self.workspace.unlogged_writers.contains_key(name) => {
                 usage.blocks = blocks.get(&entry.metadata.ino()).cloned().unwrap_or_default();
             }
             _ => usage.access = Access::Write,
@@ -223,6 +223,13 @@ impl Timeline {
                 for client in clients.values().filter(|_| round != Round::Reset) {
                     client.check_renamed_files(&self.workspace, &self.open_accesses)?;
                 }
+                // A process that has become a rank logs its writes from now on.
+                self.workspace.unlogged_writers.retain(|name, ids| {
+                    ids.retain(|&id| {
+                        clients.values().all(|client| client.rank_process_id != Some(id))
+                    });
+                    !ids.is_empty() && self.open_accesses.contains_key(name)
+                });
                 nfs::run_in_snapshot(|| self.process_owned_names(round, usages))?;
                 self.start_exchange(Vec::new(), clients)
             }
@@ -245,7 +252,6 @@ impl Timeline {
         });
         // A file that is open now can change and be closed before the next seal.
         self.workspace.accesses = std::mem::take(&mut self.open_accesses);
-        self.workspace.unlogged_names.retain(|name| self.workspace.accesses.contains_key(name));
         self.workspace.segment_states.clear();
         let Round::Seal(epoch) = round else { return reset_names(&self.workspace, &usages) };
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch)?;

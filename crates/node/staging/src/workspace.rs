@@ -83,8 +83,8 @@ pub struct Workspace {
     pub root: PathBuf,
     /// The names that local ranks have changed since the last seal.
     pub accesses: BTreeMap<OutputName, Access>,
-    /// The names in use that a process other than a rank has opened for writing.
-    pub unlogged_names: BTreeSet<OutputName>,
+    /// The names in use, with the processes that opened them for writing while not being ranks.
+    pub unlogged_writers: BTreeMap<OutputName, BTreeSet<u32>>,
     /// The names whose paths local ranks have asked for since the last seal.
     pub segment_states: HashMap<OutputName, SegmentState>,
     /// The working copies that were last found to equal their originals.
@@ -107,7 +107,7 @@ impl Workspace {
             worker_index,
             is_shared_file_system,
             accesses: BTreeMap::new(),
-            unlogged_names: BTreeSet::new(),
+            unlogged_writers: BTreeMap::new(),
             segment_states: HashMap::new(),
             unchanged_copies: Mutex::default(),
         }

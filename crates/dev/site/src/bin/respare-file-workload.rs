@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use respare::AppendFile;
 
 /// A barrier separates the phases of a step.
 const PHASE_COUNT: u32 = 4;
@@ -20,7 +21,9 @@ fn main() -> Result<ExitCode> {
         for (step, phase) in
             (0..step_count).flat_map(|step| (0..PHASE_COUNT).map(move |phase| (step, phase)))
         {
-            (0..rank_count).try_for_each(|rank| run_phase(step, phase, rank, rank_count))?;
+            (0..rank_count).try_for_each(|rank| {
+                run_phase(step, phase, rank, rank_count, &mut open_history(rank)?)
+            })?;
         }
         return Ok(ExitCode::SUCCESS);
     }
@@ -28,10 +31,11 @@ fn main() -> Result<ExitCode> {
         |_| Ok(()),
         |process, state| {
             let (rank, rank_count) = (process.get_rank().into(), process.get_rank_count().into());
+            let mut history = open_history(rank)?;
             for step in process.get_first_step()..step_count {
                 process.checkpoint(step, state)?;
                 for phase in 0..PHASE_COUNT {
-                    run_phase(step, phase, rank, rank_count)
+                    run_phase(step, phase, rank, rank_count, &mut history)
                         .map_err(|error| format!("step {step}, phase {phase}: {error}"))?;
                     process.get_communicator().barrier()?;
                 }
@@ -39,6 +43,11 @@ fn main() -> Result<ExitCode> {
             Ok(())
         },
     ))
+}
+
+/// Opens the file that `rank` holds across all cuts.
+fn open_history(rank: u64) -> io::Result<AppendFile> {
+    AppendFile::open(format!("history-{rank}"))
 }
 
 fn append_line(path: &str, line: &str) -> io::Result<()> {
@@ -54,9 +63,18 @@ fn describe_files(step: u64) -> io::Result<String> {
     Ok(format!("{step} {names:?} {contents:?}"))
 }
 
-fn run_phase(step: u64, phase: u32, rank: u64, rank_count: u64) -> io::Result<()> {
+fn run_phase(
+    step: u64,
+    phase: u32,
+    rank: u64,
+    rank_count: u64,
+    history: &mut AppendFile,
+) -> io::Result<()> {
     // Each role moves from rank to rank.
     let role = (rank + step) % rank_count;
+    if phase == 0 {
+        writeln!(history, "{step:20000}")?;
+    }
     match (phase, role) {
         (0 | 2, _) => append_line(&format!("log-{rank}"), &describe_files(step)?),
         (1, 0) => {

@@ -32,10 +32,10 @@ static void attach(void) {
 }
 
 int main(void) {
-    attach();
     signal(SIGCHLD, SIG_IGN);
     int file = open("history", O_RDWR | O_CREAT, 0644), ends[2];
     FILE *stream = fopen("history", "r+"), *wide_stream = fopen("history", "r+");
+    attach();
     char *mapping = NULL;
     off_t offset = 0;
     for (char way[32]; scanf("%31s", way) == 1; assert(write(2, "\n", 1) == 1)) {

@@ -1,0 +1,41 @@
+# Finding the written blocks
+
+## Problem
+Every file that stayed open was read in full at each epoch while ranks waited. Wrapping `write` had been
+rejected, because it misses streams, asynchronous I/O, mappings and direct system calls.
+
+## Options
+| Option | Finding |
+|---|---|
+| Skip a file whose `ctime` is unchanged | It helps only idle files, and a store to a mapping on tmpfs changes no time. Used only for unchanged copies of inputs. |
+| Trust `O_APPEND` | The kernel enforces it, but NetCDF, HDF5 and Fortran open for reading and writing. |
+| Punch holes, and find writes with `SEEK_DATA` | Reads would see zeros, and NFS 3 has no holes. |
+| inotify | No offsets, and it merges events, so they cannot be counted. |
+| Declare ranges to the agent before a write | A round trip per seek, or a cache that no process knows when to drop. |
+| A bitmap in shared memory | An image must hold no shared mapping of the agent. |
+| **A log in the rank, checked against the kernel's byte count** | Chosen; `staging/src/write_log.rs`. |
+
+`wchar` in `/proc/PID/io` counts the bytes of every write call of a process. The wrappers count theirs,
+on all descriptors. If the difference is the same at two cuts, no call has bypassed the log. So a way
+to write that I have not thought of costs a full comparison, not a wrong byte. Streams are logged by
+replacing one entry of glibc's `_IO_file_jumps`; if that fails, the same check notices.
+
+The kernel does not count mappings, `ftruncate`, `fallocate`, `splice`, cloning, native AIO or io_uring.
+All but the last are wrapped. Made as direct system calls on a descriptor from glibc, they are noticed
+only if the mapping or ring is alive at a cut, the file has shrunk, or its time has changed with nothing
+logged. That is the remaining hole.
+
+The test changes one open file in 20 ways, each beside a logged write that would hide it, and compares
+the published file after every epoch. Its first failure was its own: the program answered the test with
+a `write` that was still in progress at the cut, so the agent rightly distrusted the log.
+
+## Measurements
+@MEASUREMENTS@
+
+## Not done
+- A recovery still copies every open file, and an open file is stored twice. Reusing the old working
+  copy needs the log of a rank at the moment it is killed. Storing it once needs reads to be redirected.
+- Each rank's log is still synced in each epoch in which it grew, now on up to 8 threads. Deferring that
+  would let a job that cannot recover lose lines that it has printed.
+- A new small file still takes 8 lookups, 7 calls to seal, 7 to publish and 2 to evict. Ten in all needs
+  the name space in the agents' memory.
