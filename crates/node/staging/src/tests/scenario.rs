@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, OpenOptions};
+use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -22,7 +23,7 @@ use tempfile::TempDir;
 
 use crate::rounds::{Usage, Usages};
 use crate::sealer::Sealer;
-use crate::workspace::Workspace;
+use crate::workspace::{Access, Workspace};
 
 const NAMES: [&str; 4] = ["published", "other", "sub/first", "sub/deep/second"];
 const LOG_NAME: &str = "stdout/rank-0.log";
@@ -33,12 +34,28 @@ pub type Tree = BTreeMap<PathBuf, Vec<u8>>;
 
 #[derive(Clone, Debug)]
 pub enum Edit {
-    Create { length: usize },
-    Append { length: usize },
-    Update { offset: usize, length: usize },
-    Truncate { length: usize },
+    Create {
+        length: usize,
+    },
+    Append {
+        length: usize,
+    },
+    Update {
+        offset: usize,
+        length: usize,
+    },
+    Truncate {
+        length: usize,
+    },
+    /// Through a descriptor, whose changes the rank logs. `length` 0 stands for `ftruncate`.
+    Logged {
+        offset: usize,
+        length: usize,
+    },
     Remove,
-    Rename { target_index: usize },
+    Rename {
+        target_index: usize,
+    },
 }
 
 /// For each epoch, the edits with the index of the name that each changes.
@@ -51,6 +68,7 @@ pub fn generate_script() -> impl Strategy<Value = Script> {
         4 => length().prop_map(|length| Edit::Append { length }),
         4 => (length(), 1..40usize).prop_map(|(offset, length)| Edit::Update { offset, length }),
         1 => length().prop_map(|length| Edit::Truncate { length }),
+        4 => (length(), 0..3usize).prop_map(|(offset, length)| Edit::Logged { offset, length }),
         1 => Just(Edit::Remove),
         1 => (0..2usize).prop_map(|target_index| Edit::Rename { target_index }),
     ];
@@ -64,6 +82,7 @@ pub struct Scenario {
     pub workspace: Workspace,
     sealer: Sealer,
     model: Tree,
+    logged_blocks: BTreeMap<OutputName, Vec<Range<u64>>>,
     call: u64,
     published_epoch: Epoch,
     /// By epoch, from 1. Each holds all batches, as if publishing had always lagged.
@@ -89,6 +108,7 @@ impl Scenario {
             workspace,
             sealer,
             model,
+            logged_blocks: BTreeMap::new(),
             call: 0,
             published_epoch,
             records,
@@ -106,8 +126,10 @@ impl Scenario {
         edits.iter().for_each(|(name_index, edit)| self.apply_edit(NAMES[*name_index], edit));
         let epoch = Epoch(self.records.len() as u64 + 1);
         let accesses = std::mem::take(&mut self.workspace.accesses).into_iter();
-        let usages: Usages =
-            accesses.map(|(name, access)| (name, Usage { access, ..Usage::default() })).collect();
+        let usages = Usages::from_iter(accesses.map(|(name, access)| {
+            let blocks = self.logged_blocks.remove(&name).unwrap_or_default();
+            (name, Usage { access, is_open: false, blocks })
+        }));
         self.workspace.segment_states.clear();
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch).unwrap();
         let changes = self.sealer.seal_names(&self.workspace, &usages, epoch).unwrap();
@@ -168,17 +190,28 @@ impl Scenario {
                 content[offset..offset + length].copy_from_slice(&generate_bytes(length));
             }
             Edit::Truncate { length } if exists => {
-                let call = PathCall::Open { path: locate(name), flags: libc::O_WRONLY as u32 };
-                let Ok(Reply::Path(path) | Reply::CopiedPath { path, .. }) =
-                    serve_call(&mut self.workspace, &call)
-                else {
-                    panic!("cannot open {name}");
-                };
-                let file = OpenOptions::new().write(true).open(OsString::from_vec(path));
-                file.unwrap().set_len(length as u64).unwrap();
+                open_existing(&mut self.workspace, locate(name)).set_len(length as u64).unwrap();
+                // `truncate` makes the rank's log invalid.
+                self.workspace.accesses.insert(OutputName::parse(name).unwrap(), Access::Write);
                 self.model.entry(name.into()).or_default().resize(length, 0);
             }
-            Edit::Truncate { .. } => {}
+            Edit::Logged { offset, length } if exists => {
+                let file = open_existing(&mut self.workspace, locate(name));
+                let content = self.model.entry(name.into()).or_default();
+                let end_block = if length == 0 {
+                    file.set_len(offset as u64).unwrap();
+                    content.resize(offset, 0);
+                    u64::MAX
+                } else {
+                    file.write_all_at(&generate_bytes(length), offset as u64).unwrap();
+                    content.resize(content.len().max(offset + length), 0);
+                    content[offset..offset + length].copy_from_slice(&generate_bytes(length));
+                    (offset + length).div_ceil(BLOCK) as u64
+                };
+                let blocks = self.logged_blocks.entry(OutputName::parse(name).unwrap());
+                blocks.or_default().push((offset / BLOCK) as u64..end_block);
+            }
+            Edit::Truncate { .. } | Edit::Logged { .. } => {}
             Edit::Remove => {
                 let result =
                     serve_call(&mut self.workspace, &PathCall::RemoveFile { path: locate(name) });
@@ -227,6 +260,14 @@ impl Scenario {
 fn serve_call(workspace: &mut Workspace, call: &PathCall) -> error::Result<Reply> {
     let located = workspace.locate_call(call, true)?;
     workspace.serve_path_call(call, located, false, std::process::id())
+}
+
+fn open_existing(workspace: &mut Workspace, path: ProgramPath) -> fs::File {
+    let reply = serve_call(workspace, &PathCall::Open { path, flags: libc::O_WRONLY as u32 });
+    let Ok(Reply::Path(path) | Reply::CopiedPath { path, .. }) = reply else {
+        panic!("expected a path, found {reply:?}");
+    };
+    OpenOptions::new().write(true).open(OsString::from_vec(path)).unwrap()
 }
 
 fn read_tree(directory: &Path) -> Tree {

@@ -5,6 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 
+use respare_driver::Mpi;
 use respare_publisher::mark_job_finished;
 use respare_staging::OutputEvent;
 use respare_types::JobId;
@@ -170,4 +171,24 @@ fn input_that_is_overwritten_with_its_old_time_is_published() {
     node.launch_rank(0, true, "echo INPUT > input; touch -d 2001-02-03 input").wait().unwrap();
     node.publish(1, node.seal(1));
     assert_eq!(node.read_output("input"), "INPUT\n");
+}
+
+#[test]
+fn glob_works_with_glibc_2_28() {
+    let prefix = Mpi::Mpich5.get_prefix().unwrap().with_file_name("glibc");
+    let directory = tempfile::tempdir().unwrap();
+    let script = format!(
+        "root={}/x86_64-conda-linux-gnu/sysroot
+         compile() {{
+             cc -nostdinc -isystem $root/usr/include -isystem $(cc -print-file-name=include) \\
+                 --sysroot=$root -B$root/usr/lib64 -L$root/usr/lib64 -D_GNU_SOURCE -O2 \"$@\"
+         }}
+         compile -shared -fPIC {}/preload/*.c -ldl -o preload.so
+         echo 'int main() {{ glob_t g; glob(\"/et*\", GLOB_MARK, 0, &g); puts(*g.gl_pathv); }}' |
+             compile -include glob.h -include stdio.h -xc - -o list
+         LD_PRELOAD=./preload.so $root/lib64/ld-2.28.so --library-path $root/lib64 ./list",
+        prefix.display(),
+        env!("CARGO_MANIFEST_DIR")
+    );
+    assert_eq!(run_natively(directory.path(), &script), "/etc/\n");
 }
