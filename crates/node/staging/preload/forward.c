@@ -92,6 +92,8 @@ void respare_staging_reconnect(const char *socket_name, const char *client) {
     announce_write_log(true);
 }
 
+const char *get_launch_directory(void) { return launch_directory; }
+
 bool has_agent(void) {
     read_environment();
     return agent_address_length != 0;
@@ -176,8 +178,7 @@ static bool needs_agent(char *path, bool is_change) {
     return is_change && !is_inside(resolved, "/dev") && !is_unprotected(resolved);
 }
 
-/* Writes the path of `descriptor` to a buffer of PATH_MAX bytes, or "" if it has none. */
-static void read_descriptor_path(int descriptor, char *path) {
+void read_descriptor_path(int descriptor, char *path) {
     char link[32];
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     long length = syscall(SYS_readlinkat, AT_FDCWD, link, path, PATH_MAX - 1);

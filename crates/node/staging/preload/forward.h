@@ -65,6 +65,9 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
 /* Lets the agent check that `descriptor`, if it reads an input, has missed no write. */
 void check_reader(int descriptor);
 bool has_agent(void);
+const char *get_launch_directory(void);
+/* Writes the path of `descriptor` to a buffer of PATH_MAX bytes, or "" if it has none. */
+void read_descriptor_path(int descriptor, char *path);
 void announce_write_log(bool is_restored);
 
 /* Defined in writes.c. */

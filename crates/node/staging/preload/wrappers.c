@@ -176,10 +176,54 @@ __attribute__((destructor)) static void check_open_readers(void) {
     if (descriptors) closedir(descriptors);
 }
 
-/* Before version 2.33, glibc exports no `stat`, so these call the kernel. */
+DECLARE(int, fstatat, (int at, text path, void *result, int flags));
+
+/* Before version 2.33, glibc exports no function of the `stat` family under its own name. */
+static int stat_unstaged(int at, text path, void *result, int flags) {
+    __typeof__(&wrap_fstatat) function = NEXT(fstatat);
+    return function ? function(at, path, result, flags)
+                    : syscall(SYS_newfstatat, at, path, result, flags);
+}
+
+/* An open directory is a listing in .../generation-G/[output-]view-W/NAME. This gives it the status
+ * of the directory NAME, since programs that walk a tree compare the two. */
+__attribute__((noinline)) static void stat_listed_directory(int descriptor, struct stat *result) {
+    char view[PATH_MAX], path[PATH_MAX];
+    read_descriptor_path(descriptor, view);
+    char *staging = strstr(view, "/.respare/staging-");
+    char *tree = staging ? strstr(staging, "/generation-") : NULL;
+    if (!tree || !(tree = strchr(tree + 1, '/'))) return;
+    bool is_output = strncmp(tree, "/output-view-", 13) == 0;
+    if (!is_output && strncmp(tree, "/view-", 6) != 0) return;
+    text name = strchrnul(tree + 1, '/'), launch = get_launch_directory();
+    const struct { text root; int length; text tree; bool applies; } layers[] = {
+        {view, tree - view, "/files", *name},
+        {view, staging - view, "", *name || is_output},
+        {launch, strlen(launch), "", true},
+    };
+    for (size_t index = 0; index < sizeof layers / sizeof *layers; index++) {
+        struct stat status;
+        snprintf(path, sizeof path, "%.*s%s%s", layers[index].length, layers[index].root,
+                 layers[index].tree, name);
+        if (layers[index].applies && stat_unstaged(AT_FDCWD, path, &status, 0) == 0) {
+            *result = status;
+            return;
+        }
+    }
+}
+
+/* Returns `status`, the outcome of a call that has read `result` from `descriptor`. */
+static int finish_descriptor_stat(int status, int descriptor, struct stat *result) {
+    int saved_errno = errno;
+    if (status == 0 && S_ISDIR(result->st_mode)) stat_listed_directory(descriptor, result);
+    errno = saved_errno;
+    return status;
+}
+
 static int stat_at(int at, text path, void *result, int flags) {
     FORWARD(int, INSPECT_AT);
-    return syscall(SYS_newfstatat, at, path, result, flags);
+    int outcome = stat_unstaged(at, path, result, flags);
+    return path && *path ? outcome : finish_descriptor_stat(outcome, at, result);
 }
 
 int stat_target(text path, void *result) { return stat_at(AT_FDCWD, path, result, 0); }
@@ -193,6 +237,14 @@ int stat_link(text path, void *result) {
     DEFINE(int, lstat##suffix, (text path, void *result)) { return stat_link(path, result); }      \
     DEFINE(int, fstatat##suffix, (int at, text path, void *result, int flags)) {                   \
         return stat_at(at, path, result, flags);                                                   \
+    }                                                                                              \
+    DEFINE(int, fstat##suffix, (int file, void *result)) {                                         \
+        int status = NEXT(fstat##suffix) ? NEXT(fstat##suffix)(file, result)                       \
+                                         : syscall(SYS_fstat, file, result);                       \
+        return finish_descriptor_stat(status, file, result);                                       \
+    }                                                                                              \
+    DEFINE(int, __fxstat##suffix, (int version, int file, void *result)) {                         \
+        return finish_descriptor_stat(NEXT(__fxstat##suffix)(version, file, result), file, result);\
     }
 
 DEFINE_STATS()

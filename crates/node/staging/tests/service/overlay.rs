@@ -85,6 +85,15 @@ fn symbolic_links_are_staged() {
 }
 
 #[test]
+fn open_directory_has_the_status_of_its_path() {
+    let write = "mkdir -p tree/sub kept; chmod 750 tree; echo > tree/sub/file; chmod 600 input";
+    let walk = "python3 -c \"import os, shutil; shutil.copytree('tree', 'copy'); shutil.rmtree('tree')
+for path in ['.', 'kept', 'copy']: print(os.path.samestat(os.stat(path), os.fstat(os.open(path, 0))))\"";
+    check_scripts(&[write, walk], false);
+    check_scripts(&[write, walk], true);
+}
+
+#[test]
 fn reader_of_published_file_follows_another_process() {
     let write = "echo first > result; chmod 600 input";
     let read = "exec 3< result; sh -c 'echo second >> result'; cat <&3";
