@@ -30,7 +30,17 @@ the published file after every epoch. Its first failure was its own: the program
 a `write` that was still in progress at the cut, so the agent rightly distrusted the log.
 
 ## Measurements
-@MEASUREMENTS@
+One rank under images holds a 256 MiB file open for reading and writing, and a C stream. Each 10 ms step
+appends 40 bytes, rewrites a 4-byte header and logs a line. The figures are the growth of the agent's
+`/proc/PID/io` over about 10 epochs of 500 ms, one run each. They are counts, so load does not matter.
+
+| Per epoch | Read | Written |
+|---|---|---|
+| Whole file compared | 269 MB | 168 kB |
+| Write log | 242 kB | 166 kB |
+
+The first row is an accident: my first version never trusted a file that was opened before the process
+attached as a rank, and `respare_init` does not attach. The rest is the 64 KiB block, three of them here.
 
 ## Not done
 - A recovery still copies every open file, and an open file is stored twice. Reusing the old working
