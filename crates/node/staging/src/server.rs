@@ -42,7 +42,7 @@ const MAX_LOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub enum Command {
     StartGeneration { plan: GenerationPlan, ranks: Range<u32> },
-    AddClient { client_id: u32, client: Client },
+    AddClient { client_id: u32, client: Box<Client> },
     Seal { epoch: Epoch, is_final: bool },
     Discard { epoch: Epoch },
     Publish { epoch: Epoch, worker_index: u32, record: Vec<u8> },
@@ -205,7 +205,7 @@ impl Server {
                 }
                 self.ranks_by_client_id.retain(|_, rank| *rank != client.rank);
                 self.ranks_by_client_id.insert(client_id, client.rank);
-                self.clients.insert(client.rank, client);
+                self.clients.insert(client.rank, *client);
             }
             (Command::Publish { epoch, worker_index, record }, _) => {
                 self.background.add_record(epoch, worker_index, record)?;

@@ -172,7 +172,8 @@ impl OutputService {
             library.add_to_command(command);
             command.envs(variables.clone());
         }
-        self.sender.send(Command::AddClient { client_id: self.client_count, client });
+        self.sender
+            .send(Command::AddClient { client_id: self.client_count, client: client.into() });
         Ok(stdout.into())
     }
 
