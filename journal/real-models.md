@@ -1,5 +1,35 @@
 # Trials on models that we did not write
 
+## Unmodified programs with process images
+
+Each program ran on 4 ranks, one per node, with one parity node. A random worker node was killed up
+to 0.4 s after a saved epoch, 10 times, mostly in the first third of the run. All files and stdout were
+compared with a plain `mpiexec` run, two of which agreed. Lines with timings, dates and process ids were
+left out, and HDF5 files were compared by dataset and attribute. Each row is one run, on the commit of
+its time. The host had a load of 70 to 130 on 32 cores, so no times are reported.
+
+| Program | MPI | What it exercises | Result |
+|---|---|---|---|
+| ROMS, UPWELLING | Open MPI 4.1, `mpif.h` | NetCDF-4 history, averages and diagnostics | 4 files identical. The restores fell at collectives 8 to 1,107 of more than 4,500, so in or soon after its initialization. |
+| MITgcm, baroclinic gyre | MPICH 4.0 | Classic NetCDF per rank, pickups | 120 files identical |
+| Debian's `lmp`, peptide | Open MPI | PPPM, Langevin, its script on stdin | 6 files identical |
+| mpi4py, numpy and h5py | Open MPI | BLAS threads, an open HDF5 file, buffered logs | 9 files identical |
+| Debian's `gmx_mpi -reprod -npme 1` | Open MPI | No all-rank collective in its loop | 5 files identical; `state.cpt`, which holds a date, was not compared |
+| miniWeather | Open MPI, `use mpi` | Parallel NetCDF | `output.nc` identical |
+| CloverLeaf | MPICH 4.0 | 2 OpenMP threads per rank | 19 files identical |
+| Debian's `pw.x`, molecular dynamics | Open MPI | Pools, scratch files | 19 files identical |
+
+`respare verify --ranks 2 --restores 3` accepted a smaller ROMS in 4 of 4 tries, with no pattern.
+
+| Failure in the first attempt | Cause | Resolution |
+|---|---|---|
+| Every program of Debian's MPICH was refused for System V IPC. | UCX creates and removes a segment when it is loaded. | A segment is an obstacle only while it exists. |
+| CloverLeaf was refused for a pending signal 33. | The audit saw the signal that suspends threads. | The audit skips it. |
+| ROMS crashed in its last report, even with no kill. | Reserving the address gaps raises `VmPeak` to about 100 TiB, and ROMS reads it into 32 bits. The kernel cannot reset it. | The program gets a copy of `/proc/self/status` in which `VmPeak` equals `VmSize`. Only `open` and `fopen` are covered; not reserving the gaps would be better. |
+| GROMACS's log lacks its list of PCI devices. | respare's default for `HWLOC_COMPONENTS` presumably reaches the program's own hwloc too. | Open. Those 4 lines were left out of the comparison. |
+
+## Registered regions, version 0.1
+
 Both models were built outside this repository with gfortran 12 and Open MPI 4.1. Each ran on 4 ranks
 while worker nodes were killed, every second one together with a parity node. The output was compared
 byte by byte with that of the **unmodified** source under a plain `mpiexec`. The host was heavily
