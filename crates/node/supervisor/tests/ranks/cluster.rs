@@ -111,7 +111,7 @@ impl Cluster {
             step_timeout: None,
             memory_budget_bytes: u64::MAX,
             checkpoint_mode: None,
-            snapshot: None,
+            snapshot: Some(respare_types::ranks::SnapshotKind::Regions),
             is_single_stepping: false,
             rank_niceness: 0,
             is_oversubscribed: false,

@@ -18,7 +18,8 @@ test_both_families!(
 fn create_job(family: Family) -> Result<(Workspace, JobCommand)> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program(&family.get_tool("mpicc"), "returning_rank.c")?;
-    let command = workspace.create_job(program, 3)?.with_arguments([workspace.get_path(".")]);
+    let command =
+        workspace.create_regions_job(program, 3)?.with_arguments([workspace.get_path(".")]);
     let command = command.with_option("--unprotected-directory", workspace.get_path(".").display());
     Ok((workspace, command.with_option("--checkpoint-interval", "1h")))
 }
