@@ -1,0 +1,194 @@
+/* State of the process that has nothing to do with MPI: memory, threads and signals. */
+#include "common.h"
+#include <dlfcn.h>
+#include <fenv.h>
+#include <netinet/in.h>
+#include <omp.h>
+#include <pthread.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+
+enum { PAGE_BYTES = 4096, ANONYMOUS = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE };
+
+static void exchange_digests(void) {
+    uint64_t sum;
+    delay_rank();
+    MPI_Allreduce(&digest, &sum, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
+    RECORD(sum);
+}
+
+static void run_plain(void) {
+    FILE *log = fopen((char[]){'0' + rank, 0}, "w");
+    FOR_EACH_STEP {
+        exchange_digests();
+        fprintf(log, "%016lx\n", digest);
+    }
+}
+
+/* The cut comes with the stack grown by depth pages, and later steps grow it further. */
+static void descend_stack(int depth) {
+    volatile uint64_t frame[PAGE_BYTES / 8] = {digest};
+    depth > 0 ? descend_stack(depth - 1) : exchange_digests();
+    uint64_t value = frame[0];
+    RECORD(value);
+}
+
+static void run_memory(void) {
+    size_t sparse_bytes = 64UL << 30, grown_bytes = PAGE_BYTES;
+    char *sparse = mmap(NULL, sparse_bytes, PROT_NONE, ANONYMOUS, -1, 0);
+    char *untouched = mmap(NULL, 1UL << 40, PROT_NONE, ANONYMOUS, -1, 0);
+    char *grown = (char *)syscall(SYS_mmap, NULL, grown_bytes, PROT_READ | PROT_WRITE, ANONYMOUS, -1, 0);
+    char *shared = mmap(NULL, PAGE_BYTES, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    unsigned char *code = mmap(NULL, PAGE_BYTES, PROT_READ | PROT_WRITE, ANONYMOUS, -1, 0);
+    CHECK(sparse != MAP_FAILED && untouched != MAP_FAILED);
+    memcpy(code, "\xb8\x2a\0\0\0\xc3", 6); /* mov $42, %eax; ret */
+    mprotect(code, PAGE_BYTES, PROT_EXEC);
+    uint64_t *blocks[STEP_COUNT];
+    FOR_EACH_STEP {
+        char *page = sparse + (step % 7) * (8UL << 30);
+        mprotect(page, PAGE_BYTES, PROT_READ | PROT_WRITE);
+        RECORD(page[9]);
+        page[9] = digest;
+        mprotect(page, PAGE_BYTES, PROT_NONE);
+        grown = mremap(grown, grown_bytes, grown_bytes + PAGE_BYTES, MREMAP_MAYMOVE);
+        CHECK(grown != MAP_FAILED && ((int (*)(void))code)() == 42);
+        grown[grown_bytes] = shared[step] = digest;
+        grown_bytes += PAGE_BYTES;
+        *(blocks[step] = malloc(60000)) = digest;
+        descend_stack(4 * step);
+    }
+    record_bytes(grown, grown_bytes);
+    record_bytes(shared, STEP_COUNT);
+    for (int index = STEP_COUNT; index--; free(blocks[index])) RECORD(*blocks[index]);
+    CHECK(dlopen("libresolv.so.2", RTLD_NOW));
+}
+
+static uint64_t private_value;
+#pragma omp threadprivate(private_value)
+static pthread_barrier_t step_barrier;
+static double rounded_sum;
+static _Atomic int must_stop;
+
+static void *sum_with_signals_blocked(void *unused) {
+    sigset_t signals;
+    sigfillset(&signals);
+    pthread_sigmask(SIG_SETMASK, &signals, NULL);
+    fesetround(FE_UPWARD);
+    for (int index = 0; index < STEP_COUNT; index++) {
+        pthread_barrier_wait(&step_barrier);
+        rounded_sum += 1.0 / (3 + index);
+        pthread_sigmask(SIG_SETMASK, NULL, &signals);
+        CHECK(sigismember(&signals, SIGTERM) && fegetround() == FE_UPWARD);
+    }
+    return unused;
+}
+
+static void *return_argument(void *argument) { return argument; }
+
+static void *create_threads(void *unused) {
+    for (long index = 0; !must_stop; index++) {
+        pthread_t thread;
+        void *result, *block = malloc(1 + index % 5000);
+        CHECK(!pthread_create(&thread, NULL, return_argument, block));
+        CHECK(!pthread_join(thread, &result) && result == block);
+        free(block);
+        if (index % 8 == 0) usleep(100);
+    }
+    return unused;
+}
+
+static void run_threads(void) {
+    pthread_t summer, creator;
+    pthread_barrier_init(&step_barrier, NULL, 2);
+    pthread_create(&summer, NULL, sum_with_signals_blocked, NULL);
+    pthread_create(&creator, NULL, create_threads, NULL);
+    feraiseexcept(FE_DIVBYZERO);
+    FOR_EACH_STEP {
+        uint64_t sum = 0;
+#pragma omp parallel num_threads(3) reduction(+ : sum)
+        sum += private_value = 31 * private_value + omp_get_thread_num() + digest;
+        RECORD(sum);
+        exchange_digests();
+        pthread_barrier_wait(&step_barrier);
+    }
+    must_stop = 1;
+    CHECK(!pthread_join(summer, NULL) && !pthread_join(creator, NULL) && fetestexcept(FE_DIVBYZERO));
+    RECORD(rounded_sum);
+}
+
+static __thread volatile int thread_marker;
+static volatile sig_atomic_t alarm_count, wrong_count;
+static char alternate_stack[1 << 16];
+
+static void count_alarm(int signal_number) {
+    char *frame = (char *)&signal_number;
+    alarm_count++;
+    wrong_count += thread_marker != 7 || frame < alternate_stack || frame > alternate_stack + sizeof alternate_stack;
+}
+
+/* Most of the alarms interrupt the MPI library. */
+static void run_signals(void) {
+    struct sigaction action = {.sa_handler = count_alarm, .sa_flags = SA_RESTART | SA_ONSTACK};
+    thread_marker = 7;
+    sigaltstack(&(stack_t){.ss_sp = alternate_stack, .ss_size = sizeof alternate_stack}, NULL);
+    sigaction(SIGALRM, &action, NULL);
+    signal(SIGUSR1, SIG_IGN);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 2000}, {0, 2000}}, NULL);
+    FOR_EACH_STEP {
+        exchange_digests();
+        for (int count = alarm_count, flag; alarm_count == count;)
+            MPI_Iprobe(left, 0, MPI_COMM_WORLD, &flag, MPI_STATUS_IGNORE);
+        raise(SIGUSR1);
+    }
+    CHECK(!sigaction(SIGALRM, NULL, &action) && action.sa_handler == count_alarm && wrong_count == 0);
+}
+
+/* Every byte of 32 MiB changes in each step. The rest of the gigabyte stays untouched. */
+static void run_large_state(void) {
+    size_t touched_bytes = 32 << 20;
+    char *state = malloc(1 << 30);
+    FOR_EACH_STEP {
+        RECORD(state[touched_bytes - 1 - step]);
+        memset(state, digest | 1, touched_bytes);
+        exchange_digests();
+    }
+}
+
+static void hold_socket_from(int first_step) {
+    FOR_EACH_STEP {
+        if (step == first_step && rank == 1) CHECK(socket(AF_INET, SOCK_STREAM, 0) >= 0);
+        exchange_digests();
+    }
+}
+
+static void run_early_socket(void) { hold_socket_from(0); }
+
+static void run_late_socket(void) { hold_socket_from(STEP_COUNT / 3); }
+
+/* It repeats a step for as long as it is throttled, so it outlasts any number of kills. */
+static void run_endless(void) {
+    for (int is_throttled = 1; is_throttled;) {
+        MPI_Comm duplicate;
+        MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+        is_throttled = access(getenv("THROTTLE_FILE"), F_OK) == 0;
+        delay_rank();
+        MPI_Bcast(&is_throttled, 1, MPI_INT, 0, duplicate);
+        MPI_Comm_free(&duplicate);
+    }
+    run_plain();
+}
+
+static void run_deadlock(void) {
+    FOR_EACH_STEP MPI_Barrier(MPI_COMM_WORLD);
+    MPI_Recv(&step, 1, MPI_INT, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+
+static void run_long_step(void) {
+    if (rank == rank_count - 1) sleep(8);
+    exchange_digests();
+}
+
+MAIN(VARIANT(endless), VARIANT(deadlock), VARIANT(long_step), VARIANT(plain), VARIANT(memory), VARIANT(threads, MPI_THREAD_FUNNELED), VARIANT(signals),
+     VARIANT(large_state), VARIANT(early_socket), VARIANT(late_socket))

@@ -1,0 +1,160 @@
+//! Process images: memory, threads and signals, wrapper scripts, blocking mode and refusals.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::{Result, ensure};
+use respare_driver::{Event, JobResult, Rank, Signal, poll_until};
+use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path, test_every_mpi};
+use respare_types::ranks::{CheckpointMode, SnapshotKind};
+
+fn compile_variant(mpi: Mpi, variant: &str) -> Result<Program> {
+    let program = Program::compile(mpi, &get_program_path("process.c"), &["-fopenmp", "-lm"])?;
+    Ok(program.with_argument(variant))
+}
+
+/// Returns the bytes of one rank in each saved epoch.
+fn list_image_sizes(result: &JobResult, program: &Program) -> Vec<u64> {
+    let sizes = result.events.iter().filter_map(|record| match record.event {
+        Event::EpochSaved { state_bytes, snapshot: SnapshotKind::Image, .. } => Some(state_bytes),
+        _ => None,
+    });
+    sizes.map(|bytes| bytes / u64::from(program.rank_count)).collect()
+}
+
+test_every_mpi!(signal_handlers_interrupt_mpi, |mpi| compile_variant(mpi, "signals")?
+    .check_restores());
+
+#[test]
+fn every_kind_of_mapping_is_restored() -> Result<()> {
+    compile_variant(Mpi::OpenMpi4, "memory")?.check_restores()
+}
+
+#[test]
+fn threads_keep_their_state_while_others_start_and_end() -> Result<()> {
+    compile_variant(Mpi::Mpich5, "threads")?.check_restores()
+}
+
+#[test]
+fn blocking_mode_saves_live_memory() -> Result<()> {
+    let mut program = compile_variant(Mpi::OpenMpi4, "threads")?;
+    program.options.push(("--checkpoint-mode", "blocking".into()));
+    program.check_restores()?;
+    let is_blocking =
+        |event: &Event| matches!(event, Event::EpochSaved { mode: CheckpointMode::Blocking, .. });
+    ensure!(program.run_under_kills()?.count_events(is_blocking) >= 6);
+    Ok(())
+}
+
+#[test]
+fn wrapper_script_acts_once_before_and_after_the_program() -> Result<()> {
+    // The second script passes an argument that differs in every generation.
+    for arguments in ["\"$@\"", "\"$@\" $$"] {
+        let program = compile_variant(Mpi::OpenMpi4, "plain")?;
+        let (script, binary) = (program.get_path("program"), program.get_path("binary"));
+        fs::rename(&script, &binary)?;
+        let log = "script-$OMPI_COMM_WORLD_RANK";
+        let command = format!("{} {arguments}", binary.display());
+        fs::write(
+            &script,
+            format!("#!/bin/sh\necho a | tee -a {log}\n{command}\necho b >> {log}\n"),
+        )?;
+        fs::set_permissions(&script, fs::Permissions::from_mode(0o755))?;
+        program.check_restores()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn fifty_restores_do_not_grow_the_image() -> Result<()> {
+    let mut program = compile_variant(Mpi::Mpich5, "endless")?;
+    program.kill_count = 50;
+    let sizes = list_image_sizes(&program.run_under_kills()?, &program);
+    let (early_bytes, last_bytes) = (sizes[10], sizes[sizes.len() - 1]);
+    ensure!(
+        last_bytes <= early_bytes + (128 << 10),
+        "grew from {early_bytes} to {last_bytes} bytes"
+    );
+    Ok(())
+}
+
+#[test]
+fn image_holds_only_touched_memory() -> Result<()> {
+    let mut program = compile_variant(Mpi::OpenMpi4, "large_state")?;
+    program.rank_count = 2;
+    let sizes = list_image_sizes(&program.run_under_kills()?, &program);
+    let largest_bytes = sizes.into_iter().max().unwrap_or(0);
+    ensure!((32 << 20..36 << 20).contains(&largest_bytes), "an image has {largest_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn obstacle_from_the_start_ends_the_job() -> Result<()> {
+    compile_variant(Mpi::OpenMpi4, "early_socket")?.check_refusal("no image can be saved: rank 1")
+}
+
+#[test]
+fn later_obstacle_ages_the_protection() -> Result<()> {
+    let program = compile_variant(Mpi::OpenMpi4, "late_socket")?;
+    let mut job = program.start_throttled()?;
+    let has_warned = || Ok(job.read_stderr().contains("protection is aging").then_some(()));
+    ensure!(poll_until(TIMEOUT, has_warned)?.is_some(), "no warning:\n{}", job.read_stderr());
+    job.skip_events()?;
+    job.signal_rank(Rank(0), Signal::KILL)?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. }))?;
+    fs::remove_file(program.get_path("throttled"))?;
+    let result = job.wait(TIMEOUT)?;
+    result.check_success()?;
+    let last_line = |text: &str| text.lines().max().map(str::to_owned);
+    ensure!(last_line(str::from_utf8(&result.stdout)?) == last_line(&program.run_reference()?.0));
+    Ok(())
+}
+
+#[test]
+fn replaced_executable_is_not_restored_into() -> Result<()> {
+    let program = compile_variant(Mpi::OpenMpi4, "plain")?;
+    let other = Program::compile(
+        Mpi::OpenMpi4,
+        &get_program_path("process.c"),
+        &["-O2", "-fopenmp", "-lm"],
+    )?;
+    let mut job = program.start_throttled()?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::EpochSaved { .. }))?;
+    // The stopped rank keeps any later epoch from being saved.
+    job.signal_rank(Rank(0), Signal::STOP)?;
+    fs::rename(other.get_path("program"), program.get_path("program"))?;
+    job.signal_rank(Rank(0), Signal::KILL)?;
+    let JobResult { status, stderr, .. } = job.wait(TIMEOUT)?;
+    ensure!(status.code() == Some(2) && stderr.contains("program differs"), "{status}:\n{stderr}");
+    Ok(())
+}
+
+/// Runs `variant` with a first hang timeout of 3 s.
+fn run_with_short_timeout(variant: &str) -> Result<JobResult> {
+    let mut program = compile_variant(Mpi::OpenMpi4, variant)?;
+    program.options.push(("--failure-timeout", "200ms".into()));
+    program.create_job()?.run(TIMEOUT)
+}
+
+fn count_hangs(result: &JobResult) -> usize {
+    result.count_events(
+        |event| matches!(event, Event::RankLost { reason, .. } if reason.contains("waited in MPI")),
+    )
+}
+
+#[test]
+fn job_that_keeps_waiting_in_mpi_rolls_back_and_then_stops() -> Result<()> {
+    let result = run_with_short_timeout("deadlock")?;
+    let JobResult { status, stderr, .. } = &result;
+    ensure!(status.code() == Some(1) && stderr.contains("deadlock"), "{status}:\n{stderr}");
+    ensure!(count_hangs(&result) == 2, "{stderr}");
+    Ok(())
+}
+
+#[test]
+fn long_step_of_one_rank_is_no_hang() -> Result<()> {
+    let result = run_with_short_timeout("long_step")?;
+    result.check_success()?;
+    ensure!(count_hangs(&result) == 0, "{}", result.stderr);
+    Ok(())
+}
