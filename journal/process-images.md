@@ -32,8 +32,12 @@ Both halves are embedded in `respare` by a nested Cargo build. Separate files be
 The prototype exported `mmap` from the lower executable. That misses libc's own calls (arenas, thread
 stacks), which were then saved with the upper half and would accumulate with every restore. Patching the
 entry of the lower libc's `mmap`, `mremap`, `shmat`, `sbrk` and `syscall` catches those, and needs no
-knowledge of a glibc build. The loader has a private `mmap`: during `MPI_Init` all gaps above the window
-are reserved, and later libraries are excluded through the lower link map.
+knowledge of a glibc build. The loader has a private `mmap`.
+
+| Option for the loader | Result |
+|---|---|
+| Reserve every gap above the window during `MPI_Init`, as the prototype did, and exclude later libraries through the link map | Worked for all five MPIs, and was the first version (96b246b). It fails under `ulimit -v`, and leaves `VmPeak` at 112 TiB. ROMS reads that figure into a 32-bit integer at its end, and crashed with no failure at all. |
+| **Redirect its one `mmap` system call to a trampoline that supplies a hint** | The two instructions are adjacent in glibc 2.28, 2.34 and 2.36. A loader without exactly one such pair is refused at the start. |
 
 ## Threads
 
@@ -55,9 +59,8 @@ and arguments matches the saved one; `MPI_Init` remains for arguments that chang
 libraries and the thread level form a launch record. Workers exchange it, so a spare starts MPI before its
 shard is rebuilt.
 
-The heap cannot be moved with `brk` while `MPI_Init` runs on another thread: that needs an unreserved gap,
-into which the loader could map a library at the same moment. `prctl(PR_SET_MM_MAP)` sets it without one,
-is unprivileged, and also repairs `/proc/self/cmdline`.
+`brk` moves the heap only over unmapped addresses, and with the gaps reserved that raced with the loader.
+`prctl(PR_SET_MM_MAP)` has no such condition, is unprivileged, and also repairs `/proc/self/cmdline`.
 
 ## Cuts
 

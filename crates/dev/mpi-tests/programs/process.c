@@ -19,12 +19,22 @@ static void exchange_digests(void) {
     RECORD(sum);
 }
 
+/* Models read their peak size in KiB into a 32-bit integer. */
+static void check_peak_size(void) {
+    char line[256];
+    long kibibytes = 0;
+    FILE *status = fopen("/proc/self/status", "r");
+    while (fgets(line, sizeof line, status)) sscanf(line, "VmPeak: %ld", &kibibytes);
+    CHECK(!fclose(status) && kibibytes > 0 && kibibytes < INT32_MAX);
+}
+
 static void run_plain(void) {
     FILE *log = fopen((char[]){'0' + rank, 0}, "w");
     FOR_EACH_STEP {
         exchange_digests();
         fprintf(log, "%016lx\n", digest);
     }
+    check_peak_size();
 }
 
 /* The cut comes with the stack grown by depth pages, and later steps grow it further. */

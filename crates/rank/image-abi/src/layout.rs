@@ -11,6 +11,7 @@ pub const WINDOW: Range<usize> = 8 * TIB..16 * TIB;
 
 /// The load address of the second dynamic loader.
 pub const LOADER_ADDRESS: usize = WINDOW.start;
+pub const LOADER_TRAMPOLINE_ADDRESS: usize = WINDOW.start + GIB / 4;
 /// The address of the control block, which is the same in every generation.
 pub const CONTROL_BLOCK_ADDRESS: usize = WINDOW.start + GIB / 2;
 /// The stack on which the lower half starts. It keeps its arguments and environment.
@@ -21,5 +22,7 @@ pub const IMAGE_STACK: Range<usize> = WINDOW.start + 2 * GIB - (8 << 20)..WINDOW
 pub const HEAP_REGION: Range<usize> = WINDOW.start + TIB..WINDOW.start + 2 * TIB;
 /// For the addresses at which the application sees memory of the lower half.
 pub const ALIAS_REGION: Range<usize> = WINDOW.start + 2 * TIB..WINDOW.start + 3 * TIB;
-/// For the `mmap` calls of the lower libc. The dynamic loader's mappings follow it.
+/// For the `mmap` calls of the lower libc.
 pub const MAPPING_REGION: Range<usize> = WINDOW.start + 3 * TIB..WINDOW.start + 7 * TIB;
+/// For the mappings of the second dynamic loader.
+pub const LIBRARY_REGION: Range<usize> = MAPPING_REGION.end..WINDOW.end;

@@ -8,10 +8,10 @@
 pub mod checkpoint_calls;
 mod cut;
 mod environment;
-mod gaps;
 pub mod interpose;
 mod libraries;
 mod loader;
+mod loader_mappings;
 mod lower;
 mod process;
 mod signals;

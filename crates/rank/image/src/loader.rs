@@ -17,6 +17,7 @@ use respare_image_abi::{
 use respare_rank_ipc::environment::LOWER_HALF;
 
 use crate::environment::{find_initial_value, list_variables, split_variable};
+use crate::loader_mappings::redirect_mappings;
 
 const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
 /// The entries of the auxiliary vector that describe the host and the user.
@@ -62,7 +63,7 @@ impl PreparedLowerHalf {
     /// Runs the lower half's program until it has joined the agent.
     ///
     /// # Safety
-    /// Call it once, with all signals blocked, while new mappings fall into the window.
+    /// Call it once, with all signals blocked.
     pub unsafe fn start(&mut self) -> &'static &'static dyn LowerHalf {
         let (upper_pointer, handshake) = (thread_pointer::get(), &raw mut *self.handshake);
         // SAFETY: the loader gets the stack and the registers that the kernel would give it, and
@@ -132,6 +133,9 @@ fn map_loader(path: &CStr, header: &Elf64_Ehdr) -> io::Result<()> {
                 let length = file_end.next_multiple_of(PAGE_BYTES) - file_end;
                 (file_end as *mut u8).write_bytes(0, length);
             }
+        }
+        if segment.p_flags & libc::PF_X != 0 {
+            redirect_mappings(std::ptr::slice_from_raw_parts(address as _, file_end - address))?;
         }
     }
     Ok(())

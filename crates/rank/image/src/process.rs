@@ -14,7 +14,6 @@ use respare_image_abi::{IMAGE_STACK, compute_process_digest, thread_pointer};
 use respare_rank_ipc::environment::{RESTORED_PROCESS, SNAPSHOT};
 use respare_rank_ipc::{AgentAddress, Greeting, MpiLaunch};
 
-use crate::gaps::GapReservation;
 use crate::loader::PreparedLowerHalf;
 use crate::lower::{find_lower_half, get_control_block, set_lower_half, with_lower_half};
 use crate::signals::SignalActions;
@@ -130,12 +129,7 @@ pub fn start_mpi(
 /// Loads the lower half unless it is loaded, and initializes MPI in it if `launch` is given. In a
 /// generation that resumes, it restores the image instead and does not return.
 pub(crate) fn become_rank(launch: Option<&MpiLaunch>) -> c_int {
-    let fail = |error| -> ! {
-        fail_unsupported(&format!(
-            "cannot be split for process images: {error}; a limit on the address space (ulimit -v) \
-             prevents that"
-        ))
-    };
+    let fail = |error| -> ! { fail_unsupported(&format!("cannot be split for images: {error}")) };
     let mut prepared = find_lower_half().is_none().then(|| {
         thread_pointer::detect_write_instruction();
         thread_state::find_libc_layout();
@@ -150,18 +144,15 @@ pub(crate) fn become_rank(launch: Option<&MpiLaunch>) -> c_int {
     let suspension = Suspension::begin();
     suspension.obstacle.as_deref().inspect(|obstacle| fail_unsupported(obstacle));
     let actions = SignalActions::read();
-    let mut reservation = Some(GapReservation::create().unwrap_or_else(|error| fail(error)));
     let mut provided_level = 0;
     suspension.run_as_suspended(|thread, _| {
         // The second libc must find the thread's rseq registration taken.
         thread.resume();
         if let Some(prepared) = &mut prepared {
-            // SAFETY: the suspension blocks all signals, and the gaps are reserved.
+            // SAFETY: the suspension blocks all signals.
             set_lower_half(unsafe { prepared.start() });
             thread.register_control_block();
             if with_lower_half(|lower_half| lower_half.is_resuming()) {
-                // The lower half removes the reservation with all other mappings.
-                std::mem::forget(reservation.take());
                 thread.unregister_rseq_area();
                 replace_process(&suspension, thread.is_main_thread);
             }
@@ -170,7 +161,6 @@ pub(crate) fn become_rank(launch: Option<&MpiLaunch>) -> c_int {
             provided_level = with_lower_half(|lower_half| lower_half.initialize_mpi(launch));
         }
     });
-    drop(reservation);
     actions.install();
     provided_level
 }

@@ -194,6 +194,7 @@ fn receive_memory(
             if restorer.fill_mappings(space, image, &source.checksums).is_ok() {
                 return description;
             }
+            require_success("clear its memory", restorer.remove_mappings());
         }
         link.send(&RankMessage::RestoreFailed);
     }

@@ -2,7 +2,6 @@
 //! half's, or to be in a file that other hosts have.
 
 use std::collections::HashMap;
-use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -59,8 +58,7 @@ pub(crate) fn capture_memory(
     runtime_ranges: impl Iterator<Item = Range<usize>>,
 ) -> Result<CapturedMemory, String> {
     let describe_error = |error: io::Error| format!("cannot have its memory saved: {error}");
-    let mut lower_ranges = list_lower_objects();
-    lower_ranges.extend(runtime_ranges.chain([WINDOW]));
+    let mut lower_ranges: Vec<_> = runtime_ranges.chain([WINDOW]).collect();
     lower_ranges.sort_by_key(|range| range.start);
     let maps = read_proc_file("maps").map_err(describe_error)?;
     let layout = ProcessLayout::capture(&maps).map_err(describe_error)?;
@@ -172,32 +170,4 @@ fn find_readable_prefix(range: &Range<usize>) -> io::Result<Range<usize>> {
         }
     }
     Ok(range.start..range.start + readable_count * PAGE_BYTES)
-}
-
-/// Returns the lower half's libraries outside the window: those that MPI has loaded after its start.
-fn list_lower_objects() -> Vec<Range<usize>> {
-    unsafe extern "C" fn add_object(
-        object: *mut libc::dl_phdr_info,
-        _size: usize,
-        ranges: *mut c_void,
-    ) -> c_int {
-        // SAFETY: the loader passes a valid object, and the address of `ranges`.
-        let (base, segments, ranges) = unsafe {
-            let segments =
-                std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum as _);
-            ((*object).dlpi_addr as usize, segments, &mut *ranges.cast::<Vec<Range<usize>>>())
-        };
-        let mut segments = segments.iter().filter(|segment| segment.p_type == libc::PT_LOAD);
-        if let Some(first) = segments.next().filter(|_| !WINDOW.contains(&base)) {
-            let last = segments.next_back().unwrap_or(first);
-            let start = base + first.p_vaddr as usize / PAGE_BYTES * PAGE_BYTES;
-            let end = base + (last.p_vaddr + last.p_memsz) as usize;
-            ranges.push(start..end.next_multiple_of(PAGE_BYTES));
-        }
-        0
-    }
-    let mut ranges = Vec::new();
-    // SAFETY: the callback matches its argument.
-    unsafe { libc::dl_iterate_phdr(Some(add_object), (&raw mut ranges).cast()) };
-    ranges
 }

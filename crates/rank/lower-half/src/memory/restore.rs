@@ -1,14 +1,11 @@
 //! Replaces the upper half's memory by that of an image.
-//!
-//! MPI starts meanwhile on another thread, and its libraries must fall into the window. So the upper
-//! addresses stay reserved throughout, and saved mappings replace parts of the reservation.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
-use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, PROT_READ, PROT_WRITE};
+use libc::{MAP_ANONYMOUS, MAP_FIXED_NOREPLACE, MAP_NORESERVE, MAP_PRIVATE, PROT_READ, PROT_WRITE};
 use respare_coding::{ChecksumMismatch, scatter_verified};
 use respare_image_abi::WINDOW;
 use respare_image_abi::system_call::{check_result, invoke};
@@ -39,11 +36,14 @@ impl MemoryRestorer {
         holes.sort_by_key(|range| range.start);
         let restorer =
             Self { kernel_mappings, upper_ranges: subtract_ranges(UPPER_ADDRESSES, &holes) };
-        restorer
-            .upper_ranges
-            .iter()
-            .try_for_each(|range| map_range(range, 0, MAP_PRIVATE, None))?;
-        Ok(restorer)
+        restorer.remove_mappings().map(|()| restorer)
+    }
+
+    pub fn remove_mappings(&self) -> io::Result<()> {
+        self.upper_ranges.iter().try_for_each(|range| {
+            // SAFETY: no thread uses the upper half while `self` exists.
+            check_result(unsafe { invoke(libc::SYS_munmap, [range.start, range.len()]) }).map(drop)
+        })
     }
 
     /// Creates the mappings of `space`. An error completes "cannot restore rank N: ...".
@@ -92,7 +92,7 @@ impl MemoryRestorer {
         scatter_verified(image, checksums, pieces.chain([&mut trailer[..]]))
     }
 
-    /// Completes the address space, once MPI has started.
+    /// Gives the mappings their protection, and tells the kernel where the heap is.
     pub fn finish(self, space: &AddressSpace) -> Result<(), String> {
         for mapping in &space.mappings {
             if mapping.get_initial_protection() != mapping.protection {
@@ -102,11 +102,6 @@ impl MemoryRestorer {
                     unsafe { invoke(libc::SYS_mprotect, [range.start, range.len(), protection]) };
                 check_result(result).map_err(|error| mapping.describe_error(error))?;
             }
-        }
-        let mapped: Vec<_> = space.mappings.iter().map(|mapping| mapping.range.clone()).collect();
-        for gap in self.upper_ranges.into_iter().flat_map(|range| subtract_ranges(range, &mapped)) {
-            // SAFETY: the range is a part of the reservation.
-            unsafe { invoke(libc::SYS_munmap, [gap.start, gap.len()]) };
         }
         space.layout.restore().map_err(|error| format!("cannot move its heap: {error}"))
     }
@@ -134,7 +129,6 @@ impl SavedMapping {
     }
 }
 
-/// Replaces `range`, which lies outside the window.
 fn map_range(
     range: &Range<usize>,
     protection: i32,
@@ -142,12 +136,14 @@ fn map_range(
     source: Option<(&File, u64)>,
 ) -> io::Result<()> {
     let (descriptor, offset) = source.map_or((-1, 0), |(file, offset)| (file.as_raw_fd(), offset));
-    let flags =
-        flags | MAP_FIXED | MAP_NORESERVE | if source.is_none() { MAP_ANONYMOUS } else { 0 };
+    let flags = flags
+        | MAP_FIXED_NOREPLACE
+        | MAP_NORESERVE
+        | if source.is_none() { MAP_ANONYMOUS } else { 0 };
     let (protection, flags) = (protection as usize, flags as usize);
     let arguments =
         [range.start, range.len(), protection, flags, descriptor as usize, offset as usize];
-    // SAFETY: a `MemoryRestorer` exists, so no thread uses the range.
+    // SAFETY: the call replaces no mapping.
     check_result(unsafe { invoke(libc::SYS_mmap, arguments) }).map(drop)
 }
 
