@@ -41,7 +41,6 @@ mod deadlines;
 mod identity;
 mod inodes;
 mod lock_owners;
-mod process_status;
 mod unsupported;
 mod waits;
 
