@@ -146,4 +146,35 @@ static void run_file_series(void) {
     if (rank == 0) MPI_File_delete("series-0-1", MPI_INFO_NULL);
 }
 
-MAIN(VARIANT(file_views), VARIANT(shared_file_pointer), VARIANT(nonblocking_file_access), VARIANT(file_series))
+/* Each step has another view. One rank's is empty, and the others stop inside an irregular block. */
+static void run_changing_views(void) {
+    MPI_File file = open_file(MPI_COMM_WORLD, "blocks", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL);
+    FOR_EACH_STEP {
+        int values[12], count = rank == step % rank_count ? 0 : 2, first_count = count * (1 + step % 3);
+        MPI_Datatype blocks, filetype;
+        fill_values(values, 12);
+        MPI_Type_indexed(count, (int[]){1, 3}, (int[]){1 + rank, 8 + 3 * rank}, MPI_INT, &blocks);
+        MPI_Type_create_resized(blocks, 0, 24 * sizeof(int), &filetype);
+        MPI_Type_commit(&filetype);
+        MPI_File_set_view(file, 72 * step * sizeof(int), MPI_INT, filetype, "native", MPI_INFO_NULL);
+        MPI_Type_free(&blocks), MPI_Type_free(&filetype);
+        MPI_File_write_all(file, values, first_count, MPI_INT, MPI_STATUS_IGNORE);
+        delay_rank();
+        MPI_File_write_all(file, values + 6, 3 * count, MPI_INT, MPI_STATUS_IGNORE);
+    }
+    MPI_File_close(&file);
+}
+
+static void run_removed_file(void) {
+    open_file(MPI_COMM_WORLD, "removed", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 0) unlink("removed");
+    FOR_EACH_STEP delay_rank(), MPI_Barrier(MPI_COMM_WORLD);
+}
+
+static void run_sequential_file(void) {
+    open_file(MPI_COMM_WORLD, "stream", MPI_MODE_CREATE | MPI_MODE_WRONLY | MPI_MODE_SEQUENTIAL, MPI_INFO_NULL);
+}
+
+MAIN(VARIANT(changing_views), VARIANT(removed_file), VARIANT(sequential_file), VARIANT(file_views),
+     VARIANT(shared_file_pointer), VARIANT(nonblocking_file_access), VARIANT(file_series))

@@ -21,7 +21,7 @@ test_variants!("objects.c": collectives, communicators, topologies, datatypes, u
 test_variants!("messages.c": nonblocking_requests, persistent_requests, nonblocking_collectives,
     special_requests, preposted_receives, messages_in_flight, wildcard_receives, buffered_sends,
     io_server, threads);
-test_variants!("files.c": file_views, shared_file_pointer, nonblocking_file_access, file_series);
+test_variants!("files.c": file_views, changing_views, shared_file_pointer, nonblocking_file_access, file_series);
 test_variants!("windows.c": fence_epochs, group_epochs, exclusive_locks, lock_all, dynamic_window,
     shared_windows);
 
@@ -78,4 +78,26 @@ fn parallel_hdf5_with_open_mpi() -> Result<()> {
 #[ignore = "needs images"]
 fn pnetcdf() -> Result<()> {
     compile_variant(Mpi::OpenMpi4, "pnetcdf.c", "history", &["-lpnetcdf"])?.check_restores()
+}
+
+#[test]
+fn removed_file_refuses_cuts() -> Result<()> {
+    compile_variant(Mpi::Mpich4, "files.c", "removed_file", &[])?
+        .check_refusal(r#""removed" open with MPI-IO, which has been removed or renamed"#)
+}
+
+#[test]
+fn sequential_file_fails_by_name() -> Result<()> {
+    compile_variant(Mpi::Mpich4, "files.c", "sequential_file", &[])?.check_refusal("MPI_MODE_SEQUENTIAL")
+}
+
+#[test]
+fn fortran_library_is_loaded_after_initialization() -> Result<()> {
+    compile_variant(Mpi::OpenMpi4, "fortran_calls.c", "late_library", &[])?.check_restores()
+}
+
+#[test]
+fn intel_f08_operation_gets_pointers_by_reference() -> Result<()> {
+    let options = ["-Wl,--no-as-needed"];
+    compile_variant(Mpi::Intel, "fortran_calls.c", "intel_f08_operation", &options)?.check_restores()
 }

@@ -4,6 +4,7 @@ use super::{find_file, run_file_call};
 use crate::abi::{Kind, Status, get_other_error};
 use crate::call::Call;
 use crate::call::RealCall;
+use crate::cut::enter_communication;
 use crate::function::Function::{self, *};
 use crate::function::{Error, Outcome};
 use crate::state::{State, lock_state};
@@ -67,13 +68,13 @@ fn record_access(state: &mut State, call: Call) -> Outcome {
 }
 
 pub(crate) fn run_independent(call: Call) -> Outcome {
-    let mut state = lock_state();
+    let mut state = enter_communication();
     record_access(&mut state, call)?;
     RealCall::translate(&state, call).run()
 }
 
 pub(crate) fn run_nonblocking(call: Call) -> Outcome {
-    let (mut state, mut status) = (lock_state(), Status::create_empty());
+    let (mut state, mut status) = (enter_communication(), Status::create_empty());
     record_access(&mut state, call)?;
     translate_to_blocking(&state, call, &raw mut status).run()?;
     let [result] = call.get_last_arguments();

@@ -1,6 +1,6 @@
 //! What a cut and a restore do with open files. Each step is collective for the file's ranks.
 
-use super::{MODE_APPEND, MODE_CREATE, MODE_EXCLUSIVE};
+use super::{MODE_APPEND, MODE_CREATE, MODE_EXCLUSIVE, View};
 use crate::abi::{Handle, Kind, get_in_place};
 use crate::cut::Extension;
 use crate::predefined::Predefined;
@@ -30,6 +30,11 @@ fn get_real_communicator(state: &State, handle: Handle) -> usize {
 
 fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
     let communicator = get_real_communicator(state, handle);
+    // The libraries divide by the size of the view's datatype when they compute a position.
+    let mut view_size = 1_i64;
+    if let Some(View { datatypes: [_, file_type], .. }) = state.files[handle].view {
+        require_real!(Type_size_x, state.get_real(Kind::Datatype, file_type), &mut view_size);
+    }
     let (real, file) = (state.files[handle].real, &mut state.files[handle].value);
     let mut flags = [file.is_changed, file.uses_shared_pointer].map(i32::from);
     let (integer, maximum) = (Predefined::Integer.get_real(), Predefined::Maximum.get_real());
@@ -42,7 +47,10 @@ fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
     if file.uses_shared_pointer {
         require_real!(File_get_position_shared, real, &mut file.pointers.shared);
     }
-    require_real!(File_get_position, real, &mut file.pointers.individual);
+    file.pointers.individual = 0;
+    if view_size > 0 {
+        require_real!(File_get_position, real, &mut file.pointers.individual);
+    }
     require_real!(File_get_atomicity, real, &mut file.pointers.is_atomic);
     file.location.select_path()
 }
@@ -73,7 +81,9 @@ fn reopen_file(state: &mut State, handle: Handle) {
     if file.uses_shared_pointer {
         require_real!(File_seek_shared, real, file.pointers.shared, SEEK_SET);
     }
-    require_real!(File_seek, real, file.pointers.individual, SEEK_SET);
+    if file.pointers.individual != 0 {
+        require_real!(File_seek, real, file.pointers.individual, SEEK_SET);
+    }
     state.files[handle].real = real;
     state.files[handle].location.record_identity();
 }
