@@ -127,10 +127,12 @@ static void run_file_series(void) {
         int values[8], class;
         MPI_File file;
         MPI_Offset size;
-        MPI_Error_class(MPI_File_open(communicator, "absent", MPI_MODE_RDONLY, MPI_INFO_NULL, &file), &class);
-        RECORD(class), RECORD(file_error_count);
+        /* With a user-defined handler, MPICH 5.0 itself returns MPI_SUCCESS here. */
+        MPI_File_open(communicator, "absent", MPI_MODE_RDONLY, MPI_INFO_NULL, &file), RECORD(file_error_count);
         /* MPICH 4.0 miscounts the references of a handler that a new file inherits. */
         MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN);
+        MPI_Error_class(MPI_File_open(communicator, "absent", MPI_MODE_RDONLY, MPI_INFO_NULL, &file), &class);
+        RECORD(class);
         sprintf(name, "series-%d-%d", rank < 2 ? 0 : rank, step / 10);
         file = open_file(communicator, name, MPI_MODE_CREATE | MPI_MODE_WRONLY | MPI_MODE_APPEND, MPI_INFO_NULL);
         MPI_File_set_errhandler(MPI_FILE_NULL, handler);

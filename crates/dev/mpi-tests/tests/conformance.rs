@@ -10,42 +10,54 @@ fn compile_variant(mpi: Mpi, source: &str, variant: &str, options: &[&str]) -> R
 
 macro_rules! test_variants {
     ($source:literal: $($variant:ident),*) => {$(
-        test_every_mpi!(#[ignore = "needs images"] $variant, |mpi| {
+        test_every_mpi!($variant, |mpi| {
             compile_variant(mpi, $source, stringify!($variant), &[])?.check_restores()
         });
     )*};
 }
 
-test_variants!("objects.c": collectives, communicators, topologies, datatypes, user_operations,
+test_variants!("objects.c": communicators, topologies, datatypes, user_operations,
     keyvals, info, error_handlers);
 test_variants!("messages.c": nonblocking_requests, persistent_requests, nonblocking_collectives,
-    special_requests, preposted_receives, messages_in_flight, wildcard_receives, buffered_sends,
+    special_requests, preposted_receives, messages_in_flight, buffered_sends,
     io_server, threads);
 test_variants!("files.c": file_views, changing_views, shared_file_pointer, nonblocking_file_access, file_series);
 test_variants!("windows.c": fence_epochs, group_epochs, exclusive_locks, lock_all, dynamic_window,
     shared_windows);
 
-test_every_mpi!(
-    #[ignore = "needs images"]
-    unsupported_call_fails_by_name,
-    |mpi| compile_variant(mpi, "objects.c", "unsupported", &[])?.check_refusal("MPI_Open_port")
-);
+/// Gives the job the layout of the reference, in which all ranks share a node.
+fn use_one_worker(mut program: Program) -> Program {
+    program.options.push(("--ranks-per-node", program.rank_count.to_string()));
+    program
+}
+
+// The order of a floating-point sum depends on the layout.
+test_every_mpi!(collectives, |mpi| {
+    let program = compile_variant(mpi, "objects.c", "collectives", &[])?;
+    use_one_worker(program).check_restores()
+});
+
+test_every_mpi!(wildcard_receives, |mpi| {
+    let program = compile_variant(mpi, "messages.c", "wildcard_receives", &[])?;
+    // Between nodes, MPICH 5.0.2 over UCX hangs in this program under `mpiexec` too.
+    (if mpi == Mpi::Mpich5 { use_one_worker(program) } else { program }).check_restores()
+});
+
+test_every_mpi!(unsupported_call_fails_by_name, |mpi| compile_variant(
+    mpi,
+    "objects.c",
+    "unsupported",
+    &[]
+)?
+.check_refusal("MPI_Open_port"));
 
 fn check_fortran_interface(mpi: Mpi, definition: &str) -> Result<()> {
     let options = [definition, "-fallow-argument-mismatch", "-w"];
     Program::compile(mpi, &get_program_path("interfaces.F90"), &options)?.check_restores()
 }
 
-test_every_mpi!(
-    #[ignore = "needs images"]
-    fortran_mpif_h,
-    |mpi| check_fortran_interface(mpi, "-DMPIF_H")
-);
-test_every_mpi!(
-    #[ignore = "needs images"]
-    fortran_use_mpi,
-    |mpi| check_fortran_interface(mpi, "-DUSE_MPI")
-);
+test_every_mpi!(fortran_mpif_h, |mpi| check_fortran_interface(mpi, "-DMPIF_H"));
+test_every_mpi!(fortran_use_mpi, |mpi| check_fortran_interface(mpi, "-DUSE_MPI"));
 
 /// Intel MPI has this module only for Intel's compiler.
 mod fortran_use_mpi_f08 {
@@ -54,28 +66,25 @@ mod fortran_use_mpi_f08 {
     fn run_test(mpi: Mpi) -> Result<()> {
         check_fortran_interface(mpi, "-DUSE_MPI_F08")
     }
-    test_every_mpi!(@test #[ignore = "needs images"] mpich4 Mpich4);
-    test_every_mpi!(@test #[ignore = "needs images"] mpich5 Mpich5);
-    test_every_mpi!(@test #[ignore = "needs images"] open_mpi4 OpenMpi4);
-    test_every_mpi!(@test #[ignore = "needs images"] open_mpi5 OpenMpi5);
+    test_every_mpi!(@test mpich4 Mpich4);
+    test_every_mpi!(@test mpich5 Mpich5);
+    test_every_mpi!(@test open_mpi4 OpenMpi4);
+    test_every_mpi!(@test open_mpi5 OpenMpi5);
 }
 
 #[test]
-#[ignore = "needs images"]
 fn parallel_hdf5_with_mpich() -> Result<()> {
     let options = ["-I/usr/include/hdf5/mpich", "-lhdf5_mpich"];
     compile_variant(Mpi::Mpich4, "hdf5.c", "history", &options)?.check_restores()
 }
 
 #[test]
-#[ignore = "needs images"]
 fn parallel_hdf5_with_open_mpi() -> Result<()> {
     let options = ["-I/usr/include/hdf5/openmpi", "-lhdf5_openmpi"];
     compile_variant(Mpi::OpenMpi4, "hdf5.c", "history", &options)?.check_restores()
 }
 
 #[test]
-#[ignore = "needs images"]
 fn pnetcdf() -> Result<()> {
     compile_variant(Mpi::OpenMpi4, "pnetcdf.c", "history", &["-lpnetcdf"])?.check_restores()
 }
@@ -88,7 +97,8 @@ fn removed_file_refuses_cuts() -> Result<()> {
 
 #[test]
 fn sequential_file_fails_by_name() -> Result<()> {
-    compile_variant(Mpi::Mpich4, "files.c", "sequential_file", &[])?.check_refusal("MPI_MODE_SEQUENTIAL")
+    compile_variant(Mpi::Mpich4, "files.c", "sequential_file", &[])?
+        .check_refusal("MPI_MODE_SEQUENTIAL")
 }
 
 #[test]
@@ -99,5 +109,6 @@ fn fortran_library_is_loaded_after_initialization() -> Result<()> {
 #[test]
 fn intel_f08_operation_gets_pointers_by_reference() -> Result<()> {
     let options = ["-Wl,--no-as-needed"];
-    compile_variant(Mpi::Intel, "fortran_calls.c", "intel_f08_operation", &options)?.check_restores()
+    compile_variant(Mpi::Intel, "fortran_calls.c", "intel_f08_operation", &options)?
+        .check_restores()
 }
