@@ -151,6 +151,10 @@ static void run_file_series(void) {
 /* Each step has another view. One rank's is empty, and the others stop inside an irregular block. */
 static void run_changing_views(void) {
     MPI_File file = open_file(MPI_COMM_WORLD, "blocks", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL);
+    /* Collective writes leave arbitrary bytes in the holes of a new file. */
+    static int zeros[72 * STEP_COUNT];
+    MPI_File_write_at_all(file, 0, zeros, rank ? 0 : 72 * STEP_COUNT, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_File_sync(file), MPI_Barrier(MPI_COMM_WORLD);
     FOR_EACH_STEP {
         int values[12], count = rank == step % rank_count ? 0 : 2, first_count = count * (1 + step % 3);
         MPI_Datatype blocks, filetype;

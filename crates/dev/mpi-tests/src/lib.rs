@@ -137,19 +137,19 @@ impl Program {
     /// Returns a job with a short checkpoint interval that runs in a new directory.
     pub fn create_job(&self) -> Result<JobCommand> {
         let command = JobCommand::new(get_binary("respare"), self.get_path("program"));
-        let command = self
-            .options
-            .iter()
-            .fold(command, |command, (name, value)| command.with_option(name, value));
         let (directory, stdin) = self.create_launch_directory("launch")?;
-        Ok(JobCommand { working_directory: Some(directory), stdin, ..command }
+        let command = JobCommand { working_directory: Some(directory), stdin, ..command }
             .with_variable("SCRATCH_DIRECTORY", self.create_empty_directory("scratch")?)
             .with_arguments(&self.arguments)
             .with_variable("THROTTLE_FILE", self.get_path("throttled"))
             .with_option("--ranks", self.rank_count)
             .with_option("--ranks-per-node", 2)
             .with_option("--checkpoint-interval", "20ms")
-            .with_flag("--replace-nodes"))
+            .with_flag("--replace-nodes");
+        Ok(self
+            .options
+            .iter()
+            .fold(command, |command, (name, value)| command.with_option(name, value)))
     }
 
     /// Starts the job, whose steps become ever slower.
