@@ -11,6 +11,7 @@ pub mod context;
 mod interface;
 mod layout;
 mod patch;
+pub mod placeholders;
 pub mod signal_action;
 pub mod system_call;
 pub mod thread_pointer;

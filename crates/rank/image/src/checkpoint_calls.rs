@@ -4,6 +4,7 @@ use std::ffi::{c_char, c_int};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use respare_image_abi::placeholders::{RESERVED_NUMBERS, fill_range};
 use respare_image_abi::{Instruction, OutputPathRequest};
 use respare_rank_ipc::{ImageFunctions, LINK_VERSION, MonotonicTime};
 
@@ -63,6 +64,9 @@ extern "C" fn initialize() -> bool {
             .is_some()
     {
         ensure_rank();
+    } else if is_enabled && find_lower_half().is_none() {
+        // The lower half adopts them.
+        std::mem::forget(fill_range(RESERVED_NUMBERS));
     }
     is_enabled
 }

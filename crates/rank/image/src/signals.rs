@@ -29,7 +29,10 @@ impl SignalActions {
     }
 
     pub fn install(&self) {
-        for (signal, action) in SIGNALS.zip(&self.0) {
+        // Installing a disposition that ignores a signal would discard a pending one.
+        let is_changed =
+            |&(signal, action): &(c_int, &SignalAction)| SignalAction::read(signal) != *action;
+        for (signal, action) in SIGNALS.zip(&self.0).filter(is_changed) {
             // SAFETY: the upper half had installed the action, and its memory is the same.
             unsafe { action.install(signal) };
         }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use respare_image_abi::patch_function_entries;
 use respare_image_abi::system_call::{get_process_id, invoke};
 
-use crate::ownership::{claim_number, forget_number, run_change};
+use crate::ownership::{claim_number, forget_number, reserve_closed_number, run_change};
 
 const CURRENT_DIRECTORY: usize = libc::AT_FDCWD as usize;
 
@@ -72,7 +72,9 @@ pub unsafe fn invoke_and_record(number: c_long, arguments: [usize; 6]) -> isize 
         libc::SYS_socketpair if is_rank() => create_pair(arguments[3]),
         libc::SYS_close if is_rank() => run_change(|| {
             forget_number(arguments[0] as RawFd);
-            make_call()
+            let result = make_call();
+            reserve_closed_number(arguments[0] as RawFd);
+            result
         }),
         libc::SYS_recvmsg => {
             let result = make_call();

@@ -6,7 +6,7 @@
 
 use std::ffi::CString;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -14,6 +14,9 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
+use respare_image_abi::placeholders::{
+    RESERVED_NUMBERS, duplicate_descriptor, fill_range, open_placeholder,
+};
 use respare_image_abi::system_call::{check_result, invoke};
 use rustix::fs::{OFlags, Stat};
 use rustix::io::{DupFlags, FdFlags};
@@ -22,8 +25,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::error::Obstacle;
 use crate::proc_file::list_descriptor_numbers;
 
-/// It ends at `FD_SETSIZE`, so that MPI can pass its first descriptors to `select`.
-pub const RESERVED_NUMBERS: Range<RawFd> = 896..1024;
 /// Linux's default of `fs.nr_open`.
 const MAX_DESCRIPTOR_COUNT: usize = 1 << 20;
 /// How the variables start in which launchers pass a descriptor to MPI. They end with `_FD`.
@@ -38,6 +39,8 @@ static IDENTITIES: [AtomicU64; MAX_DESCRIPTOR_COUNT] =
     [const { AtomicU64::new(0) }; MAX_DESCRIPTOR_COUNT];
 /// Whether the application's descriptors are in place, so that any free number is safe.
 static IS_SETTLED: AtomicBool = AtomicBool::new(false);
+/// Whether [`run_in_reserved_range`] needs the reserved numbers free.
+static IS_INITIALIZING: AtomicBool = AtomicBool::new(false);
 /// The highest number that the lower half had before that.
 static HIGHEST_INITIAL_NUMBER: AtomicI32 = AtomicI32::new(0);
 /// The thread that has the [`ExclusiveAccess`], or 0.
@@ -87,16 +90,6 @@ pub fn open_directly(path: &Path, flags: OFlags) -> io::Result<OwnedFd> {
     unsafe { Ok(OwnedFd::from_raw_fd(check_result(invoke(libc::SYS_open, arguments))? as RawFd)) }
 }
 
-/// Returns the lowest free number from `minimum` on as a duplicate, which is not recorded.
-fn duplicate_descriptor(source: impl AsFd, minimum: RawFd) -> io::Result<OwnedFd> {
-    let arguments = [source.as_fd().as_raw_fd(), libc::F_DUPFD_CLOEXEC, minimum];
-    // SAFETY: a successful call returns a new descriptor.
-    unsafe {
-        let result = invoke(libc::SYS_fcntl, arguments.map(|argument| argument as usize));
-        Ok(OwnedFd::from_raw_fd(check_result(result)? as RawFd))
-    }
-}
-
 /// Makes `number` refer to the description of `source`.
 pub fn install_descriptor(source: impl AsFd, number: RawFd, flags: DupFlags) -> io::Result<()> {
     forget_number(number);
@@ -105,30 +98,18 @@ pub fn install_descriptor(source: impl AsFd, number: RawFd, flags: DupFlags) -> 
     Ok(rustix::io::dup3(source, &mut target, flags)?)
 }
 
-pub fn open_placeholder() -> io::Result<OwnedFd> {
-    open_directly(Path::new("/"), OFlags::PATH)
-}
-
-/// Puts a placeholder at each free number of `range`, and returns them.
-fn fill_range(range: Range<RawFd>) -> io::Result<Vec<OwnedFd>> {
-    let source = open_placeholder()?;
-    let mut placeholders = Vec::new();
-    while let Ok(placeholder) = duplicate_descriptor(&source, range.start)
-        && placeholder.as_raw_fd() < range.end
-    {
-        placeholders.push(placeholder);
-    }
-    if range.contains(&source.as_raw_fd()) {
-        placeholders.push(source);
-    }
-    Ok(placeholders)
-}
-
-fn reserve_free_numbers() -> io::Result<()> {
-    for placeholder in fill_range(RESERVED_NUMBERS)? {
+fn reserve_numbers(range: Range<RawFd>) -> io::Result<()> {
+    for placeholder in fill_range(range)? {
         record_descriptor(placeholder.into_raw_fd(), PLACEHOLDER_BIT);
     }
     Ok(())
+}
+
+/// Keeps the application from taking a reserved number that the lower half has just closed.
+pub fn reserve_closed_number(number: RawFd) {
+    if RESERVED_NUMBERS.contains(&number) && !IS_INITIALIZING.load(SeqCst) {
+        let _ = reserve_numbers(number..number + 1);
+    }
 }
 
 fn list_placeholders() -> impl Iterator<Item = RawFd> {
@@ -146,7 +127,19 @@ pub fn start() -> io::Result<()> {
     // The application keeps as many numbers as it had, and MPI can pass the reserved range.
     let soft_limit = current.map(|limit| limit.max(2 * required_count).min(hard_limit));
     setrlimit(Resource::Nofile, Rlimit { current: soft_limit, maximum })?;
-    reserve_free_numbers()?;
+    // The upper half can have reserved the numbers already.
+    let identity = compute_identity(&rustix::fs::fstat(open_placeholder()?)?);
+    for number in
+        list_descriptor_numbers()?.into_iter().filter(|number| RESERVED_NUMBERS.contains(number))
+    {
+        let descriptor = borrow_descriptor(number);
+        if rustix::fs::fcntl_getfl(descriptor)?.contains(OFlags::PATH)
+            && compute_identity(&rustix::fs::fstat(descriptor)?) == identity
+        {
+            record_descriptor(number, PLACEHOLDER_BIT);
+        }
+    }
+    reserve_numbers(RESERVED_NUMBERS)?;
     claim_launcher_descriptors()
 }
 
@@ -170,6 +163,7 @@ fn claim_launcher_descriptors() -> io::Result<()> {
 }
 
 pub fn run_in_reserved_range<R>(initialize: impl FnOnce() -> R) -> io::Result<R> {
+    IS_INITIALIZING.store(true, SeqCst);
     let low_placeholders = fill_range(0..RESERVED_NUMBERS.start)?;
     list_placeholders().for_each(close_descriptor);
     let earlier_numbers = list_descriptor_numbers()?;
@@ -182,7 +176,8 @@ pub fn run_in_reserved_range<R>(initialize: impl FnOnce() -> R) -> io::Result<R>
         }
     }
     drop(low_placeholders);
-    reserve_free_numbers()?;
+    reserve_numbers(RESERVED_NUMBERS)?;
+    IS_INITIALIZING.store(false, SeqCst);
     Ok(result)
 }
 

@@ -172,7 +172,6 @@ fn fortran_units_continue() -> Result<()> {
 }
 
 #[test]
-#[ignore = "images refuse descriptor numbers from 896"]
 fn end_of_file_flags_and_1500_positions_are_restored() -> Result<()> {
     Fixture::create("c++", &[], "input_states.cpp")?.check_script("exec \"$0\"", || Ok(()))
 }
@@ -190,9 +189,17 @@ fn pipe_from_an_exited_process_continues() -> Result<()> {
 }
 
 #[test]
-#[ignore = "images refuse a child that is not reaped"]
-fn pipe_from_an_exited_child_continues() -> Result<()> {
-    Fixture::create_cpp("c++", &[])?.check_patterns("popen", "idle sequential")
+fn pipe_from_a_child_that_is_not_awaited_is_refused() -> Result<()> {
+    let fixture = Fixture::create_cpp("c++", &[])?;
+    let mut job = (fixture.workspace.create_job(&fixture.program, 1)?)
+        .with_arguments(["popen", "sequential"])
+        .start()?;
+    let record = job.wait_for_event(TIMEOUT, |event| {
+        matches!(event, Event::EpochSaved { .. } | Event::EpochAborted { .. })
+    })?;
+    let is_refused = matches!(&record.event, Event::EpochAborted { reason, .. } if reason.contains("child process"));
+    ensure!(is_refused, "the first cut ended with {:?}", record.event);
+    Ok(())
 }
 
 #[test]

@@ -88,7 +88,7 @@ fn output_modes_survive_kills() -> Result<()> {
 }
 
 #[test]
-#[ignore = "images refuse a shared mapping of a file"]
+#[ignore = "after a restore, cp finds that stat and open give different inodes"]
 fn relative_paths_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_relative_paths.c")?;
@@ -147,7 +147,6 @@ fn c_and_cpp_input_positions_survive_kills() -> Result<()> {
 }
 
 #[test]
-#[ignore = "images refuse a temporary file that several ranks open for writing"]
 fn fortran_input_positions_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let module = get_repository_path("include/respare.f90");

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fmt, fs, io};
 
+use respare_output_client::open_files::is_hidden_by_nfs;
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, major, minor};
 use serde::{Deserialize, Serialize};
 
@@ -105,12 +106,8 @@ pub fn is_linked(descriptor: &OpenDescriptor) -> bool {
 
 pub fn is_path_linked(path: &Path, inode: u64) -> bool {
     let name = path.file_name().unwrap_or_default().as_bytes();
-    // An NFS client renames an open file instead of removing it.
-    let is_nfs_remnant = name
-        .strip_prefix(b".nfs")
-        .is_some_and(|suffix| suffix.len() >= 16 && suffix.iter().all(u8::is_ascii_hexdigit));
     let has_same_inode = |status: Stat| status.st_ino == inode;
-    !is_nfs_remnant
+    !is_hidden_by_nfs(path)
         && (!name.ends_with(b" (deleted)") || rustix::fs::stat(path).is_ok_and(has_same_inode))
 }
 

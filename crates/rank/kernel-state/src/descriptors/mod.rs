@@ -18,6 +18,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
+use respare_image_abi::placeholders::open_placeholder;
 use respare_image_abi::{FileId, InodeChange};
 use respare_output_client::stdin::is_job_stdin;
 use rustix::fs::{FileType, OFlags, SeekFrom, Stat, fcntl_getfl, fcntl_setfl};
@@ -40,7 +41,6 @@ use crate::error::{Context, Error, Obstacle};
 use crate::locations::Locations;
 use crate::ownership::{
     ExclusiveAccess, borrow_descriptor, close_descriptor, install_descriptor, open_directly,
-    open_placeholder,
 };
 use crate::proc_file::ProcFile;
 

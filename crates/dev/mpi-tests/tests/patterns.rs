@@ -1,0 +1,164 @@
+//! I/O patterns and kernel state under process images: each is restored exactly, or refuses the cut.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use respare_driver::{Event, Rank, Signal, get_binary_directory};
+use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path, test_every_mpi};
+
+/// Each line has the length that `LINE_BYTES` in `patterns.h` states.
+fn add_inputs(mut program: Program) -> Program {
+    let lines: String = (0..1000).map(|index| format!("{:019}\n", index * 7)).collect();
+    let names = ["stdin", "input", "parameters", "changed-input"];
+    program.inputs = names.map(|name| (name, lines.clone())).into();
+    program
+}
+
+fn compile_patterns(mpi: Mpi, name: &str, options: &[&str]) -> Result<Program> {
+    Program::compile(mpi, &get_program_path("patterns").join(name), options).map(add_inputs)
+}
+
+#[test]
+fn files_in_c() -> Result<()> {
+    compile_patterns(Mpi::Mpich5, "files.c", &["-lz"])?.check_restores()
+}
+
+#[test]
+fn files_in_c_with_checkpoint_calls() -> Result<()> {
+    let directory = get_binary_directory().display();
+    // Unlike RUNPATH, RPATH precedes the debug directory in the LD_LIBRARY_PATH of cargo.
+    let link_option = format!("-Wl,-L{directory},-rpath,{directory},--disable-new-dtags");
+    let include_option = concat!("-I", env!("CARGO_MANIFEST_DIR"), "/../../../include");
+    let options = ["-DUSES_C_API", include_option, &link_option, "-lrespare", "-lz"];
+    compile_patterns(Mpi::OpenMpi4, "files.c", &options)?.check_restores()
+}
+
+#[test]
+fn streams_in_cpp() -> Result<()> {
+    compile_patterns(Mpi::OpenMpi4, "streams.cpp", &["-std=gnu++17", "-lstdc++"])?.check_restores()
+}
+
+#[test]
+fn units_in_fortran() -> Result<()> {
+    compile_patterns(Mpi::OpenMpi4, "units.f90", &[])?.check_restores()
+}
+
+#[test]
+fn netcdf_hdf5_and_sqlite() -> Result<()> {
+    let packages = ["--cflags", "--libs", "hdf5-serial", "netcdf", "sqlite3"];
+    let options = String::from_utf8(Command::new("pkg-config").args(packages).output()?.stdout)?;
+    let options: Vec<_> = options.split_whitespace().collect();
+    compile_patterns(Mpi::OpenMpi4, "libraries.c", &options)?.check_restores()
+}
+
+#[test]
+fn files_in_python() -> Result<()> {
+    let source = get_program_path("patterns/files.py");
+    let prefix = Mpi::Mpich5.get_prefix().context("MPICH 5 has no prefix")?;
+    let interpreter = prefix.with_file_name("python").join("bin/python3");
+    let script = "#!/bin/sh\nunset PYTHONUNBUFFERED\nOPENBLAS_NUM_THREADS=2 exec \"$@\"";
+    let program = Program::new(Mpi::OpenMpi4)?.wrap_in_script(script)?;
+    add_inputs(program.with_argument(interpreter).with_argument(source)).check_restores()
+}
+
+test_every_mpi!(kernel_state, |mpi| {
+    compile_patterns(mpi, "kernel_state.c", &["-fopenmp"])?.check_restores()
+});
+
+/// Each generation sees the clocks of a host with another uptime.
+#[test]
+fn clocks_continue_on_another_host() -> Result<()> {
+    let script = r#"#!/bin/sh
+offset=$(( ${RESPARE_GENERATION:-0} % 2 == 0 ? 100000 : 0 ))
+exec unshare --time --monotonic $offset --boottime $offset --fork "$0.wrapped" clocks waits timers
+"#;
+    let program = compile_patterns(Mpi::OpenMpi4, "kernel_state.c", &["-fopenmp"])?;
+    program.wrap_in_script(script)?.check_restores()
+}
+
+#[test]
+fn descriptors_of_a_wrapper_script() -> Result<()> {
+    let script = r#"#!/bin/bash
+rank=$OMPI_COMM_WORLD_RANK
+exec 3> "shared-$rank" 4< parameters 5>&1
+mkdir "directory-$rank"
+echo before >&3
+case $rank in
+0) { echo before; "$0.wrapped" "$@"; echo after; } < input >> log-0 ;;
+1) { echo before; "$0.wrapped" "$@"; echo after; } >&3 <<< text ;;
+2) cd directory-2 && "$0.wrapped" "$@" > log-2 ;;
+3) "$0.wrapped" "$@" <&- ;;
+esac
+read -r line <&4
+echo "after $line" >&3
+echo "rank $rank has ended" >&5
+"#;
+    let mut program = compile_patterns(Mpi::OpenMpi4, "files.c", &["-lz"])?;
+    program.arguments = ["stdin_lines", "stdout_lines", "stdio-held"].map(Into::into).into();
+    program.wrap_in_script(script)?.check_restores()
+}
+
+#[test]
+fn changed_input_fails_the_restore_by_name() -> Result<()> {
+    let program =
+        compile_patterns(Mpi::OpenMpi4, "files.c", &["-lz"])?.with_argument("getline-input");
+    std::fs::write(program.get_path("throttled"), [])?;
+    let command = program.create_job()?;
+    let mut job = command.start()?;
+    job.wait_for_event(
+        TIMEOUT,
+        |event| matches!(event, Event::EpochSaved { step, .. } if step.0 > 1),
+    )?;
+    // The stopped rank keeps any later epoch from being saved.
+    job.signal_rank(Rank(0), Signal::STOP)?;
+    std::fs::write(command.working_directory.unwrap_or_default().join("input"), "other")?;
+    job.signal_rank(Rank(0), Signal::KILL)?;
+    let result = job.wait(TIMEOUT)?;
+    let is_named = result.stderr.contains("/input: this input had 20000 bytes");
+    ensure!(result.status.code() == Some(2) && is_named, "{}:\n{}", result.status, result.stderr);
+    Ok(())
+}
+
+#[test]
+fn each_obstacle_refuses_every_cut_by_name() -> Result<()> {
+    let obstacles = [
+        ("socket", "a socket whose connection cannot be saved"),
+        ("child", "running child process"),
+        ("zombie", "has not waited for a child process"),
+        ("orphan", "background process"),
+        ("watch", "inotify"),
+        ("terminal", "ptmx), a device"),
+        ("reserved_number", "MPI needs numbers 896 to 1023"),
+        ("input_lock", "/input), with an exclusive lock"),
+        ("foreign_proc_file", "belongs to a thread or to another process"),
+        ("directory_position", "telldir"),
+        ("no_new_privileges", "NoNewPrivs"),
+        ("semaphore", "System V"),
+        ("named_pipe", "a named pipe"),
+        ("partial_listing", "/usr/bin), a directory that it has partly read"),
+        ("stale_epoll_target", "watches a closed descriptor"),
+        ("unread_datagram", "a socket with a shutdown, packets or ancillary data"),
+        ("kernel_aio", "[aio]"),
+        ("closed_mapping", "shared mapping of /memfd:mapping"),
+        ("shared_scratch_file", "that another process also writes"),
+        ("timer_thread", "SIGEV_THREAD"),
+        ("thread_signal", "signal 10 pending"),
+        ("robust_mutex", "robust"),
+    ];
+    let mut program = compile_patterns(Mpi::Mpich5, "obstacles.c", &[])?;
+    program.rank_count = 2;
+    for (name, expected_text) in obstacles {
+        program.arguments = vec![format!("[{name}]").into()];
+        let mut job = program.start_throttled()?;
+        for _ in 0..2 {
+            let record = job.wait_for_event(TIMEOUT, |event| match event {
+                Event::EpochSaved { step, .. } => step.0 > 0,
+                Event::EpochAborted { reason, .. } => reason.contains(expected_text),
+                _ => false,
+            });
+            let event = record.map_err(|error| error.context(name))?.event;
+            ensure!(matches!(event, Event::EpochAborted { .. }), "{name} was saved: {event:?}");
+        }
+    }
+    Ok(())
+}
