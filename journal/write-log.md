@@ -21,11 +21,11 @@ to write that I have not thought of costs a full comparison, not a wrong byte. S
 replacing one entry of glibc's `_IO_file_jumps`; if that fails, the same check notices.
 
 The kernel does not count mappings, `ftruncate`, `fallocate`, `splice`, cloning, native AIO or io_uring.
-All but the last are wrapped. Made as direct system calls on a descriptor from glibc, they are noticed
+They are wrapped, also in `syscall`. Made by inline assembly on a descriptor from glibc, they are noticed
 only if the mapping or ring is alive at a cut, the file has shrunk, or its time has changed with nothing
 logged. That is the remaining hole.
 
-The test changes one open file in 20 ways, each beside a logged write that would hide it, and compares
+The test changes one open file in 21 ways, each beside a logged write that would hide it, and compares
 the published file after every epoch. Its first failure was its own: the program answered the test with
 a `write` that was still in progress at the cut, so the agent rightly distrusted the log.
 

@@ -55,7 +55,7 @@ static void add_entry(uint64_t inode, uint64_t first_block, uint64_t last_block)
 }
 
 /* Logs a change of the bytes from `start` up to `end`. */
-static void log_range(int descriptor, uint64_t start, uint64_t end) {
+__attribute__((noinline)) static void log_range(int descriptor, uint64_t start, uint64_t end) {
     static atomic_flag lock = ATOMIC_FLAG_INIT;
     struct statx status;
     int saved_errno = errno, flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
@@ -163,6 +163,18 @@ DEFINE(void *, mmap, (void *address, size_t size, int protection, int flags, int
 
 DEFINE(void *, mmap64, (void *address, size_t size, int protection, int flags, int file, off_t at)) {
     return wrap_mmap(address, size, protection, flags, file, at);
+}
+
+/* Logs the changes that the kernel does not count as written bytes. */
+DEFINE(long, syscall, (long number, long first, long second, long third, long fourth, long fifth,
+                       long sixth)) {
+    enum { IO_URING_SETUP = 425 };
+    bool maps_file = number == SYS_mmap && fourth & MAP_SHARED && !(fourth & MAP_ANONYMOUS);
+    if (maps_file || number == SYS_ftruncate || number == SYS_fallocate || number == SYS_splice)
+        log_range(maps_file ? fifth : number == SYS_splice ? third : first, 0, FILE_END);
+    else if (number == SYS_truncate || number == IO_URING_SETUP)
+        note_unlogged_writes();
+    return NEXT(syscall)(number, first, second, third, fourth, fifth, sixth);
 }
 
 typedef ssize_t stream_function(FILE *stream, const void *bytes, ssize_t size);

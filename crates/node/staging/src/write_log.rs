@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `write` and its variants, and C streams | Logged |
 //! | Any other write call: direct, inside glibc, `aio_write`, `sendfile` | The kernel's `wchar` has grown by more than the logged bytes |
-//! | `ftruncate`, `fallocate`, `splice`, cloning, a shared mapping | Logged up to the end of the file |
+//! | `ftruncate`, `fallocate`, `splice`, cloning, a shared mapping, also through `syscall` | Logged up to the end of the file |
 //! | A mapping that outlives a cut | Listed in `/proc/PID/maps` |
 //! | A child that inherits descriptors, `truncate`, `io_submit` | Counted as unlogged |
 //! | Another process, `O_TRUNC`, a rename | The agent serves the call |

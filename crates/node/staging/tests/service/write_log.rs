@@ -7,7 +7,7 @@ use std::process::Command;
 use crate::Node;
 
 const LOGGED_WAYS: [&str; 5] = ["write", "append", "pwritev", "stream", "reopen"];
-const OTHER_WAYS: [&str; 15] = [
+const OTHER_WAYS: [&str; 16] = [
     "wide",
     "direct",
     "dprintf",
@@ -19,6 +19,7 @@ const OTHER_WAYS: [&str; 15] = [
     "store",
     "unmap",
     "map-briefly",
+    "map-directly",
     "punch",
     "ftruncate",
     "truncate",

@@ -87,6 +87,11 @@ int main(void) {
             mapping[offset] = 5;
             munmap(mapping, FILE_BYTES);
         }
+        WAY("map-directly") {
+            mapping = (char *)syscall(SYS_mmap, 0L, (long)FILE_BYTES, 3L, (long)MAP_SHARED, (long)file, 0L);
+            mapping[offset] = 6;
+            munmap(mapping, FILE_BYTES);
+        }
         WAY("punch") assert(!fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, 9));
         WAY("ftruncate") assert(!ftruncate(file, FILE_BYTES - 300000) && !ftruncate(file, FILE_BYTES));
         WAY("truncate") assert(!truncate("history", FILE_BYTES - 900000) && !truncate("history", FILE_BYTES));
