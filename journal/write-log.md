@@ -38,6 +38,7 @@ appends 40 bytes, rewrites a 4-byte header and logs a line. The figures are the 
 |---|---|---|
 | Whole file compared | 269 MB | 168 kB |
 | Write log | 242 kB | 166 kB |
+| Write log, with Open MPI 4.1 in the process | 290 kB | 168 kB |
 
 The first row is an accident: my first version never trusted a file that was opened before the process
 attached as a rank, and `respare_init` does not attach. The rest is the 64 KiB block, three of them here.
