@@ -1,7 +1,8 @@
 //! Cuts are found, and are correct, in states that need the negotiation or the drain.
 
 use anyhow::Result;
-use respare_mpi_tests::{Mpi, Program, get_program_path};
+use respare_driver::JobResult;
+use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path};
 
 /// The logic under test is the same for all libraries, so each binary interface runs once.
 macro_rules! test_variants {
@@ -31,4 +32,28 @@ test_variants! {
 #[test]
 fn initialization_through_a_library_handle_is_protected() -> Result<()> {
     Program::compile(Mpi::OpenMpi4, &get_program_path("lookup.c"), &["-ldl"])?.check_restores()
+}
+
+/// With this value, MPICH 5 sums in another order from a communicator's fifth collective on.
+#[test]
+fn reductions_that_depend_on_call_history_are_refused() -> Result<()> {
+    let program = Program::compile(Mpi::Mpich5, &get_program_path("cuts.c"), &[])?;
+    let program = program.with_argument("leading_root");
+    let command = program.create_job()?.with_option("--ranks-per-node", 4);
+    let command = command.with_variable("MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD", "5");
+    let JobResult { status, stderr, .. } = command.start()?.wait(TIMEOUT)?;
+    assert!(status.code() == Some(2) && stderr.contains("different bits"), "{status}:\n{stderr}");
+    Ok(())
+}
+
+#[test]
+fn registration_cache_stays_off_against_the_environment() -> Result<()> {
+    let program = Program::compile(Mpi::OpenMpi4, &get_program_path("cuts.c"), &[])?;
+    let program = program.with_argument("leading_root");
+    let command = program.create_job()?.with_variable("OMPI_MCA_mpi_leave_pinned", "1");
+    let command = command.with_variable("OMPI_MCA_mpi_show_mca_params", "enviro");
+    let result = command.start()?.wait(TIMEOUT)?;
+    result.check_success()?;
+    assert!(result.stderr.contains("mpi_leave_pinned=false"), "{}", result.stderr);
+    Ok(())
 }

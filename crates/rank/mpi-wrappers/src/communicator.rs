@@ -176,20 +176,33 @@ pub(crate) fn destroy_retired(state: &mut State, kept_count: usize) {
 /// The local and the remote group.
 type Membership = (Arc<[i32]>, Option<Arc<[i32]>>);
 
-fn read_membership(real: RealHandle) -> Membership {
-    let read_group = |function: Function| {
-        let mut group: RealHandle = 0;
-        require_real!(function, real, &mut group);
-        let ranks = group::list_world_ranks(group);
-        require_real!(Group_free, &mut group);
+/// It is collective over `real`. Open MPI takes quadratic time to translate the ranks of a group.
+fn read_membership(real: RealHandle, world_rank: i32) -> Membership {
+    let gather_ranks = |get_size: Function| {
+        let (mut size, integer) = (0_i32, Predefined::Integer.get_real());
+        require_real!(get_size, real, &mut size);
+        let mut ranks = vec![0; size as usize];
+        require_real!(
+            Allgather,
+            &raw const world_rank,
+            1,
+            integer,
+            ranks.as_mut_ptr(),
+            1,
+            integer,
+            real
+        );
         ranks.into()
     };
-    let mut is_inter = 0_i32;
+    let (mut is_inter, mut group) = (0_i32, 0_usize);
     require_real!(Comm_test_inter, real, &mut is_inter);
-    (
-        read_group(Function::Comm_group),
-        (is_inter != 0).then(|| read_group(Function::Comm_remote_group)),
-    )
+    if is_inter == 0 {
+        return (gather_ranks(Function::Comm_size), None);
+    }
+    require_real!(Comm_group, real, &mut group);
+    let members = group::list_world_ranks(group).into();
+    require_real!(Group_free, &mut group);
+    (members, Some(gather_ranks(Function::Comm_remote_size)))
 }
 
 fn is_duplication(function: Function) -> bool {
@@ -211,14 +224,19 @@ fn count_creation(state: &mut State, key: u64) -> u64 {
 }
 
 /// Registers the result of a constructor. `real` is 0 for a duplicate that is not complete.
-fn register(state: &mut State, call: Call, real: RealHandle, origin: u64) -> Outcome<Handle> {
+/// A duplicate has no `membership` of its own.
+fn register(
+    state: &mut State,
+    call: Call,
+    real: RealHandle,
+    origin: u64,
+    membership: Option<Membership>,
+) -> Outcome<Handle> {
     let parent_handle = call.arguments[0].get_word();
     let parent = &state.communicators[resolve(state, parent_handle)?];
     let has_hints = parent.has_hints || call.get_handle(Kind::Info) != Kind::Info.get_null();
-    let (members, remote_members) = match is_duplication(call.function) {
-        true => (parent.members.clone(), parent.remote_members.clone()),
-        false => read_membership(real),
-    };
+    let (members, remote_members) =
+        membership.unwrap_or_else(|| (parent.members.clone(), parent.remote_members.clone()));
     let origin = match (call.function, &remote_members) {
         (Function::Comm_create_group, _) => {
             count_creation(state, compute_hash((&members, call.arguments[2].get_integer())))
@@ -262,7 +280,13 @@ fn run_constructor(mut state: StateGuard, call: Call) -> Outcome {
     };
     let handle = match real == Kind::Communicator.get_real_null() {
         true => Kind::Communicator.get_null(),
-        false => register(&mut state, call, real, origin)?,
+        false => {
+            let world_rank = state.control.rank;
+            let read_own_membership = || read_membership(real, world_rank);
+            let membership = (!is_duplication(call.function))
+                .then(|| run_blocking_call(&mut state, read_own_membership));
+            register(&mut state, call, real, origin, membership)?
+        }
     };
     drop(state);
     publish(call, handle)
@@ -288,7 +312,7 @@ pub fn start_duplication(call: Call) -> Outcome {
         let _info = info::remove_wildcard_assertions(&mut real_call);
         real_call.create(Kind::Request)?
     };
-    let handle = register(&mut state, call, 0, origin)?;
+    let handle = register(&mut state, call, 0, origin, None)?;
     duplication.handle = handle;
     let mut objects = collective::retain_objects(&mut state, call);
     state.retain(Kind::Communicator, handle);

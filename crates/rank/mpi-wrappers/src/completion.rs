@@ -110,7 +110,7 @@ fn take_completion(state: &mut State, handle: Handle, is_query: bool) -> (Comple
     (completion, !is_query && !is_persistent)
 }
 
-#[inline(always)]
+#[inline(never)]
 fn try_complete(state: &mut State, handle: Handle, is_query: bool) -> Option<(Completion, bool)> {
     if is_active(state, handle) {
         request::test_request(state, handle);
@@ -119,14 +119,41 @@ fn try_complete(state: &mut State, handle: Handle, is_query: bool) -> Option<(Co
         .then(|| take_completion(state, handle, is_query))
 }
 
-/// Waits for a request of a blocking call.
-pub(crate) fn wait_for_request(handle: Handle) -> (Status, Outcome) {
-    wait_until(
+/// Returns `None` if the request is pending, and otherwise whether it is removed and its outcome.
+#[inline(always)]
+fn complete_request(
+    handle: Handle,
+    is_blocking: bool,
+    is_query: bool,
+    result: Argument,
+) -> Option<(bool, Outcome)> {
+    let (mut status, mut general_result) = (Status::default(), None);
+    poll(
+        is_blocking,
         #[inline(always)]
-        |state| try_complete(state, handle, false),
-    )
-    .0
-    .resolve()
+        |state| match if is_query {
+            None
+        } else {
+            request::try_finish_transfer(state, handle, &mut status)
+        } {
+            Some(is_complete) => is_complete.then_some(()),
+            None => {
+                try_complete(state, handle, is_query).map(|result| general_result = Some(result))
+            }
+        },
+    )?;
+    let Some((completion, is_removed)) = general_result else {
+        result.write_status(0, status, None);
+        return Some((true, Ok(())));
+    };
+    let (status, outcome) = completion.resolve();
+    result.write_status(0, status, None);
+    Some((is_removed, outcome))
+}
+
+/// Waits for a request of a blocking call, and writes its status to `result`.
+pub(crate) fn wait_for_request(handle: Handle, result: Argument) -> Outcome {
+    complete_request(handle, true, false, result).map_or(Ok(()), |(_, outcome)| outcome)
 }
 
 #[inline(always)]
@@ -134,18 +161,12 @@ fn complete_one(call: Call, flag: Option<Argument>) -> Outcome {
     let ([request], [status]) = (call.get_arguments(), call.get_last_arguments());
     let is_query = call.function == Function::Request_get_status;
     let handle = if is_query { request.get_word() } else { request.read_handle(Kind::Request, 0) };
-    let result = poll(
-        flag.is_none(),
-        #[inline(always)]
-        |state| try_complete(state, handle, is_query),
-    );
+    let result = complete_request(handle, flag.is_none(), is_query, status);
     flag.inspect(|flag| flag.write_flag(result.is_some()));
-    let Some((completion, is_removed)) = result else { return Ok(()) };
+    let Some((is_removed, outcome)) = result else { return Ok(()) };
     if is_removed {
         request.write_handle(Kind::Request, 0, Kind::Request.get_null());
     }
-    let (result, outcome) = completion.resolve();
-    status.write_status(0, result, None);
     outcome
 }
 

@@ -15,7 +15,7 @@ use crate::handle_table::VIRTUAL_HANDLES;
 use crate::predefined::Predefined;
 use crate::probe::{self, PackedLayout};
 use crate::request::{self, Definition, Operation, Phase, Request, Send};
-use crate::state::{State, lock_state};
+use crate::state::{State, StateGuard, lock_state};
 
 /// The tags on the internal communicator. The acknowledgement for each request has its own.
 pub const NOTICE_TAG: i32 = 0;
@@ -135,6 +135,18 @@ impl Started {
         state.requests.table.insert(real, request)
     }
 
+    /// Waits for the operation, and writes its status to `result`.
+    #[inline(always)]
+    fn wait(self, mut state: StateGuard, result: Argument) -> Outcome {
+        if let Self::Complete(status, outcome) = self {
+            result.write_status(0, status, None);
+            return outcome;
+        }
+        let handle = self.insert(&mut state);
+        drop(state);
+        wait_for_request(handle, result)
+    }
+
     /// Makes this the operation of an existing request.
     #[inline(always)]
     fn assign(self, state: &mut State, handle: Handle) {
@@ -215,7 +227,7 @@ fn start_send(
         Ok((status, outcome)) => Started::Complete(status, outcome),
         Err(real) => {
             state.retain(Kind::Communicator, communicator);
-            let (is_buffered, _copy) = (mode == Mode::Buffered, Box::default());
+            let (is_buffered, copy) = (mode == Mode::Buffered, Box::default());
             let send = Send {
                 communicator,
                 peer,
@@ -223,7 +235,7 @@ fn start_send(
                 ordinal,
                 needs_acknowledgement: false,
                 is_buffered,
-                _copy,
+                copy,
             };
             Started::Active(real, Operation::Send(send))
         }
@@ -256,7 +268,7 @@ fn start_packed_send(
         Transfer { buffer: data.as_ptr() as usize, count: layout.count.into(), ..*transfer };
     let mut started = start_send(state, mode, &transfer, layout.datatype, true)?;
     if let Started::Active(_, Operation::Send(send)) = &mut started {
-        send._copy = data;
+        send.copy = data;
     }
     Ok(started)
 }
@@ -287,7 +299,8 @@ pub fn receive_internal(world_rank: i32, tag: i32) {
         let started = start_receive(&mut state, &Transfer::create_internal(world_rank, tag), false);
         started.expect("errors on the internal communicator are fatal").insert(&mut state)
     };
-    wait_for_request(handle).1.expect("errors on the internal communicator are fatal");
+    wait_for_request(handle, Argument::NULL)
+        .expect("errors on the internal communicator are fatal");
 }
 
 #[inline(always)]
@@ -348,29 +361,21 @@ fn start_buffered_send(state: &mut State, transfer: &Transfer) -> Outcome<Starte
 }
 
 #[inline(always)]
-fn run_blocking(call: Call, mode: Mode) -> (Status, Outcome) {
-    let handle = {
-        let mut state = enter_communication();
-        let transfer = Transfer::parse(&state, call.get_arguments());
-        match transfer.and_then(|transfer| start_transfer(&mut state, mode, &transfer, true)) {
-            Err(error) => return (Status::create_empty(), Err(error)),
-            Ok(Started::Complete(status, outcome)) => return (status, outcome),
-            Ok(started) => started.insert(&mut state),
-        }
-    };
-    wait_for_request(handle)
+fn run_blocking(call: Call, mode: Mode, result: Argument) -> Outcome {
+    let mut state = enter_communication();
+    let transfer = Transfer::parse(&state, call.get_arguments())?;
+    let started = start_transfer(&mut state, mode, &transfer, true)?;
+    started.wait(state, result)
 }
 
 #[inline(always)]
 pub fn handle_send(call: Call) -> Outcome {
-    run_blocking(call, Mode::find(call.function)).1
+    run_blocking(call, Mode::find(call.function), Argument::NULL)
 }
 
 #[inline(always)]
 pub fn handle_receive(call: Call) -> Outcome {
-    let (status, outcome) = run_blocking(call, Mode::Receive);
-    call.arguments[6].write_status(0, status, None);
-    outcome
+    run_blocking(call, Mode::Receive, call.arguments[6])
 }
 
 #[inline(always)]
@@ -445,24 +450,15 @@ pub fn exchange(call: Call) -> Outcome {
         false => Some(start_copied_send(&mut state, Mode::Standard, &outgoing)?),
     };
     let receive = start_transfer(&mut state, Mode::Receive, &incoming, is_blocking);
-    let (status, outcome) = match receive {
-        Ok(Started::Complete(status, outcome)) if is_blocking => {
-            drop(state);
-            (status, outcome)
-        }
-        Ok(started) if is_blocking => {
-            let receive = started.insert(&mut state);
-            drop(state);
-            wait_for_request(receive)
-        }
+    let outcome = match receive {
+        Ok(started) if is_blocking => started.wait(state, result),
         _ => {
             send.inspect(|&send| request::detach(&mut state, send));
             return receive
                 .map(|started| result.write_handle(Kind::Request, 0, started.insert(&mut state)));
         }
     };
-    result.write_status(0, status, None);
-    outcome.and(send.map_or(Ok(()), |send| wait_for_request(send).1))
+    outcome.and(send.map_or(Ok(()), |send| wait_for_request(send, Argument::NULL)))
 }
 
 pub fn attach_buffer(call: Call) -> Outcome {

@@ -280,7 +280,5 @@ pub fn receive_matched(call: Call) -> Outcome {
         result.write_handle(Kind::Request, 0, request);
         return Ok(());
     }
-    let (status, outcome) = wait_for_request(request);
-    result.write_status(0, status, None);
-    outcome
+    wait_for_request(request, result)
 }

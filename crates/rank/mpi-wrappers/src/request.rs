@@ -44,7 +44,7 @@ pub(crate) struct Send {
     /// A drain may have matched the message, so the receiver confirms the real match.
     pub needs_acknowledgement: bool,
     pub is_buffered: bool,
-    pub _copy: Box<[u8]>,
+    pub copy: Box<[u8]>,
 }
 
 #[derive(Clone, Copy)]
@@ -213,6 +213,47 @@ pub(crate) fn test_request(state: &mut State, handle: Handle) {
     if flag != 0 || outcome.is_err() {
         record_completion(state, handle, status, outcome);
     }
+}
+
+/// Tests an ordinary send or receive, and removes it if it has succeeded. This shortcut copies
+/// nothing but the status. It returns `None` for a request that needs the general code.
+#[inline(always)]
+pub(crate) fn try_finish_transfer(
+    state: &mut State,
+    handle: Handle,
+    status: &mut Status,
+) -> Option<bool> {
+    let request =
+        state.requests.table.get(handle).filter(|request| request.definition.is_none())?;
+    let (communicator, received_datatype) = match (&request.phase, &request.operation) {
+        (Phase::Complete(result, Ok(())), _) => {
+            *status = *result;
+            remove(state, handle);
+            return Some(true);
+        }
+        (Phase::Active, _) if request.is_cancel_requested => return None,
+        (Phase::Active, Operation::Receive { transfer, .. }) => {
+            (transfer.communicator, Some(transfer.datatype))
+        }
+        (Phase::Active, Operation::Send(send)) if send.ordinal == 0 && send.copy.is_empty() => {
+            (send.communicator, None)
+        }
+        _ => return None,
+    };
+    let (mut real, mut flag) = (request.real, 0_i32);
+    if let Err(error) = call_real!(Test, &mut real, &mut flag, &mut *status) {
+        record_completion(state, handle, *status, Err(error));
+        return None;
+    }
+    if flag != 0 {
+        remove(state, handle);
+        if let Some(datatype) = received_datatype {
+            state.communicators[communicator].message_balance -= 1;
+            state.release(Kind::Datatype, datatype);
+        }
+        state.release(Kind::Communicator, communicator);
+    }
+    Some(flag != 0)
 }
 
 /// Tests at most `BATCH_SIZE` distinct active requests.
