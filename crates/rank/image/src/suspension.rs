@@ -145,6 +145,7 @@ fn wait_for_release(sequence: u32) {
 /// `operation` does not complete.
 fn run_suspended(sequence: u32, mut operation: impl FnMut(&ThreadState)) -> bool {
     let mut state = ThreadState::capture();
+    let critical_depth = get_thread_storage().critical_depth.load(Relaxed);
     let list_thread = |context: Context| {
         state.context = context;
         run_locked(|| {
@@ -160,6 +161,8 @@ fn run_suspended(sequence: u32, mut operation: impl FnMut(&ThreadState)) -> bool
     let is_restored = unsafe { call_with_context(None, list_thread) } == RESTORED;
     // SAFETY: the value was written before this thread was recreated.
     if is_restored && let [Some(old_cpus), Some(new_cpus)] = unsafe { &*PROCESS_CPUS.0.get() } {
+        // The image includes the critical sections that `operation` had open.
+        get_thread_storage().critical_depth.store(critical_depth, Relaxed);
         state.restore(old_cpus, new_cpus);
     }
     state.resume();
