@@ -82,10 +82,24 @@ of sent less received messages suffices. It rides on the vote, and a clean cut h
 cores) had a load average of 60 to 100, and native times varied by a factor of 2 between runs. These
 numbers show proportions, and are not reportable figures.
 
-COST_TABLE
+Nanoseconds per call, range of three alternating runs:
+
+| Call | Open MPI 4.1 | wrapped | MPICH 4.0 | wrapped | First version, Open MPI, one run |
+|---|---|---|---|---|---|
+| Comm_rank | 2-4 | 10-11 | 3-4 | 10-11 | 12 |
+| Wtime | 37-39 | 39-42 | 38-39 | 40-40 | 84 |
+| Type_size | 2-3 | 44-50 | 4-6 | 47-51 | 86 |
+| Iprobe | 35-57 | 88-109 | 5-10 | 47-57 | 142 |
+| Allreduce | 13-24 | 92-96 | 24-25 | 95-126 | 185 |
+| Bcast | 3-5 | 78-81 | 4-4 | 77-89 | 172 |
+| Sendrecv | 76-112 | 248-260 | 42-72 | 275-444 | 402 |
+| Irecv, Send, Wait | 27-38 | 86-104 | 17-31 | 84-136 | 144 |
+| Isend, Recv, Wait | 29-43 | 79-96 | 19-32 | 94-148 | 142 |
+| Irecv, Isend, Waitall | 28-44 | 122-131 | 21-36 | 97-100 | 163 |
 
 The two `wrfsbase` instructions of one visit to the lower half took 30-31 ns in a bare loop, and the
-lock about 8 ns. That leaves 12 ns of the 50 ns target for everything else.
+lock about 8 ns. That leaves 12 ns of the 50 ns target for everything else. Queries meet the target,
+and communication misses it. These changes were made together, and not measured one by one:
 
 - The translation loop over a function's parameters was not unrolled, although they are constants.
 - A collective of all ranks visited the lower half twice, once to label stdout.
@@ -93,7 +107,18 @@ lock about 8 ns. That leaves 12 ns of the 50 ns target for everything else.
 - A profile of the point-to-point calls put 30% of the samples in wrapper code, much of it copies of
   nested enums that defeat store forwarding. Ordinary transfers now complete in place.
 
-## Not ours
+Blocking calls also pay for an `MPI_Test`, in which MPICH polls the network even for a complete request.
+Not tried: giving both halves one thread pointer, which would remove the 31 ns.
+
+## A failure with threads
+
+After a restore, programs that call MPI from several threads saved no further epoch: "a thread did not
+stop within 5s". The first guess was a thread that waits for the wrappers' lock inside a critical
+section. The cause was the count of critical sections of the thread that had taken the cut. It was saved
+with the sections of the save itself open, and a restore never leaves those. Nothing shows while that
+thread takes every cut.
+
+## Behaviour of the libraries
 
 - MPICH 5.0.2 over UCX hangs in a receive with `MPI_ANY_SOURCE` and `MPI_ANY_TAG` between nodes, also under its
   own `mpiexec` with `MPIR_CVAR_NOLOCAL=1`. Over OFI it does not.
