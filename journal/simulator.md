@@ -170,3 +170,10 @@ exemption is now only the poll in which a node terminates, so there is less to e
 The frame tests built frames without a checksum. Once repaired, the one against real agents failed: the
 decoder ignored bytes after a value, so random frames were valid drain requests. Such frames are now
 refused, and the test omits frames short enough to be a valid request.
+
+Nine bugs were then planted in the real binaries, behind an environment variable: no frame checksum, bytes
+after a value, no check of the client's secret, no segment checksum, no scrub, no restart of an agent killed
+before the start, no marker for a spare request, a slot drained twice, and no success after complete
+publication. A test failed for each. The last one's test also failed without the bug: a worker without a
+quorum gave up after 1,504 of its 2,000 final files, and now finishes them. Four of the history checker's
+27 conditions never fired in its own tests, and have tests now. The tests of other crates were not mutated.

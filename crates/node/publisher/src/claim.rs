@@ -141,6 +141,11 @@ fn read_text(path: &Path) -> io::Result<String> {
     open_for_reading(path).and_then(io::read_to_string)
 }
 
+/// Returns whether `path` records any end of `job_id`.
+pub fn has_job_ended(path: &Path, job_id: JobId) -> bool {
+    read_text(&OutputDirectory::new(path, job_id).get_finished_path()).is_ok()
+}
+
 /// Returns whether `path` records that `job_id` has succeeded.
 pub fn has_job_succeeded(path: &Path, job_id: JobId) -> bool {
     let marker = read_text(&OutputDirectory::new(path, job_id).get_finished_path());

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex};
@@ -16,6 +16,15 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use serde::{Deserialize, Serialize};
 
 use crate::values::parse_duration;
+
+const JOB_VARIABLE: &str = "RESPARE_JOB_ID";
+
+/// Returns whether a spare command has led to this process, and the job that ran it has ended. A
+/// scheduler can start a request on the nodes that the ending job frees, before its withdrawal.
+pub fn has_requesting_job_ended(output_directory: &Path) -> bool {
+    let job = std::env::var(JOB_VARIABLE).ok().and_then(|text| u64::from_str_radix(&text, 16).ok());
+    job.is_some_and(|job| respare_publisher::has_job_ended(output_directory, JobId(job)))
+}
 
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 pub struct SpareOptions {
@@ -80,7 +89,7 @@ impl SpareCommands {
         let mut command = Command::new("/bin/sh");
         // In a group of its own, the command survives a signal to this node.
         command.args(["-c", script]).process_group(0).stdin(Stdio::null()).stdout(io::stderr());
-        command.env("RESPARE_JOB_ID", job.to_string());
+        command.env(JOB_VARIABLE, job.to_string());
         command.env("RESPARE_OUTPUT_DIRECTORY", &self.output_directory);
         command.envs(request.map(|request| ("RESPARE_SPARE_REQUEST", request.to_string())));
         for name in respare_slurm::list_step_variables() {

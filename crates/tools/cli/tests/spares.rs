@@ -89,8 +89,14 @@ fn each_lost_node_is_requested_once_across_leader_changes() -> Result<()> {
     wait_for_node(&mut job, 10)?;
     wait_for_epochs(&mut job, 3)?;
     assert_eq!((read_lines(&requests).len(), read_lines(&cancelled).len()), (4, 0));
-    stop_job(job)?;
-    assert_eq!(read_lines(&cancelled).len(), 1);
+    let result = stop_job(job)?;
+    let [job_id] = &read_lines(&cancelled)[..] else { panic!("expected one withdrawal") };
+
+    // A request that starts too late ends at once.
+    let mut command = Command::new("sh");
+    command.args(["-c", &format_join_command(&get_binary("respare-ocean"))]);
+    command.env("RESPARE_OUTPUT_DIRECTORY", &result.output_directory).env("RESPARE_JOB_ID", job_id);
+    assert_eq!(command.status()?.code(), Some(0));
     Ok(())
 }
 

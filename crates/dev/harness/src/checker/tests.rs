@@ -130,6 +130,28 @@ fn accepts_correct_histories() {
 }
 
 #[test]
+fn rejects_a_repeated_generation_a_missing_file_and_conflicting_endings() {
+    assert_violations(&[Promise::Fencing], |history| {
+        set_event(
+            history,
+            13.5,
+            "recovery_started",
+            json!({"generation": 1, "epoch": 2, "step": 5}),
+        );
+    });
+    assert_violations(&[Promise::IdenticalOutput], |history| {
+        history.samples.clear();
+        history.final_samples.clear();
+    });
+    assert_violations(&[Promise::Reporting], |history| {
+        set_event(history, 30.5, "job_finished", json!({"status": "failed"}));
+    });
+    assert_violations(&[Promise::Reporting], |history| {
+        set_event(history, 20.0, "agent_stopped", json!({"node": 1, "status": "unrecoverable"}));
+    });
+}
+
+#[test]
 fn rejects_a_saved_epoch_that_is_incomplete() {
     assert_violations(&[Promise::SavedEpoch], |history| {
         history.faults.push(create_fault(17.0, FaultKind::Pause, &[2]));

@@ -127,8 +127,7 @@ fn job_without_spares_starts_although_a_node_is_killed_before_the_start() -> Res
 /// No quorum is left to commit the success, but the only worker survives and publishes.
 #[test]
 fn job_that_loses_its_quorum_after_publishing_everything_succeeds() -> Result<()> {
-    let setup =
-        create_setup().with_option("--ranks", 1).with_option("--unrecoverable-timeout", "5s");
+    let setup = create_setup().with_option("--ranks", 1);
     let (mut scenario, cluster) =
         setup.with_arguments(&["--final-files", "2000"]).start_and_save()?;
     let directory = scenario.get_job().get_output_directory().join("final-0");

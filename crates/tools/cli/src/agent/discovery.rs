@@ -4,9 +4,11 @@ use super::arguments::AgentArguments;
 use crate::monitor::JobLocation;
 use crate::network::resolve_address;
 use crate::secret::read_secret;
+use crate::spares::has_requesting_job_ended;
 use anyhow::{Context, ensure};
 use respare_agent::addresses;
 use respare_agent::admin::AdminRequest;
+use respare_protocol::state::Phase;
 use respare_publisher::{OutputError, check_output_directory};
 use respare_slurm::failure_options::find_missing_options;
 use respare_slurm::rendezvous::Rendezvous;
@@ -113,7 +115,13 @@ impl AgentArguments {
         let location = JobLocation::new(directory.clone(), self.secret_file.clone());
         let deadline = Instant::now() + self.job.unrecoverable_timeout;
         let mut reported_cause = String::new();
-        while let Err(error) = location.send_request(AdminRequest::Status) {
+        let check_running = || {
+            let view = location.send_request(AdminRequest::Status)?;
+            ensure!(!matches!(view.state.phase, Phase::Ended(_)), "the job has ended");
+            Ok(())
+        };
+        while let Err(error) = check_running() {
+            ensure!(!has_requesting_job_ended(directory), "the job has ended");
             let cause = format!("{error:#}");
             if reported_cause != cause {
                 let timeout = humantime::format_duration(self.job.unrecoverable_timeout);

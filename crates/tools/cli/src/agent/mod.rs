@@ -47,8 +47,12 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         );
     }
 
-    let Endpoint { secret, seeds, listener, address, founding_step } =
-        arguments.discover_job(step.as_ref())?;
+    let endpoint = arguments.discover_job(step.as_ref());
+    if arguments.join && crate::spares::has_requesting_job_ended(&options.output_directory) {
+        crate::print_diagnostic("the job that requested this spare has ended");
+        return Ok(ExitCode::SUCCESS);
+    }
+    let Endpoint { secret, seeds, listener, address, founding_step } = endpoint?;
     if let Some(step) = step.clone().filter(|step| founding_step.is_none() && step.is_first_task())
     {
         // These agents share no file through which all of them could refuse to start.

@@ -108,7 +108,8 @@ fn job_requests_a_node_for_each_lost_one_and_withdraws_the_last_request() -> Res
         })?;
         wait_for_progress(&cluster, |status| status["spare_count"] == u32::from(node != "n6"))?;
     }
-    cluster.run_shell("respare stop --output-directory ocean-output")?;
+    // Otherwise the request can start on a node that the ending job frees.
+    cluster.run_shell("scontrol hold 4; respare stop --output-directory ocean-output")?;
     cluster.wait_for_job(&job)?;
     let states = ["2", "3", "4"].map(|job| cluster.wait_for_job(job));
     assert_eq!(

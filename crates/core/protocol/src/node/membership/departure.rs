@@ -77,7 +77,11 @@ impl<S: Clone> Membership<S> {
                 .then_some(Termination::Dissolved(None))
         } else if matches!(state.phase, Phase::Ended(_)) {
             None
-        } else if is_quorum_gone && is_state_current {
+        // The output can become complete without a coordinator, once the final epoch is saved.
+        } else if is_quorum_gone
+            && is_state_current
+            && !self.participant.is_publishing_final_epoch(state)
+        {
             Some(Termination::GaveUp(state.describe_loss(
                 0,
                 is_lost,

@@ -107,6 +107,11 @@ impl<S: Clone> Participant<S> {
         self.shards.remove(&(epoch, shard_index));
     }
 
+    pub fn is_publishing_final_epoch(&self, state: &JobState) -> bool {
+        let epoch = state.get_saved_epoch();
+        state.is_finished() && self.requested_publication == epoch && self.published != epoch
+    }
+
     pub fn get_stall(&self, state: &JobState, now: Duration) -> Stall<'_> {
         let is_slow = |transfer: &ActiveTransfer| {
             now - transfer.started_at.now >= state.config.failure_timeout
