@@ -10,6 +10,8 @@ use respare_driver::{EventRecord, JobResult, NodeId, list_published_files};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::workload::ProgressRecord;
+
 /// The name under which the launcher's stdout appears among the published files.
 pub const STDOUT_NAME: &str = "<stdout>";
 
@@ -33,6 +35,8 @@ pub struct History {
     pub final_samples: Vec<Sample>,
     /// The steps from which ranks report that they computed, where the program reports them.
     pub first_steps: Vec<u64>,
+    /// What the ranks of the MPI workload have reported.
+    pub progress: Vec<ProgressRecord>,
     /// `None` if a signal ended the launcher.
     pub exit_status: Option<i32>,
     pub stderr: String,
@@ -131,9 +135,11 @@ pub struct Reference {
     pub rewritten_prefixes: Vec<String>,
     /// Whether a line `step N ...` is written in step N, and `digest ...` after the last step.
     pub has_step_lines: bool,
-    /// Whether the program is `respare-workload`. Each version of a file that it rewrites is one
-    /// line of stdout.
+    /// Whether the program is `respare-workload` or the MPI workload. Each version of a file that
+    /// it rewrites is one line of stdout.
     pub is_workload: bool,
+    /// Whether the program is the MPI workload, which runs under images and reports its progress.
+    pub is_mpi_workload: bool,
     /// Whether the launcher's stdout stays empty. Only `respare run` merges the ranks' stdout.
     pub lacks_stdout: bool,
 }

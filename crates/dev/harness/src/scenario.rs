@@ -47,6 +47,16 @@ impl Setup {
         setup.with_step_delay(Duration::from_millis(40))
     }
 
+    /// Returns a job of `program`, which is compiled from `programs/mpi-workload.c`. The caller adds
+    /// the seed as its argument.
+    pub fn from_mpi_workload(respare: &Path, program: &Path) -> Self {
+        let mut setup = Self::from_program(respare, program);
+        setup.reference.rewritten_prefixes.push(REWRITTEN_PREFIX.into());
+        setup.reference.is_workload = true;
+        setup.reference.is_mpi_workload = true;
+        setup.with_step_delay(Duration::from_millis(15))
+    }
+
     /// Returns a job of any program, on which the script has no effect.
     pub fn from_program(respare: &Path, program: &Path) -> Self {
         let command = JobCommand::new(respare, program)

@@ -250,7 +250,8 @@ impl Trial {
     }
 
     fn record_result(&mut self, result: &JobResult) -> Result<()> {
-        let trace = ControlDirectory(self.get_directory().into()).read_trace();
+        let control = ControlDirectory(self.get_directory().into());
+        let trace = control.read_trace();
         let first_steps = trace.iter().filter(|it| it.point == crate::workload::Point::FirstStep);
         let paths = self.shared_memory.list_entries()?;
         self.history.leftovers.extend(paths.iter().map(|path| path.display().to_string()));
@@ -262,6 +263,7 @@ impl Trial {
                 .map(|(path, bytes)| Sample::new(time, path, bytes))
                 .collect(),
             first_steps: first_steps.map(|record| record.step).collect(),
+            progress: control.read_progress(),
             hidden_directories: list_hidden_directories(&result.output_directory),
             exit_status: result.status.code(),
             stderr: result.stderr.clone(),

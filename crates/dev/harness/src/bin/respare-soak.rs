@@ -36,6 +36,9 @@ struct Options {
     /// Fixes a job option, for example `--option ranks=8 --option mpi=pmix`.
     #[arg(long = "option", value_name = "NAME=VALUE")]
     job_options: Vec<String>,
+    /// Runs this executable, compiled from `programs/mpi-workload.c`, under process images.
+    #[arg(long, value_name = "PATH", conflicts_with = "program")]
+    mpi_workload: Option<PathBuf>,
     /// The name prefix of output files that the program rewrites instead of extending them.
     #[arg(long = "rewritten", value_name = "PREFIX")]
     rewritten_prefixes: Vec<String>,
@@ -49,6 +52,10 @@ struct Options {
 
 fn create_setup(options: &Options) -> Result<Setup> {
     let respare: PathBuf = std::env::current_exe()?.with_file_name("respare");
+    if let Some(path) = &options.mpi_workload {
+        let path = path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
+        return Ok(Setup::from_mpi_workload(&respare, &path));
+    }
     let Some((program, arguments)) = options.program.split_first() else {
         return Ok(Setup::from_workload(respare.parent().context("the path has no parent")?));
     };

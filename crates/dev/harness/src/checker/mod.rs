@@ -4,6 +4,7 @@
 
 mod epochs;
 mod failures;
+mod images;
 mod output;
 mod processes;
 mod publication;
@@ -34,6 +35,8 @@ pub enum Promise {
     Fencing,
     /// P5: only the work since the last saved epoch is lost.
     BoundedLoss,
+    /// Under images, a rank continues with its exact state: it neither initializes nor crashes.
+    Resumption,
     /// Published output is covered by a saved epoch, and is never wrong or retracted.
     Publication,
     /// The exit statuses and the event log are consistent, and respare itself does not crash.
@@ -82,6 +85,9 @@ pub fn check_history(history: &History, reference: &Reference) -> Vec<Violation>
     output::check_output(history, reference, &mut violations);
     if reference.has_step_lines {
         publication::check_publication_times(history, &timeline, &mut violations);
+    }
+    if reference.is_mpi_workload {
+        images::check_images(history, &timeline, &mut violations);
     }
     processes::check_processes(history, &timeline, &mut violations);
     check_ending(history, &mut violations);

@@ -43,7 +43,7 @@ fn create_reference() -> Reference {
         rewritten_prefixes: vec!["latest".into()],
         has_step_lines: true,
         is_workload: true,
-        lacks_stdout: false,
+        ..Reference::default()
     }
 }
 

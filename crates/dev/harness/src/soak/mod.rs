@@ -68,7 +68,9 @@ fn choose_options(mut setup: Setup, random: &mut StdRng) -> Setup {
     ] {
         setup = setup.with_option(name, values.choose(random).expect("the list is not empty"));
     }
-    if setup.reference.is_workload {
+    if setup.reference.is_mpi_workload {
+        setup = setup.with_arguments(&[&random.random::<u32>().to_string()]);
+    } else if setup.reference.is_workload {
         let variants: [&[&str]; 5] = [
             &[],
             &["--state-size", "8MiB"],

@@ -4,11 +4,14 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use super::ProgressRecord;
 
 /// A position in the workload's code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +89,13 @@ pub struct ControlDirectory(pub PathBuf);
 
 impl ControlDirectory {
     pub fn write_script(&self, script: &Script) -> Result<()> {
+        // The MPI workload reads no script, and only tests whether this file exists.
+        let throttle_path = self.0.join("throttled");
+        if !script.step_delay.is_zero() {
+            fs::write(throttle_path, [])?;
+        } else if throttle_path.exists() {
+            fs::remove_file(throttle_path)?;
+        }
         let temporary_path = self.0.join("script.new");
         fs::write(&temporary_path, serde_json::to_vec(script)?)?;
         Ok(fs::rename(temporary_path, self.0.join("script.json"))?)
@@ -102,11 +112,19 @@ impl ControlDirectory {
 
     /// Returns the complete records of all ranks.
     pub fn read_trace(&self) -> Vec<TraceRecord> {
-        let text = fs::read_to_string(self.get_trace_path()).unwrap_or_default();
-        text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+        read_records(&self.get_trace_path())
+    }
+
+    pub fn read_progress(&self) -> Vec<ProgressRecord> {
+        read_records(&self.0.join("progress"))
     }
 
     pub fn get_trace_path(&self) -> PathBuf {
         self.0.join("trace.jsonl")
     }
+}
+
+fn read_records<T: DeserializeOwned>(path: &Path) -> Vec<T> {
+    let text = fs::read_to_string(path).unwrap_or_default();
+    text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
 }
