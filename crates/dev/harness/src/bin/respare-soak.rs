@@ -53,7 +53,8 @@ struct Options {
 fn create_setup(options: &Options) -> Result<Setup> {
     let respare: PathBuf = std::env::current_exe()?.with_file_name("respare");
     if let Some(path) = &options.mpi_workload {
-        let path = path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
+        let path =
+            path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
         return Ok(Setup::from_mpi_workload(&respare, &path));
     }
     let Some((program, arguments)) = options.program.split_first() else {

@@ -1,5 +1,7 @@
 //! The checker accepts a correct history, and rejects each damaged copy of it.
 
+mod images;
+
 use respare_driver::NodeId;
 use serde_json::{Value, json};
 
@@ -108,7 +110,11 @@ fn stop_job(history: &mut History, faults: &[Fault]) {
 fn assert_violations(expected: &[Promise], change: impl FnOnce(&mut History)) {
     let mut history = create_correct_history();
     change(&mut history);
-    let violations = check_history(&history, &create_reference());
+    assert_promises(expected, &check_history(&history, &create_reference()));
+}
+
+#[track_caller]
+fn assert_promises(expected: &[Promise], violations: &[Violation]) {
     let mut promises: Vec<_> = violations.iter().map(|violation| violation.promise).collect();
     promises.sort();
     promises.dedup();

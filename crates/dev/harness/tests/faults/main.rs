@@ -40,6 +40,7 @@ mod combinations;
 mod connections;
 mod corruption;
 mod endings;
+mod images;
 mod ocean;
 mod pauses;
 mod phases;

@@ -1,0 +1,46 @@
+//! An unmodified MPI program under process images. `respare-soak --mpi-workload` runs more seeds.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use respare_driver::{Mpi, get_binary};
+use respare_harness::Setup;
+use respare_harness::soak::{SoakConfig, run_schedule};
+
+fn compile_workload(mpi: Mpi, directory: &Path) -> Result<PathBuf> {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("programs/mpi-workload.c");
+    let program = directory.join("mpi-workload");
+    let mut compiler = mpi.create_c_compiler();
+    compiler.args(["-O2", "-pthread", "-o"]).args([&program, &source]).arg("-lm");
+    ensure!(compiler.status()?.success(), "{compiler:?} failed");
+    Ok(program)
+}
+
+fn run_schedules(mpi: Mpi, seeds: Range<u64>) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let program = compile_workload(mpi, directory.path())?;
+    let config = SoakConfig {
+        setup: Setup::from_mpi_workload(&get_binary("respare"), &program),
+        job_options: vec![("--ranks".into(), "4".into())],
+        has_partitions: false,
+        has_drains: true,
+    };
+    let mut recovery_count = 0;
+    for seed in seeds {
+        let counts = run_schedule(&config, seed).with_context(|| format!("seed {seed}"))?;
+        recovery_count += counts["recoveries completed"];
+    }
+    ensure!(recovery_count > 0, "no schedule has restored a rank");
+    Ok(())
+}
+
+#[test]
+fn random_faults_under_open_mpi() -> Result<()> {
+    run_schedules(Mpi::OpenMpi4, 0..4)
+}
+
+#[test]
+fn random_faults_under_mpich() -> Result<()> {
+    run_schedules(Mpi::Mpich4, 4..8)
+}
