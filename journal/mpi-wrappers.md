@@ -76,6 +76,11 @@ of sent less received messages suffices. It rides on the vote, and a clean cut h
 - A buffered message is delivered by a send to the rank itself. `MPI_Unpack` cannot stop within a
   datatype, and does not report truncation.
 
+Without the acknowledgements, the test `sparse_exchange` lost a message within 8 steps, with both MPI
+families. `finalizing_rank` fails without the retired communicators, and `rank_in_barrier` without the
+entry barriers. One run of `sparse_exchange` on 40 ranks, which gives the tree a second level, matched
+`mpiexec` after 4 kills.
+
 ## Cost per call
 
 `crates/dev/mpi-tests/programs/call_cost.c`, one rank, fastest of 300 batches. The machine (AMD EPYC, 32
