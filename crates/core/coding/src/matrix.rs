@@ -89,6 +89,15 @@ impl CodingMatrix {
     }
 }
 
+/// Adds `source` to `destination`. In GF(2^8) that is XOR, and also the subtraction.
+///
+/// # Panics
+/// If the lengths differ.
+pub fn add_bytes(source: &[u8], destination: &mut [u8]) {
+    assert_eq!(source.len(), destination.len(), "source and destination lengths differ");
+    destination.iter_mut().zip(source).for_each(|(sum, byte)| *sum ^= byte);
+}
+
 /// Returns the coefficients of shard `shard_index` over the `worker_count` worker shards.
 fn generate_row(worker_count: usize, shard_index: usize) -> impl Iterator<Item = u8> {
     (0..worker_count).map(move |column| match shard_index < worker_count {

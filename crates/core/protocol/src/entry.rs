@@ -178,6 +178,7 @@ pub struct Commit {
 pub struct EpochStatistics {
     pub mode: CheckpointMode,
     pub state_bytes: u64,
+    pub changed_bytes: u64,
     pub max_node_state_bytes: u64,
     pub max_part_bytes: u64,
     pub snapshot: respare_types::ranks::SnapshotKind,

@@ -200,6 +200,8 @@ pub struct Acknowledgement {
     /// `None` in a stripe without parity nodes.
     pub stripe_digest: Option<u64>,
     pub sent_bytes: u64,
+    /// The part of a worker's `state_bytes` that differs from the saved epoch; all without parity.
+    pub changed_bytes: u64,
     /// The estimated run time that this node's encoding took from the program.
     pub background_cost: Duration,
     /// `TransferOutcome::duration`.

@@ -12,7 +12,7 @@ mod shard;
 pub use available_memory::read_available_memory_bytes;
 pub use background::{drop_in_background, run_in_background, start_background_dispatcher};
 pub use live_memory::LiveMemory;
-pub use manifest::{Manifest, PartLabel, PartManifest};
+pub use manifest::{Manifest, PartLabel, PartManifest, SegmentRun};
 pub use mapping::Mapping;
 pub use part::{Part, ReadError, Storage};
 pub use pool::{AllocationError, Buffer, BufferId, BufferPool};

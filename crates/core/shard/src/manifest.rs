@@ -1,12 +1,14 @@
 //! The description of a shard, from which it is verified and rebuilt.
 
+use std::collections::HashMap;
 use std::fmt;
+use std::ops::Range;
 
-use respare_coding::{SEGMENT_BYTES, compute_checksum};
+use respare_coding::{SEGMENT_BYTES, compute_checksum, update_placement};
 use respare_types::{Rank, Step};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PartLabel {
     /// The protected regions of one rank.
     Snapshot(Rank),
@@ -46,13 +48,57 @@ impl PartManifest {
     }
 }
 
+/// Consecutive segments of one part that have consecutive indexes in the shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentRun {
+    pub part_index: usize,
+    /// Indexes within the part.
+    pub segments: Range<usize>,
+}
+
+impl SegmentRun {
+    /// Returns one run per nonempty part.
+    pub fn list_whole_parts(part_lengths: impl IntoIterator<Item = usize>) -> Vec<Self> {
+        let parts = part_lengths.into_iter().enumerate().filter(|&(_, length)| length > 0);
+        let create_run = |(part_index, length): (usize, usize)| Self {
+            part_index,
+            segments: 0..length.div_ceil(SEGMENT_BYTES),
+        };
+        parts.map(create_run).collect()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub step: Step,
     pub parts: Vec<PartManifest>,
+    /// Every segment of `parts` once, in the order of its index in the shard.
+    pub order: Vec<SegmentRun>,
 }
 
 impl Manifest {
+    /// Returns an order of the segments of `parts` in which most keep their index in `self`.
+    pub(crate) fn derive_order(&self, parts: &[&PartManifest]) -> Vec<SegmentRun> {
+        // Segment j of part i is the item i * PART_STRIDE + j.
+        const PART_STRIDE: usize = 1 << 32;
+        let convert_run = |part_index: usize, segments: &Range<usize>| {
+            part_index * PART_STRIDE + segments.start..part_index * PART_STRIDE + segments.end
+        };
+        let indexes: HashMap<_, _> = parts.iter().map(|part| &part.label).zip(0..).collect();
+        let previous = self.order.iter().map(|run| {
+            let index = indexes.get(&self.parts[run.part_index].label);
+            convert_run(index.copied().unwrap_or(parts.len() + run.part_index), &run.segments)
+        });
+        let current = SegmentRun::list_whole_parts(parts.iter().map(|part| part.length));
+        let current = current.iter().map(|run| convert_run(run.part_index, &run.segments));
+        let placement = update_placement(&Vec::from_iter(previous), &Vec::from_iter(current));
+        let convert_items = |items: Range<usize>| SegmentRun {
+            part_index: items.start / PART_STRIDE,
+            segments: items.start % PART_STRIDE..items.end % PART_STRIDE,
+        };
+        placement.into_iter().map(convert_items).collect()
+    }
+
     /// Returns a checksum of all fields, and so of all bytes of the shard.
     pub fn compute_digest(&self) -> u64 {
         compute_checksum(&postcard::to_stdvec(self).expect("a manifest is serializable"))

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -98,6 +99,15 @@ impl Part {
         match &self.storage {
             Storage::Buffer { buffer, offset: 0 } => Some(buffer),
             _ => None,
+        }
+    }
+
+    /// Returns the file that holds the segment at `offset` of this part, and its offset there.
+    pub fn locate_in_file(&self, offset: usize) -> Option<(BorrowedFd<'_>, usize)> {
+        match &self.storage {
+            Storage::Buffer { buffer, offset: start } => Some((buffer.as_fd(), start + offset)),
+            Storage::File(file) => Some((file.as_fd(), offset)),
+            Storage::Heap(_) | Storage::Live(_) => None,
         }
     }
 

@@ -3,8 +3,9 @@
 use std::{fmt, io};
 
 use respare_types::Step;
+use respare_types::transfer::combine_manifest_digests;
 
-use crate::{Manifest, Part, PartLabel, ReadError, Storage, drop_in_background};
+use crate::{Manifest, Part, PartLabel, ReadError, SegmentRun, Storage, drop_in_background};
 
 /// Fewer bytes of files and heap memory are freed within a few milliseconds.
 const MIN_BACKGROUND_RELEASE_BYTES: usize = 4 << 20;
@@ -13,6 +14,7 @@ const MIN_BACKGROUND_RELEASE_BYTES: usize = 4 << 20;
 pub struct Shard {
     step: Step,
     parts: Vec<Part>,
+    order: Vec<SegmentRun>,
     /// The digest of this shard's manifest, followed by those of `worker_manifests`.
     digests: Vec<u64>,
     worker_manifests: Vec<Manifest>,
@@ -24,9 +26,32 @@ impl Shard {
         Self::new_parity(step, parts, Vec::new())
     }
 
+    /// Like `new`, but segments keep the indexes that they have in `predecessor` where possible,
+    /// so that a part that grows or shrinks does not move the others. Labels must be unique.
+    pub fn new_successor(step: Step, parts: Vec<Part>, predecessor: &Manifest) -> Self {
+        let order = predecessor.derive_order(&Vec::from_iter(parts.iter().map(Part::get_manifest)));
+        Self::with_order(step, parts, order)
+    }
+
+    /// Like `new`, with the given `Manifest::order`.
+    pub fn with_order(step: Step, parts: Vec<Part>, order: Vec<SegmentRun>) -> Self {
+        Self::assemble(step, parts, order, Vec::new())
+    }
+
     /// Returns a parity shard of the k workers that `worker_manifests` describes.
     pub fn new_parity(step: Step, parts: Vec<Part>, worker_manifests: Vec<Manifest>) -> Self {
-        let mut shard = Self { step, parts, digests: Vec::new(), worker_manifests };
+        let order =
+            SegmentRun::list_whole_parts(parts.iter().map(|part| part.get_manifest().length));
+        Self::assemble(step, parts, order, worker_manifests)
+    }
+
+    fn assemble(
+        step: Step,
+        parts: Vec<Part>,
+        order: Vec<SegmentRun>,
+        worker_manifests: Vec<Manifest>,
+    ) -> Self {
+        let mut shard = Self { step, parts, order, digests: Vec::new(), worker_manifests };
         shard.digests = shard.compute_digests();
         shard
     }
@@ -37,6 +62,11 @@ impl Shard {
 
     pub fn get_parts(&self) -> &[Part] {
         &self.parts
+    }
+
+    /// Returns `Manifest::order`.
+    pub fn get_segment_order(&self) -> &[SegmentRun] {
+        &self.order
     }
 
     pub fn find_part(&self, label: &PartLabel) -> Option<&Part> {
@@ -50,12 +80,17 @@ impl Shard {
 
     pub fn build_manifest(&self) -> Manifest {
         let parts = self.parts.iter().map(|part| part.get_manifest().clone()).collect();
-        Manifest { step: self.step, parts }
+        Manifest { step: self.step, parts, order: self.order.clone() }
     }
 
     /// Returns the digest of the manifest.
     pub fn get_digest(&self) -> u64 {
         self.digests[0]
+    }
+
+    /// Returns the stripe digest of the workers that this parity shard encodes.
+    pub fn get_stripe_digest(&self) -> u64 {
+        combine_manifest_digests(self.digests[1..].iter().copied())
     }
 
     /// Returns the manifests of the stripe's workers; none for a worker shard.

@@ -21,7 +21,7 @@ const OVERRUN_FACTOR: f64 = 1.25;
 const MAX_LAG_FACTOR: f64 = 0.1;
 /// The steady encodings between two probes, which find out whether the path has become faster.
 const STEADY_COUNT: u32 = 32;
-/// Durations are scaled with the shard size up to this factor, and measured again beyond it.
+/// Durations are scaled with the bytes sent up to this factor, and measured again beyond it.
 const MAX_SIZE_FACTOR: f64 = 2.0;
 /// Round trips and scheduling determine a shorter duration, which says little about the rate.
 const MIN_PACED_DURATION: Duration = Duration::from_millis(100);
@@ -29,9 +29,9 @@ const MIN_PACED_DURATION: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodingPacer {
     phase: Phase,
-    /// The duration of the fastest encoding, scaled to `shard_bytes`.
+    /// The duration of the fastest encoding, scaled to `sent_bytes`.
     fastest: Duration,
-    shard_bytes: u64,
+    sent_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,10 +64,10 @@ impl EncodingPacer {
     }
 
     /// Records a background encoding that was paced as `get_paced_duration` returned.
-    pub fn record_encoding(&mut self, duration: Duration, max_shard_bytes: u64) {
+    pub fn record_encoding(&mut self, duration: Duration, max_sent_bytes: u64) {
         let new_lag = duration.saturating_sub(self.get_paced_duration().unwrap_or(duration));
-        let size_factor = max_shard_bytes as f64 / self.shard_bytes as f64;
-        self.shard_bytes = max_shard_bytes;
+        let size_factor = max_sent_bytes as f64 / self.sent_bytes as f64;
+        self.sent_bytes = max_sent_bytes;
         match (1.0 / MAX_SIZE_FACTOR..=MAX_SIZE_FACTOR).contains(&size_factor) {
             true => self.fastest = self.fastest.mul_f64(size_factor),
             false => self.phase = Phase::Unmeasured,

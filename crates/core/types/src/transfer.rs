@@ -25,6 +25,9 @@ pub struct TransferRequest<S> {
     pub destinations: Vec<Participant>,
     /// This node's shard, if it is a source.
     pub local_shard: Option<S>,
+    /// For an encoding, this node's shards of the saved epoch, by shard index. If every participant
+    /// has its own, only changes are sent.
+    pub base_shards: Vec<(u32, S)>,
     /// For a rebuild, the stripe digest in the log, which the manifests must match.
     pub expected_digest: Option<u64>,
     /// For an encoding beside the running program, the time over which to spread its traffic.
@@ -50,6 +53,8 @@ pub struct TransferOutcome<S> {
     /// `combine_manifest_digests` over the k worker manifests that the transfer used.
     pub stripe_digest: u64,
     pub sent_bytes: u64,
+    /// The bytes of the local shard's segments that differ from its base shard; all without one.
+    pub changed_bytes: u64,
     /// The CPU time of all data-plane threads.
     pub cpu_time: Duration,
     /// The time from the arrival of all participants to the end.
@@ -64,6 +69,9 @@ pub enum TransferError {
     /// of an encoding, so that corruption is attributed to the node that holds it.
     #[error("the local shard failed its checksum")]
     LocalShardCorrupt,
+    /// The entry of `TransferRequest::base_shards` with this shard index is an erasure.
+    #[error("shard {0} of the saved epoch failed its checksum")]
+    BaseShardCorrupt(u32),
     /// All sources matched their checksums, but a rebuilt worker segment does not match its
     /// manifest, so one of the parity sources was computed wrongly.
     #[error("a rebuilt segment does not match its manifest")]

@@ -52,6 +52,8 @@ pub enum Mark {
     RankLostInBlockingWindow,
     RestoreFailedChecksum,
     SourceFailedChecksum,
+    BaseFailedChecksum,
+    IncrementalEncoding,
     ScrubFoundCorruption,
     SnapshotRefused,
     RebuildRestarted,

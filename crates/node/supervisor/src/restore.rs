@@ -43,6 +43,9 @@ impl Worker {
             self.saved_shard = None;
             return;
         }
+        if let Some(shard) = &self.saved_shard {
+            self.checkpoints.saved_manifest.get_or_insert_with(|| shard.build_manifest());
+        }
         for index in 0..self.ranks.len() {
             let is_initializing = self.ranks[index].stage == Stage::Initializing;
             let rank = self.ranks[index].rank;

@@ -2,14 +2,18 @@
 
 use std::sync::OnceLock;
 
+use respare_coding::{add_bytes, compute_checksum};
 use respare_shard::{AllocationError, BufferPool, Manifest, Part, PartLabel, PartManifest, Shard};
 use respare_types::transfer::TransferError;
 
 use crate::layout::ShardLayout;
 use crate::reducer::allocate_block_buffer;
 use crate::result_memory::ResultMemory;
+use crate::roles::BaseShard;
+use crate::selection::Method;
 use crate::session::Lane;
 use crate::stream::{Result, Stream};
+use crate::survey::ZERO_SEGMENT;
 use crate::wire::{CHECKSUM_BYTES, Outline, decode_checksums};
 
 pub struct Destination {
@@ -33,7 +37,7 @@ impl Destination {
         outlines: Vec<(usize, Outline)>,
     ) -> std::result::Result<Self, AllocationError> {
         let memory = match worker_index {
-            Some(index) => ResultMemory::allocate_worker(pool, &outlines[index].1.parts)?,
+            Some(index) => ResultMemory::allocate_worker(pool, &outlines[index].1)?,
             None => ResultMemory::allocate_parity(pool, layout)?,
         };
         let manifests = vec![OnceLock::new(); outlines.len()];
@@ -44,22 +48,40 @@ impl Destination {
         if lane.index == 0 && self.worker_index.is_none() {
             self.receive_manifests(&mut stream).await?;
         }
-        let layout = lane.plan.get_layout(self.position);
-        let mut buffer = allocate_block_buffer()?;
-        for block in lane.plan.iterate_blocks(stream.position, lane.index) {
-            let data_bytes = layout.count_bytes(block.clone());
-            let trailer_bytes = layout.count_segments(block.clone()) * CHECKSUM_BYTES;
-            let bytes = &mut buffer[..data_bytes + trailer_bytes];
+        let (mut buffer, mut scratch) = (allocate_block_buffer()?, Vec::new());
+        for block in lane.plan.list_blocks(stream.position, lane.index) {
+            let segments = lane.plan.iterate_segments(self.position, block);
+            let data_bytes: usize = segments.clone().map(|(_, length)| length).sum();
+            let bytes = &mut buffer[..data_bytes + segments.clone().count() * CHECKSUM_BYTES];
             stream.read_bytes(bytes).await?;
-            let (mut data, trailer) = bytes.split_at(data_bytes);
-            let segments = block.clone().zip(layout.iterate_segment_lengths(block));
-            for ((index, length), checksum) in segments.zip(decode_checksums(trailer)) {
-                let segment = data.split_off(..length).expect("the lengths add up");
+            let (mut data, trailer) = bytes.split_at_mut(data_bytes);
+            for ((index, length), mut checksum) in segments.zip(decode_checksums(trailer)) {
+                let segment = data.split_off_mut(..length).expect("the lengths add up");
                 stream.verify_segment(index, segment, checksum)?;
+                if lane.plan.get_method(index) == Method::Delta {
+                    add_bytes(get_base(lane).read_segment(index, length, &mut scratch)?, segment);
+                    checksum = compute_checksum(segment);
+                }
                 self.memory.write_segment(index, segment, checksum);
             }
         }
         lane.session.connections.finish_incoming(stream).await
+    }
+
+    /// Writes this lane's share of the segments that no reducer computes.
+    pub async fn fill_local_segments(&self, lane: &Lane<'_>) -> Result<()> {
+        let (layout, mut scratch) = (lane.plan.get_layout(self.position), Vec::new());
+        for index in (lane.index..layout.get_segment_count()).step_by(lane.plan.get_lane_count()) {
+            let length = layout.get_segment_length(index);
+            let segment = match lane.plan.get_method(index) {
+                Method::Encode | Method::Delta => continue,
+                Method::Retain => get_base(lane).read_segment(index, length, &mut scratch)?,
+                Method::Clear => &ZERO_SEGMENT[..length],
+            };
+            self.memory.write_segment(index, segment, compute_checksum(segment));
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
     }
 
     async fn receive_manifests(&self, stream: &mut Stream) -> Result<()> {
@@ -90,7 +112,12 @@ impl Destination {
             return Ok(Shard::new_parity(outline.step, parts.collect(), manifests));
         }
         // The digest covers the checksum of every segment.
-        let shard = Shard::new(outline.step, parts.collect());
+        let shard = Shard::with_order(outline.step, parts.collect(), outline.order.clone());
         (shard.get_digest() == outline.digest).then_some(shard).ok_or(TransferError::ResultMismatch)
     }
+}
+
+fn get_base<'a>(lane: &Lane<'a>) -> &'a BaseShard {
+    let base = lane.session.roles.destination_base.as_ref();
+    base.expect("an incremental transfer has all base shards")
 }

@@ -1,6 +1,7 @@
 //! The data plane's threads, and the execution of commands on them.
 
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
@@ -18,7 +19,7 @@ use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::connections::Connections;
-use crate::layout::ShardLayout;
+use crate::layout::IndexedShard;
 use crate::plan::split_range;
 use crate::session::{Completion, convert_join_error, join_tasks, run_transfer};
 use crate::stream::Result;
@@ -139,6 +140,11 @@ impl Resources {
         result.map_err(|error| TransferError::OutOfMemory(error.to_string()))
     }
 
+    /// Returns consecutive ranges of segment indexes, each with the thread for it.
+    pub fn divide_segments(&self, count: usize) -> impl Iterator<Item = (Range<usize>, &Handle)> {
+        split_range(0..count, count / self.runtimes.len() + 1).zip(&self.runtimes)
+    }
+
     async fn execute_commands(
         self,
         mut commands: mpsc::UnboundedReceiver<Command>,
@@ -183,13 +189,14 @@ impl Resources {
             () = &mut cancellation => Err(TransferError::Cancelled),
         };
         let error = match result {
-            Ok(Completion { shard, stripe_digest, duration }) => {
+            Ok(Completion { shard, stripe_digest, changed_bytes, duration }) => {
                 let sent_bytes = self.connections.get_sent_bytes() - start_sent_bytes;
                 let cpu_time = self.measure_cpu_time().await.saturating_sub(start_cpu_time);
                 return Ok(TransferOutcome {
                     shard,
                     stripe_digest,
                     sent_bytes,
+                    changed_bytes,
                     cpu_time,
                     duration,
                 });
@@ -219,15 +226,16 @@ impl Resources {
             TransferError::LocalShardCorrupt
         };
         shard.verify_manifests().map_err(report_corruption)?;
-        let layout = ShardLayout::for_shard(&shard);
-        let segment_count = layout.get_segment_count();
-        let shares = split_range(0..segment_count, segment_count / self.runtimes.len() + 1);
-        for (segments, runtime) in shares.zip(&self.runtimes) {
-            let (shard, layout) = (Arc::clone(&shard), layout.clone());
+        let shard = IndexedShard::new(&shard);
+        for (indexes, runtime) in self.divide_segments(shard.layout.get_segment_count()) {
+            let shard = Arc::clone(&shard);
             let verification = async move {
                 let mut scratch = Vec::new();
-                for (part, index) in layout.iterate_segments(&shard, segments) {
-                    part.read_segment(index, &mut scratch).map_err(report_corruption)?;
+                for index in indexes {
+                    shard
+                        .get_segment(index)
+                        .read_verified(&mut scratch)
+                        .map_err(report_corruption)?;
                     consume_budget().await;
                 }
                 Ok(())

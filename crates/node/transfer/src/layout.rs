@@ -1,60 +1,53 @@
 //! The mapping from a shard's segment indexes to bytes of its parts.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use respare_coding::SEGMENT_BYTES;
-use respare_shard::{Part, Shard};
+use respare_shard::{Part, ReadError, SegmentRun, Shard};
 
-/// Consecutive segments of one part.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Span {
-    pub part_index: usize,
-    /// Offsets within the part. The start is a multiple of `SEGMENT_BYTES`.
-    pub bytes: Range<usize>,
-}
-
-impl Span {
-    /// Returns the indexes of the segments within the part.
-    pub fn get_part_segments(&self) -> Range<usize> {
-        self.bytes.start / SEGMENT_BYTES..self.bytes.end.div_ceil(SEGMENT_BYTES)
-    }
-}
-
-/// Numbers the segments of all parts consecutively. The code combines the segments of equal index.
+/// Numbers the segments of all parts. The code combines the segments of equal index.
 #[derive(Clone, Debug)]
 pub struct ShardLayout {
     part_lengths: Vec<usize>,
-    /// The index of each part's first segment, followed by the segment count.
-    first_segments: Vec<usize>,
+    /// Each run, after the index at which it ends.
+    runs: Vec<(usize, SegmentRun)>,
+    /// One bit per segment, which is set for a short one.
+    short_segments: FixedBitSet,
 }
 
 impl ShardLayout {
-    pub fn new(part_lengths: impl IntoIterator<Item = usize>) -> Self {
-        let part_lengths: Vec<_> = part_lengths.into_iter().collect();
-        let mut first_segments = vec![0];
-        for (index, length) in part_lengths.iter().enumerate() {
-            first_segments.push(first_segments[index] + length.div_ceil(SEGMENT_BYTES));
+    /// `order` lists every segment of the parts once.
+    pub fn new(part_lengths: Vec<usize>, order: &[SegmentRun]) -> Self {
+        let segment_count = order.iter().map(|run| run.segments.len()).sum();
+        let (mut runs, mut end) = (Vec::new(), 0);
+        let mut short_segments = FixedBitSet::with_capacity(segment_count);
+        for run in order.iter().filter(|run| !run.segments.is_empty()) {
+            end += run.segments.len();
+            let is_short = run.segments.end * SEGMENT_BYTES > part_lengths[run.part_index];
+            short_segments.set(end - 1, is_short);
+            runs.push((end, run.clone()));
         }
-        Self { part_lengths, first_segments }
+        Self { part_lengths, runs, short_segments }
     }
 
-    pub fn for_shard(shard: &Shard) -> Self {
-        Self::new(shard.get_parts().iter().map(|part| part.get_manifest().length))
+    pub fn for_consecutive_parts(part_lengths: Vec<usize>) -> Self {
+        let order = SegmentRun::list_whole_parts(part_lengths.iter().copied());
+        Self::new(part_lengths, &order)
     }
 
     /// Returns the layout in which each segment is as long as the longest among `workers`. Each
     /// part is either a run of full segments or one short segment.
     pub fn for_parity(workers: &[ShardLayout]) -> Self {
-        let mut lengths = vec![0; workers.iter().map(Self::get_segment_count).max().unwrap_or(0)];
-        for worker in workers {
-            let worker_lengths = worker.iterate_segment_lengths(0..worker.get_segment_count());
-            lengths
-                .iter_mut()
-                .zip(worker_lengths)
-                .for_each(|(max, length)| *max = length.max(*max));
-        }
+        let segment_count = workers.iter().map(Self::get_segment_count).max().unwrap_or(0);
+        let find_max_length = |index| {
+            let lengths = workers.iter().map(|worker| worker.get_segment_length(index));
+            lengths.clone().find(|&length| length == SEGMENT_BYTES).or_else(|| lengths.max())
+        };
+        let lengths: Vec<_> = (0..segment_count).filter_map(find_max_length).collect();
         let runs = lengths.chunk_by(|&left, &right| left.min(right) == SEGMENT_BYTES);
-        Self::new(runs.map(|run| run.iter().sum()))
+        Self::for_consecutive_parts(runs.map(|run| run.iter().sum()).collect())
     }
 
     pub fn get_part_lengths(&self) -> &[usize] {
@@ -62,56 +55,77 @@ impl ShardLayout {
     }
 
     pub fn get_segment_count(&self) -> usize {
-        self.first_segments[self.part_lengths.len()]
+        self.short_segments.len()
     }
 
-    /// Returns the nonempty spans of those of `segments` that exist, in order.
-    pub fn iterate_spans(&self, segments: Range<usize>) -> impl Iterator<Item = Span> {
-        let first_part = self.first_segments.partition_point(|&first| first <= segments.start) - 1;
-        (first_part..self.part_lengths.len())
-            .take_while(move |&part_index| self.first_segments[part_index] < segments.end)
-            .map(move |part_index| {
-                let get_offset = |segment: usize| {
-                    let segment = segment.saturating_sub(self.first_segments[part_index]);
-                    (segment * SEGMENT_BYTES).min(self.part_lengths[part_index])
-                };
-                Span { part_index, bytes: get_offset(segments.start)..get_offset(segments.end) }
-            })
-            .filter(|span| !span.bytes.is_empty())
+    /// Returns the part of segment `index`, and its offsets within that part.
+    pub fn locate_segment(&self, index: usize) -> Option<(usize, Range<usize>)> {
+        let (end, run) = self.runs.get(self.runs.partition_point(|(end, _)| *end <= index))?;
+        let start = (run.segments.end - (end - index)) * SEGMENT_BYTES;
+        Some((run.part_index, start..self.part_lengths[run.part_index].min(start + SEGMENT_BYTES)))
     }
 
-    pub fn iterate_segment_lengths(&self, segments: Range<usize>) -> impl Iterator<Item = usize> {
-        self.iterate_spans(segments).flat_map(|Span { bytes, .. }| {
-            bytes
-                .clone()
-                .step_by(SEGMENT_BYTES)
-                .map(move |start| SEGMENT_BYTES.min(bytes.end - start))
-        })
-    }
-
-    /// Returns each segment as its part of `shard` and its index within that part.
-    pub fn iterate_segments<'a>(
-        &self,
-        shard: &'a Shard,
-        segments: Range<usize>,
-    ) -> impl Iterator<Item = (&'a Part, usize)> {
-        self.iterate_spans(segments).flat_map(|span| {
-            let part = &shard.get_parts()[span.part_index];
-            span.get_part_segments().map(move |index| (part, index))
-        })
-    }
-
-    pub fn count_bytes(&self, segments: Range<usize>) -> usize {
-        self.iterate_spans(segments).map(|span| span.bytes.len()).sum()
-    }
-
-    pub fn count_segments(&self, segments: Range<usize>) -> usize {
-        segments.end.min(self.get_segment_count()).saturating_sub(segments.start)
+    /// Returns 0 for a segment that does not exist.
+    pub fn get_segment_length(&self, index: usize) -> usize {
+        match index < self.get_segment_count() && !self.short_segments.contains(index) {
+            true => SEGMENT_BYTES,
+            false => self.locate_segment(index).map_or(0, |(_, bytes)| bytes.len()),
+        }
     }
 
     /// Returns whether all segments have equal lengths, wherever the parts end.
     pub fn has_same_segments(&self, other: &Self) -> bool {
-        let segments = 0..self.get_segment_count().max(other.get_segment_count());
-        self.iterate_segment_lengths(segments.clone()).eq(other.iterate_segment_lengths(segments))
+        (0..self.get_segment_count().max(other.get_segment_count()))
+            .all(|index| self.get_segment_length(index) == other.get_segment_length(index))
+    }
+}
+
+/// A shard whose segments are accessed by index.
+pub struct IndexedShard {
+    pub shard: Arc<Shard>,
+    pub layout: ShardLayout,
+}
+
+impl IndexedShard {
+    pub fn new(shard: &Arc<Shard>) -> Arc<Self> {
+        let lengths = shard.get_parts().iter().map(|part| part.get_manifest().length).collect();
+        let layout = ShardLayout::new(lengths, shard.get_segment_order());
+        Arc::new(Self { shard: Arc::clone(shard), layout })
+    }
+
+    pub fn find_segment(&self, index: usize) -> Option<Segment<'_>> {
+        let (part_index, bytes) = self.layout.locate_segment(index)?;
+        let part = &self.shard.get_parts()[part_index];
+        Some(Segment { part, start: bytes.start, end: bytes.end })
+    }
+
+    pub fn get_segment(&self, index: usize) -> Segment<'_> {
+        self.find_segment(index).expect("the plan lists only existing segments")
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Segment<'a> {
+    pub part: &'a Part,
+    /// Offsets within the part.
+    pub start: usize,
+    pub end: usize,
+}
+
+impl<'a> Segment<'a> {
+    pub fn get_length(self) -> usize {
+        self.end - self.start
+    }
+
+    pub fn get_checksum(self) -> u64 {
+        self.part.get_manifest().checksums[self.start / SEGMENT_BYTES]
+    }
+
+    pub fn read_unverified(self, scratch: &'a mut Vec<u8>) -> Result<&'a [u8], ReadError> {
+        self.part.read_range(self.start..self.end, scratch)
+    }
+
+    pub fn read_verified(self, scratch: &'a mut Vec<u8>) -> Result<&'a [u8], ReadError> {
+        self.part.read_segment(self.start / SEGMENT_BYTES, scratch)
     }
 }

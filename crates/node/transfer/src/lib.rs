@@ -5,6 +5,9 @@
 //! sends one result to each destination. Chunks are dealt out to *lanes*. A lane has its own thread
 //! and one TCP *stream* from each source to each other participant.
 //!
+//! Only the segments that affect a result are sent: no zeros, and in an encoding nothing that the
+//! parity of the saved epoch already contains.
+//!
 //! Both ends of a stream derive its contents from the same plan, so data needs no framing. A stream
 //! waits only for its own receiver, a reducer only for its streams, and a destination for nobody,
 //! so there is no cycle and no deadlock. Socket buffers bound the bytes in flight.
@@ -18,9 +21,11 @@ mod plan;
 mod reducer;
 mod result_memory;
 mod roles;
+mod selection;
 mod sender;
 mod session;
 mod stream;
+mod survey;
 mod wire;
 
 pub use engine::{TransferConfig, TransferEngine};

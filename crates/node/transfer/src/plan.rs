@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use crate::layout::ShardLayout;
+use crate::selection::{Method, Selection};
+use crate::survey::Survey;
 
 /// The segments that a reducer combines at once, chosen so that its buffers fit in the L2 cache.
 pub const BLOCK_SEGMENTS: usize = 4;
@@ -17,24 +19,48 @@ const MIN_LANE_SEGMENTS: usize = 128;
 pub struct Plan {
     /// The layouts of the sources, then those of the destinations.
     layouts: Vec<ShardLayout>,
+    selection: Selection,
+    /// The segment indexes whose results the reducers compute, in ascending order.
+    reduced_indexes: Vec<usize>,
     lane_count: usize,
-    /// The chunks of each source, in ascending order. They are dealt out to the lanes in turn.
+    /// The chunks of each source, as ascending ranges of `reduced_indexes`. They are dealt out to
+    /// the lanes in turn.
     chunks: Vec<Vec<Range<usize>>>,
     loads: Vec<Load>,
 }
 
 impl Plan {
-    pub fn new(layouts: Vec<ShardLayout>, source_count: usize, max_lane_count: usize) -> Self {
-        let (sources, destinations) = layouts.split_at(source_count);
-        let segment_count =
-            destinations.iter().map(ShardLayout::get_segment_count).max().unwrap_or(0);
+    /// `surveys` has one entry per source.
+    pub fn new(
+        layouts: Vec<ShardLayout>,
+        surveys: &[Survey],
+        is_incremental: bool,
+        max_lane_count: usize,
+    ) -> Self {
+        let counts = layouts[surveys.len()..].iter().map(ShardLayout::get_segment_count);
+        let segment_count = counts.max().unwrap_or(0);
+        let selection = Selection::new(surveys, segment_count, is_incremental);
+        let reduced_indexes = (0..segment_count)
+            .filter(|&index| matches!(selection.methods[index], Method::Encode | Method::Delta))
+            .collect();
         let lane_count = (segment_count / MIN_LANE_SEGMENTS).min(max_lane_count).max(1);
-        let chunk_segments = (segment_count / (source_count * lane_count * MIN_CHUNKS_PER_REDUCER))
-            .clamp(1, MAX_CHUNK_SEGMENTS);
+        let (chunks, loads) = (Vec::new(), Vec::new());
+        let mut plan = Self { layouts, selection, reduced_indexes, lane_count, chunks, loads };
+        (plan.chunks, plan.loads) = plan.assign_chunks();
+        plan
+    }
 
-        let mut loads: Vec<_> = sources
-            .iter()
-            .map(|source| Load { sent: source.count_bytes(0..segment_count) as i128, received: 0 })
+    fn assign_chunks(&self) -> (Vec<Vec<Range<usize>>>, Vec<Load>) {
+        let (source_count, segment_count) =
+            (self.selection.inputs.len(), self.reduced_indexes.len());
+        let chunk_segments = (segment_count
+            / (source_count * self.lane_count * MIN_CHUNKS_PER_REDUCER))
+            .clamp(1, MAX_CHUNK_SEGMENTS);
+        let mut loads: Vec<_> = (0..source_count)
+            .map(|source| Load {
+                sent: self.count_bytes(source, &self.reduced_indexes) as i128,
+                received: 0,
+            })
             .collect();
         let mut chunks = vec![Vec::new(); source_count];
         // The segments that do not fill a chunk for every source are divided evenly.
@@ -42,8 +68,10 @@ impl Plan {
         let tail_chunk_segments = (segment_count - tail_start).div_ceil(source_count).max(1);
         let tail_chunks = split_range(tail_start..segment_count, tail_chunk_segments);
         for chunk in split_range(0..tail_start, chunk_segments).chain(tail_chunks) {
-            let lengths: Vec<_> =
-                layouts.iter().map(|layout| layout.count_bytes(chunk.clone()) as i128).collect();
+            let indexes = &self.reduced_indexes[chunk.clone()];
+            let lengths: Vec<_> = (0..self.layouts.len())
+                .map(|position| self.count_bytes(position, indexes) as i128)
+                .collect();
             let input_bytes: i128 = lengths[..source_count].iter().sum();
             let output_bytes: i128 = lengths[source_count..].iter().sum();
             // A reducer neither sends nor receives its own bytes of the chunk.
@@ -58,7 +86,7 @@ impl Plan {
             loads[reducer] = load;
             chunks[reducer].push(chunk);
         }
-        Self { layouts, lane_count, chunks, loads }
+        (chunks, loads)
     }
 
     pub fn get_lane_count(&self) -> usize {
@@ -76,27 +104,42 @@ impl Plan {
 
     /// Returns the bytes of the segments on the stream from `sender` to `receiver`.
     pub fn count_stream_bytes(&self, sender: usize, receiver: usize, lane: usize) -> usize {
-        let (reducer, layout) = match receiver < self.chunks.len() {
-            true => (receiver, &self.layouts[sender]),
-            false => (sender, &self.layouts[receiver]),
-        };
-        self.iterate_chunks(reducer, lane).map(|chunk| layout.count_bytes(chunk)).sum()
+        let (reducer, position) =
+            if receiver < self.chunks.len() { (receiver, sender) } else { (sender, receiver) };
+        self.iterate_chunks(reducer, lane).map(|chunk| self.count_bytes(position, chunk)).sum()
     }
 
-    pub fn iterate_chunks(
-        &self,
-        reducer: usize,
-        lane: usize,
-    ) -> impl Iterator<Item = Range<usize>> {
-        self.chunks[reducer].iter().skip(lane).step_by(self.lane_count).cloned()
+    pub fn get_method(&self, index: usize) -> Method {
+        self.selection.methods[index]
     }
 
-    pub fn iterate_blocks(
+    /// Returns the index and length of each segment among `indexes` that the source at `position`
+    /// contributes, or that the destination at `position` receives.
+    pub fn iterate_segments(
         &self,
-        reducer: usize,
-        lane: usize,
-    ) -> impl Iterator<Item = Range<usize>> {
-        self.iterate_chunks(reducer, lane).flat_map(|chunk| split_range(chunk, BLOCK_SEGMENTS))
+        position: usize,
+        indexes: &[usize],
+    ) -> impl Iterator<Item = (usize, usize)> + Clone {
+        let (layout, inputs) = (&self.layouts[position], self.selection.inputs.get(position));
+        indexes
+            .iter()
+            .filter(move |&&index| inputs.is_none_or(|inputs| inputs.contains(index)))
+            .map(move |&index| (index, layout.get_segment_length(index)))
+            .filter(|&(_, length)| length > 0)
+    }
+
+    fn count_bytes(&self, position: usize, indexes: &[usize]) -> usize {
+        self.iterate_segments(position, indexes).map(|(_, length)| length).sum()
+    }
+
+    /// Returns the segment indexes of each chunk.
+    pub fn iterate_chunks(&self, reducer: usize, lane: usize) -> impl Iterator<Item = &[usize]> {
+        let chunks = self.chunks[reducer].iter().skip(lane).step_by(self.lane_count);
+        chunks.map(|chunk| &self.reduced_indexes[chunk.clone()])
+    }
+
+    pub fn list_blocks(&self, reducer: usize, lane: usize) -> Vec<&[usize]> {
+        self.iterate_chunks(reducer, lane).flat_map(|chunk| chunk.chunks(BLOCK_SEGMENTS)).collect()
     }
 }
 
@@ -123,14 +166,19 @@ mod tests {
     use respare_coding::SEGMENT_BYTES;
 
     use super::*;
+    use crate::survey::{Change, SegmentState};
 
     #[test]
     fn sources_of_equal_shards_reduce_equally_many_segments() {
         for (source_count, max_lane_count) in [(3, 1), (3, 2), (4, 1), (7, 12), (16, 1)] {
             for segment_count in 1..600 {
-                let layouts =
-                    vec![ShardLayout::new([segment_count * SEGMENT_BYTES]); source_count + 2];
-                let plan = Plan::new(layouts, source_count, max_lane_count);
+                let layout =
+                    ShardLayout::for_consecutive_parts(vec![segment_count * SEGMENT_BYTES]);
+                let state = SegmentState { change: Change::Length, is_zero: false };
+                let survey = Survey { base_digest: None, runs: vec![(state, segment_count)] };
+                let (layouts, surveys) =
+                    (vec![layout; source_count + 2], vec![survey; source_count]);
+                let plan = Plan::new(layouts, &surveys, false, max_lane_count);
                 let counts =
                     plan.chunks.iter().map(|chunks| chunks.iter().map(Range::len).sum::<usize>());
                 assert_eq!(counts.max(), Some(segment_count.div_ceil(source_count)), "{plan:?}");

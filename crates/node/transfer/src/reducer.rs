@@ -1,17 +1,15 @@
 //! Combines the sources' bytes of this node's chunks, and sends the results to the destinations.
 
-use std::ops::Range;
-
 use memmap2::MmapMut;
 use respare_coding::{CodingMatrix, SEGMENT_BYTES, compute_checksum};
 use respare_types::transfer::TransferError;
 
-use crate::layout::ShardLayout;
 use crate::plan::BLOCK_SEGMENTS;
 use crate::roles::LocalSource;
+use crate::selection::Method;
 use crate::session::Lane;
 use crate::stream::{Result, Stream};
-use crate::wire::{CHECKSUM_BYTES, encode_checksums};
+use crate::wire::{CHECKSUM_BYTES, decode_checksums, encode_checksums};
 
 /// Returns room for the segments of one block and their checksums. A mapping is aligned for SIMD,
 /// and returns to the kernel at once, where the allocator would keep megabytes per thread.
@@ -50,33 +48,48 @@ pub async fn reduce_chunks(
             output.write_bytes(&encode_checksums(&source.outlined_checksums)).await?;
         }
     }
+    let is_delta = |index| plan.get_method(index) == Method::Delta;
     let mut input_checksums = Vec::new();
     for input in &mut inputs {
-        let layout = plan.get_layout(input.position);
-        let chunks = plan.iterate_chunks(source.position, index);
-        let count = chunks.map(|chunk| layout.count_segments(chunk)).sum();
+        let count = plan
+            .iterate_chunks(source.position, index)
+            .flat_map(|chunk| plan.iterate_segments(input.position, chunk))
+            .filter(|&(index, _)| !is_delta(index))
+            .count();
         input_checksums.push(input.read_checksums(count).await?.into_iter());
     }
 
     let rows = outputs.iter().map(|_| allocate_block_buffer()).collect::<Result<_>>()?;
     let mut accumulator = Accumulator { matrix: &session.roles.matrix, rows };
-    let (mut received, mut scratch) = (allocate_block_buffer()?, Vec::new());
-    for block in plan.iterate_blocks(source.position, index) {
+    let (mut received, mut scratch, mut delta) = (allocate_block_buffer()?, Vec::new(), Vec::new());
+    for block in plan.list_blocks(source.position, index) {
+        let find_slot = |index| block.partition_point(|&other| other < index);
         accumulator.clear_slots(block.len());
-        add_local_block(source, block.clone(), &mut accumulator, &mut scratch)?;
+        for (index, _) in plan.iterate_segments(source.position, block) {
+            let segment = if is_delta(index) {
+                source.compute_delta(index, &mut delta, &mut scratch)?;
+                &delta
+            } else {
+                source.read_segment(index, &mut scratch)?
+            };
+            accumulator.add_segment(source.position, find_slot(index), segment);
+        }
         for (input, checksums) in inputs.iter_mut().zip(&mut input_checksums) {
-            let layout = plan.get_layout(input.position);
-            let mut bytes = &mut received[..layout.count_bytes(block.clone())];
+            let segments = plan.iterate_segments(input.position, block);
+            let count_bytes =
+                |(index, length)| length + usize::from(is_delta(index)) * CHECKSUM_BYTES;
+            let mut bytes = &mut received[..segments.clone().map(count_bytes).sum()];
             input.read_bytes(bytes).await?;
-            let lengths = layout.iterate_segment_lengths(block.clone());
-            for (slot, (length, checksum)) in lengths.zip(checksums).enumerate() {
-                let segment = bytes.split_off_mut(..length).expect("the lengths add up");
-                input.verify_segment(block.start + slot, segment, checksum)?;
-                accumulator.add_segment(input.position, slot, segment);
+            for (index, length) in segments {
+                let entry = bytes.split_off_mut(..count_bytes((index, length)));
+                let (segment, trailer) = entry.expect("the lengths add up").split_at(length);
+                let checksum = decode_checksums(trailer).next().or_else(|| checksums.next());
+                input.verify_segment(index, segment, checksum.expect("the counts add up"))?;
+                accumulator.add_segment(input.position, find_slot(index), segment);
             }
         }
         for (output, row) in outputs.iter_mut().zip(&mut accumulator.rows) {
-            let bytes = pack_result(row, plan.get_layout(output.position), &block);
+            let bytes = pack_result(row, plan.iterate_segments(output.position, block));
             output.write_bytes(bytes).await?;
         }
         // Lets this lane's senders refill their sockets, on which the other reducers wait.
@@ -92,24 +105,10 @@ pub async fn reduce_chunks(
     Ok(())
 }
 
-fn add_local_block(
-    source: &LocalSource,
-    block: Range<usize>,
-    accumulator: &mut Accumulator,
-    scratch: &mut Vec<u8>,
-) -> Result<()> {
-    for (slot, (part, index)) in source.layout.iterate_segments(&source.shard, block).enumerate() {
-        let segment =
-            part.read_segment(index, scratch).map_err(|_| TransferError::LocalShardCorrupt)?;
-        accumulator.add_segment(source.position, slot, segment);
-    }
-    Ok(())
-}
-
 /// Removes the padding from the slots of `row`, appends the checksums, and returns those bytes.
-fn pack_result<'a>(row: &'a mut [u8], layout: &ShardLayout, block: &Range<usize>) -> &'a [u8] {
+fn pack_result(row: &mut [u8], segments: impl Iterator<Item = (usize, usize)>) -> &[u8] {
     let (mut end, mut checksums) = (0, Vec::new());
-    for (slot, length) in layout.iterate_segment_lengths(block.clone()).enumerate() {
+    for (slot, (_, length)) in segments.enumerate() {
         let segment = slot * SEGMENT_BYTES..slot * SEGMENT_BYTES + length;
         checksums.push(compute_checksum(&row[segment.clone()]));
         if segment.start != end {

@@ -6,6 +6,7 @@ use respare_coding::{SEGMENT_BYTES, copy_streaming};
 use respare_shard::{AllocationError, Buffer, BufferPool, PartLabel, Storage};
 
 use crate::layout::ShardLayout;
+use crate::wire::Outline;
 
 /// Shorter restart files and output records are not worth a file descriptor.
 const MIN_BUFFER_PART_BYTES: usize = 1 << 20;
@@ -13,8 +14,8 @@ const MIN_BUFFER_PART_BYTES: usize = 1 << 20;
 pub struct ResultMemory {
     layout: ShardLayout,
     parts: Vec<PartMemory>,
-    /// The checksum of each segment, set by its only writer.
-    checksums: Vec<OnceLock<u64>>,
+    /// For each part, the checksum of each segment, set by its only writer.
+    checksums: Vec<Vec<OnceLock<u64>>>,
 }
 
 struct PartMemory {
@@ -59,11 +60,9 @@ impl BufferRemainder {
 }
 
 impl ResultMemory {
-    /// Allocates one part per entry of `parts`.
-    pub fn allocate_worker(
-        pool: &BufferPool,
-        parts: &[(PartLabel, usize)],
-    ) -> Result<Self, AllocationError> {
+    /// Allocates one part per part of `outline`.
+    pub fn allocate_worker(pool: &BufferPool, outline: &Outline) -> Result<Self, AllocationError> {
+        let parts = &outline.parts;
         // The longest parts choose first among the idle buffers.
         let mut indexes: Vec<_> = (0..parts.len()).collect();
         indexes.sort_by_key(|&index| std::cmp::Reverse(parts[index].1));
@@ -82,7 +81,10 @@ impl ResultMemory {
             memories.push((index, memory));
         }
         memories.sort_by_key(|(index, _)| *index);
-        Ok(Self::new(memories.into_iter().map(|(_, memory)| memory).collect()))
+        Ok(Self::new(
+            outline.build_layout(),
+            memories.into_iter().map(|(_, memory)| memory).collect(),
+        ))
     }
 
     /// Spreads the full segments of a `ShardLayout::for_parity` over the pool's buffers, and puts
@@ -110,24 +112,30 @@ impl ResultMemory {
                 parts.push(part);
             }
         }
-        Ok(Self::new(parts))
+        let lengths = parts.iter().map(|part| part.length).collect();
+        Ok(Self::new(ShardLayout::for_consecutive_parts(lengths), parts))
     }
 
-    fn new(parts: Vec<PartMemory>) -> Self {
-        let layout = ShardLayout::new(parts.iter().map(|part| part.length));
-        Self { checksums: vec![OnceLock::new(); layout.get_segment_count()], layout, parts }
+    fn new(layout: ShardLayout, parts: Vec<PartMemory>) -> Self {
+        let counts = parts.iter().map(|part| part.length.div_ceil(SEGMENT_BYTES));
+        Self {
+            checksums: counts.map(|count| vec![OnceLock::new(); count]).collect(),
+            layout,
+            parts,
+        }
     }
 
     /// # Panics
     /// If segment `index` does not exist, has another length, or was written before.
     pub fn write_segment(&self, index: usize, segment: &[u8], checksum: u64) {
-        self.checksums[index].set(checksum).expect("each segment has one reducer");
-        let span = self.layout.iterate_spans(index..index + 1).next().expect("the segment exists");
+        let (part_index, span) = self.layout.locate_segment(index).expect("the segment exists");
+        let cell = &self.checksums[part_index][span.start / SEGMENT_BYTES];
+        cell.set(checksum).expect("each segment has one writer");
         // SAFETY: the span lies inside the part, segments do not overlap, this is the only call for
         // `index`, and nothing reads the storage before `into_parts` consumes `self`.
         let destination = unsafe {
-            let address = self.parts[span.part_index].address.add(span.bytes.start);
-            std::slice::from_raw_parts_mut(address, span.bytes.len())
+            let address = self.parts[part_index].address.add(span.start);
+            std::slice::from_raw_parts_mut(address, span.len())
         };
         copy_streaming(segment, destination);
     }
@@ -137,10 +145,15 @@ impl ResultMemory {
     /// # Panics
     /// If a segment was not written.
     pub fn into_parts(self) -> impl Iterator<Item = (Storage, usize, Vec<u64>)> {
-        let mut checksums = self.checksums.into_iter().map(|checksum| checksum.into_inner());
-        self.parts.into_iter().map(move |PartMemory { storage, length, .. }| {
-            let checksums = checksums.by_ref().take(length.div_ceil(SEGMENT_BYTES));
-            (storage, length, checksums.collect::<Option<_>>().expect("every segment is written"))
-        })
+        self.parts.into_iter().zip(self.checksums).map(
+            |(PartMemory { storage, length, .. }, cells)| {
+                let checksums = cells.into_iter().map(OnceLock::into_inner);
+                (
+                    storage,
+                    length,
+                    checksums.collect::<Option<_>>().expect("every segment is written"),
+                )
+            },
+        )
     }
 }

@@ -5,14 +5,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use respare_coding::{CodingMatrix, compute_checksum};
+use respare_coding::{CodingMatrix, add_bytes, compute_checksum};
 use respare_shard::{Manifest, Shard};
 use respare_types::Peer;
 use respare_types::transfer::{
     Participant, TransferError, TransferRequest, combine_manifest_digests,
 };
 
-use crate::layout::ShardLayout;
+use crate::layout::IndexedShard;
 use crate::stream::Result;
 use crate::wire::Outline;
 
@@ -25,12 +25,42 @@ pub struct Roles {
     pub source: Option<LocalSource>,
     /// This node's position among the destinations.
     pub destination: Option<usize>,
+    pub destination_base: Option<BaseShard>,
+}
+
+/// The shard that a participant of an encoding holds of the saved epoch.
+pub struct BaseShard {
+    pub shard: Arc<IndexedShard>,
+    shard_index: u32,
+}
+
+impl BaseShard {
+    fn find(request: &TransferRequest<Arc<Shard>>, shard_index: u32) -> Result<Option<Self>> {
+        let Some((_, shard)) = request.base_shards.iter().find(|(index, _)| *index == shard_index)
+        else {
+            return Ok(None);
+        };
+        shard.verify_manifests().map_err(|_| TransferError::BaseShardCorrupt(shard_index))?;
+        Ok(Some(Self { shard: IndexedShard::new(shard), shard_index }))
+    }
+
+    /// Returns the verified bytes of segment `index`, whose length must be `length`.
+    pub fn read_segment<'a>(
+        &'a self,
+        index: usize,
+        length: usize,
+        scratch: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8]> {
+        let segment = self.shard.find_segment(index).filter(|found| found.get_length() == length);
+        let bytes = segment.and_then(|segment| segment.read_verified(scratch).ok());
+        bytes.ok_or(TransferError::BaseShardCorrupt(self.shard_index))
+    }
 }
 
 pub struct LocalSource {
     pub position: usize,
-    pub shard: Arc<Shard>,
-    pub layout: ShardLayout,
+    pub shard: Arc<IndexedShard>,
+    pub base: Option<BaseShard>,
     pub outlines: Vec<Outline>,
     /// The segment checksums of all `outlines`, which parity destinations store.
     pub outlined_checksums: Vec<u64>,
@@ -62,12 +92,24 @@ impl Roles {
             (None, _) => None,
         };
         let participants = [&sources[..], destinations].concat();
+        let destination_base = match destination {
+            Some(position) => BaseShard::find(request, participants[position].shard_index)?,
+            None => None,
+        };
         let members: Vec<_> =
             participants.iter().map(|entry| (entry.shard_index, entry.peer.incarnation)).collect();
         let identity = postcard::to_stdvec(&(id, epoch, sources.len(), members));
         let fingerprint = compute_checksum(&identity.expect("integers are serializable"));
         let source_count = sources.len();
-        Ok(Self { participants, source_count, matrix, fingerprint, source, destination })
+        Ok(Self {
+            participants,
+            source_count,
+            matrix,
+            fingerprint,
+            source,
+            destination,
+            destination_base,
+        })
     }
 
     pub fn get_destinations(&self) -> Range<usize> {
@@ -113,12 +155,26 @@ impl LocalSource {
                 }
             }
         }
-        let layout = ShardLayout::for_shard(shard);
-        Ok(Self { position, shard: Arc::clone(shard), layout, outlines, outlined_checksums })
+        let base = BaseShard::find(request, indexes[position] as u32)?;
+        Ok(Self { position, shard: IndexedShard::new(shard), base, outlines, outlined_checksums })
     }
 
-    pub fn iterate_checksums(&self, segments: Range<usize>) -> impl Iterator<Item = &u64> {
-        let segments = self.layout.iterate_segments(&self.shard, segments);
-        segments.map(|(part, index)| &part.get_manifest().checksums[index])
+    /// Returns the verified bytes of segment `index`.
+    pub fn read_segment<'a>(&'a self, index: usize, scratch: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+        let result = self.shard.get_segment(index).read_verified(scratch);
+        result.map_err(|_| TransferError::LocalShardCorrupt)
+    }
+
+    /// Replaces `delta` by segment `index` XOR its base segment, and verifies both.
+    pub fn compute_delta(
+        &self,
+        index: usize,
+        delta: &mut Vec<u8>,
+        scratch: &mut Vec<u8>,
+    ) -> Result<()> {
+        self.read_segment(index, scratch)?.clone_into(delta);
+        let base = self.base.as_ref().expect("an incremental transfer has all base shards");
+        add_bytes(base.read_segment(index, delta.len(), scratch)?, delta);
+        Ok(())
     }
 }

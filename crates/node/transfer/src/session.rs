@@ -18,9 +18,10 @@ use crate::layout::ShardLayout;
 use crate::pacing::Pacing;
 use crate::plan::Plan;
 use crate::reducer::reduce_chunks;
-use crate::roles::Roles;
+use crate::roles::{LocalSource, Roles};
 use crate::sender::send_inputs;
 use crate::stream::{Result, Stream};
+use crate::survey::{Survey, survey_segments};
 use crate::wire::{Introduction, Opening, Outline, StreamKey};
 
 /// The socket buffers of one lane in each direction. The kernel doubles it for its own overhead.
@@ -52,6 +53,7 @@ struct LaneStreams {
 pub struct Completion {
     pub shard: Option<Arc<Shard>>,
     pub stripe_digest: u64,
+    pub changed_bytes: u64,
     pub duration: Duration,
 }
 
@@ -74,9 +76,16 @@ pub async fn run_transfer(
     let roles = &session.roles;
 
     let outlines = roles.source.iter().flat_map(|source| source.outlines.clone()).collect();
-    let introduction = Introduction { thread_count: resources.runtimes.len(), outlines };
-    let (first_streams, introductions) = session.open_lane(0, introduction).await?;
+    let survey = roles.source.as_ref().map(|source| survey_source(resources, source, lanes));
+    let survey = OptionFuture::from(survey).await.transpose()?.unwrap_or_default();
+    let changed_bytes =
+        roles.source.as_ref().map_or(0, |source| survey.count_changed_bytes(&source.shard));
+    let introduction = Introduction { thread_count: resources.runtimes.len(), outlines, survey };
+    let (mut first_streams, mut introductions) = session.open_lane(0, introduction).await?;
     let started_at = Instant::now();
+    let surveys = introductions.values_mut().map(|entry| std::mem::take(&mut entry.survey));
+    let surveys: Vec<_> = surveys.collect();
+    let is_incremental = agree_on_base(roles, &surveys, &mut first_streams).await?;
     let max_lane_count = introductions.values().map(|entry| entry.thread_count).min().unwrap_or(1);
     let outlines = collect_outlines(introductions, roles.source_count)?;
     let stripe_digest = combine_manifest_digests(outlines.iter().map(|(_, entry)| entry.digest));
@@ -87,7 +96,13 @@ pub async fn run_transfer(
             request.epoch
         )));
     }
-    let plan = Arc::new(create_plan(roles, &outlines, max_lane_count)?);
+    let plan = Arc::new(Plan::new(
+        list_layouts(roles, &outlines)?,
+        &surveys,
+        is_incremental,
+        max_lane_count,
+    ));
+    drop(surveys);
     let allocation = roles.destination.map(|position| {
         let (layout, worker_index) =
             (plan.get_layout(position).clone(), roles.get_worker_index(position));
@@ -115,7 +130,63 @@ pub async fn run_transfer(
     join_tasks(lanes).await?;
     let destination = destination.map(|shared| Arc::into_inner(shared).expect("all lanes ended"));
     let shard = destination.map(Destination::finish).transpose()?.map(Arc::new);
-    Ok(Completion { shard, stripe_digest, duration: started_at.elapsed() })
+    Ok(Completion { shard, stripe_digest, changed_bytes, duration: started_at.elapsed() })
+}
+
+/// Surveys a share of the segments on each thread.
+async fn survey_source(
+    resources: &Resources,
+    source: &LocalSource,
+    tasks: &mut JoinSet<Result<()>>,
+) -> Result<Survey> {
+    let base = source.base.as_ref().map(|base| &base.shard);
+    let base_count = base.map_or(0, |base| base.layout.get_segment_count());
+    let segment_count = source.shard.layout.get_segment_count().max(base_count);
+    let mut receivers = Vec::new();
+    for (indexes, runtime) in resources.divide_segments(segment_count) {
+        let share = survey_segments(Arc::clone(&source.shard), base.cloned(), indexes);
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        receivers.push(receiver);
+        let task = async move {
+            let _ = sender.send(share.await.map_err(|_| TransferError::LocalShardCorrupt)?);
+            Ok(())
+        };
+        tasks.spawn_on(task, runtime);
+    }
+    join_tasks(tasks).await?;
+    let mut survey =
+        Survey { base_digest: base.map(|base| base.shard.get_digest()), runs: Vec::new() };
+    for receiver in receivers {
+        survey.append_states(&receiver.await.expect("every task has succeeded"));
+    }
+    Ok(survey)
+}
+
+/// Returns whether every destination holds the parity of the sources' base shards. Each source
+/// decides that from the same digests, and tells the destinations.
+async fn agree_on_base(
+    roles: &Roles,
+    surveys: &[Survey],
+    streams: &mut LaneStreams,
+) -> Result<bool> {
+    let own_digest =
+        roles.destination_base.as_ref().map(|base| base.shard.shard.get_stripe_digest());
+    for stream in &mut streams.results {
+        stream.write_message(&own_digest).await?;
+    }
+    let digests: Option<Vec<_>> = surveys.iter().map(|survey| survey.base_digest).collect();
+    let stripe_digest = digests.map(combine_manifest_digests);
+    let mut is_incremental = stripe_digest.is_some();
+    for stream in &mut streams.to_destinations {
+        is_incremental &= stream.read_message::<Option<u64>>().await? == stripe_digest;
+    }
+    for stream in &mut streams.to_destinations {
+        stream.write_message(&is_incremental).await?;
+    }
+    for stream in &mut streams.results {
+        is_incremental &= stream.read_message::<bool>().await?;
+    }
+    Ok(is_incremental)
 }
 
 /// Waits for all `tasks`, or for the first that fails.
@@ -147,11 +218,8 @@ fn collect_outlines(
     Ok(outlines)
 }
 
-fn create_plan(
-    roles: &Roles,
-    outlines: &[(usize, Outline)],
-    max_lane_count: usize,
-) -> Result<Plan> {
+/// Returns the layouts by position.
+fn list_layouts(roles: &Roles, outlines: &[(usize, Outline)]) -> Result<Vec<ShardLayout>> {
     let workers: Vec<_> = outlines.iter().map(|(_, outline)| outline.build_layout()).collect();
     let parity = ShardLayout::for_parity(&workers);
     let layouts: Vec<_> = (0..roles.participants.len())
@@ -159,10 +227,10 @@ fn create_plan(
         .cloned()
         .collect();
     match &roles.source {
-        Some(source) if !source.layout.has_same_segments(&layouts[source.position]) => {
+        Some(source) if !source.shard.layout.has_same_segments(&layouts[source.position]) => {
             Err(TransferError::LocalShardCorrupt)
         }
-        _ => Ok(Plan::new(layouts, roles.source_count, max_lane_count)),
+        _ => Ok(layouts),
     }
 }
 
@@ -235,6 +303,7 @@ impl Lane<'_> {
             results
                 .into_iter()
                 .for_each(|stream| tasks.push(destination.receive_results(self, stream).boxed()));
+            tasks.push(destination.fill_local_segments(self).boxed());
         }
         tasks.try_collect().await
     }

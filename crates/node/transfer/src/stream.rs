@@ -6,7 +6,10 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 use respare_coding::compute_checksum;
+use respare_net::frame::{encode_frame, read_frame};
 use respare_types::transfer::{Participant, TransferError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
@@ -80,6 +83,15 @@ impl Stream {
 
     pub async fn read_bytes(&mut self, bytes: &mut [u8]) -> Result<()> {
         self.socket.read_exact(bytes).await.map(drop).map_err(|error| self.create_error(error))
+    }
+
+    pub async fn write_message(&mut self, message: &impl Serialize) -> Result<()> {
+        let frame = encode_frame(message).map_err(|error| self.create_error(error))?;
+        self.write_bytes(&frame).await
+    }
+
+    pub async fn read_message<T: DeserializeOwned>(&mut self) -> Result<T> {
+        read_frame(&mut self.socket).await.map_err(|error| self.create_error(error))
     }
 
     pub async fn read_checksums(&mut self, count: usize) -> Result<Vec<u64>> {

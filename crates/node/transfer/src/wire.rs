@@ -2,21 +2,25 @@
 //!
 //! 1. The sender writes an [`Opening`].
 //! 2. The receiver replies [`Reply::Ready`] once it runs that transfer.
-//! 3. The sender writes the data. To a reducer: all segment checksums, then the segments. To a
-//!    destination: for each block its segments, then their checksums. On lane 0 to a parity
-//!    destination these follow the checksums of the manifests that the opening outlines.
-//! 4. The receiver replies [`Reply::Verified`], and the connection is free for another stream.
+//! 3. On lane 0 to a destination, the receiver writes the stripe digest of its base shard, if any.
+//!    The sender answers whether the transfer is incremental.
+//! 4. The sender writes the data. To a reducer: the checksums of all plain segments, then the
+//!    segments, each delta followed by its checksum. To a destination: for each block its segments,
+//!    then their checksums. On lane 0 to a parity destination these follow the checksums of the
+//!    manifests that the opening outlines.
+//! 5. The receiver replies [`Reply::Verified`], and the connection is free for another stream.
 
 use std::io;
 
 use respare_coding::SEGMENT_BYTES;
 use respare_net::frame::{encode_frame, read_frame};
-use respare_shard::{Manifest, PartLabel, PartManifest};
+use respare_shard::{Manifest, PartLabel, PartManifest, SegmentRun};
 use respare_types::Step;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncRead;
 
 use crate::layout::ShardLayout;
+use crate::survey::Survey;
 
 pub const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// 16 TiB. It bounds what a malformed outline makes its receiver allocate.
@@ -49,6 +53,7 @@ pub struct Introduction {
     pub thread_count: usize,
     /// A worker outlines itself, and the first parity source outlines all absent workers.
     pub outlines: Vec<Outline>,
+    pub survey: Survey,
 }
 
 /// A worker's manifest without its checksums.
@@ -58,16 +63,17 @@ pub struct Outline {
     pub digest: u64,
     pub step: Step,
     pub parts: Vec<(PartLabel, usize)>,
+    pub order: Vec<SegmentRun>,
 }
 
 impl Outline {
     pub fn new(worker_index: usize, manifest: &Manifest, digest: u64) -> Self {
         let parts = manifest.parts.iter().map(|part| (part.label.clone(), part.length)).collect();
-        Self { worker_index, digest, step: manifest.step, parts }
+        Self { worker_index, digest, step: manifest.step, parts, order: manifest.order.clone() }
     }
 
     pub fn build_layout(&self) -> ShardLayout {
-        ShardLayout::new(self.parts.iter().map(|(_, length)| *length))
+        ShardLayout::new(self.parts.iter().map(|(_, length)| *length).collect(), &self.order)
     }
 
     /// Returns the manifest with `checksums`, unless it differs from the outlined one.
@@ -77,13 +83,21 @@ impl Outline {
             let checksums = checksums.by_ref().take(length.div_ceil(SEGMENT_BYTES)).collect();
             PartManifest { label, length, checksums }
         });
-        let manifest = Manifest { step: self.step, parts: parts.collect() };
+        let manifest =
+            Manifest { step: self.step, parts: parts.collect(), order: self.order.clone() };
         (manifest.compute_digest() == self.digest).then_some(manifest)
     }
 
-    fn is_oversized(&self) -> bool {
+    fn is_malformed(&self) -> bool {
         let counts = self.parts.iter().map(|(_, length)| length.div_ceil(SEGMENT_BYTES));
-        counts.fold(0, usize::saturating_add) > MAX_SHARD_SEGMENTS
+        let segment_count = counts.fold(0, usize::saturating_add);
+        let is_outside = |run: &SegmentRun| {
+            let part = self.parts.get(run.part_index);
+            part.is_none_or(|(_, length)| run.segments.end > length.div_ceil(SEGMENT_BYTES))
+        };
+        segment_count > MAX_SHARD_SEGMENTS
+            || self.order.iter().any(is_outside)
+            || self.order.iter().map(|run| run.segments.len()).sum::<usize>() != segment_count
     }
 }
 
@@ -95,8 +109,8 @@ impl Opening {
     /// The frame's checksum matters here: a damaged outline would misplace verified segments.
     pub async fn read(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
         let opening: Self = read_frame(socket).await?;
-        if opening.introduction.outlines.iter().any(Outline::is_oversized) {
-            let message = "an outline exceeds the maximum shard size of 16 TiB";
+        if opening.introduction.outlines.iter().any(Outline::is_malformed) {
+            let message = "an outline exceeds 16 TiB, or its order does not match its parts";
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         Ok(opening)
@@ -124,9 +138,13 @@ mod tests {
 
     fn create_opening(lengths: &[usize]) -> Opening {
         let parts = lengths.iter().map(|&length| (PartLabel::Output, length)).collect();
-        let outlines = vec![Outline { worker_index: 0, digest: 1, step: Step(2), parts }];
+        let order = SegmentRun::list_whole_parts(lengths.iter().copied());
+        let outlines = vec![Outline { worker_index: 0, digest: 1, step: Step(2), parts, order }];
         let key = StreamKey { transfer_fingerprint: 3, lane: 0, sender: 1, receiver: 2 };
-        Opening { key, introduction: Introduction { thread_count: 1, outlines } }
+        Opening {
+            key,
+            introduction: Introduction { thread_count: 1, outlines, survey: Survey::default() },
+        }
     }
 
     proptest! {

@@ -1,9 +1,10 @@
 //! Saves an image at a cut, and restores one.
 
+use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
-use respare_coding::{SegmentHasher, gather_in_parallel};
+use respare_coding::{SegmentHasher, gather_in_parallel, update_placement};
 use respare_image_abi::{InodeChange, SuspendedProcess};
 use respare_kernel_state::{FileUses, KernelState, ProcessAudit};
 use respare_output_client::OutputClient;
@@ -36,6 +37,8 @@ pub(crate) struct Imager {
     pub audit: ProcessAudit,
     pub catalog: FileCatalog,
     pub buffers: MappingCache,
+    /// The extents of the latest image. Pages keep their offsets in the next one.
+    pub placement: Vec<Range<usize>>,
     pub launch: LaunchRecord,
     /// `None` unless MPI is initialized and not finalized.
     pub mpi: Option<MpiLibrary>,
@@ -108,7 +111,7 @@ impl Imager {
         output: &OutputClient,
         process: SuspendedProcess,
     ) -> Result<(CapturedMemory, Vec<u8>), RankMessage> {
-        let memory = capture_memory(&mut self.catalog, output.list_mappings())
+        let mut memory = capture_memory(&mut self.catalog, output.list_mappings())
             .map_err(|obstacle| RankMessage::CutRefused { obstacle, is_transient: false })?;
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let files = FileUses { mappings: &memory.shared_mappings, temporary_paths };
@@ -117,6 +120,8 @@ impl Imager {
                 obstacle: obstacle.to_string(),
                 is_transient: obstacle.is_transient,
             })?;
+        self.placement = update_placement(&self.placement, &memory.space.extents);
+        memory.space.extents.clone_from(&self.placement);
         let resume_address = process.resume as usize;
         let description = ProcessDescription { space: &memory.space, kernel_state, resume_address };
         let process = &postcard::to_stdvec(&description).expect("a description is serializable");
@@ -148,7 +153,7 @@ impl Imager {
         // SAFETY: the caller's obligation is the same.
         let restorer = unsafe { MemoryRestorer::new(output.list_mappings()) }
             .unwrap_or_else(|error| fail_restore(&format!("cannot clear its memory: {error}")));
-        let Self { link, audit, catalog, buffers, launch, mpi } = self;
+        let Self { link, audit, catalog, buffers, launch, mpi, .. } = self;
         let mut restore_memory = || {
             let description = receive_memory(link, &restorer, catalog, buffers);
             require_success(STAGE_OUTPUT, output.finish_reinitialization());
@@ -170,6 +175,7 @@ impl Imager {
         let inode_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
         // No rank may use a lock or a temporary file that another has yet to restore.
         self.mpi.inspect(MpiLibrary::wait_for_ranks);
+        self.placement = description.space.extents;
         (description.resume_address, inode_changes)
     }
 }

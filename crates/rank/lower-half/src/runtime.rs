@@ -69,6 +69,7 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
         audit,
         catalog: FileCatalog::new(handshake.preload_list.to_bytes(), handshake.started_at),
         buffers: Default::default(),
+        placement: Vec::new(),
         launch: LaunchRecord { process_digest: handshake.process_digest, mpi: None },
         mpi: None,
     };

@@ -323,6 +323,7 @@ fn compute_statistics(
     EpochStatistics {
         mode,
         state_bytes: snapshots.iter().map(|snapshot| snapshot.state_bytes).sum(),
+        changed_bytes: acknowledgements.clone().map(|ack| ack.changed_bytes).sum(),
         max_node_state_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.state_bytes)),
         max_part_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.max_part_bytes)),
         snapshot: snapshots[0].snapshot,

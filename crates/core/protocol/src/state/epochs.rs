@@ -79,13 +79,13 @@ impl JobState {
         self.cost_history.record_epoch(statistics.cost, statistics.save_time);
         if runs_beside_program(&open) {
             self.encoding_pacer
-                .record_encoding(statistics.encoding_time, statistics.max_node_state_bytes);
+                .record_encoding(statistics.encoding_time, statistics.max_node_sent_bytes);
         }
         events.push(Event::EpochSaved {
             epoch,
             step,
             state_bytes: statistics.state_bytes,
-            changed_bytes: statistics.state_bytes,
+            changed_bytes: statistics.changed_bytes,
             snapshot: statistics.snapshot,
             stall_seconds: statistics.stall.as_secs_f64(),
             save_seconds: statistics.save_time.as_secs_f64(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use respare_coding::CodingMatrix;
+use respare_coding::{CodingMatrix, add_bytes};
 use respare_protocol::Input;
 use respare_types::transfer::{
     Participant, TransferCommand, TransferEnded, TransferError, TransferOutcome, TransferRequest,
@@ -38,6 +38,22 @@ pub fn compute_shards(
 
 fn get_shard_indexes(participants: &[Participant]) -> Vec<u32> {
     participants.iter().map(|participant| participant.shard_index).collect()
+}
+
+fn apply_request(request: &TransferRequest<ShardHandle>, source_bytes: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    compute_shards(
+        &get_shard_indexes(&request.sources),
+        &Vec::from_iter(source_bytes.iter().map(Vec::as_slice)),
+        &get_shard_indexes(&request.destinations),
+    )
+}
+
+/// Returns `left` XOR `right`, both padded with zeros or truncated to `length`.
+fn add_padded(mut left: Vec<u8>, mut right: Vec<u8>, length: usize) -> Vec<u8> {
+    left.resize(length, 0);
+    right.resize(length, 0);
+    add_bytes(&right, &mut left);
+    left
 }
 
 fn create_interruption() -> TransferResult {
@@ -142,6 +158,12 @@ impl Simulation<'_> {
             self.context.record_mark(Mark::SourceFailedChecksum, host);
             return self.decide_transfer(host, Err(TransferError::LocalShardCorrupt));
         }
+        // The data plane reads only some segments of a base shard, so it can miss a corrupt one.
+        let corrupt_base = own.base_shards.iter().find(|(_, base)| base.read_verified().is_none());
+        if let Some(&(shard_index, _)) = corrupt_base.filter(|_| self.context.random.bool()) {
+            self.context.record_mark(Mark::BaseFailedChecksum, host);
+            return self.decide_transfer(host, Err(TransferError::BaseShardCorrupt(shard_index)));
+        }
         let participants = || own.sources.iter().chain(&own.destinations);
         let hosts =
             || participants().map(|participant| get_host_index(participant.peer.incarnation));
@@ -151,6 +173,9 @@ impl Simulation<'_> {
             .all(|participant| self.find_request(participant, own).is_some())
             && (self.network.partitions.is_empty() || hosts().all(is_connected));
         if let Some(results) = can_run.then(|| self.compute_results(own)).flatten() {
+            if self.compute_incremental_parity(own).is_some() {
+                self.context.record_mark(Mark::IncrementalEncoding, host);
+            }
             for (host, outcome) in results {
                 let is_reset =
                     now < self.network.unreliable_until && self.context.random.u32(..8) == 0;
@@ -170,6 +195,32 @@ impl Simulation<'_> {
             return self.decide_transfer(host, create_interruption());
         }
         self.schedule_transfer_poll(host, now + TIMEOUT / 3);
+    }
+
+    /// Returns the parity as the base parity plus that of the changes, if all base shards are intact.
+    /// It compares no digests, so a base shard of another epoch gives parity that the checker rejects.
+    fn compute_incremental_parity(
+        &self,
+        own: &TransferRequest<ShardHandle>,
+    ) -> Option<Vec<Vec<u8>>> {
+        let read_base = |participant: &Participant| {
+            let mut bases = self.find_request(participant, own)?.base_shards.iter();
+            bases.find(|(index, _)| *index == participant.shard_index)?.1.read_verified()
+        };
+        let (mut deltas, mut parity_length) = (Vec::new(), 0);
+        for source in &own.sources {
+            let old = read_base(source)?;
+            let new = self.find_request(source, own)?.local_shard.as_ref()?.read_verified()?;
+            parity_length = parity_length.max(new.len());
+            let length = old.len().max(new.len());
+            deltas.push(add_padded(old, new, length));
+        }
+        let results = own.destinations.iter().zip(apply_request(own, &deltas));
+        results
+            .map(|(destination, delta)| {
+                Some(add_padded(read_base(destination)?, delta, parity_length))
+            })
+            .collect()
     }
 
     /// Returns the outcome for each participating host, unless a source is corrupt.
@@ -204,17 +255,15 @@ impl Simulation<'_> {
             let outcome = TransferOutcome {
                 shard,
                 stripe_digest,
-                sent_bytes: 0,
+                sent_bytes: bytes[0].len() as u64,
+                changed_bytes: bytes[0].len() as u64,
                 cpu_time,
                 duration: cpu_time,
             };
             (get_host_index(participant.peer.incarnation), outcome)
         };
-        let results = compute_shards(
-            &get_shard_indexes(&own.sources),
-            &Vec::from_iter(bytes.iter().map(Vec::as_slice)),
-            &get_shard_indexes(&own.destinations),
-        );
+        let results =
+            self.compute_incremental_parity(own).unwrap_or_else(|| apply_request(own, &bytes));
         // The outcome of a node that is also a destination comes later, and replaces this one.
         let mut outcomes =
             Vec::from_iter(own.sources.iter().map(|source| create_outcome(source, None)));

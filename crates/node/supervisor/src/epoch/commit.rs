@@ -13,6 +13,7 @@ impl Worker {
         let Some(open) = self.checkpoints.find_open_epoch(epoch) else { return };
         let Phase::Ready(shard) = &open.phase else { return };
         let (shard, is_requested) = (shard.clone(), open.is_requested);
+        self.checkpoints.saved_manifest = Some(shard.build_manifest());
         self.record_commit(is_requested);
         let open = self.get_open_epoch();
         if open.mode == CheckpointMode::Blocking {
@@ -75,7 +76,9 @@ impl Worker {
         self.context.emit_event(match *is_lost || has_lost_rank {
             true => RankEvent::ShardLost { epoch },
             false => {
-                RankEvent::SnapshotCommitted { epoch, shard: open.build_shard(record.clone()) }
+                let manifest = self.checkpoints.saved_manifest.as_ref();
+                let shard = open.build_shard(record.clone(), manifest);
+                RankEvent::SnapshotCommitted { epoch, shard }
             }
         });
     }

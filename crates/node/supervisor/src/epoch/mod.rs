@@ -9,7 +9,7 @@ mod snapshot;
 use std::time::Duration;
 
 use respare_rank_ipc::{MonotonicTime, NO_LIMIT};
-use respare_shard::Part;
+use respare_shard::{Manifest, Part};
 use respare_types::ranks::{CheckpointMode, GenerationPlan, MessageCount};
 use respare_types::{Epoch, Step};
 use tempfile::TempDir;
@@ -32,6 +32,8 @@ pub(crate) struct Checkpoints {
     slowdown: slowdown::SlowdownMeter,
     pub latest_mode: Option<CheckpointMode>,
     pub has_saved_shard: bool,
+    /// The manifest of the saved shard, whose segment indexes the next one keeps.
+    pub saved_manifest: Option<Manifest>,
     /// Whether a saved epoch holds any of the program's work.
     has_useful_epoch: bool,
     refusals: Option<image_cut::Refusals>,
@@ -47,6 +49,7 @@ impl Checkpoints {
             slowdown: Default::default(),
             latest_mode: None,
             has_saved_shard: plan.resume.is_some(),
+            saved_manifest: None,
             has_useful_epoch: plan.resume.is_some(),
             refusals: None,
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use respare_rank_ipc::{LiveSnapshot, MonotonicTime, SupervisorMessage};
-use respare_shard::{LiveMemory, Part, PartLabel, Shard};
+use respare_shard::{LiveMemory, Manifest, Part, PartLabel, Shard};
 use respare_types::ranks::{
     CheckpointMode, RankEvent, RankFailureKind, SnapshotKind, SnapshotSummary,
 };
@@ -260,7 +260,8 @@ impl Worker {
             |open: &&mut OpenEpoch| open.epoch == epoch && matches!(open.phase, Phase::Sealing);
         let Some(open) = self.checkpoints.open.as_mut().filter(is_sealed) else { return };
         let first_copy_at = open.first_copy_at.unwrap_or(open.opened_at);
-        let shard = open.build_shard(Part::from_bytes(PartLabel::Output, record));
+        let record = Part::from_bytes(PartLabel::Output, record);
+        let shard = open.build_shard(record, self.checkpoints.saved_manifest.as_ref());
         let now = MonotonicTime::now();
         let stalls = open
             .ranks
@@ -298,8 +299,12 @@ impl OpenEpoch {
     }
 
     /// Returns the shard of the ranks' state and the output `record`.
-    pub(super) fn build_shard(&self, record: Part) -> Arc<Shard> {
+    pub(super) fn build_shard(&self, record: Part, predecessor: Option<&Manifest>) -> Arc<Shard> {
         let parts = self.iterate_state_parts().cloned().chain([record]).collect();
-        Arc::new(Shard::new(self.first_step.map_or(Step(0), |(_, step)| step), parts))
+        let step = self.first_step.map_or(Step(0), |(_, step)| step);
+        Arc::new(match predecessor {
+            Some(predecessor) => Shard::new_successor(step, parts, predecessor),
+            None => Shard::new(step, parts),
+        })
     }
 }

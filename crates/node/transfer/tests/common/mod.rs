@@ -110,6 +110,7 @@ pub fn create_request(
         sources: sources.into_iter().map(convert).collect(),
         destinations: destinations.into_iter().map(convert).collect(),
         local_shard: None,
+        base_shards: Vec::new(),
         expected_digest,
         paced_duration: None,
     }
@@ -157,13 +158,16 @@ fn iterate_segments(shard: &Shard) -> impl Iterator<Item = (&Part, Range<usize>)
 pub struct Stripe {
     pub nodes: Vec<Node>,
     pub shards: Vec<Arc<Shard>>,
+    /// By shard index, the shards that transfers start from.
+    pub base_shards: Vec<Option<Arc<Shard>>>,
     pub worker_count: usize,
     pub digest: Option<u64>,
 }
 
 impl Stripe {
     pub fn new(nodes: Vec<Node>, worker_shards: Vec<Arc<Shard>>) -> Self {
-        Self { nodes, worker_count: worker_shards.len(), shards: worker_shards, digest: None }
+        let (worker_count, base_shards) = (worker_shards.len(), Vec::new());
+        Self { nodes, worker_count, shards: worker_shards, base_shards, digest: None }
     }
 
     /// Starts one worker per entry of `part_lengths`.
@@ -204,6 +208,9 @@ impl Stripe {
 
     pub fn start_node(&self, request: &Request, index: usize) {
         let is_source = request.sources.iter().any(|source| source.peer == self.nodes[index].peer);
+        let base = self.base_shards.get(index).cloned().flatten();
+        let base_shards = Vec::from_iter(base.map(|shard| (index as u32, shard)));
+        let request = &Request { base_shards, ..request.clone() };
         self.nodes[index].start_transfer(request, is_source.then(|| &self.shards[index]));
     }
 

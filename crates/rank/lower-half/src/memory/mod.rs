@@ -20,8 +20,8 @@ pub(crate) struct AddressSpace {
     /// In the order of their addresses.
     mappings: Vec<SavedMapping>,
     files: Vec<mapped_file::MappedFile>,
-    /// The pages whose bytes the image holds, in its order. Each lies within one mapping.
-    extents: Vec<Range<usize>>,
+    /// The pages whose bytes the image holds, in its order.
+    pub extents: Vec<Range<usize>>,
     layout: process_layout::ProcessLayout,
 }
 

@@ -49,6 +49,8 @@ struct ActiveTransfer {
     plan: TransferPlan,
     source: Option<u32>,
     destination: Option<u32>,
+    /// The epoch of the request's base shards.
+    base_epoch: Option<Epoch>,
     started_at: super::Clock,
     is_cancelled: bool,
 }

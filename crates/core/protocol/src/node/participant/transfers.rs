@@ -47,18 +47,30 @@ impl<S: Clone> Participant<S> {
                 });
                 participants.collect()
             };
+            let base_epoch = state.get_saved_epoch().filter(|_| !plan.is_repair);
+            let base_shards = source
+                .into_iter()
+                .chain(destination)
+                .filter_map(|index| Some((index, self.shards.get(&(base_epoch?, index))?.clone())));
             context.push_action(Action::Transfer(TransferCommand::Start(TransferRequest {
                 id: plan.id,
                 epoch: plan.epoch,
                 sources: get_participants(&plan.sources),
                 destinations: get_participants(&plan.destinations),
                 local_shard,
+                base_shards: base_shards.collect(),
                 expected_digest: plan.is_repair.then_some(stripe.digest),
                 paced_duration: state.get_paced_duration().filter(|_| !plan.is_repair),
             })));
             let started_at = context.clock;
-            self.transfer =
-                Some(ActiveTransfer { plan, source, destination, started_at, is_cancelled: false });
+            self.transfer = Some(ActiveTransfer {
+                plan,
+                source,
+                destination,
+                base_epoch,
+                started_at,
+                is_cancelled: false,
+            });
         }
     }
 
@@ -74,11 +86,15 @@ impl<S: Clone> Participant<S> {
             plan: TransferPlan { epoch, is_repair, is_speculative, .. },
             source,
             destination,
+            base_epoch,
             ..
         } = transfer;
         match (&result, source) {
             (Err(TransferError::LocalShardCorrupt), Some(shard_index)) => {
                 self.drop_shard(epoch, shard_index)
+            }
+            (&Err(TransferError::BaseShardCorrupt(shard_index)), _) => {
+                self.drop_shard(base_epoch.expect("the request had a base shard"), shard_index)
             }
             (Err(error @ TransferError::OutOfMemory(_)), _) if !is_speculative => {
                 context.fault.get_or_insert(error.to_string());
@@ -130,6 +146,10 @@ impl<S: Clone> Participant<S> {
                 .map_or(0, |snapshot| hash_message_counts(&snapshot.message_counts)),
             stripe_digest: outcome.as_ref().map(|outcome| outcome.stripe_digest),
             encoding_time: outcome.as_ref().map_or(Duration::ZERO, |outcome| outcome.duration),
+            changed_bytes: summary.map_or(0, |summary| {
+                let changed_bytes = outcome.as_ref().map(|outcome| outcome.changed_bytes);
+                changed_bytes.unwrap_or(u64::MAX).min(summary.state_bytes)
+            }),
             sent_bytes: outcome.map_or(0, |outcome| outcome.sent_bytes),
             background_cost: cpu_time.mul_f64(context.config.cpu_cost_factor),
         };
