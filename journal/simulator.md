@@ -177,3 +177,7 @@ before the start, no marker for a spare request, a slot drained twice, and no su
 publication. A test failed for each. The last one's test also failed without the bug: a worker without a
 quorum gave up after 1,504 of its 2,000 final files, and now finishes them. Four of the history checker's
 27 conditions never fired in its own tests, and have tests now. The tests of other crates were not mutated.
+
+No single range of 1,000,000 was completed, because the host was overloaded. Three successive versions of
+the protocol ran fresh seeds without a violation: 550,000 from 30,000,000; 350,000 from 40,000,000, after the
+delay for refused cuts; and 200,000 from 50,000,000, after the change to the final publication.

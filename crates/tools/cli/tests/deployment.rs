@@ -167,3 +167,15 @@ fn job_recovers_while_nobody_reads_the_stderr_of_its_agents() -> Result<()> {
     assert_eq!(events.filter(|record| matches!(record.event, Event::NodeFenced { .. })).count(), 1);
     Ok(())
 }
+
+#[test]
+fn automatic_stripes_narrow_to_separate_the_nodes_of_a_domain() -> Result<()> {
+    let options = "--ranks 32 --parity 1 --spares 0 --nodes-per-domain 2";
+    let result = create_command(options, 2).run(TIMEOUT)?;
+    result.check_success()?;
+    let is_second_stripe =
+        |event: &Event| matches!(event, Event::RoleAssigned { stripe: Some(1), .. });
+    assert_eq!(result.count_events(is_second_stripe), 17);
+    assert_eq!(result.count_events(|event| matches!(event, Event::ProtectionReduced { .. })), 0);
+    Ok(())
+}
