@@ -46,3 +46,7 @@ written. The shared pointer is read only if one has used it, because ROMIO creat
 A restore opens the file by name, so a cut checks that the name, or its absolute form from the time of the
 open, still has the same inode. A removed or renamed file refuses the cut. `MPI_MODE_SEQUENTIAL` forbids
 reading and setting the pointers, and fails by name at the open.
+
+Two differences from `mpiexec` in the tests were the libraries' own. With a user-defined error handler,
+MPICH 5.0.2 returns `MPI_SUCCESS` from a failed `MPI_File_open`, where the wrappers return the error. And
+collective writes leave arbitrary bytes in the holes of a new file.

@@ -30,7 +30,7 @@ fn get_real_communicator(state: &State, handle: Handle) -> usize {
 
 fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
     let communicator = get_real_communicator(state, handle);
-    // The libraries divide by the size of the view's datatype when they compute a position.
+    // A view without bytes has no position.
     let mut view_size = 1_i64;
     if let Some(View { datatypes: [_, file_type], .. }) = state.files[handle].view {
         require_real!(Type_size_x, state.get_real(Kind::Datatype, file_type), &mut view_size);

@@ -208,13 +208,12 @@ pub(crate) fn free(call: Call) -> Outcome {
     let (_, handle) = call.get_object();
     let communicator = find_window(&mut lock_state(), handle)?.communicator;
     attribute::delete_attributes(Kind::Window, handle)?;
+    // Other ranks can access this one's memory for much longer, and cuts must go on meanwhile.
+    call_virtual!(Barrier, communicator)?;
     collective::run_collective(communicator, |state| {
-        let real_communicator = state.get_real(Kind::Communicator, communicator);
         let window = state.windows.remove(handle).expect("the window has been found");
         state.remove_properties(Kind::Window, handle);
         collective::run_blocking_call(state, || {
-            // Other ranks can still be accessing this one's memory.
-            require_real!(Barrier, real_communicator);
             if let Memory::Shared(memory) = &window.memory {
                 memory.return_private_pages();
             }
