@@ -103,6 +103,8 @@ pub struct GenerationPlan {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResumePoint {
+    /// Over all ranks of the job.
+    pub mean_snapshot_bytes: u64,
     pub epoch: Epoch,
     pub step: Step,
     pub snapshot: SnapshotKind,

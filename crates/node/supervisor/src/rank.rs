@@ -212,9 +212,11 @@ impl RankProcess {
     pub fn start_generation(&self, plan: &GenerationPlan) {
         let Some(session) = &self.session else { return };
         session.control.start_generation(plan.generation);
-        let resume = plan
-            .resume
-            .map(|point| ResumeState { step: point.step, is_stop_requested: point.stop_requested });
+        let resume = plan.resume.map(|point| ResumeState {
+            mean_snapshot_bytes: point.mean_snapshot_bytes,
+            step: point.step,
+            is_stop_requested: point.stop_requested,
+        });
         let message = SupervisorMessage::StartGeneration { generation: plan.generation, resume };
         session.sender.send(&message, Vec::new());
     }

@@ -15,7 +15,11 @@ use rustix::net::RecvFlags;
 
 pub(crate) type Received = (SupervisorMessage, Option<OwnedFd>);
 
-pub(crate) struct AgentLink(AgentConnection);
+pub(crate) struct AgentLink {
+    connection: AgentConnection,
+    /// The likely size of the image from which the rank resumes.
+    pub expected_bytes: usize,
+}
 
 /// Ends the job with status 2. `cause` completes "rank N ...".
 pub(crate) fn fail_unsupported(cause: &str) -> ! {
@@ -54,37 +58,44 @@ impl AgentLink {
         let greeting =
             Greeting::JoinWithImage { identity: address.identity, version: LINK_VERSION };
         let connection = address.join(&greeting, CONTROL_BLOCK_ADDRESS);
-        let link = Self(require_success("join the agent", connection));
-        assert_eq!(&raw const *link.0.control as usize, CONTROL_BLOCK_ADDRESS);
+        let mut link =
+            Self { connection: require_success("join the agent", connection), expected_bytes: 0 };
+        assert_eq!(&raw const *link.connection.control as usize, CONTROL_BLOCK_ADDRESS);
         let (SupervisorMessage::StartGeneration { generation, resume }, _) = link.receive() else {
             unreachable!("a connection starts with its generation");
         };
         link.send(&RankMessage::GenerationStarted(generation));
+        link.expected_bytes = resume.map_or(0, |resume| resume.mean_snapshot_bytes as usize);
         (link, resume)
     }
 
     /// Shows the agent that the rank waits for other ranks while `wait` runs.
     pub fn report_waiting<R>(&self, wait: impl FnOnce() -> R) -> R {
-        self.0.control.set_waiting(true);
+        self.connection.control.set_waiting(true);
         let result = wait();
-        self.0.control.set_waiting(false);
+        self.connection.control.set_waiting(false);
         result
     }
 
     pub fn send(&self, message: &RankMessage) {
-        let result = FrameWriter::new(message, Vec::new()).write_message(&self.0.socket);
+        let result = FrameWriter::new(message, Vec::new()).write_message(&self.connection.socket);
         require_success("write to the agent", result);
     }
 
     pub fn receive(&self) -> Received {
-        let result = FrameReader::default().read_message(&self.0.socket, RecvFlags::empty());
+        let result =
+            FrameReader::default().read_message(&self.connection.socket, RecvFlags::empty());
         let (message, mut descriptors) = require_success("read from the agent", result);
         (message, descriptors.pop())
     }
 
+    /// Returns whether a message has arrived within `timeout`.
+    pub fn wait_for_message(&self, timeout: Duration) -> bool {
+        let descriptors = &mut [PollFd::new(&self.connection.socket, PollFlags::IN)];
+        poll(descriptors, timeout.try_into().ok().as_ref()) == Ok(1)
+    }
+
     pub fn receive_within(&self, timeout: Duration) -> Option<Received> {
-        let descriptors = &mut [PollFd::new(&self.0.socket, PollFlags::IN)];
-        let is_readable = poll(descriptors, timeout.try_into().ok().as_ref()) == Ok(1);
-        is_readable.then(|| self.receive())
+        self.wait_for_message(timeout).then(|| self.receive())
     }
 }

@@ -16,7 +16,9 @@ use respare_types::Step;
 use serde::{Deserialize, Serialize};
 
 use crate::agent_link::{AgentLink, Received, fail_restore, fail_unsupported, require_success};
-use crate::memory::{AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, capture_memory};
+use crate::memory::{
+    AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, PageReserve, capture_memory,
+};
 use crate::mpi::{MpiLibrary, apply_environment_changes};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(1);
@@ -188,6 +190,8 @@ fn receive_memory(
     buffers: &mut MappingCache,
 ) -> ProcessDescription<AddressSpace> {
     loop {
+        let reserve =
+            PageReserve::allocate(link.expected_bytes, || !link.wait_for_message(Duration::ZERO));
         let (SupervisorMessage::Restore(source), Some(file)) = link.receive() else {
             unreachable!("a resumed rank receives only its snapshot");
         };
@@ -196,7 +200,9 @@ fn receive_memory(
             let description: ProcessDescription<AddressSpace> =
                 postcard::from_bytes(trailer.process).expect("a verified trailer is well formed");
             let space = &description.space;
-            restorer.create_mappings(space, catalog).unwrap_or_else(|cause| fail_restore(&cause));
+            restorer
+                .create_mappings(space, catalog, reserve)
+                .unwrap_or_else(|cause| fail_restore(&cause));
             if restorer.fill_mappings(space, image, &source.checksums).is_ok() {
                 return description;
             }

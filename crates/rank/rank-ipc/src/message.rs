@@ -160,6 +160,7 @@ pub enum SupervisorMessage {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ResumeState {
+    pub mean_snapshot_bytes: u64,
     pub step: Step,
     pub is_stop_requested: bool,
 }

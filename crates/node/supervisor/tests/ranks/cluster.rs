@@ -220,8 +220,13 @@ impl Cluster {
             let shard = wait_for!(node, RankEvent::SnapshotCommitted { shard, .. } => shard);
             assert_eq!(shard.get_digest(), digest);
             let (epoch, step) = (self.epoch, shard.get_step());
-            self.resume =
-                Some(ResumePoint { epoch, step, snapshot: Default::default(), stop_requested });
+            self.resume = Some(ResumePoint {
+                mean_snapshot_bytes: 0,
+                epoch,
+                step,
+                snapshot: Default::default(),
+                stop_requested,
+            });
             node.saved_shard = Some(shard.clone());
             node.supervisor.send(RankCommand::Publish {
                 epoch,

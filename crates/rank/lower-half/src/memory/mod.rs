@@ -3,6 +3,7 @@
 mod capture;
 mod mapped_file;
 mod maps;
+mod page_reserve;
 mod process_layout;
 mod restore;
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use capture::{CapturedMemory, capture_memory};
 pub(crate) use mapped_file::FileCatalog;
+pub(crate) use page_reserve::PageReserve;
 pub(crate) use restore::MemoryRestorer;
 
 /// Everything but the bytes.

@@ -12,11 +12,12 @@ use respare_image_abi::system_call::{check_result, invoke};
 
 use super::maps::read_proc_file;
 use super::process_layout::KernelMappings;
-use super::{AddressSpace, Backing, FileCatalog, SavedMapping, subtract_ranges};
+use super::{AddressSpace, Backing, FileCatalog, PageReserve, SavedMapping, subtract_ranges};
 
 /// `vm.mmap_min_addr` protects the first pages.
 const UPPER_ADDRESSES: Range<usize> = 0x1_0000..0x7fff_ffff_f000;
 const MIN_HUGE_MAPPING_BYTES: usize = 4 << 20;
+const MAX_FILLED_BYTES: usize = 64 << 10;
 /// The call blocks MPI's own mappings, so it takes at most this much at once.
 const POPULATE_BYTES: usize = 1 << 20;
 
@@ -51,6 +52,7 @@ impl MemoryRestorer {
         &self,
         space: &AddressSpace,
         catalog: &FileCatalog,
+        mut reserve: PageReserve,
     ) -> Result<(), String> {
         space.layout.check_kernel_mappings(&self.kernel_mappings)?;
         // The mappings of one file are adjacent, so one descriptor at a time suffices.
@@ -67,6 +69,10 @@ impl MemoryRestorer {
                 _ => None,
             };
             mapping.create(source).map_err(|error| mapping.describe_error(error))?;
+            if mapping.is_dense() {
+                advise_range(&mapping.range, libc::MADV_HUGEPAGE);
+                reserve.move_pages(&mapping.range);
+            }
         }
         Ok(())
     }
@@ -94,7 +100,10 @@ impl MemoryRestorer {
 
     /// Gives the mappings their protection, and tells the kernel where the heap is.
     pub fn finish(self, space: &AddressSpace) -> Result<(), String> {
+        let mut extents = space.extents.clone();
+        extents.sort_unstable_by_key(|extent| extent.start);
         for mapping in &space.mappings {
+            mapping.release_holes(&extents);
             if mapping.get_initial_protection() != mapping.protection {
                 let (range, protection) = (&mapping.range, mapping.protection as usize);
                 // SAFETY: the mapping had this protection.
@@ -115,13 +124,24 @@ impl SavedMapping {
     fn create(&self, source: Option<(&File, u64)>) -> io::Result<()> {
         let sharing = if self.is_shared { libc::MAP_SHARED } else { MAP_PRIVATE };
         let growth = if self.backing == Backing::Stack { libc::MAP_GROWSDOWN } else { 0 };
-        map_range(&self.range, self.get_initial_protection(), sharing | growth, source)?;
-        // Huge pages are several times faster to allocate, but fill the holes between saved pages.
-        let hole_bytes = self.range.len() - self.saved_bytes;
-        if self.saved_bytes >= MIN_HUGE_MAPPING_BYTES && hole_bytes <= self.saved_bytes / 128 {
-            advise_range(&self.range, libc::MADV_HUGEPAGE);
+        map_range(&self.range, self.get_initial_protection(), sharing | growth, source)
+    }
+
+    /// Returns whether the mapping is worth huge pages, which are several times faster to allocate.
+    fn is_dense(&self) -> bool {
+        let is_private_memory = self.backing == Backing::Zeros && !self.is_shared;
+        is_private_memory && self.saved_bytes >= MIN_HUGE_MAPPING_BYTES.max(self.range.len() / 2)
+    }
+
+    /// Frees what huge pages have added between the saved `extents`, which are sorted. Otherwise
+    /// every later image would hold it.
+    fn release_holes(&self, extents: &[Range<usize>]) {
+        if self.is_dense() && self.range.len() - self.saved_bytes > MAX_FILLED_BYTES {
+            advise_range(&self.range, libc::MADV_NOHUGEPAGE);
+            for hole in subtract_ranges(self.range.clone(), extents) {
+                advise_range(&hole, libc::MADV_DONTNEED);
+            }
         }
-        Ok(())
     }
 
     fn describe_error(&self, error: io::Error) -> String {
@@ -148,7 +168,7 @@ fn map_range(
 }
 
 /// The advice affects only speed, so a refusal by the kernel is not an error.
-fn advise_range(range: &Range<usize>, advice: i32) {
-    // SAFETY: no advice of this module changes a byte.
+pub(super) fn advise_range(range: &Range<usize>, advice: i32) {
+    // SAFETY: no advice changes a byte, since only zeros are discarded.
     unsafe { invoke(libc::SYS_madvise, [range.start, range.len(), advice as usize]) };
 }

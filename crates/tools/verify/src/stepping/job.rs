@@ -155,6 +155,7 @@ impl Job {
         (self.first_call, self.has_exited) = (call, false);
         self.plan.generation.0 += 1;
         self.plan.resume = Some(ResumePoint {
+            mean_snapshot_bytes: 0,
             epoch: self.epoch,
             step,
             snapshot: Default::default(),

@@ -77,6 +77,8 @@ impl<S: Clone> Participant<S> {
                 worker_index,
                 workers: state.get_workers().map(|worker| state.members[&worker].peer).collect(),
                 resume: state.saved.map(|saved| ResumePoint {
+                    mean_snapshot_bytes: saved.statistics.state_bytes
+                        / u64::from(state.config.layout.rank_count),
                     epoch: saved.epoch,
                     step: saved.step,
                     snapshot: saved.statistics.snapshot,
