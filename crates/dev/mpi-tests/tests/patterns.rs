@@ -129,6 +129,7 @@ fn each_obstacle_refuses_every_cut_by_name() -> Result<()> {
         ("watch", "inotify"),
         ("terminal", "ptmx), a device"),
         ("reserved_number", "MPI needs numbers 896 to 1023"),
+        ("reserved_path", "O_PATH"),
         ("input_lock", "/input), with an exclusive lock"),
         ("foreign_proc_file", "belongs to a thread or to another process"),
         ("directory_position", "telldir"),

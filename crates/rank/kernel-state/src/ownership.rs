@@ -18,6 +18,7 @@ use respare_image_abi::placeholders::{
     RESERVED_NUMBERS, duplicate_descriptor, fill_range, open_placeholder,
 };
 use respare_image_abi::system_call::{check_result, invoke};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{OFlags, Stat};
 use rustix::io::{DupFlags, FdFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -129,8 +130,9 @@ pub fn start() -> io::Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: soft_limit, maximum })?;
     // The upper half can have reserved the numbers already.
     let identity = compute_identity(&rustix::fs::fstat(open_placeholder()?)?);
-    for number in
-        list_descriptor_numbers()?.into_iter().filter(|number| RESERVED_NUMBERS.contains(number))
+    for number in list_descriptor_numbers(RESERVED_NUMBERS)?
+        .into_iter()
+        .filter(|number| RESERVED_NUMBERS.contains(number))
     {
         let descriptor = borrow_descriptor(number);
         if rustix::fs::fcntl_getfl(descriptor)?.contains(OFlags::PATH)
@@ -144,7 +146,7 @@ pub fn start() -> io::Result<()> {
 }
 
 fn claim_launcher_descriptors() -> io::Result<()> {
-    let open_numbers = list_descriptor_numbers()?;
+    let open_numbers = list_descriptor_numbers(RESERVED_NUMBERS)?;
     let mut new_numbers = std::collections::HashMap::new();
     for (name, value) in env::vars_os() {
         let is_launcher_variable = name.to_str().is_some_and(|name| {
@@ -166,10 +168,10 @@ pub fn run_in_reserved_range<R>(initialize: impl FnOnce() -> R) -> io::Result<R>
     IS_INITIALIZING.store(true, SeqCst);
     let low_placeholders = fill_range(0..RESERVED_NUMBERS.start)?;
     list_placeholders().for_each(close_descriptor);
-    let earlier_numbers = list_descriptor_numbers()?;
+    let earlier_numbers = list_descriptor_numbers(RESERVED_NUMBERS)?;
     let result = initialize();
     let _access = ExclusiveAccess::acquire_unsettled().map_err(io::Error::other)?;
-    for number in list_descriptor_numbers()? {
+    for number in list_descriptor_numbers(RESERVED_NUMBERS)? {
         if earlier_numbers.binary_search(&number).is_err() {
             record_descriptor(number, 0);
             HIGHEST_INITIAL_NUMBER.fetch_max(number, Relaxed);
@@ -244,7 +246,15 @@ impl ExclusiveAccess {
     /// Lists the descriptors that are not the lower half's, in ascending order.
     pub fn list_application_descriptors(&self) -> io::Result<Vec<(RawFd, Stat)>> {
         let mut descriptors = Vec::new();
-        for number in list_descriptor_numbers()? {
+        // `poll` rejects a placeholder, and so reveals one that the application has replaced.
+        let create_request =
+            |number| PollFd::from_borrowed_fd(borrow_descriptor(number), PollFlags::empty());
+        let mut requests: Vec<_> = RESERVED_NUMBERS.map(create_request).collect();
+        rustix::event::poll(&mut requests, Some(&Timespec::default()))?;
+        let candidates = RESERVED_NUMBERS.zip(&requests).filter(|(number, request)| {
+            get_identity(*number) & PLACEHOLDER_BIT == 0 || request.revents() != PollFlags::NVAL
+        });
+        for number in list_descriptor_numbers(candidates.map(|(number, _)| number))? {
             let status = rustix::fs::fstat(borrow_descriptor(number))?;
             if get_identity(number) & !PLACEHOLDER_BIT != compute_identity(&status) {
                 descriptors.push((number, status));

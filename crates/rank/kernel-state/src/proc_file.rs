@@ -2,10 +2,13 @@
 
 use std::io;
 use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
+use respare_image_abi::placeholders::RESERVED_NUMBERS;
+use respare_image_abi::system_call::invoke;
 use rustix::buffer::spare_capacity;
-use rustix::fs::{OFlags, RawDir};
+use rustix::fs::{OFlags, RawDir, SeekFrom};
 
 use crate::ownership::open_directly;
 
@@ -39,29 +42,47 @@ pub fn parse_number(text: Option<&str>, radix: u32) -> io::Result<u64> {
     number.ok_or_else(|| io::Error::other(format!("expected a number in /proc, found {text:?}")))
 }
 
-/// Lists the numeric entries of `path`, and returns the descriptor number that the listing used.
-fn list_numbers(path: &str) -> io::Result<(Vec<i32>, i32)> {
-    let directory = open_directly(Path::new(path), OFlags::RDONLY | OFlags::DIRECTORY)?;
-    let mut buffer = [MaybeUninit::uninit(); 2 * READ_BYTES];
-    let mut entries = RawDir::new(&directory, &mut buffer);
-    let mut numbers = Vec::new();
-    while let Some(entry) = entries.next() {
-        numbers.extend(entry?.file_name().to_str().ok().and_then(|name| name.parse::<i32>().ok()));
-    }
-    Ok((numbers, std::os::fd::AsRawFd::as_raw_fd(&directory)))
+fn open_directory(path: &str) -> io::Result<OwnedFd> {
+    open_directly(Path::new(path), OFlags::RDONLY | OFlags::DIRECTORY)
 }
 
-/// Lists the open descriptor numbers in ascending order.
-pub fn list_descriptor_numbers() -> io::Result<Vec<i32>> {
-    let (mut numbers, own_number) = list_numbers("/proc/self/fd")?;
-    numbers.retain(|&number| number != own_number);
+/// Reads the numeric entries of `directory` up to the first one that is not below `end`.
+fn read_numbers(directory: &OwnedFd, end: i32) -> io::Result<Vec<i32>> {
+    // The kernel looks up every entry that fits into the buffer.
+    let mut buffer = [MaybeUninit::uninit(); 512];
+    let mut entries = RawDir::new(directory, &mut buffer);
+    let mut numbers = Vec::new();
+    while let Some(entry) = entries.next() {
+        match entry?.file_name().to_str().ok().and_then(|name| name.parse::<i32>().ok()) {
+            Some(number) if number >= end => break,
+            number => numbers.extend(number),
+        }
+    }
+    Ok(numbers)
+}
+
+/// Lists the open descriptor numbers in ascending order. Of the reserved numbers it tests only
+/// `reserved_candidates`, since placeholders would take most of the time.
+pub fn list_descriptor_numbers(
+    reserved_candidates: impl Iterator<Item = i32>,
+) -> io::Result<Vec<i32>> {
+    let directory = open_directory("/proc/self/fd")?;
+    let mut numbers = read_numbers(&directory, RESERVED_NUMBERS.start)?;
+    // SAFETY: the call accesses no memory.
+    let is_open =
+        |&number: &i32| unsafe { invoke(libc::SYS_fcntl, [number as _, libc::F_GETFD as _]) >= 0 };
+    numbers.extend(reserved_candidates.filter(is_open));
+    // The offset of an entry is its number, after "." and "..".
+    rustix::fs::seek(&directory, SeekFrom::Start(RESERVED_NUMBERS.end as u64 + 2))?;
+    numbers.extend(read_numbers(&directory, i32::MAX)?);
+    numbers.retain(|&number| number != directory.as_raw_fd());
     Ok(numbers)
 }
 
 pub fn list_thread_ids() -> io::Result<Vec<i32>> {
-    Ok(list_numbers("/proc/self/task")?.0)
+    read_numbers(&open_directory("/proc/self/task")?, i32::MAX)
 }
 
 pub fn list_process_ids() -> io::Result<Vec<i32>> {
-    Ok(list_numbers("/proc")?.0)
+    read_numbers(&open_directory("/proc")?, i32::MAX)
 }

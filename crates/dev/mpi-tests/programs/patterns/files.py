@@ -160,7 +160,7 @@ def run_event_loop(_name: str) -> Iterator[object]:
 
 
 def delay_rank(step: int) -> None:
-    for _ in range(1 + step * step // 4):
+    for _ in range(1 + step**3 // 100):
         if os.path.exists(os.environ["THROTTLE_FILE"]):
             time.sleep(0.002)
 

@@ -21,6 +21,7 @@ static void create_orphan(void) { CHECK(!system("sleep 100 > /dev/null 2>&1 &"))
 static void create_watch(void) { CHECK(inotify_init() >= 0); }
 static void create_terminal(void) { open_file("/dev/ptmx", O_RDWR | O_NOCTTY); }
 static void create_reserved_number(void) { CHECK(dup2(open_file("input", O_RDONLY), 1000) == 1000); }
+static void create_reserved_path(void) { CHECK(dup2(open_file("/usr", O_PATH), 1000) == 1000); }
 static void create_input_lock(void) { CHECK(rank || !flock(open_file("input", O_RDONLY), LOCK_EX)); }
 static void create_foreign_proc_file(void) { open_file(format_text("/proc/%d/stat", getppid()), O_RDONLY); }
 static void create_directory_position(void) { CHECK(telldir(opendir(".")) >= 0); }
@@ -92,7 +93,7 @@ static const struct { const char *name; void (*create)(void); } obstacles[] = {
     OBSTACLE(named_pipe), OBSTACLE(partial_listing), OBSTACLE(stale_epoll_target),
     OBSTACLE(unread_datagram), OBSTACLE(kernel_aio), OBSTACLE(closed_mapping),
     OBSTACLE(shared_scratch_file), OBSTACLE(timer_thread), OBSTACLE(thread_signal),
-    OBSTACLE(robust_mutex),
+    OBSTACLE(robust_mutex), OBSTACLE(reserved_path),
 };
 
 static void run_obstacle(void) {

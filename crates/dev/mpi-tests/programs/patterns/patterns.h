@@ -107,7 +107,7 @@ static void run_current(void) {
 
 static void delay_rank(int round) {
     const char *path = getenv("THROTTLE_FILE");
-    for (int count = 0; path && count < 1 + round * round / 4 && access(path, F_OK) == 0; count++)
+    for (int count = 0; path && count < 1 + round * round * round / 100 && access(path, F_OK) == 0; count++)
         usleep(2000);
 }
 

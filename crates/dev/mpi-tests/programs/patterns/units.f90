@@ -88,7 +88,7 @@ contains
   subroutine delay_rank()
     integer :: count
     logical :: is_throttled
-    do count = 0, step * step / 4
+    do count = 0, step**3 / 100
       inquire (file=throttle_path, exist=is_throttled)
       if (is_throttled) error = usleep(2000)
     end do

@@ -4,6 +4,7 @@ use std::ffi::{c_int, c_long, c_void};
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use libc::clockid_t;
+use respare_image_abi::placeholders::RESERVED_NUMBERS;
 
 use crate::CriticalSection;
 
@@ -61,7 +62,21 @@ fn create_object<R: Copy + Into<i64>>(obstacle: &'static str, create: impl FnOnc
     result
 }
 
+/// The audit cannot tell such a descriptor from the placeholder that it replaces.
+fn check_duplicate(number: c_int) -> c_int {
+    // SAFETY: the call accesses no memory.
+    if RESERVED_NUMBERS.contains(&number)
+        && unsafe { libc::fcntl(number, libc::F_GETFL) } & libc::O_PATH != 0
+    {
+        record_obstacle("has given a descriptor with O_PATH a number from 896 to 1023");
+    }
+    number
+}
+
 interpose! {
+    fn dup2(old: c_int, new: c_int) -> c_int = |next| check_duplicate(next(old, new));
+    fn dup3(old: c_int, new: c_int, flags: c_int) -> c_int = |next| check_duplicate(next(old, new, flags));
+
     fn semget(key: c_int, count: c_int, flags: c_int) -> c_int
         = |next| create_object(SYSTEM_V, || next(key, count, flags));
     fn msgget(key: c_int, flags: c_int) -> c_int = |next| create_object(SYSTEM_V, || next(key, flags));

@@ -18,7 +18,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
-use respare_image_abi::placeholders::open_placeholder;
+use respare_image_abi::placeholders::{RESERVED_NUMBERS, open_placeholder};
 use respare_image_abi::{FileId, InodeChange};
 use respare_output_client::stdin::is_job_stdin;
 use rustix::fs::{FileType, OFlags, SeekFrom, Stat, fcntl_getfl, fcntl_setfl};
@@ -262,7 +262,7 @@ impl OpenFiles {
         let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
         rustix::process::setrlimit(rustix::process::Resource::Nofile, limit)?;
         let current: HashMap<_, _> = access.list_application_descriptors()?.into_iter().collect();
-        let open_numbers = crate::proc_file::list_descriptor_numbers()?;
+        let open_numbers = crate::proc_file::list_descriptor_numbers(RESERVED_NUMBERS)?;
         let placeholder = open_placeholder()?;
         for &number in numbers.iter().filter(|number| !current.contains_key(number)) {
             if open_numbers.binary_search(&number).is_ok() {
