@@ -6,7 +6,7 @@ use std::ops::Bound;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::protocol::{PathCall, TEMPORARY_LIST_BYTES};
+use respare_output_client::protocol::{PathCall, RESTORED_FILE_PREFIX, TEMPORARY_LIST_BYTES};
 
 use crate::location::{LocatedCall, Location, Policy};
 use crate::path_calls::is_write_open;
@@ -78,6 +78,10 @@ impl TemporaryPaths {
     }
 
     fn record_change(&mut self, path: &Path) {
+        let name = path.file_name().unwrap_or_default();
+        if name.as_bytes().starts_with(RESTORED_FILE_PREFIX.as_bytes()) {
+            return;
+        }
         self.call_count += 1;
         let is_new = self.changes.get(path).map_or_else(|| is_absent(path), |change| change.is_new);
         self.changes.insert(path.into(), Change { is_new, call_index: self.call_count });

@@ -17,6 +17,8 @@ pub const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_STAGED_OUTPUT_DIRECTORY";
 /// change without asking the agent.
 pub const UNPROTECTED_DIRECTORIES_VARIABLE: &str = "RESPARE_UNPROTECTED_DIRECTORIES";
 pub const MAX_MESSAGE_BYTES: usize = 192 << 10;
+/// How the name of a temporary file starts while a restore writes it. The agent does not list it.
+pub const RESTORED_FILE_PREFIX: &str = ".respare-restored-";
 /// A shorter answer to [`Operation::ListTemporaryPaths`] is the last one.
 pub const TEMPORARY_LIST_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 

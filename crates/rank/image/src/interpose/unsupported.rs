@@ -65,9 +65,8 @@ fn create_object<R: Copy + Into<i64>>(obstacle: &'static str, create: impl FnOnc
 /// The audit cannot tell such a descriptor from the placeholder that it replaces.
 fn check_duplicate(number: c_int) -> c_int {
     // SAFETY: the call accesses no memory.
-    if RESERVED_NUMBERS.contains(&number)
-        && unsafe { libc::fcntl(number, libc::F_GETFL) } & libc::O_PATH != 0
-    {
+    let has_path_flag = || unsafe { libc::fcntl(number, libc::F_GETFL) } & libc::O_PATH != 0;
+    if RESERVED_NUMBERS.contains(&number) && has_path_flag() {
         record_obstacle("has given a descriptor with O_PATH a number from 896 to 1023");
     }
     number

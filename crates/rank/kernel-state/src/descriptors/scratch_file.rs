@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, Timespec, Timestamps};
 use serde::{Deserialize, Serialize};
@@ -155,7 +156,7 @@ impl ScratchFile {
         }
         let directory = path.as_path().parent().unwrap_or(Path::new("/"));
         fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        let mut file = tempfile::NamedTempFile::with_prefix_in(RESTORED_FILE_PREFIX, directory)?;
         file.write_all(&self.content)?;
         if is_shareable {
             self.restore_attributes(file.as_file())?;
