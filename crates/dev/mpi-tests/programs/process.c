@@ -196,7 +196,7 @@ static void run_deadlock(void) {
 }
 
 static void run_long_step(void) {
-    if (rank == rank_count - 1) sleep(8);
+    if (rank == rank_count - 1) sleep(10);
     exchange_digests();
 }
 

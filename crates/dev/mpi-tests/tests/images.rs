@@ -156,5 +156,22 @@ fn long_step_of_one_rank_is_no_hang() -> Result<()> {
     let result = run_with_short_timeout("long_step")?;
     result.check_success()?;
     ensure!(count_hangs(&result) == 0, "{}", result.stderr);
+    ensure!(result.stderr.contains("no cut was possible"), "{}", result.stderr);
     Ok(())
+}
+
+fn compile_with_checkpoint_calls(variant: &str) -> Result<Program> {
+    let library = format!("-DLIBRARY_PATH={:?}", respare_driver::get_binary("librespare.so"));
+    let source = get_program_path("checkpoint_calls.c");
+    Ok(Program::compile(Mpi::OpenMpi4, &source, &[&library, "-ldl"])?.with_argument(variant))
+}
+
+#[test]
+fn sender_that_blocks_before_its_checkpoint_call_is_released() -> Result<()> {
+    compile_with_checkpoint_calls("blocked_sender")?.check_restores()
+}
+
+#[test]
+fn synchronous_send_across_a_checkpoint_call_is_refused() -> Result<()> {
+    compile_with_checkpoint_calls("synchronous_sender")?.check_refusal("synchronous sends")
 }

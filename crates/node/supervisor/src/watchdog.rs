@@ -89,6 +89,7 @@ impl Worker {
         }
         self.report_stall();
         self.observe_waiting(elapsed);
+        self.warn_about_late_cut();
         while self.tasks.try_join_next().is_some() || self.stderr_tasks.try_join_next().is_some() {}
     }
 

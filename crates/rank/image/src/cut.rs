@@ -25,7 +25,7 @@ pub trait MpiLayer: Sync {
         Vec::new()
     }
 
-    /// Runs while the rank waits for its agent in a checkpoint call.
+    /// Runs while the rank waits for its agent in a checkpoint call. It must match no message.
     fn make_progress(&self);
 
     /// Runs in a checkpoint call while [`is_cut_requested`].

@@ -223,6 +223,24 @@ fn advance_negotiation(state: &mut State, is_at_collective: bool) -> Action {
     action
 }
 
+/// Waits until every rank is in its checkpoint call. Returns whether this rank has taken messages
+/// meanwhile, in case their senders block. That also completes a synchronous send without a match.
+fn wait_for_checkpoint_calls(state: &mut State) -> bool {
+    const BLOCKED_SENDER_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+    let (mut barrier, mut backoff, mut has_received) = (0_usize, Backoff::default(), false);
+    let deadline = clock::read_clock() + BLOCKED_SENDER_TIMEOUT;
+    require_real!(Ibarrier, state.control.communicator, &mut barrier);
+    respare_image::report_waiting(true);
+    while !test_internal(&mut barrier) {
+        if clock::read_clock() > deadline {
+            has_received |= drain::buffer_unexpected_messages(state);
+        }
+        backoff.spin();
+    }
+    respare_image::report_waiting(false);
+    has_received
+}
+
 pub(crate) struct Layer;
 
 impl MpiLayer for Layer {
@@ -233,7 +251,6 @@ impl MpiLayer for Layer {
     fn make_progress(&self) {
         let mut state = lock_state();
         request::test_active_requests(&mut state);
-        drain::buffer_unexpected_messages(&mut state);
     }
 
     fn serve_requested_cut(&self) {
@@ -242,6 +259,8 @@ impl MpiLayer for Layer {
 
     fn quiesce(&self) {
         let mut state = lock_state();
+        let has_received_early = wait_for_checkpoint_calls(&mut state);
+        let has_sent_synchronously = std::mem::take(&mut state.traffic.has_sent_synchronously);
         request::test_active_requests(&mut state);
         let is_blocked =
             state.control.active_collective_count > request::count_active_collectives(&state);
@@ -250,10 +269,18 @@ impl MpiLayer for Layer {
         let values = std::array::from_fn(|index| match index {
             0 => is_blocked.into(),
             1 => drain::count_outstanding(&state) as u64,
+            10 => has_received_early.into(),
+            11 => has_sent_synchronously.into(),
             _ => u64::from((checksums[(index - 2) / 4] >> ((index - 2) % 4 * 32)) as u32),
         });
-        let [blocked_count, outstanding_count, parts @ ..] =
-            state.control.sum_over_ranks::<10>(values);
+        let [blocked_count, outstanding_count, parts @ .., early_count, synchronous_count] =
+            state.control.sum_over_ranks::<12>(values);
+        if early_count != 0 && synchronous_count != 0 {
+            respare_image::fail_unsupported(
+                "runs in a job with synchronous sends, in which a rank cannot reach its checkpoint \
+                 call until another has left its own; move the call, or remove it",
+            );
+        }
         let checksums = [&parts[..4], &parts[4..]].map(|parts| {
             parts.iter().rev().fold(0_u128, |sum, &part| (sum << 32).wrapping_add(part.into()))
         });

@@ -39,8 +39,9 @@ pub fn count_outstanding(state: &State) -> i64 {
     message_count + request::count_active_requests(state) as i64
 }
 
-/// Receives the messages that no posted receive matches.
-pub fn buffer_unexpected_messages(state: &mut State) {
+/// Receives the messages that no posted receive matches. Returns whether there were any.
+pub fn buffer_unexpected_messages(state: &mut State) -> bool {
+    let mut has_received = false;
     for (_, communicator) in state.communicators.iter_mut().filter(|(_, entry)| entry.real != 0) {
         loop {
             let (mut flag, mut message, mut status) = (0_i32, 0_usize, Status::default());
@@ -51,8 +52,10 @@ pub fn buffer_unexpected_messages(state: &mut State) {
             }
             communicator.buffered_messages.push_back(BufferedMessage::receive(message, status));
             communicator.message_balance -= 1;
+            has_received = true;
         }
     }
+    has_received
 }
 
 fn get_receive_ordinal(request: &Request) -> Option<u64> {

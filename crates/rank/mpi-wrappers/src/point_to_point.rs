@@ -48,6 +48,8 @@ pub struct Transfer {
 #[derive(Default)]
 pub struct Traffic {
     receive_count: u64,
+    /// Since the last cut in a checkpoint call.
+    pub has_sent_synchronously: bool,
     /// By communicator, peer and tag. An entry exists while it has an incomplete synchronous send.
     pub envelopes: BTreeMap<(Handle, i32, i32), EnvelopeCounts>,
     /// The address and size that the application has attached. Buffered sends have their own copy.
@@ -212,6 +214,7 @@ fn start_send(
     let Transfer { communicator, peer, tag, .. } = *transfer;
     state.communicators[communicator].message_balance += 1;
     let envelopes = &mut state.traffic.envelopes;
+    state.traffic.has_sent_synchronously |= mode == Mode::Synchronous;
     let mut ordinal = 0;
     if mode == Mode::Synchronous && result.is_err() {
         let counts = envelopes.entry((communicator, peer, tag)).or_default();

@@ -12,6 +12,8 @@ use crate::generation::Worker;
 const TRANSIENT_OBSTACLE_TIMEOUT: Duration = Duration::from_secs(10);
 const LASTING_OBSTACLE_TIMEOUT: Duration = Duration::from_millis(300);
 const MIN_REFUSAL_COUNT: u32 = 3;
+/// In failure timeouts.
+const LATE_CUT_FACTOR: u32 = 30;
 
 /// The cuts that local ranks have refused since the last saved epoch.
 pub(super) struct Refusals {
@@ -87,6 +89,26 @@ impl Worker {
             ));
         }
         self.refuse_snapshot(reason);
+    }
+
+    /// Warns, at doubling intervals, while the ranks find no point for a requested cut. A long step
+    /// is legal, so that never ends the job.
+    pub(crate) fn warn_about_late_cut(&mut self) {
+        let Some(open) = self.checkpoints.open.as_mut().filter(|open| open.is_requested) else {
+            return;
+        };
+        let age = MonotonicTime::now().duration_since(open.opened_at);
+        let timeout = LATE_CUT_FACTOR * self.context.config.failure_timeout;
+        if self.plan.worker_index == 0
+            && matches!(open.ranks[0].progress, CutProgress::Preparing)
+            && age >= timeout.max(2 * open.warned_age)
+        {
+            open.warned_age = age;
+            (self.context.config.stderr_sink)(format!(
+                "respare: WARNING: protection is aging; no cut was possible for {age:.0?}, because \
+                 a rank makes no MPI call, or waits in a collective that others have not reached"
+            ));
+        }
     }
 
     /// The first epoch of a program without checkpoint calls directly follows `MPI_Init`. It saves

@@ -71,6 +71,8 @@ struct OpenEpoch {
     call: u64,
     /// Whether the cut is at any MPI call instead.
     is_requested: bool,
+    /// The age of the epoch at the last warning that its cut is late.
+    warned_age: Duration,
     mode: CheckpointMode,
     /// Whether ranks wait for the log's decision.
     must_wait: bool,
@@ -91,6 +93,7 @@ impl OpenEpoch {
             background_fits: true,
             call: 0,
             is_requested: false,
+            warned_age: Duration::ZERO,
             mode: CheckpointMode::Background,
             must_wait: false,
             first_step: None,
