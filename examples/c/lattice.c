@@ -45,15 +45,21 @@ Lattice create_lattice(int argc, char **argv) {
             lattice.step_count = parse_quantity(argv[index + 1]);
         else if (index + 1 < argc && strcmp(argv[index], "--state-size") == 0)
             lattice.cell_count = parse_quantity(argv[index + 1]) / sizeof(double);
+        else if (index + 1 < argc && strcmp(argv[index], "--constant-size") == 0)
+            lattice.constant_count = parse_quantity(argv[index + 1]) / sizeof(uint64_t);
         else if (index + 1 < argc && strcmp(argv[index], "--initialization-seconds") == 0)
             nanosleep(&(struct timespec){.tv_sec = parse_quantity(argv[index + 1])}, NULL);
         else
-            abort_with_message("options: --state-size SIZE (per rank), --steps N, "
-                               "--initialization-seconds N");
+            abort_with_message("options: --state-size SIZE and --constant-size SIZE (per rank), "
+                               "--steps N, --initialization-seconds N");
     }
     if (lattice.cell_count == 0) abort_with_message("--state-size must be at least 8");
     lattice.cells = malloc(lattice.cell_count * sizeof(double));
     if (!lattice.cells) abort_with_message("cannot allocate --state-size bytes");
+    lattice.constants = calloc(lattice.constant_count + 1, sizeof(uint64_t));
+    if (!lattice.constants) abort_with_message("cannot allocate --constant-size bytes");
+    for (size_t index = 0; index < lattice.constant_count; index++)
+        lattice.constants[index] = (lattice.rank * lattice.constant_count + index) * 0x9e3779b97f4a7c15;
     return lattice;
 }
 
@@ -97,8 +103,11 @@ void finish_lattice(Lattice *lattice) {
         memcpy(&bits, &lattice->cells[index], sizeof bits);
         local_digest = (local_digest << 7 | local_digest >> 57) ^ bits;
     }
+    for (size_t index = 0; index < lattice->constant_count; index++)
+        local_digest = (local_digest << 7 | local_digest >> 57) ^ lattice->constants[index];
     MPI_Reduce(&local_digest, &digest, 1, MPI_UINT64_T, MPI_BXOR, 0, MPI_COMM_WORLD);
     if (lattice->rank == 0) printf("digest %016" PRIx64 "\n", digest);
     free(lattice->cells);
+    free(lattice->constants);
     MPI_Finalize();
 }

@@ -13,10 +13,13 @@ typedef struct {
     /* The state. */
     double *cells;
     double global_maximum;
+    /* Written only by `create_lattice`, like the grid of a real model. */
+    size_t constant_count;
+    uint64_t *constants;
 } Lattice;
 
-/* Initializes MPI, parses `--state-size SIZE --steps N` and allocates the cells. The sleep of
- * `--initialization-seconds N` stands for reading a grid. */
+/* Initializes MPI, parses `--state-size SIZE --constant-size SIZE --steps N` and allocates the cells.
+ * The sleep of `--initialization-seconds N` stands for reading a grid. */
 Lattice create_lattice(int argc, char **argv);
 void set_initial_state(Lattice *lattice);
 /* Prints on rank 0's stderr how long MPI_Init took, and the time since it was called. */

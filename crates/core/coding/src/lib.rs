@@ -4,12 +4,16 @@ mod checksum;
 mod copy;
 mod matrix;
 mod placement;
+mod slots;
 mod streaming;
+mod view;
 
 pub use checksum::{
     ChecksumMismatch, SEGMENT_BYTES, SegmentHasher, compute_checksum, compute_segment_checksums,
 };
-pub use copy::{gather_in_parallel, gather_with_checksums, scatter_verified};
+pub use copy::gather_with_checksums;
 pub use matrix::{CodingMatrix, MAX_SHARD_COUNT, MatrixError, add_bytes};
 pub use placement::update_placement;
+pub use slots::{SegmentTable, SlotOffer, ZERO_SEGMENT, ZERO_SLOT, gather_into_slots};
 pub use streaming::copy_streaming;
+pub use view::SnapshotView;

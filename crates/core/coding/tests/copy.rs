@@ -5,8 +5,8 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use rand::RngCore;
 use respare_coding::{
-    ChecksumMismatch, SEGMENT_BYTES, compute_checksum, compute_segment_checksums,
-    gather_in_parallel, gather_with_checksums, scatter_verified,
+    ChecksumMismatch, SEGMENT_BYTES, SlotOffer, SnapshotView, ZERO_SEGMENT, compute_checksum,
+    compute_segment_checksums, gather_into_slots, gather_with_checksums,
 };
 
 const GUARD_BYTE: u8 = 0xee;
@@ -37,7 +37,8 @@ proptest! {
 
         let mut restored: Vec<_> = regions.iter().map(|region| vec![0; region.len()]).collect();
         let outputs = restored.iter_mut().map(Vec::as_mut_slice);
-        prop_assert_eq!(scatter_verified(&memory[offset..], &checksums, outputs), Ok(()));
+        let view = SnapshotView::from_bytes(&memory[offset..][..expected.len()], &checksums);
+        prop_assert_eq!(view.scatter_verified(outputs), Ok(()));
         prop_assert!(restored == regions);
     }
 
@@ -49,10 +50,17 @@ proptest! {
     ) {
         let pieces = (0..repeat_count).flat_map(|_| regions.iter().map(Vec::as_slice));
         let expected = regions.concat().repeat(repeat_count);
-        let mut memory = vec![GUARD_BYTE; expected.len() + 1];
-        let checksums = gather_in_parallel(pieces, &mut memory, thread_count);
-        prop_assert_eq!(checksums, compute_segment_checksums(&expected));
-        prop_assert!(memory.split_last() == Some((&GUARD_BYTE, &expected[..])));
+        let slot_count = expected.len().div_ceil(SEGMENT_BYTES);
+        let mut store = vec![GUARD_BYTE; (slot_count + 1) * SEGMENT_BYTES];
+        let offer = SlotOffer { base_slots: Vec::new(), free_slots: (1..=slot_count as u32).collect() };
+        let table = gather_into_slots(pieces, &mut store, &offer, thread_count);
+        prop_assert_eq!(&table.checksums, &compute_segment_checksums(&expected));
+        let read_slot = |index: usize| {
+            store.chunks(SEGMENT_BYTES).nth(table.slots[index] as usize).unwrap_or(&ZERO_SEGMENT)
+        };
+        let view = SnapshotView::from_slots(expected.len(), &table.checksums, read_slot);
+        prop_assert!(view.read_verified(0..expected.len()) == Ok(expected));
+        prop_assert!(store[..SEGMENT_BYTES] == [GUARD_BYTE; SEGMENT_BYTES]);
     }
 
     #[test]
@@ -62,7 +70,7 @@ proptest! {
         let checksums = compute_segment_checksums(&snapshot);
         let offset = index.index(snapshot.len());
         snapshot[offset] ^= 1u8 << bit;
-        let result = scatter_verified(&snapshot, &checksums, regions.iter_mut().map(Vec::as_mut_slice));
+        let result = SnapshotView::from_bytes(&snapshot, &checksums).scatter_verified(regions.iter_mut().map(Vec::as_mut_slice));
         prop_assert_eq!(result, Err(ChecksumMismatch { segment_index: offset / SEGMENT_BYTES }));
     }
 }
@@ -71,6 +79,7 @@ proptest! {
 fn regions_that_cover_part_of_the_snapshot_are_an_error() {
     let snapshot = vec![7; 2 * SEGMENT_BYTES];
     let checksums = compute_segment_checksums(&snapshot);
-    let result = scatter_verified(&snapshot, &checksums, [&mut vec![0; SEGMENT_BYTES][..]]);
+    let result = SnapshotView::from_bytes(&snapshot, &checksums)
+        .scatter_verified([&mut vec![0; SEGMENT_BYTES][..]]);
     assert_eq!(result, Err(ChecksumMismatch { segment_index: 1 }));
 }

@@ -27,6 +27,16 @@ pub fn read_available_memory_bytes() -> io::Result<u64> {
     Ok(DIRECTORIES.iter().filter_map(|path| read_cgroup_headroom(path)).fold(host_bytes, u64::min))
 }
 
+/// A memfd has no size limit, so the kernel would answer with the OOM killer, not an error.
+pub(crate) fn check_available_memory(required_bytes: usize) -> io::Result<()> {
+    let available_bytes = read_available_memory_bytes()?;
+    if required_bytes as u64 > available_bytes {
+        let message = format!("only {available_bytes} bytes of memory are available");
+        return Err(io::Error::new(io::ErrorKind::OutOfMemory, message));
+    }
+    Ok(())
+}
+
 /// Returns the directories of the memory cgroups in `cgroups` and of their mounted ancestors.
 fn list_cgroup_directories(cgroups: &ProcessCGroups, mounts: &MountInfos) -> Vec<PathBuf> {
     let mut directories = Vec::new();

@@ -8,6 +8,7 @@ mod mapping;
 mod part;
 mod pool;
 mod shard;
+mod store;
 
 pub use available_memory::read_available_memory_bytes;
 pub use background::{drop_in_background, run_in_background, start_background_dispatcher};
@@ -15,5 +16,6 @@ pub use live_memory::LiveMemory;
 pub use manifest::{Manifest, PartLabel, PartManifest, SegmentRun};
 pub use mapping::Mapping;
 pub use part::{Part, ReadError, Storage};
-pub use pool::{AllocationError, Buffer, BufferId, BufferPool};
+pub use pool::{AllocationError, Buffer, BufferDescription, BufferId, BufferPool};
 pub use shard::Shard;
+pub use store::{SlotList, SlotLoan};

@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 
+use crate::available_memory::check_available_memory;
+
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Each MADV_COLLAPSE call waits for every CPU under a host-wide lock, and meanwhile blocks the
 /// memory map of the process, heartbeats included. So calls are few, and small buffers make none.
@@ -16,7 +18,7 @@ const COLLAPSE_BATCH_BYTES: usize = 128 << 20;
 const MIN_COLLAPSED_BUFFER_BYTES: usize = 32 << 20;
 /// A host has room for only few agents this large, so their small buffers get huge pages too.
 const MIN_COLLAPSING_PROCESS_BYTES: usize = 256 << 20;
-/// The total length of this process's mappings.
+/// The total length of this process's buffers.
 static MAPPED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// From `linux/mman.h`; the `libc` crate defines it for glibc targets only.
 const MADV_COLLAPSE: libc::c_int = 25;
@@ -28,6 +30,8 @@ pub struct Mapping {
     reservation: *mut u8,
     address: *mut u8,
     length: usize,
+    /// This mapping's share of `MAPPED_BYTES`.
+    counted_bytes: usize,
 }
 
 // SAFETY: the mapping is owned like a `Box<[u8]>`, and is not bound to a thread.
@@ -43,9 +47,33 @@ impl Mapping {
     /// to it. For a `Buffer` that holds from the agent's request to the rank's reply.
     pub unsafe fn new(file: impl AsFd, length: usize) -> io::Result<Self> {
         // SAFETY: the caller's obligation is the same.
+        unsafe { Self::new_sparse(file, length, length) }
+    }
+
+    /// Like `new` for a file that has pages only in its first `allocated_bytes`.
+    ///
+    /// # Safety
+    /// As for `new`.
+    pub unsafe fn new_sparse(
+        file: impl AsFd,
+        length: usize,
+        allocated_bytes: usize,
+    ) -> io::Result<Self> {
+        // SAFETY: the caller's obligation is the same.
         let mapping = unsafe { Self::map_aligned(file.as_fd(), length) }?;
-        mapping.populate_page_tables();
+        mapping.populate_page_tables(0..allocated_bytes.min(length));
         Ok(mapping)
+    }
+
+    pub(crate) fn get_length(&self) -> usize {
+        self.length
+    }
+
+    /// Borrows only `range`, so that another mapping may write to the rest of the file meanwhile.
+    pub(crate) fn get_range(&self, range: Range<usize>) -> &[u8] {
+        assert!(range.start <= range.end && range.end <= self.length, "{range:?} is not mapped");
+        // SAFETY: as in `deref`.
+        unsafe { std::slice::from_raw_parts(self.address.add(range.start), range.len()) }
     }
 
     /// Like `new`, but first allocates the pages from `allocated_bytes` to `length`, so that a lack
@@ -58,30 +86,49 @@ impl Mapping {
         allocated_bytes: usize,
         length: usize,
     ) -> io::Result<Self> {
+        check_available_memory(length.saturating_sub(allocated_bytes))?;
+        rustix::fs::ftruncate(file, length as u64)?;
+        // SAFETY: the caller's obligation is the same.
+        let mut mapping = unsafe { Self::map_aligned(file, length) }?;
+        mapping.counted_bytes = length;
+        MAPPED_BYTES.fetch_add(length, Ordering::Relaxed);
+        let allocated_bytes = allocated_bytes.min(length);
+        mapping.allocate_range(file, allocated_bytes..length, length)?;
+        mapping.populate_page_tables(0..allocated_bytes);
+        Ok(mapping)
+    }
+
+    /// Allocates and maps the pages in `range` of the mapped `file`, and changes none of its bytes.
+    /// `buffer_bytes` decides whether they are huge pages.
+    pub(crate) fn allocate_range(
+        &self,
+        file: BorrowedFd,
+        range: Range<usize>,
+        buffer_bytes: usize,
+    ) -> io::Result<()> {
         let allocate_pages = |range: Range<usize>| {
             let (offset, length) = (range.start as u64, range.len() as u64);
             rustix::io::retry_on_intr(|| fallocate(file, FallocateFlags::empty(), offset, length))
         };
-        rustix::fs::ftruncate(file, length as u64)?;
-        // SAFETY: the caller's obligation is the same.
-        let mapping = unsafe { Self::map_aligned(file, length) }?;
         // MADV_COLLAPSE gives huge pages even if `shmem_enabled` is `never`, but rejects a range
         // without any page. Where it fails, the last `allocate_pages` supplies small pages.
         let round_down = |bytes| bytes / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-        let is_collapsed = length >= MIN_COLLAPSED_BUFFER_BYTES
+        let is_collapsed = buffer_bytes >= MIN_COLLAPSED_BUFFER_BYTES
             || MAPPED_BYTES.load(Ordering::Relaxed) >= MIN_COLLAPSING_PROCESS_BYTES;
-        let huge_end = if is_collapsed { round_down(length) } else { 0 };
-        for start in (round_down(allocated_bytes)..huge_end).step_by(COLLAPSE_BATCH_BYTES) {
+        let huge_end = if is_collapsed { round_down(range.end) } else { 0 };
+        for start in (round_down(range.start)..huge_end).step_by(COLLAPSE_BATCH_BYTES) {
             let batch = start..huge_end.min(start + COLLAPSE_BATCH_BYTES);
             batch
                 .clone()
                 .step_by(HUGE_PAGE_BYTES)
                 .try_for_each(|page| allocate_pages(page..page + 1))?;
-            mapping.advise_range(batch, MADV_COLLAPSE);
+            self.advise_range(batch, MADV_COLLAPSE);
         }
-        allocate_pages(0..length)?;
-        mapping.populate_page_tables();
-        Ok(mapping)
+        if !range.is_empty() {
+            allocate_pages(range.clone())?;
+        }
+        self.populate_page_tables(range);
+        Ok(())
     }
 
     /// # Safety
@@ -94,8 +141,7 @@ impl Mapping {
         }
         .cast();
         let address = reservation.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-        let mapping = Self { reservation, address, length };
-        MAPPED_BYTES.fetch_add(length, Ordering::Relaxed);
+        let mapping = Self { reservation, address, length, counted_bytes: 0 };
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the range lies inside the reservation, to which nothing else refers.
         unsafe {
@@ -105,10 +151,10 @@ impl Mapping {
     }
 
     /// A read fault maps 16 pages at once, and pages of a memfd are mapped writable from the start.
-    fn populate_page_tables(&self) {
+    fn populate_page_tables(&self, range: Range<usize>) {
         // Each call holds the lock on the memory map, for which other threads can be waiting.
-        for start in (0..self.length).step_by(HUGE_PAGE_BYTES) {
-            let end = self.length.min(start + HUGE_PAGE_BYTES);
+        for start in range.clone().step_by(HUGE_PAGE_BYTES) {
+            let end = range.end.min(start + HUGE_PAGE_BYTES);
             self.advise_range(start..end, libc::MADV_POPULATE_READ);
         }
     }
@@ -138,7 +184,7 @@ impl DerefMut for Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        MAPPED_BYTES.fetch_sub(self.length, Ordering::Relaxed);
+        MAPPED_BYTES.fetch_sub(self.counted_bytes, Ordering::Relaxed);
         // SAFETY: `self` owns the whole reservation, and no slice of it outlives `self`.
         let _ = unsafe { munmap(self.reservation.cast(), self.length + HUGE_PAGE_BYTES) };
     }

@@ -7,13 +7,17 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use respare_coding::{ChecksumMismatch, SEGMENT_BYTES, compute_checksum};
+use respare_coding::{
+    ChecksumMismatch, SEGMENT_BYTES, SegmentTable, SnapshotView, compute_checksum,
+};
 
-use crate::{Buffer, LiveMemory, PartLabel, PartManifest};
+use crate::{Buffer, LiveMemory, PartLabel, PartManifest, SlotList, SlotLoan};
 
 #[derive(Clone, Debug)]
 pub enum Storage {
-    /// Bytes of a pooled buffer. `offset` is 0 for a snapshot.
+    /// The storage of every saved snapshot.
+    Slots(Arc<SlotList>),
+    /// Bytes of a pooled buffer.
     Buffer {
         buffer: Arc<Buffer>,
         offset: usize,
@@ -58,7 +62,15 @@ impl Part {
         checksums: Vec<u64>,
     ) -> Self {
         assert!(length <= buffer.len(), "length {length} exceeds the buffer of {label}");
-        let storage = Storage::Buffer { buffer: Arc::new(buffer), offset: 0 };
+        let storage = Storage::Slots(Arc::new(SlotList::from_buffer(buffer, checksums.len())));
+        Self::new(PartManifest { label, length, checksums }, storage)
+    }
+
+    /// Returns the snapshot of `length` bytes that a rank has copied to the slots of `loan`.
+    pub fn from_loan(label: PartLabel, loan: SlotLoan, length: usize, table: SegmentTable) -> Self {
+        let SegmentTable { slots, checksums } = table;
+        assert_eq!(slots.len(), checksums.len(), "{label} lacks slots");
+        let storage = Storage::Slots(Arc::new(loan.finish_copy(slots)));
         Self::new(PartManifest { label, length, checksums }, storage)
     }
 
@@ -94,25 +106,35 @@ impl Part {
         &self.storage
     }
 
-    /// Returns the buffer that starts with this part. A rebuilt snapshot always has one.
+    /// Returns the buffer of a part that `from_buffer` has created.
     pub fn get_buffer(&self) -> Option<&Buffer> {
-        match &self.storage {
-            Storage::Buffer { buffer, offset: 0 } => Some(buffer),
-            _ => None,
-        }
+        self.get_slot_list()?.get_contiguous_buffer()
+    }
+
+    /// Returns `None` unless the storage is `Storage::Slots`.
+    pub fn get_slot_list(&self) -> Option<&Arc<SlotList>> {
+        if let Storage::Slots(slots) = &self.storage { Some(slots) } else { None }
+    }
+
+    /// Returns `None` unless the storage is `Storage::Slots`.
+    pub fn create_view(&self) -> Option<SnapshotView<'_>> {
+        let (slots, PartManifest { length, checksums, .. }) =
+            (self.get_slot_list()?, &*self.manifest);
+        Some(SnapshotView::from_slots(*length, checksums, |index| slots.read_slot(index)))
     }
 
     /// Returns the file that holds the segment at `offset` of this part, and its offset there.
     pub fn locate_in_file(&self, offset: usize) -> Option<(BorrowedFd<'_>, usize)> {
         match &self.storage {
             Storage::Buffer { buffer, offset: start } => Some((buffer.as_fd(), start + offset)),
+            Storage::Slots(slots) => slots.locate_segment(offset / SEGMENT_BYTES),
             Storage::File(file) => Some((file.as_fd(), offset)),
             Storage::Heap(_) | Storage::Live(_) => None,
         }
     }
 
     /// Returns the bytes in `range` without verifying them. They are copied to `scratch` only if
-    /// they are not mapped in this process.
+    /// they are not contiguous in this process.
     pub fn read_range<'a>(
         &'a self,
         range: Range<usize>,
@@ -120,6 +142,19 @@ impl Part {
     ) -> Result<&'a [u8], ReadError> {
         let result = match &self.storage {
             Storage::Buffer { buffer, offset } => return Ok(&buffer[*offset..][range]),
+            Storage::Slots(slots) => {
+                let indexes = range.start / SEGMENT_BYTES..range.end.div_ceil(SEGMENT_BYTES);
+                let bytes = match indexes.len() {
+                    1 => slots.read_slot(indexes.start),
+                    _ => {
+                        scratch.clear();
+                        indexes.for_each(|index| scratch.extend(slots.read_slot(index)));
+                        scratch
+                    }
+                };
+                let start = bytes.len().min(range.start % SEGMENT_BYTES);
+                return Ok(&bytes[start..][..range.len()]);
+            }
             Storage::Heap(bytes) => return Ok(&bytes[range]),
             Storage::File(file) => {
                 scratch.resize(range.len(), 0);

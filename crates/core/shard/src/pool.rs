@@ -14,12 +14,21 @@ use respare_types::Rank;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use serde::{Deserialize, Serialize};
 
-use crate::{Mapping, read_available_memory_bytes};
+use crate::Mapping;
 
 /// Identifies one memfd within a process. It survives reuse and resizing, so a cached `Mapping` is
 /// current if both the id and the length are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BufferId(pub u64);
+
+/// What another process needs to map a memfd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BufferDescription {
+    pub id: BufferId,
+    pub length: usize,
+    /// The length of the prefix whose pages exist.
+    pub allocated_bytes: usize,
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot allocate {length} bytes of shared memory: {source}")]
@@ -194,6 +203,16 @@ impl Buffer {
         self.get_allocation().is_fitting(length)
     }
 
+    pub(crate) fn get_mapping(&self) -> &Mapping {
+        &self.get_allocation().mapping
+    }
+
+    /// Makes `drop` free the memory.
+    pub(crate) fn detach_from_pool(mut self) -> Self {
+        self.pool = Weak::new();
+        self
+    }
+
     fn get_allocation(&self) -> &Allocation {
         self.allocation.as_ref().expect("the buffer is not dropped")
     }
@@ -270,12 +289,6 @@ impl Allocation {
     }
 
     fn allocate_pages(file: BorrowedFd, old_length: usize, length: usize) -> io::Result<Mapping> {
-        // A memfd has no size limit, so the kernel would answer with the OOM killer, not an error.
-        let available_bytes = read_available_memory_bytes()?;
-        if length.saturating_sub(old_length) as u64 > available_bytes {
-            let message = format!("only {available_bytes} bytes of memory are available");
-            return Err(io::Error::new(io::ErrorKind::OutOfMemory, message));
-        }
         // SAFETY: only the owner of the `Allocation` resizes the file. A rank writes to it only
         // while the supervisor holds the `Buffer` and borrows no bytes of it.
         unsafe { Mapping::allocate(file, old_length, length) }

@@ -84,6 +84,8 @@ pub fn add_checkpoint_figures(report: &mut Report, unprotected: &[Run], protecte
         epochs_by_run.iter().map(|epochs| epochs.len() as f64),
     );
 
+    let changes = later_epochs().map(|epoch| epoch.changed_bytes as f64 / epoch.state_bytes as f64);
+    report.add_figure("changed bytes", Fraction, changes);
     let traffic = epochs_by_run
         .iter()
         .flatten()

@@ -91,6 +91,7 @@ impl Run {
         let epochs = self.result.events.iter().filter_map(|record| match record.event {
             Event::EpochSaved {
                 state_bytes,
+                changed_bytes,
                 stall_seconds,
                 save_seconds,
                 max_node_sent_bytes,
@@ -101,6 +102,7 @@ impl Run {
             } => Some(SavedEpoch {
                 time: record.time,
                 state_bytes,
+                changed_bytes,
                 stall_seconds,
                 save_seconds,
                 max_node_sent_bytes,
@@ -119,6 +121,7 @@ impl Run {
 pub struct SavedEpoch {
     pub time: f64,
     pub state_bytes: u64,
+    pub changed_bytes: u64,
     pub stall_seconds: f64,
     pub save_seconds: f64,
     pub max_node_sent_bytes: u64,

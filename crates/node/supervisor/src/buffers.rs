@@ -1,11 +1,11 @@
 //! The memory budget, and the buffers that are set aside for the ranks' next snapshots.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::Arc;
 
 use bytesize::ByteSize;
-use respare_rank_ipc::BufferDescription;
-use respare_shard::{AllocationError, Buffer};
+use respare_shard::{AllocationError, BufferDescription, SlotList, SlotLoan, run_in_background};
 use respare_types::Rank;
 use respare_types::ranks::CheckpointMode;
 
@@ -16,13 +16,27 @@ pub(crate) enum NextBuffer {
     Absent,
     /// A helper thread allocates it, or has failed to.
     Allocating,
-    Ready(Buffer),
+    Ready(SlotLoan),
 }
 
-/// Returns what a rank needs to map `buffer`.
-pub(crate) fn share_buffer(buffer: &Buffer) -> io::Result<(BufferDescription, OwnedFd)> {
-    let description = BufferDescription { id: buffer.get_id(), length: buffer.len() };
-    Ok((description, buffer.as_fd().try_clone_to_owned()?))
+/// Returns what a rank needs to map a store.
+pub(crate) fn share_store(
+    (description, file): (BufferDescription, BorrowedFd),
+) -> io::Result<(BufferDescription, OwnedFd)> {
+    Ok((description, file.try_clone_to_owned()?))
+}
+
+/// Runs `action` in the background on each snapshot that still exists then, with its length.
+fn run_on_snapshots(
+    snapshots: impl Iterator<Item = (Arc<SlotList>, usize)>,
+    action: fn(&SlotList, usize),
+) {
+    for (snapshot, length) in snapshots {
+        let snapshot = Arc::downgrade(&snapshot);
+        run_in_background(move || {
+            snapshot.upgrade().into_iter().for_each(|slots| action(&slots, length))
+        });
+    }
 }
 
 impl Worker {
@@ -68,27 +82,55 @@ impl Worker {
         }
     }
 
-    /// Sets aside a buffer for the current size of the rank, at once or through `store_buffer`.
+    /// Fits the stores of the saved snapshots to the recent changes, if memory allows.
+    pub(crate) fn resize_stores(&self) {
+        if self.is_within_budget(CheckpointMode::Background) {
+            let saved = self.ranks.iter().filter_map(|rank| {
+                Some((self.checkpoints.find_saved_snapshot(rank.rank)?, rank.size.total_bytes))
+            });
+            // A failure is left for `prepare_buffer` to report.
+            run_on_snapshots(saved, |saved, length| drop(saved.resize_store(length)));
+        }
+    }
+
+    /// Sets aside slots for the current size of the rank, at once or through `store_buffer`. They
+    /// are in the store of its saved snapshot if possible, and otherwise in a buffer of the pool.
     fn prepare_buffer(&mut self, index: usize) {
         let rank = &mut self.ranks[index];
         let (number, length) = (rank.rank, rank.size.total_bytes);
+        let base = self.checkpoints.find_saved_snapshot(number);
         match &rank.next_buffer {
             NextBuffer::Allocating => return,
-            NextBuffer::Ready(buffer) if buffer.is_fitting(length) => return,
-            // The pool resizes the buffer that this returns to it.
+            NextBuffer::Ready(loan) if loan.is_fitting(length, base.as_ref()) => return,
+            // The pool resizes a buffer that this returns to it.
             _ => rank.next_buffer = NextBuffer::Allocating,
         }
         let pool = self.context.pool.clone();
-        match pool.try_acquire(length, number) {
-            Some(buffer) => rank.next_buffer = NextBuffer::Ready(buffer),
-            None => self.context.run_blocking(move || {
-                Input::BufferAcquired(number, pool.acquire(length, Some(number)))
-            }),
+        let loan = match &base {
+            Some(base) => base.try_lend_slots(length),
+            None => pool.try_acquire(length, number).map(SlotLoan::from_buffer),
+        };
+        let acquire_loan = move || {
+            if let Some(base) = base {
+                // A former spare or parity node has idle buffers, which the store cannot use.
+                pool.trim(0);
+                match base.lend_slots(length)? {
+                    Some(loan) => return Ok(loan),
+                    None => base.retire_store(),
+                }
+            }
+            pool.acquire(length, Some(number)).map(SlotLoan::from_buffer)
+        };
+        match loan {
+            Some(loan) => rank.next_buffer = NextBuffer::Ready(loan),
+            None => {
+                self.context.run_blocking(move || Input::BufferAcquired(number, acquire_loan()))
+            }
         }
     }
 
     /// Returns a buffer for the current size of the rank. After `None`, an input follows.
-    pub(crate) fn take_buffer(&mut self, index: usize) -> Option<Buffer> {
+    pub(crate) fn take_buffer(&mut self, index: usize) -> Option<SlotLoan> {
         self.prepare_buffer(index);
         let next_buffer = &mut self.ranks[index].next_buffer;
         match std::mem::replace(next_buffer, NextBuffer::Absent) {
@@ -100,7 +142,7 @@ impl Worker {
         }
     }
 
-    pub(crate) fn store_buffer(&mut self, rank: Rank, result: Result<Buffer, AllocationError>) {
+    pub(crate) fn store_buffer(&mut self, rank: Rank, result: Result<SlotLoan, AllocationError>) {
         let index = self.find_index(rank).expect("the local ranks never change");
         match result {
             Ok(buffer) => self.ranks[index].next_buffer = NextBuffer::Ready(buffer),
@@ -120,5 +162,12 @@ impl Worker {
             }
         }
         self.context.pool.trim(0);
+        if self.checkpoints.latest_mode == Some(CheckpointMode::Blocking) {
+            let saved = self
+                .ranks
+                .iter()
+                .filter_map(|rank| self.checkpoints.find_saved_snapshot(rank.rank));
+            run_on_snapshots(saved.map(|saved| (saved, 0)), |saved, _| saved.retire_store());
+        }
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use respare_net::{Accepted, Dialer, Service};
 use respare_process_manager::{ManagerFailure, ProcessManager};
 use respare_rank_ipc::{Greeting, RankIdentity, RankMessage};
-use respare_shard::{AllocationError, Buffer, BufferPool, Part, ReadError};
+use respare_shard::{AllocationError, BufferPool, Part, ReadError, SlotLoan};
 use respare_staging::{OutputEvent, OutputService};
 use respare_types::ranks::{GenerationPlan, RankCommand, RankEvent, RankFailure};
 use respare_types::{Epoch, Generation, Rank};
@@ -44,7 +44,7 @@ pub(crate) enum Input {
     Output(OutputEvent),
     Greeted(Greeting, NewConnection),
     Process(RankIdentity, ProcessInput),
-    BufferAcquired(Rank, Result<Buffer, AllocationError>),
+    BufferAcquired(Rank, Result<SlotLoan, AllocationError>),
     /// It is dropped if the generation has ended.
     Task(Generation, TaskResult),
 }

@@ -169,6 +169,7 @@ impl Worker {
             }
             RankCommand::Restore { generation, shard } => {
                 if generation == self.plan.generation {
+                    self.checkpoints.record_saved_shard(&shard);
                     self.saved_shard = Some(shard);
                 }
             }
@@ -325,8 +326,8 @@ impl Worker {
                 rank.size = size;
                 self.collect_restart_files(index, is_valid);
             }
-            (_, RankMessage::SnapshotCopied { checksums, started_at, finished_at }) => {
-                self.finish_copy(index, checksums, started_at..finished_at);
+            (_, RankMessage::SnapshotCopied { table, started_at, finished_at }) => {
+                self.finish_copy(index, table, started_at..finished_at);
             }
             (_, RankMessage::SnapshotDescribed(snapshot)) => {
                 self.store_live_snapshot(index, snapshot)

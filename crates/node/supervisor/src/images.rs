@@ -113,9 +113,8 @@ impl Worker {
         };
         for rank in self.ranks.iter_mut().filter(|rank| rank.launch.is_none()) {
             let part = shard.find_part(&PartLabel::Snapshot(rank.rank)).expect("a part per rank");
-            let (buffer, manifest) = (part.get_buffer(), part.get_manifest());
-            let image = &buffer.expect("a saved snapshot is in a buffer")[..manifest.length];
-            let Ok(trailer) = ImageTrailer::read(image, &manifest.checksums) else {
+            let image = part.create_view().expect("a saved snapshot is in slots");
+            let Ok(trailer) = ImageTrailer::read(&image) else {
                 self.saved_shard = None;
                 return self.context.emit_event(RankEvent::ShardLost { epoch: resume.epoch });
             };

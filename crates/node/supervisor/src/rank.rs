@@ -13,7 +13,7 @@ use respare_rank_ipc::{
     CallArrival, ControlBlock, LaunchRecord, NO_LIMIT, RankIdentity, ResumeState,
     SharedControlBlock, SnapshotSize, SupervisorMessage,
 };
-use respare_shard::{Buffer, Part};
+use respare_shard::{Part, SlotLoan};
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Generation, Rank};
 use tokio::sync::oneshot;
@@ -143,9 +143,9 @@ pub(crate) struct RankProcess {
     pub generation: SharedGeneration,
     pub exit_status: Option<ExitStatus>,
     pub session: Option<Session>,
-    /// The buffer that the rank may be writing. It must not return to the pool before the rank
+    /// The slots that the rank may be writing. They must not be reused before the rank
     /// answers or is gone.
-    pub lent_buffer: Option<Buffer>,
+    pub lent_buffer: Option<SlotLoan>,
     /// The snapshot that the rank may be reading, likewise.
     pub lent_snapshot: Option<Part>,
     /// It removes the files of MPI when its last process is gone.

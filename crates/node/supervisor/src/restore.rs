@@ -1,12 +1,15 @@
 //! Hands the saved snapshots and restart files to the ranks.
 
+use std::sync::Arc;
+
+use respare_coding::SegmentTable;
 use respare_rank_ipc::{SnapshotSource, SupervisorMessage};
 use respare_shard::{Part, PartLabel, ReadError, Shard, drop_in_background};
 use respare_types::Rank;
 use respare_types::ranks::RankEvent;
 use tempfile::TempDir;
 
-use crate::buffers::share_buffer;
+use crate::buffers::share_store;
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::rank::{LocalRank, Stage};
@@ -42,9 +45,6 @@ impl Worker {
         if self.plan.resume.is_none() || self.has_reported_computing {
             self.saved_shard = None;
             return;
-        }
-        if let Some(shard) = &self.saved_shard {
-            self.checkpoints.saved_manifest.get_or_insert_with(|| shard.build_manifest());
         }
         for index in 0..self.ranks.len() {
             let is_initializing = self.ranks[index].stage == Stage::Initializing;
@@ -114,12 +114,16 @@ impl Worker {
         directory: Option<TempDir>,
     ) -> RestoreProgress {
         let rank = &mut self.ranks[index];
-        match share_buffer(snapshot.get_buffer().expect("a saved snapshot is in a buffer")) {
+        let slots = snapshot.get_slot_list().expect("a saved snapshot is in slots");
+        match share_store(slots.describe_store()) {
             Ok((buffer, file)) => {
                 let source = SnapshotSource {
                     buffer,
                     snapshot_bytes: snapshot.get_manifest().length,
-                    checksums: snapshot.get_manifest().checksums.clone(),
+                    table: SegmentTable {
+                        slots: slots.get_slots().to_vec(),
+                        checksums: snapshot.get_manifest().checksums.clone(),
+                    },
                     restart_directory: directory.as_ref().map(|directory| directory.path().into()),
                 };
                 tracing::debug!(rank = rank.rank.0, "restoring");
@@ -141,10 +145,10 @@ impl Worker {
     /// Lets the rank wait for another shard. The one with `snapshot` is reported lost, once.
     fn reject_snapshot(&mut self, index: usize, snapshot: &Part) {
         self.ranks[index].restore = RestoreProgress::Waiting;
-        let get_buffer_id = |part: &Part| part.get_buffer().map(|buffer| buffer.get_id());
+        let get_identity = |part: &Part| part.get_slot_list().map(Arc::as_ptr);
         let lost_shard = self.saved_shard.take_if(|shard| {
             let current = shard.find_part(&snapshot.get_manifest().label);
-            current.and_then(get_buffer_id) == get_buffer_id(snapshot)
+            current.and_then(get_identity) == get_identity(snapshot)
         });
         if let (Some(_), Some(resume)) = (lost_shard, self.plan.resume) {
             self.context.emit_event(RankEvent::ShardLost { epoch: resume.epoch });

@@ -1,9 +1,11 @@
 //! Receives the reducers' results, and assembles and verifies the new shard.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use respare_coding::{add_bytes, compute_checksum};
-use respare_shard::{AllocationError, BufferPool, Manifest, Part, PartLabel, PartManifest, Shard};
+use respare_coding::{ZERO_SEGMENT, add_bytes, compute_checksum};
+use respare_shard::{
+    AllocationError, BufferPool, Manifest, Part, PartLabel, PartManifest, Shard, Storage,
+};
 use respare_types::transfer::TransferError;
 
 use crate::layout::ShardLayout;
@@ -13,7 +15,6 @@ use crate::roles::BaseShard;
 use crate::selection::Method;
 use crate::session::Lane;
 use crate::stream::{Result, Stream};
-use crate::survey::ZERO_SEGMENT;
 use crate::wire::{CHECKSUM_BYTES, Outline, decode_checksums};
 
 pub struct Destination {
@@ -104,7 +105,14 @@ impl Destination {
             self.memory.into_parts().enumerate().map(|(index, (storage, length, checksums))| {
                 let label =
                     self.worker_index.map_or(PartLabel::Parity, |_| outline.parts[index].0.clone());
-                Part::new(PartManifest { label, length, checksums }, storage)
+                match (&label, storage) {
+                    (PartLabel::Snapshot(_), Storage::Buffer { buffer, .. }) => {
+                        let buffer =
+                            Arc::into_inner(buffer).expect("a snapshot has its own buffer");
+                        Part::from_buffer(label, buffer, length, checksums)
+                    }
+                    (_, storage) => Part::new(PartManifest { label, length, checksums }, storage),
+                }
             });
         if self.worker_index.is_none() {
             let manifests = self.manifests.into_iter().map(OnceLock::into_inner);

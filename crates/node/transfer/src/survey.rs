@@ -5,13 +5,12 @@
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use respare_coding::{SEGMENT_BYTES, compute_checksum};
+use respare_coding::{ZERO_SEGMENT, compute_checksum};
 use respare_shard::ReadError;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{IndexedShard, Segment};
 
-pub static ZERO_SEGMENT: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; SEGMENT_BYTES]);
 static ZERO_CHECKSUM: LazyLock<u64> = LazyLock::new(|| compute_checksum(&ZERO_SEGMENT));
 
 /// How a segment differs from the one with the same index in the base shard.
@@ -85,20 +84,23 @@ fn compare_segments(
     old: Option<Segment>,
     (new_scratch, old_scratch): &mut (Vec<u8>, Vec<u8>),
 ) -> Result<SegmentState, ReadError> {
-    let is_zero =
-        new.get_checksum() == *ZERO_CHECKSUM && new.read_unverified(new_scratch)? == *ZERO_SEGMENT;
+    let is_zero = new.get_checksum() == *ZERO_CHECKSUM
+        && is_equal(new.read_unverified(new_scratch)?, &ZERO_SEGMENT);
     let change = match old.filter(|old| old.get_length() == new.get_length()) {
         None => Change::Length,
         Some(old) if old.get_checksum() != new.get_checksum() => Change::Content,
         Some(old) => {
             let bytes = new.read_unverified(new_scratch)?;
             match old.read_unverified(old_scratch) {
-                Ok(old_bytes) if std::ptr::eq(bytes, old_bytes) || bytes == old_bytes => {
-                    Change::None
-                }
+                Ok(old_bytes) if is_equal(bytes, old_bytes) => Change::None,
                 _ => Change::Content,
             }
         }
     };
     Ok(SegmentState { change, is_zero })
+}
+
+/// Segments that share a slot were compared by the rank.
+fn is_equal(left: &[u8], right: &[u8]) -> bool {
+    std::ptr::eq(left, right) || left == right
 }

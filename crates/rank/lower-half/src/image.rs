@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
-use respare_coding::{SegmentHasher, gather_in_parallel, update_placement};
+use respare_coding::{SegmentHasher, gather_into_slots, update_placement};
 use respare_image_abi::{InodeChange, SuspendedProcess};
 use respare_kernel_state::{FileUses, KernelState, ProcessAudit};
 use respare_output_client::OutputClient;
@@ -68,20 +68,22 @@ impl Imager {
             match request {
                 (SupervisorMessage::Continue { is_stop_requested }, _) => break is_stop_requested,
                 (
-                    SupervisorMessage::CopySnapshot { epoch, buffer, must_wait, thread_count },
+                    SupervisorMessage::CopySnapshot {
+                        epoch,
+                        buffer,
+                        offer,
+                        must_wait,
+                        thread_count,
+                    },
                     Some(file),
                 ) => {
                     require_success(STAGE_OUTPUT, output.mark_cut(epoch));
                     let buffer =
                         require_success("map a buffer", self.buffers.map_buffer(buffer, &file));
                     let thread_count = choose_copy_thread_count(size.total_bytes, thread_count);
-                    let checksums = gather_in_parallel(iterate_pieces(), buffer, thread_count);
+                    let table = gather_into_slots(iterate_pieces(), buffer, &offer, thread_count);
                     let finished_at = MonotonicTime::now();
-                    self.link.send(&RankMessage::SnapshotCopied {
-                        checksums,
-                        started_at,
-                        finished_at,
-                    });
+                    self.link.send(&RankMessage::SnapshotCopied { table, started_at, finished_at });
                     if !must_wait {
                         break false;
                     }
@@ -126,7 +128,7 @@ impl Imager {
         memory.space.extents.clone_from(&self.placement);
         let resume_address = process.resume as usize;
         let description = ProcessDescription { space: &memory.space, kernel_state, resume_address };
-        let process = &postcard::to_stdvec(&description).expect("a description is serializable");
+        let process = postcard::to_stdvec(&description).expect("a description is serializable");
         let trailer = ImageTrailer { launch: self.launch.clone(), process }.encode();
         Ok((memory, trailer))
     }
@@ -196,14 +198,14 @@ fn receive_memory(
             unreachable!("a resumed rank receives only its snapshot");
         };
         let image = require_success("map a buffer", buffers.map_snapshot(&source, &file));
-        if let Ok(trailer) = ImageTrailer::read(image, &source.checksums) {
+        if let Ok(trailer) = ImageTrailer::read(&image) {
             let description: ProcessDescription<AddressSpace> =
-                postcard::from_bytes(trailer.process).expect("a verified trailer is well formed");
+                postcard::from_bytes(&trailer.process).expect("a verified trailer is well formed");
             let space = &description.space;
             restorer
                 .create_mappings(space, catalog, reserve)
                 .unwrap_or_else(|cause| fail_restore(&cause));
-            if restorer.fill_mappings(space, image, &source.checksums).is_ok() {
+            if restorer.fill_mappings(space, &image).is_ok() {
                 return description;
             }
             require_success("clear its memory", restorer.remove_mappings());

@@ -4,9 +4,8 @@
 //! pages come first, so that their offsets do not depend on the trailer's length.
 
 use std::ffi::CString;
-use std::ops::Range;
 
-use respare_coding::{ChecksumMismatch, SEGMENT_BYTES, compute_checksum};
+use respare_coding::{ChecksumMismatch, SnapshotView};
 use serde::{Deserialize, Serialize};
 
 const LENGTH_BYTES: usize = size_of::<u64>();
@@ -30,13 +29,13 @@ pub struct MpiLaunch {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ImageTrailer<'a> {
+pub struct ImageTrailer {
     pub launch: LaunchRecord,
     /// The lower half's description of the process.
-    pub process: &'a [u8],
+    pub process: Vec<u8>,
 }
 
-impl<'a> ImageTrailer<'a> {
+impl ImageTrailer {
     /// Returns the bytes that follow the pages.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_stdvec(self).expect("a trailer is serializable");
@@ -45,25 +44,18 @@ impl<'a> ImageTrailer<'a> {
     }
 
     /// Verifies and decodes the trailer of `image`.
-    pub fn read(image: &'a [u8], checksums: &[u64]) -> Result<Self, ChecksumMismatch> {
-        let read_verified = |range: Range<usize>| {
-            let segments = image.chunks(SEGMENT_BYTES).zip(checksums).enumerate();
-            let mut segments = segments.skip(range.start / SEGMENT_BYTES);
-            match segments.find(|&(_, (segment, &sum))| compute_checksum(segment) != sum) {
-                Some((segment_index, _)) => Err(ChecksumMismatch { segment_index }),
-                None => Ok(&image[range]),
-            }
-        };
-        let end = image.len() - LENGTH_BYTES;
-        let length = read_verified(end..image.len())?.try_into().expect("the range has 8 bytes");
-        let bytes = read_verified(end - u64::from_le_bytes(length) as usize..end)?;
-        Ok(postcard::from_bytes(bytes).expect("a verified trailer is well formed"))
+    pub fn read(image: &SnapshotView) -> Result<Self, ChecksumMismatch> {
+        let end = image.get_length() - LENGTH_BYTES;
+        let length = image.read_verified(end..end + LENGTH_BYTES)?;
+        let length = length.try_into().expect("the range has 8 bytes");
+        let bytes = image.read_verified(end - u64::from_le_bytes(length) as usize..end)?;
+        Ok(postcard::from_bytes(&bytes).expect("a verified trailer is well formed"))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use respare_coding::compute_segment_checksums;
+    use respare_coding::{SEGMENT_BYTES, compute_segment_checksums};
 
     use super::*;
 
@@ -72,11 +64,16 @@ mod tests {
         let process = vec![7; SEGMENT_BYTES];
         let launch = LaunchRecord { process_digest: 5, mpi: None };
         let mut image = vec![1; SEGMENT_BYTES + 100];
-        image.extend(ImageTrailer { launch: launch.clone(), process: &process }.encode());
+        image.extend(ImageTrailer { launch: launch.clone(), process: process.clone() }.encode());
         let checksums = compute_segment_checksums(&image);
-        let trailer = ImageTrailer::read(&image, &checksums).unwrap();
+        let trailer = ImageTrailer::read(&SnapshotView::from_bytes(&image, &checksums)).unwrap();
         assert!(trailer.launch == launch && trailer.process == process);
         image[SEGMENT_BYTES + 200] ^= 1;
-        assert_eq!(ImageTrailer::read(&image, &checksums).unwrap_err().segment_index, 1);
+        assert_eq!(
+            ImageTrailer::read(&SnapshotView::from_bytes(&image, &checksums))
+                .unwrap_err()
+                .segment_index,
+            1
+        );
     }
 }

@@ -17,8 +17,8 @@ pub use image::{ImageTrailer, LaunchRecord, MpiLaunch};
 pub use image_functions::ImageFunctions;
 pub use mapping_cache::{MappingCache, choose_copy_thread_count};
 pub use message::{
-    BufferDescription, CallArrival, Greeting, LINK_VERSION, LiveSnapshot, MonotonicTime,
-    RankIdentity, RankMessage, ResumeState, SnapshotSize, SnapshotSource, SupervisorMessage,
+    CallArrival, Greeting, LINK_VERSION, LiveSnapshot, MonotonicTime, RankIdentity, RankMessage,
+    ResumeState, SnapshotSize, SnapshotSource, SupervisorMessage,
 };
 pub use region_table::{RegionTable, encode_header};
 pub use socket::{FrameReader, FrameWriter};

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
 
-use respare_shard::Mapping;
+use respare_coding::{SEGMENT_BYTES, SnapshotView, ZERO_SEGMENT, ZERO_SLOT};
+use respare_shard::{BufferDescription, Mapping};
 
-use crate::{BufferDescription, SnapshotSource};
+use crate::SnapshotSource;
 
 /// The saved buffer, the next one, and one that was used in an exchange with another rank.
 const MAX_MAPPING_COUNT: usize = 3;
@@ -28,17 +29,26 @@ impl MappingCache {
         let cached = index.and_then(|index| self.entries.remove(index));
         let mapping = match cached.filter(|(cached, _)| *cached == buffer) {
             Some((_, mapping)) => mapping,
-            // SAFETY: the supervisor neither resizes nor reuses a buffer before the rank returns
-            // it, and the slice does not outlive the caller's use of the loan.
-            None => unsafe { Mapping::new(file, buffer.length) }?,
+            // SAFETY: the supervisor neither frees nor reuses the lent slots before the rank returns
+            // them, the rank accesses no others, and the slice does not outlive the caller's use of the loan.
+            None => unsafe { Mapping::new_sparse(file, buffer.length, buffer.allocated_bytes) }?,
         };
         self.entries.truncate(MAX_MAPPING_COUNT - 1);
         self.entries.push_front((buffer, mapping));
         Ok(&mut self.entries[0].1)
     }
 
-    pub fn map_snapshot(&mut self, source: &SnapshotSource, file: &OwnedFd) -> io::Result<&[u8]> {
-        Ok(&self.map_buffer(source.buffer, file)?[..source.snapshot_bytes])
+    pub fn map_snapshot<'a>(
+        &'a mut self,
+        source: &'a SnapshotSource,
+        file: &OwnedFd,
+    ) -> io::Result<SnapshotView<'a>> {
+        let store = &*self.map_buffer(source.buffer, file)?;
+        let read_slot = |index: usize| match source.table.slots[index] {
+            ZERO_SLOT => &ZERO_SEGMENT[..],
+            slot => &store[slot as usize * SEGMENT_BYTES..][..SEGMENT_BYTES],
+        };
+        Ok(SnapshotView::from_slots(source.snapshot_bytes, &source.table.checksums, read_slot))
     }
 }
 

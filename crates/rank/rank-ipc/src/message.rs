@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use respare_shard::BufferId;
+use respare_coding::{SegmentTable, SlotOffer};
+use respare_shard::BufferDescription;
 use respare_types::ranks::MessageCount;
 use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::time::{ClockId, clock_gettime};
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::LaunchRecord;
 
 /// Changes with every change of these messages or of the control block.
-pub const LINK_VERSION: u32 = 2;
+pub const LINK_VERSION: u32 = 3;
 
 /// Identifies a process that the supervisor has launched, or a descendant of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +83,7 @@ pub enum RankMessage {
     },
     /// Answers `CopySnapshot`.
     SnapshotCopied {
-        checksums: Vec<u64>,
+        table: SegmentTable,
         started_at: MonotonicTime,
         finished_at: MonotonicTime,
     },
@@ -139,6 +140,7 @@ pub enum SupervisorMessage {
     CopySnapshot {
         epoch: Epoch,
         buffer: BufferDescription,
+        offer: SlotOffer,
         must_wait: bool,
         /// The most threads that the copy may use.
         thread_count: usize,
@@ -165,18 +167,12 @@ pub struct ResumeState {
     pub is_stop_requested: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BufferDescription {
-    pub id: BufferId,
-    pub length: usize,
-}
-
 /// The saved state of one rank.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SnapshotSource {
     pub buffer: BufferDescription,
     pub snapshot_bytes: usize,
-    pub checksums: Vec<u64>,
+    pub table: SegmentTable,
     /// Holds verified copies of the restart files, if the rank saved any.
     pub restart_directory: Option<PathBuf>,
 }

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use respare_coding::{ChecksumMismatch, SEGMENT_BYTES, compute_checksum};
+use respare_coding::{ChecksumMismatch, SnapshotView};
 
 const LENGTH_BYTES: usize = size_of::<u64>();
 const HEADER_ALIGNMENT: usize = 64;
@@ -30,19 +30,12 @@ pub struct RegionTable {
 }
 
 impl RegionTable {
-    pub fn read(snapshot: &[u8], checksums: &[u64]) -> Result<Self, ChecksumMismatch> {
-        let verify_prefix = |length: usize| {
-            let segments = snapshot.chunks(SEGMENT_BYTES).zip(checksums);
-            let mut prefix = segments.take(length.div_ceil(SEGMENT_BYTES));
-            let index = prefix.position(|(segment, &sum)| compute_checksum(segment) != sum);
-            index.map_or(Ok(()), |segment_index| Err(ChecksumMismatch { segment_index }))
-        };
-        verify_prefix(LENGTH_BYTES)?;
-        let length = snapshot.first_chunk().expect("a snapshot has a header");
-        let table_end = LENGTH_BYTES + u64::from_le_bytes(*length) as usize;
-        verify_prefix(table_end)?;
+    pub fn read(snapshot: &SnapshotView) -> Result<Self, ChecksumMismatch> {
+        let length = snapshot.read_verified(0..LENGTH_BYTES)?;
+        let length = length.try_into().expect("the range has 8 bytes");
+        let table_end = LENGTH_BYTES + u64::from_le_bytes(length) as usize;
         let entries: Vec<(String, usize)> =
-            postcard::from_bytes(&snapshot[LENGTH_BYTES..table_end])
+            postcard::from_bytes(&snapshot.read_verified(LENGTH_BYTES..table_end)?)
                 .expect("a verified table is well formed");
         let indexes = entries.iter().map(|(name, _)| name.clone()).zip(0..).collect();
         Ok(Self { header_bytes: table_end.next_multiple_of(HEADER_ALIGNMENT), entries, indexes })

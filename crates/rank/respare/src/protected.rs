@@ -112,7 +112,7 @@ impl ProtectedRank {
             let (source, file) = self.link.wait_for_snapshot_source()?;
             let snapshot =
                 self.mappings.map_snapshot(&source, &file).map_err(Error::wrap_io(MAP_BUFFER))?;
-            match RegionTable::read(snapshot, &source.checksums) {
+            match RegionTable::read(&snapshot) {
                 Ok(table) => self.timeline.saved = Some(SavedSnapshot { source, file, table }),
                 Err(_) => self.link.send(&RankMessage::RestoreFailed)?,
             }
@@ -154,7 +154,7 @@ impl ProtectedRank {
             let snapshot =
                 self.mappings.map_snapshot(source, file).map_err(Error::wrap_io(MAP_BUFFER))?;
             self.timeline.has_restored_regions =
-                scatter_regions(table, snapshot, &source.checksums, &ordered_regions).is_ok();
+                scatter_regions(table, &snapshot, &ordered_regions).is_ok();
             if self.timeline.has_restored_regions {
                 break;
             }
@@ -257,20 +257,26 @@ impl ProtectedRank {
                     return self.output.discard_stdout().map_err(Error::wrap_io(STAGE_OUTPUT));
                 }
                 (
-                    SupervisorMessage::CopySnapshot { epoch, buffer, must_wait, thread_count },
+                    SupervisorMessage::CopySnapshot {
+                        epoch,
+                        buffer,
+                        offer,
+                        must_wait,
+                        thread_count,
+                    },
                     Some(file),
                 ) => {
                     self.output.mark_cut(epoch).map_err(Error::wrap_io(STAGE_OUTPUT))?;
                     let started_at = MonotonicTime::now();
-                    let checksums = state.gather_regions(
+                    let table = state.gather_regions(
                         self.mappings
                             .map_buffer(buffer, &file)
                             .map_err(Error::wrap_io(MAP_BUFFER))?,
+                        &offer,
                         thread_count,
                     );
                     let finished_at = MonotonicTime::now();
-                    let message =
-                        RankMessage::SnapshotCopied { checksums, started_at, finished_at };
+                    let message = RankMessage::SnapshotCopied { table, started_at, finished_at };
                     self.link.send(&message)?;
                     if !must_wait {
                         return self.output.wait_for_files().map_err(Error::wrap_io(STAGE_OUTPUT));

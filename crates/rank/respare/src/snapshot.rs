@@ -4,7 +4,9 @@ use std::iter::once;
 use std::marker::PhantomData;
 use std::slice;
 
-use respare_coding::{ChecksumMismatch, SegmentHasher, gather_in_parallel, scatter_verified};
+use respare_coding::{
+    ChecksumMismatch, SegmentHasher, SegmentTable, SlotOffer, SnapshotView, gather_into_slots,
+};
 use respare_rank_ipc::{
     LiveSnapshot, MonotonicTime, RegionTable, SnapshotSize, choose_copy_thread_count, encode_header,
 };
@@ -84,10 +86,15 @@ impl<'a> LiveState<'a> {
         once(&self.header[..]).chain(self.regions.iter().map(RegionView::get_bytes))
     }
 
-    /// Writes the snapshot to `buffer` and returns its checksums.
-    pub fn gather_regions(&self, buffer: &mut [u8], max_thread_count: usize) -> Vec<u64> {
-        let thread_count = choose_copy_thread_count(buffer.len(), max_thread_count);
-        gather_in_parallel(self.get_pieces(), buffer, thread_count)
+    /// Writes the snapshot to the offered slots of `store`.
+    pub fn gather_regions(
+        &self,
+        store: &mut [u8],
+        offer: &SlotOffer,
+        max_thread_count: usize,
+    ) -> SegmentTable {
+        let thread_count = choose_copy_thread_count(self.get_size().total_bytes, max_thread_count);
+        gather_into_slots(self.get_pieces(), store, offer, thread_count)
     }
 
     pub fn describe_live_memory(&self) -> LiveSnapshot {
@@ -140,8 +147,7 @@ pub(crate) fn match_regions<'a>(
 /// Fills `regions`, which are in the saved order, and verifies every byte of `snapshot`.
 pub(crate) fn scatter_regions(
     table: &RegionTable,
-    snapshot: &[u8],
-    checksums: &[u64],
+    snapshot: &SnapshotView,
     regions: &[RegionView<'_>],
 ) -> std::result::Result<(), ChecksumMismatch> {
     let mut header = vec![0; table.header_bytes];
@@ -149,5 +155,5 @@ pub(crate) fn scatter_regions(
     let slices = regions
         .iter()
         .map(|region| unsafe { slice::from_raw_parts_mut(region.address, region.size) });
-    scatter_verified(snapshot, checksums, once(&mut header[..]).chain(slices))
+    snapshot.scatter_verified(once(&mut header[..]).chain(slices))
 }

@@ -13,7 +13,7 @@ impl Worker {
         let Some(open) = self.checkpoints.find_open_epoch(epoch) else { return };
         let Phase::Ready(shard) = &open.phase else { return };
         let (shard, is_requested) = (shard.clone(), open.is_requested);
-        self.checkpoints.saved_manifest = Some(shard.build_manifest());
+        self.checkpoints.record_saved_shard(&shard);
         self.record_commit(is_requested);
         let open = self.get_open_epoch();
         if open.mode == CheckpointMode::Blocking {
@@ -31,9 +31,9 @@ impl Worker {
         }
         self.close_epoch(is_stop_requested);
         self.context.emit_event(RankEvent::SnapshotCommitted { epoch, shard });
-        // After later epochs, the buffers of the superseded shard are the next ones.
-        if !std::mem::replace(&mut self.checkpoints.has_saved_shard, true) && !is_final {
-            self.prepare_buffers_for_next_epoch();
+        self.checkpoints.has_saved_shard = true;
+        if !is_final {
+            self.resize_stores();
         }
     }
 
@@ -73,13 +73,15 @@ impl Worker {
         let epoch = open.epoch;
         self.checkpoints.has_saved_shard = true;
         self.free_unused_buffers();
-        self.context.emit_event(match *is_lost || has_lost_rank {
+        let event = match *is_lost || has_lost_rank {
             true => RankEvent::ShardLost { epoch },
             false => {
                 let manifest = self.checkpoints.saved_manifest.as_ref();
                 let shard = open.build_shard(record.clone(), manifest);
+                self.checkpoints.record_saved_shard(&shard);
                 RankEvent::SnapshotCommitted { epoch, shard }
             }
-        });
+        };
+        self.context.emit_event(event);
     }
 }

@@ -6,12 +6,14 @@ mod image_cut;
 mod slowdown;
 mod snapshot;
 
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use respare_rank_ipc::{MonotonicTime, NO_LIMIT};
-use respare_shard::{Manifest, Part};
+use respare_shard::{Manifest, Part, PartLabel, Shard, SlotList};
 use respare_types::ranks::{CheckpointMode, GenerationPlan, MessageCount};
-use respare_types::{Epoch, Step};
+use respare_types::{Epoch, Rank, Step};
 use tempfile::TempDir;
 
 pub(crate) use self::cut::CutVote;
@@ -34,6 +36,8 @@ pub(crate) struct Checkpoints {
     pub has_saved_shard: bool,
     /// The manifest of the saved shard, whose segment indexes the next one keeps.
     pub saved_manifest: Option<Manifest>,
+    /// Its snapshots, with which the next ones share slots. Only the shard keeps them in memory.
+    saved_snapshots: HashMap<Rank, Weak<SlotList>>,
     /// Whether a saved epoch holds any of the program's work.
     has_useful_epoch: bool,
     refusals: Option<image_cut::Refusals>,
@@ -50,9 +54,25 @@ impl Checkpoints {
             latest_mode: None,
             has_saved_shard: plan.resume.is_some(),
             saved_manifest: None,
+            saved_snapshots: HashMap::new(),
             has_useful_epoch: plan.resume.is_some(),
             refusals: None,
         }
+    }
+
+    /// Makes `shard` the predecessor of the next one.
+    pub fn record_saved_shard(&mut self, shard: &Shard) {
+        self.saved_manifest = Some(shard.build_manifest());
+        let snapshots =
+            shard.get_parts().iter().filter_map(|part| match part.get_manifest().label {
+                PartLabel::Snapshot(rank) => Some((rank, Arc::downgrade(part.get_slot_list()?))),
+                _ => None,
+            });
+        self.saved_snapshots = snapshots.collect();
+    }
+
+    pub fn find_saved_snapshot(&self, rank: Rank) -> Option<Arc<SlotList>> {
+        self.saved_snapshots.get(&rank)?.upgrade()
     }
 
     fn find_open_epoch(&mut self, epoch: Epoch) -> Option<&mut OpenEpoch> {

@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use respare_coding::SegmentTable;
 use respare_rank_ipc::{LiveSnapshot, MonotonicTime, SupervisorMessage};
 use respare_shard::{LiveMemory, Manifest, Part, PartLabel, Shard};
 use respare_types::ranks::{
@@ -12,7 +13,7 @@ use respare_types::ranks::{
 use respare_types::{Epoch, Rank, Step};
 
 use super::{CutProgress, OpenEpoch, Phase, RankCut};
-use crate::buffers::share_buffer;
+use crate::buffers::share_store;
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::restart_files;
@@ -177,12 +178,13 @@ impl Worker {
         let epoch = self.get_open_epoch().epoch;
         self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
         let rank = &mut self.ranks[index];
-        match share_buffer(&buffer) {
+        match share_store(buffer.describe_store()) {
             Ok((description, file)) => {
                 let thread_count = self.context.config.copy_thread_count;
                 let message = SupervisorMessage::CopySnapshot {
                     epoch,
                     buffer: description,
+                    offer: buffer.create_offer(),
                     must_wait,
                     thread_count,
                 };
@@ -196,14 +198,14 @@ impl Worker {
     pub(crate) fn finish_copy(
         &mut self,
         index: usize,
-        checksums: Vec<u64>,
+        table: SegmentTable,
         time: Range<MonotonicTime>,
     ) {
         let rank = &mut self.ranks[index];
         let buffer = rank.process.as_mut().and_then(|process| process.lent_buffer.take());
         let buffer = buffer.expect("the rank was asked for a copy");
         let label = PartLabel::Snapshot(rank.rank);
-        let snapshot = Part::from_buffer(label, buffer, rank.size.total_bytes, checksums);
+        let snapshot = Part::from_loan(label, buffer, rank.size.total_bytes, table);
         if self.is_committing() {
             return self.finish_commit_copy(index, snapshot);
         }

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 
 use respare_coding::{
-    compute_segment_checksums, copy_streaming, gather_with_checksums, scatter_verified,
+    SnapshotView, compute_segment_checksums, copy_streaming, gather_with_checksums,
 };
 use respare_shard::{Buffer, BufferPool};
 
@@ -48,7 +48,10 @@ const COPIES: [(&str, Copy); 5] = [
     }),
     ("restore copy", |rank| {
         let (header, region) = rank.state.split_at_mut(HEADER_BYTES);
-        scatter_verified(&rank.buffer, &rank.checksums, [header, region]).unwrap();
+        let snapshot = &rank.buffer[..header.len() + region.len()];
+        SnapshotView::from_bytes(snapshot, &rank.checksums)
+            .scatter_verified([header, region])
+            .unwrap();
     }),
 ];
 

@@ -14,7 +14,7 @@ use common::{
 use proxy::{Fault, Proxy};
 use respare_net::frame::encode_frame;
 use respare_net::{Endpoint, Service};
-use respare_shard::{Part, PartLabel, Shard, Storage};
+use respare_shard::{Part, PartLabel, Shard};
 use respare_transfer::TransferConfig;
 use respare_types::transfer::TransferError;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -52,8 +52,10 @@ fn get_error(result: &Option<TransferResult>) -> Option<&TransferError> {
 }
 
 fn flip_bit(shard: &Shard, offset: usize) {
-    let Storage::Buffer { buffer, .. } = shard.get_parts()[0].get_storage() else { panic!() };
-    rustix::io::pwrite(&**buffer, &[buffer[offset] ^ 1], offset as u64).unwrap();
+    let (file, start) = shard.get_parts()[0].locate_in_file(0).unwrap();
+    let (mut byte, offset) = ([0], (start + offset) as u64);
+    rustix::io::pread(file, &mut byte, offset).unwrap();
+    rustix::io::pwrite(file, &[byte[0] ^ 1], offset).unwrap();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use libc::{MAP_ANONYMOUS, MAP_FIXED_NOREPLACE, MAP_NORESERVE, MAP_PRIVATE, PROT_READ, PROT_WRITE};
-use respare_coding::{ChecksumMismatch, scatter_verified};
+use respare_coding::{ChecksumMismatch, SnapshotView};
 use respare_image_abi::WINDOW;
 use respare_image_abi::system_call::{check_result, invoke};
 
@@ -81,11 +81,10 @@ impl MemoryRestorer {
     pub fn fill_mappings(
         &self,
         space: &AddressSpace,
-        image: &[u8],
-        checksums: &[u64],
+        image: &SnapshotView,
     ) -> Result<(), ChecksumMismatch> {
         let page_bytes: usize = space.extents.iter().map(Range::len).sum();
-        let mut trailer = vec![0; image.len() - page_bytes];
+        let mut trailer = vec![0; image.get_length() - page_bytes];
         let chunks = space.extents.iter().flat_map(|extent| {
             let starts = extent.clone().step_by(POPULATE_BYTES);
             starts.map(|start| start..extent.end.min(start + POPULATE_BYTES))
@@ -95,7 +94,7 @@ impl MemoryRestorer {
             // SAFETY: the pages are mapped for writing, and nothing else refers to them.
             unsafe { std::slice::from_raw_parts_mut(chunk.start as *mut u8, chunk.len()) }
         });
-        scatter_verified(image, checksums, pieces.chain([&mut trailer[..]]))
+        image.scatter_verified(pieces.chain([&mut trailer[..]]))
     }
 
     /// Gives the mappings their protection, and tells the kernel where the heap is.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use respare_coding::compute_checksum;
+use respare_coding::{SnapshotView, compute_checksum};
 use respare_rank_ipc::RegionTable;
 use respare_shard::{PartLabel, Shard};
 use respare_types::{Rank, Step};
@@ -40,7 +40,10 @@ impl Observation {
                 PartLabel::Snapshot(rank) => {
                     let mut scratch = Vec::new();
                     let snapshot = part.read_range(0..manifest.length, &mut scratch)?;
-                    let table = RegionTable::read(snapshot, &manifest.checksums)?;
+                    let table = RegionTable::read(&SnapshotView::from_bytes(
+                        snapshot,
+                        &manifest.checksums,
+                    ))?;
                     let mut offset = table.header_bytes;
                     for (name, size) in table.entries {
                         let digest = compute_checksum(&snapshot[offset..offset + size]);
