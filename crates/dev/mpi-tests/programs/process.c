@@ -166,6 +166,20 @@ static void run_large_state(void) {
     }
 }
 
+/* 32 MiB stay constant, while each step touches another page at a lower address. */
+static void run_constant_state(void) {
+    static char pages[STEP_COUNT][4096];
+    size_t count = 4 << 20;
+    uint64_t *constants = malloc(count * sizeof *constants);
+    for (size_t index = 0; index < count; index++) constants[index] = index * digest + rank;
+    FOR_EACH_STEP {
+        pages[step][0] = digest | 1;
+        RECORD(pages[step / 2][0]);
+        exchange_digests();
+    }
+    record_bytes(constants, count * sizeof *constants);
+}
+
 static void hold_socket_from(int first_step) {
     FOR_EACH_STEP {
         if (step == first_step && rank == 1) CHECK(socket(AF_INET, SOCK_STREAM, 0) >= 0);
@@ -201,4 +215,4 @@ static void run_long_step(void) {
 }
 
 MAIN(VARIANT(endless), VARIANT(deadlock), VARIANT(long_step), VARIANT(plain), VARIANT(memory), VARIANT(threads, MPI_THREAD_FUNNELED), VARIANT(signals),
-     VARIANT(large_state), VARIANT(early_socket), VARIANT(late_socket))
+     VARIANT(large_state), VARIANT(constant_state), VARIANT(early_socket), VARIANT(late_socket))

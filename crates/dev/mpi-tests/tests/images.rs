@@ -1,5 +1,6 @@
 //! Process images: memory, threads and signals, wrapper scripts, blocking mode and refusals.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
@@ -85,6 +86,32 @@ fn image_holds_only_touched_memory() -> Result<()> {
     let sizes = list_image_sizes(&program.run_under_kills()?, &program);
     let largest_bytes = sizes.into_iter().max().unwrap_or(0);
     ensure!((32 << 20..36 << 20).contains(&largest_bytes), "an image has {largest_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn constant_memory_is_sent_once_although_the_image_grows() -> Result<()> {
+    for mode in ["background", "blocking"] {
+        let mut program = compile_variant(Mpi::OpenMpi4, "constant_state")?;
+        program.rank_count = 2;
+        program.options.push(("--checkpoint-mode", mode.into()));
+        let result = program.run_under_kills()?;
+        let collect_lines = |text: &str| BTreeSet::from_iter(text.lines().map(str::to_owned));
+        ensure!(
+            collect_lines(str::from_utf8(&result.stdout)?)
+                == collect_lines(&program.run_reference()?.0)
+        );
+        let epochs = result.events.iter().filter_map(|record| match record.event {
+            Event::EpochSaved { state_bytes, changed_bytes, max_node_sent_bytes, .. } => {
+                (state_bytes > 64 << 20).then_some((changed_bytes, max_node_sent_bytes))
+            }
+            _ => None,
+        });
+        let later_epochs: Vec<_> = epochs.skip(1).collect();
+        let is_small =
+            |&(changed, sent): &(u64, u64)| (1..8 << 20).contains(&changed) && sent < 8 << 20;
+        ensure!(later_epochs.len() >= 3 && later_epochs.iter().all(is_small), "{later_epochs:?}");
+    }
     Ok(())
 }
 

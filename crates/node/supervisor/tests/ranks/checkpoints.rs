@@ -14,7 +14,7 @@ pub fn list_trials() -> Vec<libtest_mimic::Trial> {
     crate::list_trials![
         survivors_roll_back_in_place,
         raw_ranks_are_relaunched,
-        buffer_count_is_bounded_by_mode,
+        each_rank_keeps_one_buffer,
         discards_at_any_point_lose_nothing,
         overlapping_rollbacks_converge,
         corrupt_snapshot_waits_for_another_restore,
@@ -54,17 +54,17 @@ fn raw_ranks_are_relaunched() {
     }
 }
 
-fn buffer_count_is_bounded_by_mode() {
-    for (mode, buffers_per_rank) in [(Background, 2), (Blocking, 1)] {
+fn each_rank_keeps_one_buffer() {
+    for mode in [Background, Blocking] {
         let mut cluster = Cluster::start(&["safe"], |_| {});
         let mut buffer_ids = HashSet::new();
         for _ in 0..30 {
             cluster.save_epoch(mode, 0);
             let parts = cluster.nodes[0].saved_shard.as_ref().unwrap().get_parts();
-            buffer_ids
-                .extend(parts.iter().filter_map(Part::get_buffer).map(|buffer| buffer.get_id()));
+            let snapshots = parts.iter().filter_map(Part::get_slot_list);
+            buffer_ids.extend(snapshots.map(|slots| slots.describe_store().0.id));
         }
-        assert_eq!(buffer_ids.len(), 2 * buffers_per_rank, "{mode}");
+        assert_eq!(buffer_ids.len(), 2, "{mode}");
     }
 }
 

@@ -5,6 +5,7 @@
 #[path = "../../tests/common/mod.rs"]
 mod common;
 mod copy;
+mod incremental;
 mod interference;
 mod measurement;
 mod network;
@@ -28,6 +29,8 @@ enum Operation {
     /// The snapshot copy and the copy back, beside simpler copies.
     Copy,
     Encode,
+    /// Copies and encodings of the first stripe when a part of its state changes.
+    Incremental,
     /// Rebuilds of 1 to m workers per stripe.
     Rebuild,
     /// The latency of a message-bound compute loop during unpaced and paced encodings.
@@ -212,5 +215,8 @@ fn main() {
     }
     if is_selected(Operation::Topologies) {
         topologies::measure_topologies(&network, &stripes[0], options.repeats);
+    }
+    if is_selected(Operation::Incremental) {
+        incremental::measure_incremental_epochs(&mut stripes[0], options.repeats);
     }
 }
