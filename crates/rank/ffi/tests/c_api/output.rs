@@ -88,7 +88,6 @@ fn output_modes_survive_kills() -> Result<()> {
 }
 
 #[test]
-#[ignore = "after a restore, cp finds that stat and open give different inodes"]
 fn relative_paths_survive_kills() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_relative_paths.c")?;
