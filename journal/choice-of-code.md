@@ -94,3 +94,33 @@ values with wrong bits are the majority, not rare cases of cancellation.
    distributed environments", IPDPS 2008, doi:10.1109/IPDPS.2008.4536158. Abstract only.
 3. ISA-L's documentation of `gf_gen_rs_matrix` and `gf_gen_cauchy1_matrix`, as given in
    <https://docs.rs/isa-l/latest/isa_l/fn.gf_gen_rs_matrix.html>.
+
+## Summary
+
+A stripe has k workers with S bytes each and tolerates m failures. Figures are for k = 16, m = 2.
+
+| Scheme | Exact bits | Any program | Redundancy per stripe | Sent per worker and epoch | Work lost |
+|---|---|---|---|---|---|
+| **Reed-Solomon over GF(2^8)** | yes | yes | m S = 2 S | (k + m - 1) S / k = 1.06 S | since the last epoch |
+| Real-number checksums | no | floating-point state only | 2 S | 1.06 S | since the last epoch |
+| Checkpoint-free, algorithm-based | no | only if it preserves the checksum | 2 S, and nodes that compute on it | nothing | none |
+| Replicated checkpoints | yes | yes | m k S = 32 S | m S = 2 S | since the last epoch |
+| Replicated processes | yes | deterministic ones | m k = 32 more nodes | no checkpoints | none |
+
+- **Real-number checksums round.** After one lost rank of the ocean model, 86% of the
+  rebuilt values had wrong bits. The largest error was only 2e-12, but 1,000 steps later 97% of all
+  values on all ranks differed from the run without a failure.
+- **Checkpoint-free schemes need linearity.** They run the program on the checksum too, which works
+  for matrix multiplication. Advection is nonlinear: a rank rebuilt that way had a temperature error
+  of 0.006 K after one step and 13 K after 10,000.
+- **Replication is exact and simple,** and it rebuilds from one source instead of k. It needs k times
+  the redundant memory and twice the traffic.
+- **Why a Cauchy matrix.** Each of its square submatrices is invertible, so any m losses can be
+  decoded for every k + m <= 256. The first parity row is all ones, so `--parity 1` is plain XOR.
+
+The code repairs losses whose position is known. Checksums per segment turn corruption into such a
+loss.
+
+To repeat the experiment:
+
+    cargo run --release -p respare-ocean --example choice_of_code

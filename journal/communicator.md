@@ -90,3 +90,26 @@ lower rank's channel. TCP, 16 ranks, microseconds, median (range) of 3:
 The difference is inside the noise. The change stays because it avoids the duplicate connection, which
 must be authenticated again after each rollback. Its cost is one delay of 100 ms per generation when
 the higher rank calls `exchange` and the lower rank receives before it sends.
+
+## The resulting errors and resources
+
+Return errors from the compute closure with `?`. After one, every operation repeats it.
+
+| Error | Cause | Result |
+|---|---|---|
+| `Interrupted` | Another node or rank failed. | Rollback |
+| `ChannelBroken` | A reset, an end of stream or a wrong checksum. | Rollback |
+| `MessageAcrossCheckpoint` | Sender and receiver have made different numbers of checkpoint calls. | The job fails |
+| `LengthMismatch` | The message does not fill the buffer exactly. | The job fails |
+| `PeerFinalized` | The sender has finished without sending. Takes 2 s if the ranks have never communicated. | The job fails |
+| `InvalidRank`, `MissingSelfMessage` | The operation can never complete. | The job fails |
+| `System` | Too many open files, or too little memory. | The job fails |
+
+Ranks that wait for each other's messages hang, as under MPI; `--step-timeout` bounds that.
+
+| | |
+|---|---|
+| Channels | Opened on first use, one socket each. Collective operations use O(log n) per rank. |
+| Within a node | One shared-memory ring of 144 KiB per pair of ranks and direction. |
+| Early messages | Those of the current step are buffered without a limit. A sender that is in a later step is held once it has 1 MiB buffered. |
+| Waiting | A rank polls for up to 1 ms and then sleeps. When other threads need its core, it sleeps at once. There is no setting. |

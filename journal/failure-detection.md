@@ -60,3 +60,22 @@ CPU time.
 On separate machines, three members were cut off for 30 s. The first to return made the other two
 fenceable, and they were fenced 20 and 60 ms before they were heard: one needless rollback. Silent
 nodes of a stripe are now not fenced within one failure timeout after it was undecodable.
+
+## The resulting rules
+
+Nodes report to the leader four times per failure timeout; there are no all-to-all heartbeats.
+
+- A closed connection is dialed again at once. If the host refuses it, the node is fenced at once.
+- Silence fences a node after the failure timeout, once a majority of the voters cannot reach it
+  either.
+- Every node leaves its own stalls out of its clock. While three or more suspects have come back
+  within three failure timeouts, the job is overloaded, and the timeout is twice their longest silence.
+- A node whose ranks or transfer make no progress pings its peers. Of two live nodes that cannot reach
+  each other, the one with more broken links is fenced. It rejoins as a spare, and is assigned again
+  only after it has reached those peers.
+- A fenced agent that returns kills its ranks, drops its shards and rejoins as a spare.
+
+A worker that has been silent for half of the failure timeout is a suspect, and a spare starts to decode
+its shard at once. This speculation changes no role and aborts no epoch. If the worker is fenced, the
+finished or running transfer becomes the rebuild; if it returns, the spare drops the shard. There is no
+speculation while an epoch is encoded, under overload, or in a stripe with a second suspect.

@@ -65,3 +65,45 @@ with checkpoints for memory bandwidth, as real ocean models do, and more tuning 
 Noise in the initial fields fills all mantissa bits. zlib at its best level leaves 93.9% of the
 initial state and 93.7% after 2,000 steps. Signs and exponents of physical fields are predictable,
 so 100% would need values that are not physical.
+
+# The resulting model
+
+## Output
+| Name | Writer | Content |
+|---|---|---|
+| stdout | rank 0 | A progress line per interval. The last line is `digest HEX`. |
+| `diagnostics.csv` | rank 0, appended | Maximum speed; mean kinetic energy, temperature and salinity. |
+| `mooring-R.csv` | rank R, appended | The top layer in the middle of the rank's tile. |
+| `profile-R.csv` | rank R, replaced | All layers at that position, at the latest output step. |
+
+The digest covers every bit of every rank's final state. It depends on the total state size and the
+step count, and on neither the rank count nor the CPU: 4 ranks of 4 MiB give the digest of 16 ranks
+of 1 MiB. It detects errors and is not a cryptographic hash.
+
+## Physics
+| Part | Model |
+|---|---|
+| Equations | Nonlinear shallow water in vector-invariant form: three layers (600, 700 and 1,200 m) over an abyss at rest. |
+| Basin | 2,000 km square on a beta plane, with curved no-slip coasts and two islands. |
+| Forcing | Zonal wind of 0.1 Pa with a seasonal cycle. Passive temperature and salinity relax to a climatology within a year. |
+| Discretization | Arakawa C grid, forward-backward steps, first-order upwind transport, Laplacian viscosity. |
+| Communication per step | One halo exchange, two cells wide. One global maximum of current and wave speed, which sets the next time step and the viscosity. |
+
+## State
+Each ocean cell holds 15 `f64` values, and land is not stored. Every value changes in every step,
+except the velocities on coastal faces, which are 0. zlib shrinks the state by 6%, from step 0 on.
+The step works in place, with buffers for the halos and six rows.
+
+Tiles are rectangles with equal numbers of ocean cells, for any rank count. Up to 4,096 ranks, a
+rank's state is within 0.5% of `--state-size 16MiB`, within 2% of 1 MiB, and within 27% of 4 KiB.
+
+## Validation
+`cargo test --release -p respare-ocean` checks:
+
+| Property | Result |
+|---|---|
+| Volume of each layer; heat and salt without relaxation | Conserved to 1e-12 over 5,000 steps, with no new tracer extrema. |
+| Interior transport of the two gyres | 0.99 and 0.85 times the Sverdrup balance. |
+| Western boundary currents | Within 4 cells of the coast, opposite to the Sverdrup transport, and 16 and 12 times as strong. |
+| Decomposition | The same bits for 1 to 4,096 ranks, primes and uneven weights included. |
+| Instruction set | The same recorded digest with baseline instructions and with the CPU's widest vectors. |
