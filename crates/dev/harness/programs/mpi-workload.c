@@ -1,7 +1,7 @@
 /* An MPI program that knows nothing of respare, for `respare-soak --mpi-workload`.
  *
- * argv[1] is a seed that selects its behavior. Every byte of its state and of its messages is a
- * function of that seed, so it verifies them itself. Its output does not depend on timing.
+ * argv[1] is a seed that selects its behavior. Its memory, messages and files are functions of that
+ * seed, so it verifies them itself. Its output does not depend on timing.
  *
  * If $WORKLOAD_CONTROL_DIRECTORY is set, it appends its progress to the file `progress` there, and
  * delays its steps while the file `throttled` exists. A step's output follows the step's last MPI
@@ -228,10 +228,21 @@ static void check_sum(uint64_t sum, int first, int stride, int sum_step) {
     CHECK(sum == 0);
 }
 
+/* The last bits of the sums depend on the order in which MPI adds. */
+static void reduce_rounded_values(MPI_Comm communicator) {
+    static union { double value; uint64_t bits; } terms[MAX_MESSAGE_WORDS];
+    int count = 1 + get_message_words(-1, step);
+    uint64_t key = get_key('d', rank, step);
+    for (int index = 0; index < count; index++) terms[index].value = (int64_t)mix_words(key, index);
+    MPI_Allreduce(MPI_IN_PLACE, terms, count, MPI_DOUBLE, MPI_SUM, communicator);
+    for (int index = 0; index < count; index++) digest = mix_words(digest, terms[index].bits);
+}
+
 static void run_collective(MPI_Comm communicator, int first, int stride) {
     static uint64_t words[MAX_MESSAGE_WORDS];
     uint64_t value = get_key('s', rank, step), key = get_key('b', first, step);
-    if (key % 3) {
+    if (key % 3 == 2) return reduce_rounded_values(communicator);
+    if (key % 3 == 1) {
         MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_UINT64_T, MPI_SUM, communicator);
         return check_sum(value, first, stride, step);
     }

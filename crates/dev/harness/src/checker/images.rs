@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use respare_driver::{Event, EventRecord};
+use respare_driver::{Event, EventRecord, Signal};
 use respare_types::ranks::SnapshotKind;
 use respare_types::{Epoch, Step};
 
@@ -11,7 +11,7 @@ use crate::history::{FaultKind, History};
 use crate::workload::{ProgressKind, ProgressRecord};
 
 /// No injected fault ends a rank with one of these.
-const CRASH_SIGNALS: [&str; 4] = ["SIGSEGV", "SIGBUS", "SIGILL", "SIGFPE"];
+const CRASH_SIGNALS: [Signal; 4] = [Signal::SEGV, Signal::BUS, Signal::ILL, Signal::FPE];
 
 /// A rollback.
 struct Recovery {
@@ -37,7 +37,9 @@ pub(super) fn check_images(history: &History, timeline: &[Entry<'_>], violations
                 format_args!("epoch {epoch} holds {snapshot:?}"),
             ),
             Event::RankLost { rank, reason } => violations.require(
-                !CRASH_SIGNALS.iter().any(|signal| reason.contains(signal)),
+                !CRASH_SIGNALS
+                    .iter()
+                    .any(|signal| reason.contains(&format!("signal {} ", signal.as_raw()))),
                 Promise::Resumption,
                 format_args!("rank {rank} crashed: {reason}"),
             ),

@@ -47,7 +47,8 @@ fn rejects_a_second_initialization_a_wrong_value_and_a_crash() {
         });
     }
     assert_image_violations(&[Promise::Resumption], |history| {
-        set_event(history, 20.0, "rank_lost", json!({"rank": 1, "reason": "signal 11 (SIGSEGV)"}));
+        let reason = "was terminated by signal 11 (Segmentation fault)";
+        set_event(history, 20.0, "rank_lost", json!({"rank": 1, "reason": reason}));
     });
     assert_image_violations(&[Promise::Resumption], |history| {
         set_event(history, 19.0, "epoch_saved", json!({"epoch": 3, "step": 9}));
