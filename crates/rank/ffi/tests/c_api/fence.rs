@@ -15,11 +15,13 @@ test_both_families!(
     privileged_old_rank_cannot_use_a_reused_port
 );
 
-fn create_job(family: Family) -> Result<(Workspace, JobCommand)> {
+const SNAPSHOTS: [&str; 2] = ["regions", "image"];
+
+fn create_job(family: Family, snapshot: &str) -> Result<(Workspace, JobCommand)> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program(&family.get_tool("mpicc"), "returning_rank.c")?;
-    let command =
-        workspace.create_regions_job(program, 3)?.with_arguments([workspace.get_path(".")]);
+    let command = workspace.create_job(program, 3)?.with_arguments([workspace.get_path(".")]);
+    let command = command.with_option("--snapshot", snapshot);
     let command = command.with_option("--unprotected-directory", workspace.get_path(".").display());
     Ok((workspace, command.with_option("--checkpoint-interval", "1h")))
 }
@@ -45,7 +47,11 @@ fn wait_for_ports(workspace: &Workspace, generation_count: usize) -> Result<Vec<
 }
 
 fn old_rank_on_the_same_host_is_killed(family: Family) -> Result<()> {
-    let (workspace, command) = create_job(family)?;
+    SNAPSHOTS.into_iter().try_for_each(|snapshot| check_same_host(family, snapshot))
+}
+
+fn check_same_host(family: Family, snapshot: &str) -> Result<()> {
+    let (workspace, command) = create_job(family, snapshot)?;
     let mut job = command.start()?;
     let old_process = replace_paused_node(&workspace, &mut job)?;
     assert!(!job.get_session().contains_process(old_process.pid));
@@ -56,7 +62,11 @@ fn old_rank_on_the_same_host_is_killed(family: Family) -> Result<()> {
 
 /// Needs root. Each agent has its own network and its own `/dev/shm`, as on separate hosts.
 fn privileged_old_rank_cannot_use_a_reused_port(family: Family) -> Result<()> {
-    let (workspace, mut command) = create_job(family)?;
+    SNAPSHOTS.into_iter().try_for_each(|snapshot| check_reused_port(family, snapshot))
+}
+
+fn check_reused_port(family: Family, snapshot: &str) -> Result<()> {
+    let (workspace, mut command) = create_job(family, snapshot)?;
     let host_script = workspace.get_path("host");
     // Without TIME_WAIT and delayed ACKs of a FIN, a port is free as soon as its listener has died.
     let mount = r#"echo 0 > /proc/sys/net/ipv4/tcp_max_tw_buckets && ip route change $(ip -4 route show dev eth0) dev eth0 quickack 1 && mount -t tmpfs tmpfs /dev/shm && exec "$RESPARE" "$@""#;

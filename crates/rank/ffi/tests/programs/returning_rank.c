@@ -20,7 +20,7 @@ static const char *get_path(const char *name) {
 
 /* Appends the port of MPI's TCP listener to the file `listeners`. */
 static void record_listener(void) {
-    for (int descriptor = 0; descriptor < 256; descriptor++) {
+    for (int descriptor = 0; descriptor < 1024; descriptor++) {
         struct sockaddr_in address;
         socklen_t address_length = sizeof address, flag_length = sizeof(int);
         int is_listener = 0;
