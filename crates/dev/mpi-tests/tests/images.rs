@@ -67,6 +67,19 @@ fn wrapper_script_acts_once_before_and_after_the_program() -> Result<()> {
 }
 
 #[test]
+fn executable_that_a_script_copies_to_a_temporary_directory_is_restored() -> Result<()> {
+    for name in ["model", "model-$$"] {
+        // The script removes the earlier copy, which a spare node would not have either.
+        let script = format!(
+            "#!/bin/sh\nd=$SCRATCH_DIRECTORY/$OMPI_COMM_WORLD_RANK\nrm -rf $d && mkdir $d\n\
+             cp $0.wrapped $d/{name} && exec $d/{name} \"$@\"\n"
+        );
+        compile_variant(Mpi::OpenMpi4, "plain")?.wrap_in_script(&script)?.check_restores()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn fifty_restores_do_not_grow_the_image() -> Result<()> {
     let mut program = compile_variant(Mpi::Mpich5, "endless")?;
     program.kill_count = 50;

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::path::PathBuf;
 
 use respare_image_abi::system_call::invoke;
 use respare_image_abi::{PAGE_BYTES, WINDOW};
@@ -55,6 +56,7 @@ impl Drop for CapturedMemory {
 /// outside the window. An error completes "rank N ...".
 pub(crate) fn capture_memory(
     catalog: &mut FileCatalog,
+    temporary_paths: &[PathBuf],
     runtime_ranges: impl Iterator<Item = Range<usize>>,
 ) -> Result<CapturedMemory, String> {
     let describe_error = |error: io::Error| format!("cannot have its memory saved: {error}");
@@ -70,6 +72,7 @@ pub(crate) fn capture_memory(
             layout,
         },
         catalog,
+        temporary_paths,
         file_indexes: HashMap::new(),
         page_map: PageMap::open().map_err(describe_error)?,
         untouched_ranges: None,
@@ -91,6 +94,8 @@ pub(crate) fn capture_memory(
 struct Scan<'a> {
     space: AddressSpace,
     catalog: &'a mut FileCatalog,
+    /// The rank or its wrapper script has written these, so no other host has them.
+    temporary_paths: &'a [PathBuf],
     /// By inode and name.
     file_indexes: HashMap<(u64, &'a [u8]), Option<usize>>,
     page_map: PageMap,
@@ -116,6 +121,9 @@ impl<'a> Scan<'a> {
             return Err(format!("has mapped {}, which an image cannot hold", path.display()));
         }
         let index = *self.file_indexes.entry((entry.inode, entry.name)).or_insert_with(|| {
+            if self.temporary_paths.iter().any(|temporary_path| temporary_path == path) {
+                return None;
+            }
             self.space.files.push(self.catalog.identify_file(entry)?);
             Some(self.space.files.len() - 1)
         });
