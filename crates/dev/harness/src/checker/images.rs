@@ -43,6 +43,12 @@ pub(super) fn check_images(history: &History, timeline: &[Entry<'_>], violations
                 Promise::Resumption,
                 format_args!("rank {rank} crashed: {reason}"),
             ),
+            // The workload has no obstacle, so a refusal shows that a restore has left one.
+            Event::EpochAborted { epoch, reason } => violations.require(
+                !matches!(reason.split(' ').collect::<Vec<_>>()[..], ["rank", _, "has", ..]),
+                Promise::Resumption,
+                format_args!("epoch {epoch} was refused: {reason}"),
+            ),
             _ => {}
         }
     }

@@ -3,10 +3,12 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use respare_driver::{Mpi, get_binary};
 use respare_harness::Setup;
 use respare_harness::soak::{SoakConfig, run_schedule};
+
+const MIN_RECOVERY_COUNT: usize = 3;
 
 fn compile_workload(mpi: Mpi, directory: &Path) -> Result<PathBuf> {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("programs/mpi-workload.c");
@@ -17,6 +19,7 @@ fn compile_workload(mpi: Mpi, directory: &Path) -> Result<PathBuf> {
     Ok(program)
 }
 
+/// Timing decides how many faults of a schedule cause a restore, so the number of seeds varies.
 fn run_schedules(mpi: Mpi, seeds: Range<u64>) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let program = compile_workload(mpi, directory.path())?;
@@ -30,17 +33,19 @@ fn run_schedules(mpi: Mpi, seeds: Range<u64>) -> Result<()> {
     for seed in seeds {
         let counts = run_schedule(&config, seed).with_context(|| format!("seed {seed}"))?;
         recovery_count += counts["recoveries completed"];
+        if recovery_count >= MIN_RECOVERY_COUNT {
+            return Ok(());
+        }
     }
-    ensure!(recovery_count > 0, "no schedule has restored a rank");
-    Ok(())
+    bail!("the schedules completed only {recovery_count} recoveries")
 }
 
 #[test]
 fn random_faults_under_open_mpi() -> Result<()> {
-    run_schedules(Mpi::OpenMpi4, 0..4)
+    run_schedules(Mpi::OpenMpi4, 0..20)
 }
 
 #[test]
 fn random_faults_under_mpich() -> Result<()> {
-    run_schedules(Mpi::Mpich4, 4..8)
+    run_schedules(Mpi::Mpich4, 20..40)
 }

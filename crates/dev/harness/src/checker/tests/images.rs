@@ -56,6 +56,14 @@ fn rejects_a_second_initialization_a_wrong_value_and_a_crash() {
 }
 
 #[test]
+fn rejects_a_refused_cut() {
+    assert_image_violations(&[Promise::Resumption], |history| {
+        let reason = "rank 1 has a thread (id 7) that did not stop within 5s";
+        set_event(history, 20.0, "epoch_aborted", json!({"epoch": 4, "reason": reason}));
+    });
+}
+
+#[test]
 fn rejects_a_resumption_before_the_saved_epoch() {
     assert_image_violations(&[Promise::BoundedLoss], |history| {
         history.samples.pop();
