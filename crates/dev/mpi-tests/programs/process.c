@@ -7,6 +7,7 @@
 #include <pthread.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 
@@ -204,6 +205,21 @@ static void run_endless(void) {
     run_plain();
 }
 
+/* With randomization, the kernel leaves room for this stack; see `stack_maxrandom_size`. */
+static void run_raised_stack_limit(void) {
+    struct rlimit limit;
+    CHECK(!getrlimit(RLIMIT_STACK, &limit));
+    limit.rlim_cur = limit.rlim_max;
+    CHECK(!setrlimit(RLIMIT_STACK, &limit));
+    FOR_EACH_STEP {
+        volatile char array[(130 << 20) + (step << 18)];
+        /* A mapping in the way of the stack would be overwritten, or end the rank. */
+        for (size_t index = sizeof array; index > 1 << 18; index -= 1 << 18) array[index - 1] = step;
+        exchange_digests();
+        CHECK(array[(2 << 18) - 1] == (char)step);
+    }
+}
+
 static void run_deadlock(void) {
     FOR_EACH_STEP MPI_Barrier(MPI_COMM_WORLD);
     MPI_Recv(&step, 1, MPI_INT, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
@@ -215,4 +231,4 @@ static void run_long_step(void) {
 }
 
 MAIN(VARIANT(endless), VARIANT(deadlock), VARIANT(long_step), VARIANT(plain), VARIANT(memory), VARIANT(threads, MPI_THREAD_FUNNELED), VARIANT(signals),
-     VARIANT(large_state), VARIANT(constant_state), VARIANT(early_socket), VARIANT(late_socket))
+     VARIANT(large_state), VARIANT(raised_stack_limit), VARIANT(constant_state), VARIANT(early_socket), VARIANT(late_socket))

@@ -32,6 +32,11 @@ fn every_kind_of_mapping_is_restored() -> Result<()> {
 }
 
 #[test]
+fn stack_grows_beyond_128_mib_after_the_program_raises_its_limit() -> Result<()> {
+    compile_variant(Mpi::OpenMpi4, "raised_stack_limit")?.check_restores()
+}
+
+#[test]
 fn threads_keep_their_state_while_others_start_and_end() -> Result<()> {
     compile_variant(Mpi::Mpich5, "threads")?.check_restores()
 }

@@ -32,9 +32,11 @@ pub struct ImageRuntime {
 impl ImageRuntime {
     /// Also turns address space randomization off for the calling thread's future children.
     pub fn create(is_required: bool) -> io::Result<Self> {
-        // SAFETY: the first call only queries the personality, and the flag acts only at `exec`.
-        if unsafe { libc::personality((libc::personality(!0) | libc::ADDR_NO_RANDOMIZE) as _) } < 0
-        {
+        // Without randomization, the default layout starts its mappings 128 MiB below the stack, too
+        // close for a program that raises its own stack limit. This one maps upwards from 42 TiB.
+        let flags = libc::ADDR_NO_RANDOMIZE | libc::ADDR_COMPAT_LAYOUT;
+        // SAFETY: the first call only queries the personality, and the flags act only at `exec`.
+        if unsafe { libc::personality((libc::personality(!0) | flags) as _) } < 0 {
             return Err(io::Error::other(format!(
                 "images need personality(ADDR_NO_RANDOMIZE), which fails: {}; allow it, or use \
                  --snapshot regions",

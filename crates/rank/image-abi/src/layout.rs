@@ -6,7 +6,7 @@ pub const PAGE_BYTES: usize = 4096;
 const GIB: usize = 1 << 30;
 const TIB: usize = 1 << 40;
 
-/// Holds the lower half. It is below the kernel's `mmap_base` for every stack limit.
+/// Holds the lower half. It is below the kernel's `mmap_base`, from which mappings grow upwards.
 pub const WINDOW: Range<usize> = 8 * TIB..16 * TIB;
 
 /// The load address of the second dynamic loader.
