@@ -168,6 +168,9 @@ impl<'a> Schedule<'a> {
         let mut nodes = self.list_healthy_nodes(&cluster);
         if self.random.random_bool(0.25) {
             nodes.sort_by_key(|node| Some(*node) != cluster.leader);
+        } else if self.config.setup.reference.is_mpi_workload && self.random.random_bool(0.6) {
+            // Only the fault of a worker causes a restore.
+            nodes.sort_by_key(|node| cluster.nodes[node].ranks.is_empty());
         }
         let kind_index =
             self.random.random_range(0..if self.config.has_partitions { 24 } else { 12 });
