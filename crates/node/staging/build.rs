@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 
-const SOURCES: [&str; 6] = [
+const SOURCES: [&str; 8] = [
     "preload/attributes.c",
     "preload/forward.c",
+    "preload/identity.c",
+    "preload/libraries.c",
     "preload/programs.c",
     "preload/tree_walk.c",
     "preload/wrappers.c",

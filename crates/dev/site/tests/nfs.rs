@@ -5,13 +5,16 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use respare_driver::{Event, Signal, compare_directories, get_binary, list_published_files};
+use respare_driver::{Event, Mpi, Signal, compare_directories, get_binary, list_published_files};
 use respare_site::{
     EXPORT_DIRECTORY, Host, MOUNT_DIRECTORY, NfsServer, ServerFileSystem, SiteJob, VirtualMachine,
     get_guest_binary, run_script,
 };
 
 const WORKLOAD: &str = "respare-file-workload";
+const MPI_PROGRAM: &str = "open_files";
+/// It exists until the last fault is over.
+const THROTTLE_FILE: &str = "/tmp/throttled";
 const RANK_COUNT: u8 = 3;
 /// The workers, one parity node and two spares.
 const HOST_COUNT: u8 = RANK_COUNT + 3;
@@ -25,6 +28,7 @@ fn run_with_faults(hosts: &[Host], name: &str, program: &str) -> Result<PathBuf>
     run_script(&format!("mkdir {path}; echo input > {path}/input; chown -R nobody {path}"))?;
     let arguments = format!("--ranks {RANK_COUNT} {JOB_OPTIONS} -- {program}");
     let arguments = Vec::from_iter(arguments.split(' '));
+    fs::write(THROTTLE_FILE, [])?;
     let mut job = SiteJob::start(hosts, &Path::new(MOUNT_DIRECTORY).join(name), &arguments)?;
     for (worker_index, signal) in [(0, Signal::KILL), (1, Signal::STOP)] {
         let saved_step = job.cluster.saved.map_or(0, |(_, step)| step.0);
@@ -38,6 +42,7 @@ fn run_with_faults(hosts: &[Host], name: &str, program: &str) -> Result<PathBuf>
             job.signal_node(node, Signal::CONT)?;
         }
     }
+    fs::remove_file(THROTTLE_FILE)?;
     let result = job.wait()?;
     result.check_success()?;
     let recoveries =
@@ -82,38 +87,70 @@ fn check_ocean(hosts: &[Host]) -> Result<()> {
     )
 }
 
+fn check_mpi_program(hosts: &[Host]) -> Result<()> {
+    const STEP_COUNT: u64 = 100;
+    const SECTION_BYTES: usize = 4096;
+    let program = format!("{} {STEP_COUNT} {THROTTLE_FILE}", get_guest_binary(MPI_PROGRAM).display());
+    let actual = run_with_faults(hosts, "mpi", &program)?;
+    let sum_up_to = |count: u64| count * (count + 1) / 2;
+    let sums = (1..=STEP_COUNT).map(|step| sum_up_to(step) * sum_up_to(RANK_COUNT.into()));
+    let log: String = (1..).zip(sums.clone()).map(|(step, sum)| format!("{step} {sum}\n")).collect();
+    let mut history = Vec::new();
+    for rank in 0..RANK_COUNT {
+        ensure!(fs::read_to_string(actual.join(format!("log-{rank}")))? == log, "log-{rank} differs");
+        history.resize(usize::from(rank) * SECTION_BYTES, 0);
+        let header = sum_up_to(STEP_COUNT) * u64::from(rank + 1);
+        history.extend([header].into_iter().chain(sums.clone()).flat_map(u64::to_ne_bytes));
+    }
+    ensure!(fs::read(actual.join("history"))? == history, "history differs");
+    Ok(())
+}
+
+fn compile_mpi_program(directory: &Path) -> Result<PathBuf> {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("programs/open_files.c");
+    let program = directory.join(MPI_PROGRAM);
+    let status = Mpi::OpenMpi4.create_c_compiler().arg(source).arg("-o").arg(&program).status()?;
+    ensure!(status.success(), "compiling {MPI_PROGRAM} ended with {status}");
+    Ok(program)
+}
+
+/// The `checks` share one guest.
 fn run_on_nfs(
     file_system: ServerFileSystem,
     options: &str,
-    check: fn(&[Host]) -> Result<()>,
+    checks: &[fn(&[Host]) -> Result<()>],
 ) -> Result<()> {
-    let files = if VirtualMachine::is_guest() { Vec::new() } else { vec![get_binary(WORKLOAD)] };
+    let directory = tempfile::tempdir()?;
+    let files = match VirtualMachine::is_guest() {
+        true => Vec::new(),
+        false => vec![get_binary(WORKLOAD), compile_mpi_program(directory.path())?],
+    };
     VirtualMachine { files, ..VirtualMachine::default() }.run_test(|| {
         let server = NfsServer::start(file_system)?;
         let hosts = Host::create_all(HOST_COUNT)?;
         hosts.iter().try_for_each(|host| server.mount(host, options))?;
-        check(&hosts)
+        checks.iter().try_for_each(|check| check(&hosts))
     })
 }
 
 #[test]
-fn shared_files_survive_faults_on_nfs_3_with_whole_second_timestamps() -> Result<()> {
-    run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=3", check_file_workload)
+fn open_and_shared_files_survive_faults_on_nfs_3_with_whole_second_timestamps() -> Result<()> {
+    run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=3", &[check_mpi_program, check_file_workload])
 }
 
 #[test]
-fn shared_files_survive_faults_on_nfs_4_1() -> Result<()> {
-    run_on_nfs(ServerFileSystem::Xfs, "vers=4.1", check_file_workload)
+fn open_and_shared_files_survive_faults_on_nfs_4_1() -> Result<()> {
+    run_on_nfs(ServerFileSystem::Xfs, "vers=4.1", &[check_mpi_program, check_file_workload])
 }
 
 #[test]
 fn ocean_output_survives_faults_on_nfs_3() -> Result<()> {
-    run_on_nfs(ServerFileSystem::Xfs, "vers=3", check_ocean)
+    run_on_nfs(ServerFileSystem::Xfs, "vers=3", &[check_ocean])
 }
 
 #[test]
 fn ocean_output_survives_faults_on_nfs_4_1() -> Result<()> {
-    run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=4.1", check_ocean)
+    run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=4.1", &[check_ocean])
 }
 
 #[test]

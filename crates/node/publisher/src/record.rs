@@ -1,5 +1,6 @@
 //! The output record: the part of a worker's shard from which any node can publish its output.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use respare_types::{Epoch, Rank};
@@ -20,6 +21,8 @@ pub struct OutputRecord {
     pub ranks: Vec<RankState>,
     /// All later stdout of this worker is at or after this position.
     pub watermark: StdoutPosition,
+    /// With regions, the label of the step that last wrote each temporary file, by a checksum of its path.
+    pub step_files: BTreeMap<u64, u64>,
 }
 
 /// The output between two seals.

@@ -18,7 +18,9 @@
 
 /* The variants of Operation and Reply. */
 enum { OPERATION_PATH, OPERATION_ANNOUNCE_WRITE_LOG };
-enum { REPLY_UNCHANGED, REPLY_PATH, REPLY_DONE, REPLY_ERROR, REPLY_COPIED_PATH };
+enum { REPLY_UNCHANGED, REPLY_PATH, REPLY_DONE, REPLY_ERROR, REPLY_COPIED_PATH, REPLY_READ_ONLY_PATH };
+/* Marks a protected input. It has no effect on reads, and children and images keep it. */
+enum { INPUT_FLAG = O_DSYNC };
 
 /* Shows the rank library that this library is loaded. */
 const char respare_preload_marker = 1;
@@ -30,6 +32,9 @@ static unsigned client_id;
 static const char *launch_directory = "", *output_directory = "";
 /* Canonical paths, separated by colons. */
 static const char *unprotected_directories = "";
+/* The canonical path of the agent's $TMPDIR. */
+static const char *temporary_directory = "";
+static bool has_regions;
 /* The file in which `respare verify` collects the paths of writes. */
 static const char *write_log_path;
 
@@ -64,6 +69,8 @@ __attribute__((constructor)) static void read_environment(void) {
     launch_directory = read_variable("RESPARE_STAGED_LAUNCH_DIRECTORY=");
     output_directory = read_variable("RESPARE_STAGED_OUTPUT_DIRECTORY=");
     unprotected_directories = read_variable("RESPARE_UNPROTECTED_DIRECTORIES=");
+    temporary_directory = read_variable("RESPARE_TEMPORARY_DIRECTORY=");
+    has_regions = strcmp(getenv("RESPARE_SNAPSHOT") ?: "", "image") != 0;
     write_log_path = getenv("RESPARE_WRITE_LOG");
     connect_to_agent(getenv("RESPARE_OUTPUT_SOCKET"), getenv("RESPARE_OUTPUT_CLIENT") ?: "");
 }
@@ -89,6 +96,7 @@ static void connect_to_agent(const char *socket_name, const char *client) {
 
 void respare_staging_reconnect(const char *socket_name, const char *client) {
     connect_to_agent(socket_name, client);
+    drop_all_identities();
     announce_write_log(true);
 }
 
@@ -130,6 +138,10 @@ static bool is_inside(const char *path, const char *directory) {
 
 static bool is_in_output_directory(const char *path) { return is_inside(path, output_directory); }
 
+static bool is_temporary(const char *path) {
+    return is_inside(path, "/tmp") || is_inside(path, "/var/tmp") || is_inside(path, temporary_directory);
+}
+
 static bool is_unprotected(const char *path) {
     for (const char *entry = unprotected_directories; *entry; entry += *entry == ':') {
         size_t length = strcspn(entry, ":");
@@ -141,7 +153,7 @@ static bool is_unprotected(const char *path) {
 
 /* Returns whether the agent must see a call on `path`, an absolute path in a buffer of PATH_MAX
  * bytes that this function overwrites. It follows links itself, which saves a round trip. */
-static bool needs_agent(char *path, bool is_change) {
+static bool needs_agent(char *path, bool is_change, bool checks_temporary_files) {
     enum { MAX_LINK_COUNT = 40 };
     char resolved[PATH_MAX];
     resolved[0] = 0;
@@ -175,7 +187,8 @@ static bool needs_agent(char *path, bool is_change) {
         rest = memcpy(path, target, target_length);
         resolved[length = *target == '/' ? 0 : parent_length] = 0;
     }
-    return is_change && !is_inside(resolved, "/dev") && !is_unprotected(resolved);
+    bool is_checked = is_change || (checks_temporary_files && is_temporary(resolved));
+    return is_checked && !is_inside(resolved, "/dev") && !is_unprotected(resolved);
 }
 
 void read_descriptor_path(int descriptor, char *path) {
@@ -186,7 +199,8 @@ void read_descriptor_path(int descriptor, char *path) {
 }
 
 /* Appends a ProgramPath. Returns 1 if the agent must see it, 0 if not, and -1 if it does not fit. */
-static int put_path(struct message *message, int directory, const char *path, bool is_change) {
+static int put_path(struct message *message, int directory, const char *path, bool is_change,
+                    bool checks_temporary_files) {
     char base[PATH_MAX];
     base[0] = 0;
     if (path[0] != '/' && directory == AT_FDCWD) {
@@ -201,7 +215,7 @@ static int put_path(struct message *message, int directory, const char *path, bo
     base[length] = '/';
     strcpy(base + length + 1, path);
     int saved_errno = errno;
-    bool is_needed = needs_agent(base, is_change);
+    bool is_needed = needs_agent(base, is_change, checks_temporary_files);
     errno = saved_errno;
     return is_needed;
 }
@@ -241,9 +255,9 @@ void announce_write_log(bool is_restored) {
     errno = saved_errno;
 }
 
-/* Makes the read-only `descriptor` refer to `path`, at the same offset. */
-static bool move_reader(int descriptor, const char *path) {
-    int copy = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
+/* Makes `descriptor` a read-only one of `path`, at the same offset. */
+static bool move_reader(int descriptor, const char *path, int open_flags) {
+    int copy = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | open_flags);
     if (copy < 0) return false;
     int flags = fcntl(descriptor, F_GETFD) & FD_CLOEXEC ? O_CLOEXEC : 0;
     long offset = syscall(SYS_lseek, descriptor, 0L, SEEK_CUR);
@@ -253,12 +267,18 @@ static bool move_reader(int descriptor, const char *path) {
     return is_moved;
 }
 
+/* If this fails, the agent still notices a change at the next cut. */
+void protect_input(int descriptor, const char *path) {
+    if (descriptor >= 0) move_reader(descriptor, path, INPUT_FLAG);
+}
+
 static enum forward_result call_agent(struct message *message, const char **path) {
     int saved_errno = errno;
     if (!exchange_message(message)) return FORWARD_FAILED;
     errno = saved_errno;
     unsigned char *cursor = message->bytes;
     unsigned variant = take_integer(&cursor);
+    message->is_input = variant == REPLY_READ_ONLY_PATH;
     if (variant == REPLY_UNCHANGED) return FORWARD_PROCEED;
     if (variant == REPLY_DONE) return FORWARD_DONE;
     int error = variant == REPLY_ERROR ? (int)take_integer(&cursor) : ENAMETOOLONG;
@@ -270,7 +290,7 @@ static enum forward_result call_agent(struct message *message, const char **path
         cursor[length] = 0;
         *path = (const char *)cursor;
         while (reader_count-- > 0)
-            if (!move_reader(take_integer(&readers), *path)) return FORWARD_FAILED;
+            if (!move_reader(take_integer(&readers), *path, 0)) return FORWARD_FAILED;
         return FORWARD_PROCEED;
     }
     if (variant == REPLY_ERROR && length > 0 && length < PATH_MAX) {
@@ -316,10 +336,12 @@ static enum forward_result resolve_call(struct message *message, const char **pa
     if (*path && kind != CALL_RESOLVE && redirect_own_process(message, path)) return FORWARD_PROCEED;
     if (!*path || **path == 0 || !start_request(message, kind)) return FORWARD_PROCEED;
     bool is_change = kind == CALL_REMOVE_FILE || kind == CALL_CHANGE_ATTRIBUTES ||
-                     kind == CALL_RUN_STATIC || kind == CALL_MAKE_DIRECTORY ||
+                     kind == CALL_RUN_STATIC || kind == CALL_CHANGE_INPUT ||
+                     kind == CALL_MAKE_DIRECTORY ||
                      kind == CALL_REMOVE_DIRECTORY || kind == CALL_MAKE_SYMBOLIC_LINK ||
                      (kind == CALL_OPEN && flags & (O_ACCMODE | O_CREAT | O_TRUNC));
-    int is_candidate = put_path(message, directory, *path, is_change);
+    /* With regions, the agent checks which step wrote a temporary file. */
+    int is_candidate = put_path(message, directory, *path, is_change, kind == CALL_OPEN && has_regions);
     if (is_candidate <= 0) return is_candidate ? fail_for_length() : FORWARD_PROCEED;
     if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES)
         put_integer(message, flags);
@@ -328,9 +350,10 @@ static enum forward_result resolve_call(struct message *message, const char **pa
 
 enum forward_result forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags) {
+    message->is_input = false;
     enum forward_result status = resolve_call(message, path, kind, directory, flags);
     bool is_write = kind == CALL_OPEN && (flags & O_ACCMODE) != O_RDONLY;
-    if (status == FORWARD_PROCEED && is_write) log_unstaged_write(directory, *path);
+    if (status == FORWARD_PROCEED && is_write && !message->is_input) log_unstaged_write(directory, *path);
     return status;
 }
 
@@ -363,6 +386,7 @@ __attribute__((noinline)) static void check_file_reader(int descriptor) {
 }
 
 void check_reader(int descriptor) {
+    drop_identity(descriptor);
     int saved_errno = errno;
     struct stat status;
     if (has_agent() && (syscall(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_PATH)) == O_RDONLY &&
@@ -371,13 +395,30 @@ void check_reader(int descriptor) {
     errno = saved_errno;
 }
 
+/* Its buffers stay off the stack of a caller whose write has failed for another reason. */
+__attribute__((noinline)) static void report_input_change(int descriptor) {
+    char own_path[PATH_MAX];
+    read_descriptor_path(descriptor, own_path);
+    const char *path = own_path;
+    DECLARE_MESSAGE(message);
+    resolve_call(&message, &path, CALL_CHANGE_INPUT, AT_FDCWD, 0);
+}
+
+void check_failed_change(int descriptor) {
+    int saved_errno = errno;
+    if (errno != EAGAIN && errno != EINTR &&
+        (syscall(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_SYNC)) == INPUT_FLAG)
+        report_input_change(descriptor);
+    errno = saved_errno;
+}
+
 enum forward_result forward_pair(enum call_kind kind, int source_directory, const char *source,
                           int target_directory, const char *target, unsigned flags) {
     DECLARE_MESSAGE(message);
     if (!source || !target || !*source || !*target || !start_request(&message, kind))
         return FORWARD_PROCEED;
-    int source_status = put_path(&message, source_directory, source, true);
-    int target_status = put_path(&message, target_directory, target, true);
+    int source_status = put_path(&message, source_directory, source, true, false);
+    int target_status = put_path(&message, target_directory, target, true, false);
     if (source_status < 0 || target_status < 0) return fail_for_length();
     if (!source_status && !target_status) return FORWARD_PROCEED;
     if (kind == CALL_RENAME) put_integer(&message, flags);

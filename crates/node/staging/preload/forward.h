@@ -22,6 +22,8 @@ enum call_kind {
     CALL_CHANGE_EXTENDED_ATTRIBUTE,
     CALL_CLOSE_READER,
     CALL_RUN_STATIC,
+    CALL_CHANGE_INPUT,
+    CALL_MISS_LIBRARY,
 };
 
 enum forward_result {
@@ -34,6 +36,8 @@ enum forward_result {
 struct message {
     unsigned char bytes[2 * PATH_MAX + 64];
     unsigned length;
+    /* Whether the descriptor that the call opens must be passed to `protect_input`. */
+    bool is_input;
 };
 
 /* Connects a restored process to the agent with the abstract address `socket_name`. Its children
@@ -64,15 +68,28 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
                                        enum call_kind kind, int descriptor);
 /* Lets the agent check that `descriptor`, if it reads an input, has missed no write. */
 void check_reader(int descriptor);
+/* Makes `descriptor` read-only, since `path` is outside the staged directories. */
+void protect_input(int descriptor, const char *path);
+/* Call it if a change through `descriptor` has failed. It ends the job for a protected input. */
+void check_failed_change(int descriptor);
 bool has_agent(void);
 const char *get_launch_directory(void);
 /* Writes the path of `descriptor` to a buffer of PATH_MAX bytes, or "" if it has none. */
 void read_descriptor_path(int descriptor, char *path);
 void announce_write_log(bool is_restored);
 
+/* Defined in identity.c. `actual_path` is what the agent has made of `path`. */
+struct stat;
+void record_identity(const char *path, const char *actual_path, const struct stat *status);
+void keep_identity(const char *path, const char *actual_path, int descriptor);
+void apply_identity(struct stat *status);
+void drop_identity(int descriptor);
+void drop_all_identities(void);
+
 /* Defined in writes.c. */
 uint64_t get_write_log_address(void);
 void note_unlogged_writes(void);
+void disable_write_log(void);
 
 enum { MAX_AGENT_ENTRY_COUNT = 8 };
 /* The entries of the environment that a child process needs, and a null pointer. */

@@ -1,7 +1,7 @@
-/* Runs and loads the files that the job has written, and keeps child processes staged.
+/* Runs the files that the job has written, and keeps child processes staged.
  *
  * The exec functions run after vfork, so they allocate only on the stack. */
-#include "wrap.h"
+#include "programs.h"
 
 #include <elf.h>
 #include <errno.h>
@@ -15,20 +15,14 @@
 #include <unistd.h>
 
 #define PRELOAD_PREFIX "LD_PRELOAD="
-/* How the paths of the agent's libraries start. */
-#define AGENT_LIBRARY_PREFIX "/proc/"
 
-static bool starts_with(text string, text prefix) {
-    return strncmp(string, prefix, strlen(prefix)) == 0;
-}
-
-static bool read_status(text path, struct stat *status) {
+bool read_status(text path, struct stat *status) {
     return syscall(SYS_newfstatat, AT_FDCWD, path, status, 0) == 0;
 }
 
 /* Replaces `*path` if the program sees another file there than the kernel does. Any other file
  * keeps its path, which a script sees as $0 and a library as $ORIGIN. */
-static bool translate_path(struct message *message, text *path) {
+bool translate_path(struct message *message, text *path) {
     text staged_path = *path;
     if (forward_call(message, &staged_path, INSPECT) != FORWARD_PROCEED) return false;
     struct stat original, staged;
@@ -248,30 +242,4 @@ DEFINE(int, system, (text command)) {
 DEFINE(void *, popen, (text command, text mode)) {
     prepare_shell();
     return NEXT(popen)(command, mode);
-}
-
-DECLARE(void *, dlopen, (text path, int flags));
-
-/* A value that no handle has. */
-#define NOT_STAGED ((void *)-1)
-
-/* Loads `path` if it is a file that only the program sees. */
-__attribute__((noinline)) static void *load_staged_library(text path, int flags) {
-    if (!path || strchr(path, '$') || !has_agent()) return NOT_STAGED;
-    struct message message;
-    char candidate[PATH_MAX];
-    text file = path;
-    bool is_staged = false;
-    if (strchr(path, '/'))
-        is_staged = translate_path(&message, &file) && file != path;
-    else
-        file = search_file(&message, candidate, path, getenv("LD_LIBRARY_PATH"), R_OK, &is_staged);
-    return is_staged ? NEXT(dlopen)(file, flags) : NOT_STAGED;
-}
-
-/* The loader searches the RUNPATH of the object that holds its return address, so the last call
- * must compile to a jump. */
-void *wrap_dlopen(text path, int flags) {
-    void *handle = load_staged_library(path, flags);
-    return handle != NOT_STAGED ? handle : NEXT(dlopen)(path, flags);
 }

@@ -16,6 +16,15 @@
 #include <sys/types.h>
 #include <unistd.h>
 
+/* Returns the `result` of `call`, which has opened `descriptor`. */
+#define OPEN_FILE(type, call, descriptor, directory, flags)                                        \
+    text original_path = path;                                                                     \
+    FORWARD(type, CALL_OPEN, directory, flags);                                                    \
+    type result = call;                                                                            \
+    keep_identity(original_path, path, descriptor);                                                \
+    if (message.is_input) protect_input(descriptor, path);                                         \
+    return result
+
 #define WRAP_OPEN(name, parameters, arguments, directory)                                          \
     DEFINE(int, name, parameters) {                                                                \
         va_list list;                                                                              \
@@ -23,8 +32,16 @@
         int has_mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE;                        \
         mode_t mode = has_mode ? va_arg(list, mode_t) : 0;                                         \
         va_end(list);                                                                              \
-        FORWARD(int, CALL_OPEN, directory, flags);                                                 \
-        return NEXT(name) arguments;                                                               \
+        OPEN_FILE(int, NEXT(name) arguments, result, directory, flags);                            \
+    }
+
+#define WRAP_CHECKED_OPEN(name, parameters, arguments, directory)                                  \
+    DEFINE(int, name, parameters) { OPEN_FILE(int, NEXT(name) arguments, result, directory, flags); }
+
+#define WRAP_STREAM_OPEN(name, parameters, arguments)                                              \
+    DEFINE(FILE *, name, parameters) {                                                             \
+        OPEN_FILE(void *, NEXT(name) arguments, result ? fileno(result) : -1, AT_FDCWD,            \
+                  parse_stream_mode(mode));                                                        \
     }
 
 #define WRAP_PAIR(name, parameters, arguments, kind, source_directory, target_directory, flags)    \
@@ -47,15 +64,15 @@ WRAP_OPEN(open64, (text path, int flags, ...), (path, flags, mode), AT_FDCWD)
 WRAP_OPEN(openat, (int at, text path, int flags, ...), (at, path, flags, mode), at)
 WRAP_OPEN(openat64, (int at, text path, int flags, ...), (at, path, flags, mode), at)
 WRAP(int, __open_2, (text path, int flags), (path, flags), CALL_OPEN, AT_FDCWD, flags)
-WRAP(int, __open64_2, (text path, int flags), (path, flags), CALL_OPEN, AT_FDCWD, flags)
-WRAP(int, __openat_2, (int at, text path, int flags), (at, path, flags), CALL_OPEN, at, flags)
-WRAP(int, __openat64_2, (int at, text path, int flags), (at, path, flags), CALL_OPEN, at, flags)
+WRAP_CHECKED_OPEN(__open64_2, (text path, int flags), (path, flags), AT_FDCWD)
+WRAP_CHECKED_OPEN(__openat_2, (int at, text path, int flags), (at, path, flags), at)
+WRAP_CHECKED_OPEN(__openat64_2, (int at, text path, int flags), (at, path, flags), at)
 WRAP_BOTH(int, creat, (text path, mode_t mode), (path, mode),
           CALL_OPEN, AT_FDCWD, O_WRONLY | O_CREAT | O_TRUNC)
-WRAP_BOTH(void *, fopen, (text path, text mode), (path, mode),
-          CALL_OPEN, AT_FDCWD, parse_stream_mode(mode))
-WRAP_BOTH(void *, freopen, (text path, text mode, void *stream), (path, mode, stream),
-          CALL_OPEN, AT_FDCWD, parse_stream_mode(mode))
+WRAP_STREAM_OPEN(fopen, (text path, text mode), (path, mode))
+WRAP_STREAM_OPEN(fopen64, (text path, text mode), (path, mode))
+WRAP_STREAM_OPEN(freopen, (text path, text mode, void *stream), (path, mode, stream))
+WRAP_STREAM_OPEN(freopen64, (text path, text mode, void *stream), (path, mode, stream))
 WRAP(void *, opendir, (text path), (path), CALL_OPEN, AT_FDCWD, O_RDONLY)
 WRAP_BOTH(int, scandir, (text path, void *list, void *filter, void *compare),
           (path, list, filter, compare), CALL_OPEN, AT_FDCWD, O_RDONLY)
@@ -215,14 +232,17 @@ __attribute__((noinline)) static void stat_listed_directory(int descriptor, stru
 /* Returns `status`, the outcome of a call that has read `result` from `descriptor`. */
 static int finish_descriptor_stat(int status, int descriptor, struct stat *result) {
     int saved_errno = errno;
+    if (status == 0) apply_identity(result);
     if (status == 0 && S_ISDIR(result->st_mode)) stat_listed_directory(descriptor, result);
     errno = saved_errno;
     return status;
 }
 
 static int stat_at(int at, text path, void *result, int flags) {
+    text original_path = path;
     FORWARD(int, INSPECT_AT);
     int outcome = stat_unstaged(at, path, result, flags);
+    if (outcome == 0) record_identity(original_path, path, result), apply_identity(result);
     return path && *path ? outcome : finish_descriptor_stat(outcome, at, result);
 }
 

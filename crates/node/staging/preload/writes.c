@@ -35,6 +35,9 @@ static struct {
 
 void note_unlogged_writes(void) { write_log.unlogged_count++; }
 
+/* A write that never ends makes every later reading of the log invalid. */
+void disable_write_log(void) { write_log.active_count++; }
+
 uint64_t get_write_log_address(void) {
     write_log.magic = LOG_MAGIC;
     return (uintptr_t)&write_log;
@@ -102,6 +105,7 @@ static void log_sequential_write(int descriptor, int64_t start, int64_t byte_cou
             log_range(descriptor, start, start + result);                                          \
         if (result > 0) write_log.byte_count += result;                                            \
         write_log.active_count--;                                                                  \
+        if (result <= 0) check_failed_change(descriptor);                                          \
         result;                                                                                    \
     })
 
@@ -114,7 +118,9 @@ static void log_sequential_write(int descriptor, int64_t start, int64_t byte_cou
         write_log.active_count++;                                                                  \
         if (is_change) log_range(file, start, FILE_END);                                           \
         write_log.active_count--;                                                                  \
-        return NEXT(name) arguments;                                                               \
+        type result = NEXT(name) arguments;                                                        \
+        if (result < 0 && (is_change)) check_failed_change(file);                                  \
+        return result;                                                                             \
     }
 
 #define WRAP_OFFSET_CALLS(suffix)                                                                  \
@@ -126,6 +132,10 @@ static void log_sequential_write(int descriptor, int64_t start, int64_t byte_cou
     WRAP_CHANGE(int, fallocate##suffix, (int file, int mode, off_t offset, off_t length),          \
                 (file, mode, offset, length), mode & ~FALLOC_FL_KEEP_SIZE, offset)
 
+static bool is_clone_request(unsigned request) {
+    return request == FICLONE || request == FICLONERANGE;
+}
+
 /* clang-format off */
 WRAP_WRITE(write, (int file, void *bytes, size_t size), (file, bytes, size), -1)
 WRAP_WRITE(writev, (int file, void *parts, int count), (file, parts, count), -1)
@@ -134,12 +144,12 @@ WRAP_OFFSET_CALLS(64)
 WRAP_CHANGE(ssize_t, splice, (int source, void *from, int file, void *to, size_t size, int flags),
             (source, from, file, to, size, flags), true, 0)
 WRAP_CHANGE(int, ioctl, (int file, unsigned long request, void *argument),
-            (file, request, argument), request == FICLONE || request == FICLONERANGE, 0)
+            (file, request, argument), is_clone_request(request), 0)
 /* clang-format on */
 
 /* libaio's entry point. */
 DEFINE(int, io_submit, (void *context, long count, void *requests)) {
-    note_unlogged_writes();
+    disable_write_log();
     long result = syscall(SYS_io_submit, context, count, requests);
     return result < 0 ? -errno : result;
 }
@@ -148,8 +158,26 @@ typedef void *map_function(void *address, size_t size, int protection, int flags
                            off_t offset);
 /* Null until the constructor has run. An allocator can map memory earlier, also within dlsym. */
 static map_function *next_mmap;
+static int (*next_mprotect)(void *address, size_t size, int protection);
+
+/* The agent scans the code that exists at a cut, and new code can be gone by then. */
+static void note_protection(int protection) {
+    if (protection & PROT_EXEC) note_unlogged_writes();
+}
+
+DEFINE(int, mprotect, (void *address, size_t size, int protection)) {
+    note_protection(protection);
+    return next_mprotect ? next_mprotect(address, size, protection)
+                         : syscall(SYS_mprotect, address, size, (long)protection);
+}
+
+DEFINE(int, pkey_mprotect, (void *address, size_t size, int protection, int key)) {
+    note_protection(protection);
+    return NEXT(pkey_mprotect)(address, size, protection, key);
+}
 
 DEFINE(void *, mmap, (void *address, size_t size, int protection, int flags, int file, off_t at)) {
+    note_protection(protection);
     /* `mprotect` and `mremap` can later make any part of the file writable. */
     if (flags & MAP_SHARED && !(flags & MAP_ANONYMOUS) &&
         (syscall(SYS_fcntl, file, F_GETFL) & O_ACCMODE) == O_RDWR) {
@@ -157,8 +185,11 @@ DEFINE(void *, mmap, (void *address, size_t size, int protection, int flags, int
         log_range(file, 0, FILE_END);
         write_log.active_count--;
     }
-    if (next_mmap) return next_mmap(address, size, protection, flags, file, at);
-    return (void *)syscall(SYS_mmap, address, size, (long)protection, (long)flags, (long)file, at);
+    void *result = next_mmap ? next_mmap(address, size, protection, flags, file, at)
+                             : (void *)syscall(SYS_mmap, address, size, (long)protection, (long)flags,
+                                               (long)file, at);
+    if (result == MAP_FAILED && errno == EACCES) check_failed_change(file);
+    return result;
 }
 
 DEFINE(void *, mmap64, (void *address, size_t size, int protection, int flags, int file, off_t at)) {
@@ -172,8 +203,14 @@ DEFINE(long, syscall, (long number, long first, long second, long third, long fo
     bool maps_file = number == SYS_mmap && fourth & MAP_SHARED && !(fourth & MAP_ANONYMOUS);
     if (maps_file || number == SYS_ftruncate || number == SYS_fallocate || number == SYS_splice)
         log_range(maps_file ? fifth : number == SYS_splice ? third : first, 0, FILE_END);
-    else if (number == SYS_truncate || number == IO_URING_SETUP)
+    else if (number == SYS_ioctl && is_clone_request(second))
+        log_range(first, 0, FILE_END);
+    else if (number == SYS_truncate)
         note_unlogged_writes();
+    else if (number == SYS_io_submit || number == IO_URING_SETUP)
+        disable_write_log();
+    if (number == SYS_mmap || number == SYS_mprotect || number == SYS_pkey_mprotect)
+        note_protection(third);
     return NEXT(syscall)(number, first, second, third, fourth, fifth, sixth);
 }
 
@@ -200,6 +237,7 @@ static void log_stream_writes(void) {
 __attribute__((constructor)) static void start_logging(void) {
     int saved_errno = errno;
     next_mmap = dlsym(RTLD_NEXT, "mmap");
+    next_mprotect = dlsym(RTLD_NEXT, "mprotect");
     /* A signal handler may be the first to write, and must not call dlsym. */
     (void)NEXT(write);
     log_stream_writes();

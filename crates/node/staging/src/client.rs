@@ -19,6 +19,8 @@ use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 
+use crate::direct_calls::DirectCalls;
+use crate::mapped_code::list_mapped_code;
 use crate::rounds::{Usage, Usages, add_usage};
 use crate::unstaged::UnstagedFiles;
 use crate::workspace::{Access, Workspace};
@@ -46,6 +48,8 @@ pub struct Client {
     write_logs: WriteLogs,
     /// Whether the rank can have written a staged file in the current interval of `write_logs`.
     is_logging: bool,
+    /// The size of the rank's libraries when [`Self::check_direct_calls`] last scanned them.
+    library_size: Option<String>,
     /// The rank and its descendants that have asked for a path.
     process_ids: BTreeSet<u32>,
 }
@@ -63,9 +67,13 @@ pub fn get_position(label: u64) -> StdoutPosition {
         .map_or(StdoutPosition::Initialization, |step| StdoutPosition::Step(Step(step)))
 }
 
-fn read_parent_id(process_id: u32) -> Option<u32> {
+fn read_status_field(process_id: u32, prefix: &str) -> Option<String> {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
-    status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
+    Some(status.lines().find_map(|line| line.strip_prefix(prefix))?.trim().into())
+}
+
+fn read_parent_id(process_id: u32) -> Option<u32> {
+    read_status_field(process_id, "PPid:")?.parse().ok()
 }
 
 impl Client {
@@ -95,6 +103,7 @@ impl Client {
             rank_process_id: None,
             write_logs: WriteLogs::default(),
             is_logging: false,
+            library_size: None,
             process_ids: BTreeSet::new(),
         };
         Ok((client, writer))
@@ -208,8 +217,35 @@ impl Client {
         }
     }
 
+    /// Fails if the rank has code that opens or renames files without glibc. Regions are exempt:
+    /// the Rust API is linked into the program, and makes such calls itself.
+    fn check_direct_calls(&mut self, workspace: &Workspace) -> Result<()> {
+        let is_checked =
+            self.unstaged_files.temporary_paths.is_imaged && workspace.launch_directory.is_some();
+        let Some(process_id) = self.rank_process_id.filter(|_| is_checked) else { return Ok(()) };
+        let library_size = read_status_field(process_id, "VmLib:");
+        if library_size == self.library_size {
+            return Ok(());
+        }
+        self.library_size = library_size;
+        let code = list_mapped_code(process_id).into_iter().flatten().find(|code| {
+            code.find_direct_calls() == DirectCalls::BypassStaging
+                && workspace.is_protected_path(code.path.as_os_str().as_encoded_bytes())
+        });
+        code.map_or(Ok(()), |code| {
+            Err(OutputError::Unprotected(format!(
+                "rank {} has loaded {}, which opens, renames or removes files with direct system \
+                 calls that cannot be staged; build it to call glibc, or keep it in an \
+                 --unprotected-directory if these calls use none of the job's files",
+                self.rank,
+                code.path.display()
+            )))
+        })
+    }
+
     /// Fails if a restore of the rank's current cut would give wrong output.
     pub fn check_cut(&mut self, workspace: &Workspace) -> Result<()> {
+        self.check_direct_calls(workspace)?;
         let has_copied_files = workspace.has_copied_files();
         if self.unstaged_files.is_empty() && !has_copied_files {
             return Ok(());

@@ -3,15 +3,18 @@
 //! | Stage | Modules |
 //! |---|---|
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `path_calls`, `segments`, `preload/` |
-//! | Output that a restore would falsify is refused | `unstaged`, `readers` |
+//! | Output that a restore would falsify is refused | `unstaged`, `readers`, `step_files` |
+//! | Code that bypasses glibc is found | `mapped_code`, `direct_calls` |
 //! | Images save temporary files | `temporary` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer` |
 //! | A saved epoch is published | `background` |
 
 mod background;
 mod client;
+mod direct_calls;
 mod listener;
 mod location;
+mod mapped_code;
 mod path_calls;
 mod readers;
 mod rounds;
@@ -19,6 +22,7 @@ mod sealer;
 mod segments;
 mod server;
 mod service;
+mod step_files;
 mod temporary;
 #[cfg(test)]
 mod tests;

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL};
 use respare_output_client::protocol::{Operation, PathCall, Reply};
 use respare_publisher::StdoutSink;
 use respare_publisher::claim::save_unpublished_log;
@@ -30,6 +31,7 @@ use crate::listener::{Call, Listener};
 use crate::location::{Location, UnstagedDirectories};
 use crate::path_calls::{is_write_open, reply_with_path};
 use crate::service::{CommandSender, OutputEvent};
+use crate::temporary::find_temporary_path;
 use crate::timeline::{Clients, Timeline};
 use crate::workspace::Workspace;
 
@@ -330,6 +332,7 @@ impl Server {
             return Ok(());
         }
         client.add_process(call.process_id);
+        let awaits_record = timeline.awaits_record();
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
         // The holder of an old generation's lock may be dead.
         let refuse_old_lock = |error| match error {
@@ -380,6 +383,13 @@ impl Server {
                         .insert(call.process_id);
                 }
                 let label = client.page.label.load(Acquire);
+                let is_step = is_current && ![INITIALIZATION_LABEL, DISCARD_LABEL].contains(&label);
+                if is_step && !client.unstaged_files.temporary_paths.is_imaged {
+                    if awaits_record && find_temporary_path(&located.target.location).is_some() {
+                        return Err(OutputError::Frozen);
+                    }
+                    timeline.step_files.check_call(path_call, &located, label)?;
+                }
                 match client.unstaged_files.serve_call(path_call, &located, label)? {
                     Some(reply) => reply,
                     None => workspace

@@ -89,7 +89,7 @@ pub struct OutputService {
     thread: Option<JoinHandle<()>>,
     socket_name: String,
     /// The library that forwards paths, and the variables with the directories that it must know.
-    preload: Option<(PreloadLibrary, [(&'static str, OsString); 2])>,
+    preload: Option<(PreloadLibrary, [(&'static str, OsString); 3])>,
     /// The value of `UNPROTECTED_DIRECTORIES_VARIABLE`.
     unprotected_list: OsString,
     generation: Generation,
@@ -116,6 +116,10 @@ impl OutputService {
                 [
                     (LAUNCH_DIRECTORY_VARIABLE, launch_directory.into()),
                     (OUTPUT_DIRECTORY_VARIABLE, directory.root.clone().into()),
+                    (
+                        "RESPARE_TEMPORARY_DIRECTORY",
+                        std::env::temp_dir().canonicalize().unwrap_or_default().into(),
+                    ),
                 ],
             )),
             None => None,

@@ -33,7 +33,7 @@ pub struct TemporaryPaths {
     pruned_count: usize,
 }
 
-fn find_temporary_path(location: &Location) -> Option<&Path> {
+pub fn find_temporary_path(location: &Location) -> Option<&Path> {
     match location {
         Location::Unstaged(path, Policy::Temporary) => Some(path),
         _ => None,

@@ -19,6 +19,7 @@ use crate::client::{Client, ClientCut, get_position};
 use crate::rounds::{Action, Contribution, Round, Rounds, Usage, Usages, add_usage};
 use crate::sealer::{Sealer, reset_names};
 use crate::service::OutputEvent;
+use crate::step_files::StepFiles;
 use crate::workspace::{Access, Workspace, flush_writes};
 use crate::write_log::ChangedBlocks;
 
@@ -34,6 +35,7 @@ pub struct Timeline {
     pub generation: Generation,
     pub workspace: Workspace,
     pub rounds: Rounds,
+    pub step_files: StepFiles,
     /// Whether a round has shown that no rank uses the files of earlier generations.
     pub has_superseded_predecessors: bool,
     /// The last record; `None` until that of the resumed epoch is published.
@@ -65,6 +67,7 @@ impl Timeline {
             generation: plan.generation,
             workspace,
             rounds: Rounds::new(plan.resume.is_some()),
+            step_files: StepFiles::default(),
             has_superseded_predecessors: false,
             record: None,
             resumed_epoch: plan.resume.map(|resume| resume.epoch),
@@ -87,11 +90,17 @@ impl Timeline {
         self.published_epoch = epoch;
         if self.record.is_none() && self.resumed_epoch == Some(epoch) {
             self.record = Some(record.clone());
+            self.step_files.labels = record.step_files.clone();
         }
         if let Some(record) = self.record.as_mut().filter(|_| self.workspace.is_shared_file_system)
         {
             record.batches.retain(|batch| batch.epoch > epoch);
         }
+    }
+
+    /// Returns whether the record of the resumed epoch has yet to arrive.
+    pub fn awaits_record(&self) -> bool {
+        self.record.is_none() && self.resumed_epoch.is_some()
     }
 
     pub fn request_seal(
@@ -108,6 +117,7 @@ impl Timeline {
             )));
         }
         clients.values_mut().try_for_each(|client| client.check_cut(&self.workspace))?;
+        self.step_files.check_accesses()?;
         if !is_final {
             clients.values().try_for_each(Client::check_background_files)?;
         }
@@ -262,6 +272,7 @@ impl Timeline {
     /// Adds a batch to the record. That of an aborted epoch is saved with the next epoch.
     fn finish_seal(&mut self, epoch: Epoch, clients: &mut Clients) -> Result<()> {
         let mut record = self.record.take().map_or_else(|| self.create_first_record(), Ok)?;
+        record.step_files.clone_from(&self.step_files.labels);
         let preceding_bytes = record.ranks.iter().map(|state| state.stdout_length).sum();
         let changes = std::mem::take(&mut self.changes);
         let mut batch = Batch { epoch, preceding_bytes, chunks: Vec::new(), changes };

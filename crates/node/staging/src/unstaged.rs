@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, Metadata};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -86,6 +87,14 @@ impl UnstagedFiles {
         located @ LocatedCall { source, target }: &LocatedCall,
         label: u64,
     ) -> Result<Option<Reply>> {
+        if let PathCall::MissLibrary { path } = call {
+            return Err(OutputError::Unprotected(format!(
+                "the program needs the library {}, which the job has written or removed, but the \
+                 dynamic loader sees no staged file; create it before the job, or load it first \
+                 with dlopen and its path",
+                String::from_utf8_lossy(&path.path)
+            )));
+        }
         self.temporary_paths.record_call(call, located);
         if let Some(source) = source {
             let is_rename = matches!(call, PathCall::Rename { .. });
@@ -113,7 +122,13 @@ impl UnstagedFiles {
         let Location::Unstaged(path, policy) = &target.location else { return Ok(None) };
         match call {
             PathCall::Resolve { .. } if !path.exists() => return Err(refuse(libc::ENOENT)),
-            PathCall::Open { flags, .. } => self.check_open(path, *policy, *flags as i32, label)?,
+            PathCall::Open { flags, .. } => {
+                self.check_open(path, *policy, *flags as i32, label)?;
+                if *policy == Policy::ReadOnly && is_write_open(*flags as i32) && path.is_file() {
+                    return Ok(Some(Reply::ReadOnlyPath(path.as_os_str().as_bytes().into())));
+                }
+            }
+            PathCall::ChangeInput { .. } => return Err(refuse_write(path, Policy::ReadOnly)),
             PathCall::ChangeAttributes { .. } if *policy == Policy::ReadOnly => {
                 self.check_open(path, *policy, libc::O_WRONLY, label)?;
             }

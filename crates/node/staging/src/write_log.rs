@@ -9,7 +9,10 @@
 //! | Any other write call: direct, inside glibc, `aio_write`, `sendfile` | The kernel's `wchar` has grown by more than the logged bytes |
 //! | `ftruncate`, `fallocate`, `splice`, cloning, a shared mapping, also through `syscall` | Logged up to the end of the file |
 //! | A mapping that outlives a cut | Listed in `/proc/PID/maps` |
-//! | A child that inherits descriptors, `truncate`, `io_submit` | Counted as unlogged |
+//! | A child that inherits descriptors, `truncate` | Counted as unlogged |
+//! | Other direct system calls | `mapped_code` scans the code at both ends of the interval |
+//! | Code that exists only between the ends | `dlclose` and `PROT_EXEC` count as unlogged |
+//! | Kernel AIO, io_uring, a handle of libc, `RTLD_DEEPBIND` | The log is disabled for good |
 //! | Another process, `O_TRUNC`, a rename | The agent serves the call |
 //!
 //! In the cases without logged blocks, the sealer compares the whole file. The agent only reads the
@@ -21,6 +24,9 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytemuck::{Pod, Zeroable, bytes_of_mut, cast_slice_mut};
+
+use crate::direct_calls::DirectCalls;
+use crate::mapped_code::{MappedCode, list_mapped_code};
 
 /// These constants and both structs are those of `writes.c`.
 const LOG_MAGIC: u64 = 0x676f_6c65_7469_7277;
@@ -59,6 +65,7 @@ struct Reading {
     entries: BTreeMap<(u64, u64), Entry>,
     /// The bytes that the kernel has counted and the logs have not.
     unlogged_bytes: u64,
+    code: Vec<MappedCode>,
 }
 
 #[derive(Default)]
@@ -116,9 +123,11 @@ impl WriteLogs {
                     && new_count <= ENTRY_CAPACITY - OPEN_ENTRY_COUNT
             })
         };
+        let is_harmless = |code: &MappedCode| code.find_direct_calls() == DirectCalls::Harmless;
         if current.unlogged_bytes != previous.unlogged_bytes
             || current.headers.len() != previous.headers.len()
             || !current.headers.iter().all(is_complete)
+            || !previous.code.iter().chain(&current.code).all(is_harmless)
         {
             return None;
         }
@@ -154,10 +163,11 @@ impl WriteLogs {
             let keys = indexes.clone().map(|index| (address, index));
             entries.extend(keys.zip(read_entries(&memory, address, indexes)?));
         }
+        let code = list_mapped_code(process_id)?;
         let is_stable =
             headers == read_headers() && headers.values().all(|header| header.active_count == 0);
         let logged_bytes: u64 = headers.values().map(|header| header.byte_count).sum();
         let unlogged_bytes = written_bytes.wrapping_sub(logged_bytes);
-        (is_stable && !headers.is_empty()).then_some(Reading { headers, entries, unlogged_bytes })
+        (is_stable && !headers.is_empty()).then_some(Reading { headers, entries, unlogged_bytes, code })
     }
 }

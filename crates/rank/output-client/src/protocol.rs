@@ -122,6 +122,14 @@ pub enum PathCall {
     RunStatic {
         path: ProgramPath,
     },
+    /// Ends the job, because the program has tried to change a [`Reply::ReadOnlyPath`].
+    ChangeInput {
+        path: ProgramPath,
+    },
+    /// Ends the job, because the dynamic loader has missed what the job did to the library `path`.
+    MissLibrary {
+        path: ProgramPath,
+    },
 }
 
 impl PathCall {
@@ -139,6 +147,8 @@ impl PathCall {
             | Self::Resolve { path }
             | Self::ChangeExtendedAttribute { path }
             | Self::CloseReader { path }
+            | Self::ChangeInput { path }
+            | Self::MissLibrary { path }
             | Self::RunStatic { path } => (path, true),
             Self::MakeDirectory { path }
             | Self::RemoveFile { path }
@@ -171,4 +181,7 @@ pub enum Reply {
     /// Like `Path`, for a file that has just been copied there. First move these read-only
     /// descriptors of the original to the copy.
     CopiedPath { descriptors: Vec<u32>, path: Vec<u8> },
+    /// Like `Path`, for an unstaged file that is opened for reading and writing. Make the new
+    /// descriptor read-only.
+    ReadOnlyPath(Vec<u8>),
 }

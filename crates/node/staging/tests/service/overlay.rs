@@ -19,7 +19,7 @@ const DESCRIBE_SCRIPT: &str = "
         -type f -exec cksum {} + | sort
     find . ! -type l ! -newermt 2002-01-01 -printf '%p %T@\\n' | sort";
 
-fn run_natively(directory: &Path, script: &str) -> String {
+pub fn run_natively(directory: &Path, script: &str) -> String {
     let output = Command::new("sh").args(["-ec", script]).current_dir(directory).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
@@ -94,6 +94,13 @@ for path in ['.', 'kept', 'copy']: print(os.path.samestat(os.stat(path), os.fsta
 }
 
 #[test]
+fn published_file_keeps_its_identity_when_it_is_opened() {
+    let write = "for name in a b c; do seq 1000 > $name; done; chmod 600 input";
+    let read = "cp a copy; install b installed; tar cf - c | tar xOf - | cksum";
+    check_scripts(&[write, read], true);
+}
+
+#[test]
 fn reader_of_published_file_follows_another_process() {
     let write = "echo first > result; chmod 600 input";
     let read = "exec 3< result; sh -c 'echo second >> result'; cat <&3";
@@ -141,6 +148,79 @@ fn write_through_link_to_another_directory_is_refused_first() {
             format!("--output-directory {}", scratch.path().canonicalize().unwrap().display());
         check_refusal(&mut node, "echo > history/result", &advice);
         assert_eq!(fs::read_dir(&scratch).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn input_in_another_directory_is_readable_and_never_changes() {
+    let outside = tempfile::tempdir().unwrap();
+    let target = outside.path().join("grid");
+    fs::write(&target, "grid\n").unwrap();
+    let start_node = || {
+        let node = Node::start();
+        symlink(&target, node.launch_directory.path().join("grid")).unwrap();
+        node
+    };
+    let mut node = start_node();
+    node.launch_rank(0, true, "cat 0<> grid").wait().unwrap();
+    node.publish(1, node.seal(1));
+    assert_eq!(node.read_output("stdout/rank-0.log"), "grid\n");
+
+    let changes = [
+        "write(fileno(stream), \"x\", 1)",
+        "pwrite(open(\"grid\", O_RDWR), \"x\", 1, 0)",
+        "fputs(\"x\", stream)",
+        "ftruncate(fileno(stream), 0)",
+        "mmap(0, 1, PROT_WRITE, MAP_SHARED, fileno(stream), 0)",
+    ];
+    for change in changes {
+        let mut node = start_node();
+        let script = format!(
+            "echo 'int main() {{ FILE *stream = fopen(\"grid\", \"r+\"); {change}; }}' | cc -xc - \
+             -o change -include stdio.h -include fcntl.h -include unistd.h -include sys/mman.h"
+        );
+        run_natively(node.launch_directory.path(), &script);
+        check_refusal(&mut node, "./change", "--unprotected-directory");
+        assert_eq!(fs::read_to_string(&target).unwrap(), "grid\n", "{change}");
+    }
+}
+
+/// Creates `lib/libvalue.so`, its replacement `new.so`, and programs that print its value.
+const LIBRARY_SCRIPT: &str = r#"
+    mkdir lib
+    build() { source=$1; shift; printf %s "$source" | cc -include stdio.h -include dlfcn.h -xc - "$@"; }
+    build 'int value = 1;' -shared -o lib/libvalue.so
+    build 'int value = 2;' -shared -o new.so
+    print='extern int value; int main() { printf("%d\n", value); }'
+    build "$print" -Llib -lvalue -o plain
+    build "$print" -Llib -lvalue -Wl,--enable-new-dtags,-rpath,'$ORIGIN/new:$ORIGIN/lib' -o run-path
+    build "$print" -Llib -lvalue -Wl,--disable-new-dtags,-rpath,"$PWD/lib" -o r-path
+    build "$print" -Llib -lvalue -Wl,-rpath,'$ORIGIN' -shared -fPIC -o lib/libplugin.so
+    build 'int main(int count, char **words) {
+        printf("%d\n", *(int *)dlsym(dlopen(words[1], RTLD_NOW), "value")); }' \
+        -ldl -Wl,-rpath,'$ORIGIN/lib' -o load"#;
+
+#[test]
+fn stale_library_is_never_loaded_silently() {
+    let start_node = || {
+        let node = Node::start();
+        run_natively(node.launch_directory.path(), LIBRARY_SCRIPT);
+        node
+    };
+    let mut node = start_node();
+    let script = "./run-path; ./r-path; ./load libplugin.so; cp new.so lib/libvalue.so
+                  ./load libvalue.so; ./load '$ORIGIN/lib/libvalue.so'";
+    node.launch_rank(0, true, script).wait().unwrap();
+    node.publish(1, node.seal(1));
+    assert_eq!(node.read_output("stdout/rank-0.log"), "1\n1\n1\n2\n2\n");
+    for script in [
+        "cp new.so lib/libvalue.so; LD_LIBRARY_PATH=lib ./plain",
+        "cp new.so lib/libvalue.so; ./r-path",
+        "cp new.so lib/libvalue.so; ./load libplugin.so",
+        "mkdir new; cp new.so new/libvalue.so; ./run-path",
+        "rm lib/libvalue.so; ./run-path",
+    ] {
+        check_refusal(&mut start_node(), script, "libvalue.so, which the job has written");
     }
 }
 

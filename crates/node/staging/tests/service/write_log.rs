@@ -2,9 +2,9 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::process::Command;
 
 use crate::Node;
+use crate::overlay::run_natively;
 
 const LOGGED_WAYS: [&str; 5] = ["write", "append", "pwritev", "stream", "reopen"];
 const OTHER_WAYS: [&str; 16] = [
@@ -25,6 +25,17 @@ const OTHER_WAYS: [&str; 16] = [
     "truncate",
     "scatter",
 ];
+/// Each sequence changes the file with calls that no wrapper sees, and then removes that code.
+const DIRECT_WAYS: [&[&str]; 6] = [
+    &["inline-map", "inline-map", "unload", "unload"],
+    &["inline-punch", "unload"],
+    &["inline-unknown", "unload"],
+    &["inline-branch", "unload"],
+    &["inline-briefly"],
+    &["generated", "mark-tail", "call-pointer", "discard"],
+];
+/// These disable the log for the life of the process.
+const LAST_WAYS: [&str; 3] = ["libc-handle", "mark-tail", "call-pointer"];
 /// Three blocks are compared and copied, and the file has 512.
 const MAX_READ_BYTES: u64 = 1 << 20;
 
@@ -38,14 +49,20 @@ fn count_read_bytes(thread_path: &str) -> u64 {
 #[test]
 fn seal_reads_only_logged_blocks_and_misses_no_write() {
     let mut node = Node::start();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/writers.c");
-    let program = node.launch_directory.path().join("writers");
-    assert!(
-        Command::new("cc").args([source, "-lrt", "-o"]).arg(program).status().unwrap().success()
+    let sources = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service");
+    let script = format!(
+        "cc {sources}/writers.c -lrt -ldl -o writers
+         for name in map punch unknown branch; do
+             cc -O2 -shared -fPIC -DVARIANT=$name {sources}/direct_calls.c -o lib$name.so
+         done"
     );
+    run_natively(node.launch_directory.path(), &script);
     let mut rank = node.launch_rank(0, true, "exec ./writers");
     let ways = OTHER_WAYS.into_iter().flat_map(|way| [way, "write"]);
-    let ways = ["fill"].into_iter().chain(LOGGED_WAYS).chain(ways);
+    let direct_ways = DIRECT_WAYS.iter().flat_map(|ways| ways.iter().copied().chain(["write"]));
+    // The direct calls of libgomp must not make the agent distrust the log.
+    let first_ways = ["fill", "openmp"].into_iter().chain(LOGGED_WAYS);
+    let ways = first_ways.chain(direct_ways).chain(ways).chain(LAST_WAYS);
     let mut is_mapped = false;
     for (epoch, way) in (1..).zip(ways) {
         writeln!(rank.stdin.as_mut().unwrap(), "{way}").unwrap();

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <aio.h>
 #include <assert.h>
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
@@ -31,12 +32,23 @@ static void attach(void) {
     close(agent);
 }
 
+/* Calls `change_file` of ./lib`name`.so; see direct_calls.c. */
+static void *call_library(const char *name, int file, off_t offset) {
+    char path[64];
+    sprintf(path, "./lib%s.so", name);
+    void *library = dlopen(path, RTLD_NOW);
+    ((void (*)(int, off_t))dlsym(library, "change_file"))(file, offset);
+    return library;
+}
+
 int main(void) {
     signal(SIGCHLD, SIG_IGN);
     int file = open("history", O_RDWR | O_CREAT, 0644), ends[2];
     FILE *stream = fopen("history", "r+"), *wide_stream = fopen("history", "r+");
     attach();
     char *mapping = NULL;
+    void *library = NULL;
+    int (*truncate_file)(int, off_t) = NULL;
     off_t offset = 0;
     for (char way[32]; scanf("%31s", way) == 1; assert(write(2, "\n", 1) == 1)) {
 #define WAY(name) else if (strcmp(way, name) == 0)
@@ -100,6 +112,29 @@ int main(void) {
             assert(write(file, way, 5) == 5);
             for (int index = 0; index < 20000; index++) assert(pwrite(file, way, 2, (8 << 20) - 1) == 2);
         }
+        WAY("openmp") assert(dlopen("libgomp.so.1", RTLD_NOW) && write(file, way, 5) == 5);
+        WAY("inline-map") library = call_library("map", file, offset);
+        WAY("inline-punch") library = call_library("punch", file, offset);
+        WAY("inline-unknown") library = call_library("unknown", file, offset);
+        WAY("inline-branch") library = call_library("branch", file, offset);
+        WAY("unload") assert(dlclose(library) == 0);
+        WAY("inline-briefly") assert(dlclose(call_library("punch", file, offset)) == 0);
+        WAY("generated") {
+            /* mov eax, SYS_ftruncate; syscall; ret */
+            char code[] = {0xb8, SYS_ftruncate, 0, 0, 0, 0x0f, 0x05, 0xc3};
+            void *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            assert(mprotect(truncate_file = memcpy(page, code, sizeof code), 4096, PROT_READ | PROT_EXEC) == 0);
+        }
+        WAY("mark-tail") {
+            off_t length = lseek(file, 0, SEEK_END);
+            assert(pwrite(file, way, 5, length - 100000) == 5);
+        }
+        WAY("call-pointer") {
+            off_t length = lseek(file, 0, SEEK_END);
+            assert(!truncate_file(file, length - 200000) && !truncate_file(file, length));
+        }
+        WAY("discard") assert(munmap(truncate_file, 4096) == 0);
+        WAY("libc-handle") truncate_file = dlsym(dlopen("libc.so.6", RTLD_NOW), "ftruncate");
         else abort();
         assert(pwrite(file, &offset, sizeof offset, 0) > 0);
     }

@@ -4,10 +4,10 @@ use std::path::Path;
 use std::{env, fs};
 
 use anyhow::Result;
-use respare_driver::{JobCommand, get_binary};
+use respare_driver::{JobCommand, Rank, Signal, get_binary};
 use tempfile::TempDir;
 
-use crate::support::{TIMEOUT, Workspace, check_failure, get_repository_path, run_command};
+use crate::support::{TIMEOUT, Workspace, check_failure, get_repository_path, run_command, wait_for_recovery, wait_for_saved_step};
 
 /// Returns a directory that is neither staged nor temporary.
 fn create_outside_directory() -> Result<TempDir> {
@@ -39,6 +39,7 @@ fn write_outside_staging_is_refused_unless_declared() -> Result<()> {
     }
     add_action(&command, "read-as-fortran", &path).run(TIMEOUT)?.check_success()?;
     check_failure(&add_action(&command, "update", &path).run(TIMEOUT)?, 2, &remedy)?;
+    assert_eq!(fs::read_to_string(&path)?, "input\n");
 
     let command = command.with_option("--unprotected-directory", outside.path().display());
     add_action(&command, "hold", &path).run(TIMEOUT)?.check_success()?;
@@ -56,12 +57,38 @@ fn temporary_directory_holds_scratch_files_but_no_results() -> Result<()> {
         let result = add_action(&command, action, &workspace.get_path(action)).run(TIMEOUT)?;
         check_failure(&result, 2, "keeps content across checkpoint calls in the temporary file")?;
     }
-    for action in ["replace", "update", "read-as-fortran", "rename", "remove"] {
+    for action in ["replace", "read-back", "update", "read-as-fortran", "rename", "remove"] {
         add_action(&command, action, &workspace.get_path("scratch"))
             .run(TIMEOUT)?
             .check_success()?;
     }
     Ok(())
+}
+
+#[test]
+fn regions_refuse_a_read_of_an_earlier_step_s_temporary_file() -> Result<()> {
+    const MESSAGE: &str = "which an earlier step wrote";
+    let workspace = Workspace::create()?;
+    let command = create_action_job(&workspace)?.with_option("--snapshot", "regions");
+    for action in ["carry", "carry-as-fortran"] {
+        let result = add_action(&command, action, &workspace.get_path(action)).run(TIMEOUT)?;
+        check_failure(&result, 2, MESSAGE)?;
+    }
+
+    let path = workspace.get_path("lost");
+    let mut job = add_action(&command, "carry-far", &path).start()?;
+    wait_for_saved_step(&mut job, 3)?;
+    job.signal_rank(Rank(0), Signal::KILL)?;
+    wait_for_recovery(&mut job)?;
+    fs::remove_file(path)?;
+    check_failure(&job.wait(TIMEOUT)?, 2, MESSAGE)
+}
+
+#[test]
+fn direct_open_is_refused() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let command = workspace.create_job(workspace.compile_program("cc", "direct_open.c")?, 1)?;
+    check_failure(&command.run(TIMEOUT)?, 2, "with direct system calls")
 }
 
 #[test]
