@@ -90,14 +90,19 @@ fn check_ocean(hosts: &[Host]) -> Result<()> {
 fn check_mpi_program(hosts: &[Host]) -> Result<()> {
     const STEP_COUNT: u64 = 100;
     const SECTION_BYTES: usize = 4096;
-    let program = format!("{} {STEP_COUNT} {THROTTLE_FILE}", get_guest_binary(MPI_PROGRAM).display());
+    let program =
+        format!("{} {STEP_COUNT} {THROTTLE_FILE}", get_guest_binary(MPI_PROGRAM).display());
     let actual = run_with_faults(hosts, "mpi", &program)?;
     let sum_up_to = |count: u64| count * (count + 1) / 2;
     let sums = (1..=STEP_COUNT).map(|step| sum_up_to(step) * sum_up_to(RANK_COUNT.into()));
-    let log: String = (1..).zip(sums.clone()).map(|(step, sum)| format!("{step} {sum}\n")).collect();
+    let log: String =
+        (1..).zip(sums.clone()).map(|(step, sum)| format!("{step} {sum}\n")).collect();
     let mut history = Vec::new();
     for rank in 0..RANK_COUNT {
-        ensure!(fs::read_to_string(actual.join(format!("log-{rank}")))? == log, "log-{rank} differs");
+        ensure!(
+            fs::read_to_string(actual.join(format!("log-{rank}")))? == log,
+            "log-{rank} differs"
+        );
         history.resize(usize::from(rank) * SECTION_BYTES, 0);
         let header = sum_up_to(STEP_COUNT) * u64::from(rank + 1);
         history.extend([header].into_iter().chain(sums.clone()).flat_map(u64::to_ne_bytes));
@@ -135,7 +140,11 @@ fn run_on_nfs(
 
 #[test]
 fn open_and_shared_files_survive_faults_on_nfs_3_with_whole_second_timestamps() -> Result<()> {
-    run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=3", &[check_mpi_program, check_file_workload])
+    run_on_nfs(
+        ServerFileSystem::Ext4WithSmallInodes,
+        "vers=3",
+        &[check_mpi_program, check_file_workload],
+    )
 }
 
 #[test]

@@ -50,6 +50,29 @@ async fn overlapping_keys_reach_every_worker_at_each_tree_depth() {
 }
 
 #[tokio::test]
+async fn message_reaches_only_its_recipient() {
+    for worker_count in [1, 18, 280] {
+        let (exchanges, servers) = start_workers(&vec![3; worker_count]);
+        let get_recipient = |index: usize| (index * 7 / 2 % worker_count) as u32;
+        join_all(exchanges.iter().enumerate().map(|(index, exchange)| async move {
+            let messages = vec![(get_recipient(index), index.to_be_bytes().into())];
+            let mut results =
+                exchange.allgather_with_messages("key", vec![1], messages).await.unwrap();
+            let mut messages = results.split_off(worker_count);
+            messages.sort();
+            let senders = (0..worker_count).filter(|&sender| get_recipient(sender) == index as u32);
+            assert_eq!(
+                messages,
+                Vec::from_iter(senders.map(|sender| sender.to_be_bytes().to_vec()))
+            );
+            assert_eq!(results, vec![vec![1]; worker_count]);
+        }))
+        .await;
+        servers.iter().for_each(JoinHandle::abort);
+    }
+}
+
+#[tokio::test]
 async fn cancelled_call_does_not_disturb_the_next_key() {
     let (exchanges, _servers) = start_workers(&[0, 0, 0]);
     let incomplete = exchanges[1].allgather("cancelled", vec![1]);

@@ -96,7 +96,6 @@ static void connect_to_agent(const char *socket_name, const char *client) {
 
 void respare_staging_reconnect(const char *socket_name, const char *client) {
     connect_to_agent(socket_name, client);
-    drop_all_identities();
     announce_write_log(true);
 }
 

@@ -84,7 +84,6 @@ void record_identity(const char *path, const char *actual_path, const struct sta
 void keep_identity(const char *path, const char *actual_path, int descriptor);
 void apply_identity(struct stat *status);
 void drop_identity(int descriptor);
-void drop_all_identities(void);
 
 /* Defined in writes.c. */
 uint64_t get_write_log_address(void);

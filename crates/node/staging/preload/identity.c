@@ -15,11 +15,10 @@ static struct {
     /* Of the last `stat` of a file that has no working copy. */
     uint64_t path_hash;
     ino_t inode;
-    /* The open copy of such a file. `copy_inode` is 0 if there is none. */
+    /* The open copy of such a file, or -1. A restore gives it another inode. */
     int descriptor;
-    dev_t copy_device;
-    ino_t copy_inode, original_inode;
-} identity;
+    ino_t original_inode;
+} identity = {.descriptor = -1};
 
 /* FNV-1a. */
 static uint64_t hash_path(text path) {
@@ -35,25 +34,23 @@ void record_identity(text path, text actual_path, const struct stat *status) {
 }
 
 void keep_identity(text path, text actual_path, int descriptor) {
+    drop_identity(descriptor);
     if (path == actual_path || descriptor < 0 || hash_path(path) != identity.path_hash) return;
     identity.path_hash = 0;
-    struct stat status;
-    if (!strstr(actual_path, STAGING_MARKER) || syscall(SYS_fstat, descriptor, &status) != 0 ||
-        (syscall(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY)
-        return;
-    identity.descriptor = descriptor;
-    identity.copy_device = status.st_dev;
-    identity.copy_inode = status.st_ino;
-    identity.original_inode = identity.inode;
+    if (strstr(actual_path, STAGING_MARKER) &&
+        (syscall(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY) {
+        identity.descriptor = descriptor;
+        identity.original_inode = identity.inode;
+    }
 }
 
 void apply_identity(struct stat *status) {
-    if (identity.copy_inode && status->st_ino == identity.copy_inode && status->st_dev == identity.copy_device)
+    struct stat copy;
+    if (identity.descriptor >= 0 && stat_unstaged(identity.descriptor, "", &copy, AT_EMPTY_PATH) == 0 &&
+        status->st_ino == copy.st_ino && status->st_dev == copy.st_dev)
         status->st_ino = identity.original_inode;
 }
 
 void drop_identity(int descriptor) {
-    if (descriptor == identity.descriptor) identity.copy_inode = 0;
+    if (descriptor == identity.descriptor) identity.descriptor = -1;
 }
-
-void drop_all_identities(void) { identity.copy_inode = identity.path_hash = 0; }

@@ -196,7 +196,7 @@ __attribute__((destructor)) static void check_open_readers(void) {
 DECLARE(int, fstatat, (int at, text path, void *result, int flags));
 
 /* Before version 2.33, glibc exports no function of the `stat` family under its own name. */
-static int stat_unstaged(int at, text path, void *result, int flags) {
+int stat_unstaged(int at, text path, void *result, int flags) {
     __typeof__(&wrap_fstatat) function = NEXT(fstatat);
     return function ? function(at, path, result, flags)
                     : syscall(SYS_newfstatat, at, path, result, flags);

@@ -51,7 +51,8 @@ pub fn scan_file(file: &File) -> Option<DirectCalls> {
     let function_starts = table
         .and_then(|table| parse_function_starts(&read_segment(table)?, table.p_vaddr))
         .unwrap_or_default();
-    let is_code = |segment: &&ProgramHeader| segment.p_type == PT_LOAD && segment.p_flags & PF_X != 0;
+    let is_code =
+        |segment: &&ProgramHeader| segment.p_type == PT_LOAD && segment.p_flags & PF_X != 0;
     elf.segments().iter().filter(is_code).try_fold(DirectCalls::Harmless, |worst, segment| {
         Some(worst.max(scan_segment(&read_segment(segment)?, segment.p_vaddr, &function_starts)))
     })
@@ -66,7 +67,8 @@ pub fn scan_code(code: &[u8]) -> DirectCalls {
 fn parse_function_starts(bytes: &[u8], address: u64) -> Option<Vec<u64>> {
     bytes.starts_with(&FRAME_TABLE_SIGNATURE).then_some(())?;
     let offsets = bytes.get(FRAME_TABLE_HEADER_BYTES..)?.as_chunks::<4>().0.iter().step_by(2);
-    let starts = offsets.map(|offset| address.wrapping_add_signed(i32::from_le_bytes(*offset).into()));
+    let starts =
+        offsets.map(|offset| address.wrapping_add_signed(i32::from_le_bytes(*offset).into()));
     Some(starts.collect::<Vec<_>>()).filter(|starts| starts.is_sorted())
 }
 
@@ -140,12 +142,35 @@ impl Function {
             self.trace_values(index, register).is_some_and(|values| values.iter().all(is_read))
         };
         match number.into() {
-            SYS_futex | SYS_sched_yield | SYS_sched_getaffinity | SYS_sched_setaffinity
-            | SYS_getcpu | SYS_getpid | SYS_gettid | SYS_tgkill | SYS_exit | SYS_exit_group
-            | SYS_rt_sigprocmask | SYS_rt_sigaction | SYS_rt_sigreturn | SYS_arch_prctl
-            | SYS_clock_gettime | SYS_gettimeofday | SYS_nanosleep | SYS_getrandom | SYS_brk
-            | SYS_munmap | SYS_madvise | SYS_mbind | SYS_get_mempolicy | SYS_set_mempolicy
-            | SYS_membarrier | SYS_read | SYS_write | SYS_lseek | SYS_close => DirectCalls::Harmless,
+            SYS_futex
+            | SYS_sched_yield
+            | SYS_sched_getaffinity
+            | SYS_sched_setaffinity
+            | SYS_getcpu
+            | SYS_getpid
+            | SYS_gettid
+            | SYS_tgkill
+            | SYS_exit
+            | SYS_exit_group
+            | SYS_rt_sigprocmask
+            | SYS_rt_sigaction
+            | SYS_rt_sigreturn
+            | SYS_arch_prctl
+            | SYS_clock_gettime
+            | SYS_gettimeofday
+            | SYS_nanosleep
+            | SYS_getrandom
+            | SYS_brk
+            | SYS_munmap
+            | SYS_madvise
+            | SYS_mbind
+            | SYS_get_mempolicy
+            | SYS_set_mempolicy
+            | SYS_membarrier
+            | SYS_read
+            | SYS_write
+            | SYS_lseek
+            | SYS_close => DirectCalls::Harmless,
             SYS_open if is_read_only(Register::RSI) => DirectCalls::Harmless,
             SYS_openat if is_read_only(Register::RDX) => DirectCalls::Harmless,
             SYS_open | SYS_openat | SYS_openat2 | SYS_creat | SYS_truncate | SYS_rename

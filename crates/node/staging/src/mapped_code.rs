@@ -34,7 +34,8 @@ const EXEMPT_PREFIXES: [&str; 13] = [
 /// The device, the inode number, the length and the change time.
 type FileIdentity = (u64, u64, u64, i64, i64);
 
-static SCAN_RESULTS: Mutex<BTreeMap<FileIdentity, Option<DirectCalls>>> = Mutex::new(BTreeMap::new());
+static SCAN_RESULTS: Mutex<BTreeMap<FileIdentity, Option<DirectCalls>>> =
+    Mutex::new(BTreeMap::new());
 
 /// An executable mapping.
 pub struct MappedCode {
@@ -44,7 +45,9 @@ pub struct MappedCode {
 }
 
 enum Source {
-    File { inode: u64 },
+    File {
+        inode: u64,
+    },
     Memory(Vec<u8>),
     /// Writable, or too large to read at each cut.
     Unknown,

@@ -1,8 +1,8 @@
 //! The barriers among the workers of a generation. No I/O.
 //!
 //! Any rank may write any file, so files are sealed or reset only while no rank can change one. In
-//! a round, all workers exchange the names that their ranks used. If there is work, the owner of
-//! each name does it, and a second exchange confirms that before any rank continues.
+//! a round, each worker sends the names that its ranks used to their owners. If there is work, the
+//! owners do it, and a second exchange confirms that before any rank continues.
 //!
 //! A worker that has contributed stays frozen until the round ends, even if its epoch is aborted. A
 //! worker that learns of the abort first abstains, which cancels the round for all.
@@ -47,7 +47,9 @@ pub fn add_usage(usages: &mut Usages, name: OutputName, usage: Usage) {
 pub struct Contribution {
     pub round: Round,
     pub is_abstention: bool,
-    pub has_evictions: bool,
+    /// Whether the sender has any usage or eviction.
+    pub has_work: bool,
+    /// Only the owner of a name receives its usage.
     pub usages: Usages,
 }
 
@@ -139,10 +141,9 @@ impl Rounds {
             self.finish_round();
             return Action::Nothing;
         }
-        let mut has_work = contributions.iter().any(|other| other.has_evictions);
+        let has_work = contributions.iter().any(|other| other.has_work);
         let mut usages = Usages::new();
         for (name, usage) in contributions.into_iter().flat_map(|other| other.usages) {
-            has_work = true;
             add_usage(&mut usages, name, usage);
         }
         if !has_work {

@@ -56,6 +56,8 @@ pub enum OutputEvent {
         generation: Generation,
         key: String,
         contribution: Vec<u8>,
+        /// Each is only for the worker with its index.
+        messages: Vec<(u32, Vec<u8>)>,
     },
     /// `generation` cannot seal any more. This ends the job only if the generation is still current:
     /// once other nodes have rolled back, their ranks change its files during a round.

@@ -143,11 +143,18 @@ impl Timeline {
             } else {
                 self.collect_usages(clients)?
             };
-            let has_evictions = self.sealer.has_evictions(self.published_epoch);
-            self.start_exchange(
-                encode(&Contribution { round, is_abstention, has_evictions, usages }),
-                clients,
-            )?;
+            let has_work = !usages.is_empty() || self.sealer.has_evictions(self.published_epoch);
+            let encode_usages =
+                |usages| encode(&Contribution { round, is_abstention, has_work, usages });
+            let mut usages_by_owner = BTreeMap::<_, Usages>::new();
+            for (name, usage) in usages.into_iter().filter(|(name, _)| !name.is_mpi_scratch_file())
+            {
+                let owner = name.compute_owner(self.participant_count);
+                usages_by_owner.entry(owner).or_default().insert(name, usage);
+            }
+            let messages =
+                usages_by_owner.into_iter().map(|(owner, usages)| (owner, encode_usages(usages)));
+            self.start_exchange(encode_usages(Usages::new()), messages.collect(), clients)?;
         }
         Ok(())
     }
@@ -210,13 +217,21 @@ impl Timeline {
         entry.filter(|_| must_flush).map_or(Ok(()), |entry| flush_writes(&entry.path))
     }
 
-    fn start_exchange(&mut self, contribution: Vec<u8>, clients: &mut Clients) -> Result<()> {
+    fn start_exchange(
+        &mut self,
+        contribution: Vec<u8>,
+        messages: Vec<(u32, Vec<u8>)>,
+        clients: &mut Clients,
+    ) -> Result<()> {
         if self.participant_count == 1 {
-            return self.complete_exchange(&[contribution], clients);
+            let results =
+                [contribution].into_iter().chain(messages.into_iter().map(|(_, data)| data));
+            return self.complete_exchange(&Vec::from_iter(results), clients);
         }
         self.exchange_count += 1;
         let key = format!("output-{}", self.exchange_count);
-        self.events.push(OutputEvent::Allgather { generation: self.generation, key, contribution });
+        let generation = self.generation;
+        self.events.push(OutputEvent::Allgather { generation, key, contribution, messages });
         Ok(())
     }
 
@@ -241,7 +256,7 @@ impl Timeline {
                     !ids.is_empty() && self.open_accesses.contains_key(name)
                 });
                 nfs::run_in_snapshot(|| self.process_owned_names(round, usages))?;
-                self.start_exchange(Vec::new(), clients)
+                self.start_exchange(Vec::new(), Vec::new(), clients)
             }
             Action::Finish(round) => {
                 self.has_superseded_predecessors = true;
@@ -255,11 +270,7 @@ impl Timeline {
         }
     }
 
-    fn process_owned_names(&mut self, round: Round, mut usages: Usages) -> Result<()> {
-        let owner = self.workspace.worker_index % self.participant_count;
-        usages.retain(|name, _| {
-            name.compute_owner(self.participant_count) == owner && !name.is_mpi_scratch_file()
-        });
+    fn process_owned_names(&mut self, round: Round, usages: Usages) -> Result<()> {
         // A file that is open now can change and be closed before the next seal.
         self.workspace.accesses = std::mem::take(&mut self.open_accesses);
         self.workspace.segment_states.clear();

@@ -168,6 +168,11 @@ impl WriteLogs {
             headers == read_headers() && headers.values().all(|header| header.active_count == 0);
         let logged_bytes: u64 = headers.values().map(|header| header.byte_count).sum();
         let unlogged_bytes = written_bytes.wrapping_sub(logged_bytes);
-        (is_stable && !headers.is_empty()).then_some(Reading { headers, entries, unlogged_bytes, code })
+        (is_stable && !headers.is_empty()).then_some(Reading {
+            headers,
+            entries,
+            unlogged_bytes,
+            code,
+        })
     }
 }

@@ -46,11 +46,11 @@ impl Worker {
                 kind: RankFailureKind::Errored,
                 description: format!("cannot have its output saved: {message}"),
             }),
-            OutputEvent::Allgather { generation, key, contribution } => {
+            OutputEvent::Allgather { generation, key, contribution, messages } => {
                 let on_result = self.context.output.borrow().get_allgather_callback(generation);
                 let (exchange, rank) = (self.exchange.clone(), self.ranks[0].rank);
                 self.spawn_task(async move {
-                    match exchange.allgather(&key, contribution).await {
+                    match exchange.allgather_with_messages(&key, contribution, messages).await {
                         Ok(results) => on_result(results.into_iter().map(Vec::from).collect()),
                         Err(error) => {
                             let description = format!("cannot coordinate its output: {error}");

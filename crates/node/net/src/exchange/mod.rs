@@ -19,6 +19,8 @@ use self::link::{Contributions, Link};
 
 /// The maximum number of children of a worker.
 const ARITY: u32 = 16;
+/// Marks the index in a contribution as that of its only recipient, instead of its sender.
+const RECIPIENT_FLAG: u32 = 1 << 31;
 
 /// The connection to a neighbor in the tree has failed. Only a new generation repairs it.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -48,6 +50,13 @@ fn get_child_indexes(worker_index: u32, worker_count: usize) -> Range<u32> {
 
 fn get_parent_index(worker_index: u32) -> Option<u32> {
     Some(worker_index.checked_sub(1)? / ARITY)
+}
+
+/// Returns whether the subtree of `worker_index` needs the contribution with `tag`.
+fn is_needed(tag: u32, worker_index: u32) -> bool {
+    let recipient = tag.checked_sub(RECIPIENT_FLAG);
+    let mut ancestors = std::iter::successors(recipient, |&index| get_parent_index(index));
+    recipient.is_none() || ancestors.any(|index| index == worker_index)
 }
 
 impl Exchange {
@@ -103,6 +112,17 @@ impl Exchange {
     /// A key is used once per generation. Calls with different keys may overlap, start in any order
     /// and be cancelled. The call waits for a late worker without a timeout.
     pub async fn allgather(&self, key: &str, data: Vec<u8>) -> Result<Vec<Bytes>, ExchangeError> {
+        self.allgather_with_messages(key, data, Vec::new()).await
+    }
+
+    /// Like [`Self::allgather`], and delivers each of `messages` to the worker with its index. The
+    /// messages for this worker follow the `data` of all in the result, in no particular order.
+    pub async fn allgather_with_messages(
+        &self,
+        key: &str,
+        data: Vec<u8>,
+        messages: Vec<(u32, Vec<u8>)>,
+    ) -> Result<Vec<Bytes>, ExchangeError> {
         let tree = &*self.0;
         // Connect first, so that the handshake overlaps the wait for the children.
         let parent = match get_parent_index(tree.worker_index) {
@@ -110,6 +130,9 @@ impl Exchange {
             None => None,
         };
         let mut contributions: Contributions = vec![(tree.worker_index, data.into())];
+        contributions.extend(
+            messages.into_iter().map(|(index, data)| (index | RECIPIENT_FLAG, data.into())),
+        );
         for child in &tree.children {
             contributions.extend(child.wait().await.receive(key).await?);
         }
@@ -120,11 +143,20 @@ impl Exchange {
             }
             None => contributions.sort_unstable_by_key(|(worker_index, _)| *worker_index),
         }
-        let children: Vec<&Link> = tree.children.iter().filter_map(SetOnce::get).collect();
-        if let Some(first_child) = children.first() {
-            let frame = first_child.encode_message(key, &contributions)?;
-            children.iter().for_each(|child| child.send(frame.clone()));
+        let has_messages = contributions.iter().any(|&(tag, _)| tag >= RECIPIENT_FLAG);
+        let mut shared_frame = None;
+        for (index, child) in
+            get_child_indexes(tree.worker_index, tree.workers.len()).zip(&tree.children)
+        {
+            let child = child.wait().await;
+            let needed = contributions.iter().filter(|&&(tag, _)| is_needed(tag, index));
+            let encode = || child.encode_message(key, &needed.cloned().collect());
+            let frame = shared_frame.take().map_or_else(encode, Ok)?;
+            shared_frame = (!has_messages).then(|| frame.clone());
+            child.send(frame);
         }
+        contributions
+            .retain(|&(tag, _)| tag < RECIPIENT_FLAG || tag == tree.worker_index | RECIPIENT_FLAG);
         Ok(contributions.into_iter().map(|(_, data)| data).collect())
     }
 }

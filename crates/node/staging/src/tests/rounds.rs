@@ -38,7 +38,7 @@ fn run_exchanges(workers: &mut [Worker]) {
             let contributions = sent.iter().flatten().map(|&(round, is_abstention)| Contribution {
                 round,
                 is_abstention,
-                has_evictions: true,
+                has_work: true,
                 usages: Usages::new(),
             });
             worker.sent = None;

@@ -7,7 +7,10 @@ use anyhow::Result;
 use respare_driver::{JobCommand, Rank, Signal, get_binary};
 use tempfile::TempDir;
 
-use crate::support::{TIMEOUT, Workspace, check_failure, get_repository_path, run_command, wait_for_recovery, wait_for_saved_step};
+use crate::support::{
+    TIMEOUT, Workspace, check_failure, get_repository_path, run_command, wait_for_recovery,
+    wait_for_saved_step,
+};
 
 /// Returns a directory that is neither staged nor temporary.
 fn create_outside_directory() -> Result<TempDir> {
