@@ -119,12 +119,10 @@ fn compile_mpi_program(directory: &Path) -> Result<PathBuf> {
     Ok(program)
 }
 
+type Check = fn(&[Host]) -> Result<()>;
+
 /// The `checks` share one guest.
-fn run_on_nfs(
-    file_system: ServerFileSystem,
-    options: &str,
-    checks: &[fn(&[Host]) -> Result<()>],
-) -> Result<()> {
+fn run_on_nfs(file_system: ServerFileSystem, options: &str, checks: &[Check]) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let files = match VirtualMachine::is_guest() {
         true => Vec::new(),

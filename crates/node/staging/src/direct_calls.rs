@@ -112,20 +112,36 @@ impl Function {
     }
 
     fn classify_calls(&self) -> DirectCalls {
-        let results = self.instructions.iter().enumerate().map(|(index, instruction)| {
-            match instruction.mnemonic() {
-                Mnemonic::Syscall => self
-                    .trace_values(index, Register::RAX)
-                    .and_then(|numbers| {
-                        numbers.into_iter().map(|number| self.classify_call(index, number)).max()
-                    })
-                    .unwrap_or(DirectCalls::BypassWriteLog),
-                Mnemonic::Sysenter => DirectCalls::BypassWriteLog,
-                Mnemonic::Int if instruction.immediate8() == 0x80 => DirectCalls::BypassWriteLog,
-                _ => DirectCalls::Harmless,
+        let results = self.instructions.iter().enumerate().filter_map(|(index, instruction)| {
+            let numbers = match instruction.mnemonic() {
+                Mnemonic::Syscall => self.trace_values(index, Register::RAX),
+                Mnemonic::Sysenter => None,
+                Mnemonic::Int if instruction.immediate8() == 0x80 => None,
+                _ => return None,
+            };
+            match numbers {
+                Some(numbers) => {
+                    numbers.into_iter().map(|number| self.classify_call(index, number)).max()
+                }
+                None => (!self.is_inside_data(index)).then_some(DirectCalls::BypassWriteLog),
             }
         });
         results.max().unwrap_or(DirectCalls::Harmless)
+    }
+
+    /// OpenSSL keeps tables of random bytes among its code. About one in ten of their instructions
+    /// cannot run in a process, while code has none of those.
+    fn is_inside_data(&self, index: usize) -> bool {
+        const WINDOW_LENGTH: usize = 128;
+        const MIN_FAULT_COUNT: usize = 3;
+        let (before, after) = self.instructions.split_at(index);
+        let windows = [
+            &before[index.saturating_sub(WINDOW_LENGTH)..],
+            &after[..after.len().min(WINDOW_LENGTH)],
+        ];
+        let is_fault =
+            |instruction: &&Instruction| instruction.is_invalid() || instruction.is_privileged();
+        windows.iter().all(|window| window.iter().filter(is_fault).count() >= MIN_FAULT_COUNT)
     }
 
     #[cfg(not(target_arch = "x86_64"))]

@@ -112,7 +112,7 @@ int main(void) {
             assert(write(file, way, 5) == 5);
             for (int index = 0; index < 20000; index++) assert(pwrite(file, way, 2, (8 << 20) - 1) == 2);
         }
-        WAY("openmp") assert(dlopen("libgomp.so.1", RTLD_NOW) && write(file, way, 5) == 5);
+        WAY("libraries") assert(dlopen("libgomp.so.1", RTLD_NOW) && dlopen("libcrypto.so.3", RTLD_NOW));
         WAY("inline-map") library = call_library("map", file, offset);
         WAY("inline-punch") library = call_library("punch", file, offset);
         WAY("inline-unknown") library = call_library("unknown", file, offset);
