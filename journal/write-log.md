@@ -50,3 +50,34 @@ attached as a rank, and `respare_init` does not attach. The rest is the 64 KiB b
   would let a job that cannot recover lose lines that it has printed.
 - A new small file still takes 8 lookups, 7 calls to seal, 7 to publish and 2 to evict. Ten in all needs
   the name space in the agents' memory.
+
+## Inline system calls
+The hole above was a silent path that 0.1 did not have, so the log had to close it or stop being the default.
+
+| Option | Finding |
+|---|---|
+| Compare `ctime` around each logged write | Its tick hides a change beside a logged write, and `statx` does not expose the change counter. |
+| inotify, fanotify | They report no store to a mapping. |
+| A seccomp filter on the instruction pointer | It needs `no_new_privs`, and survives `exec`, where the addresses mean other code. |
+| Syscall user dispatch | Linux 5.11, per thread, and one allowed range for two C libraries and respare's own code. |
+| Distrust any file with the bytes `0F 05` | Large libraries have them inside other instructions, and libgomp has real futex calls. |
+| **Decode the functions with those bytes, and trace each call's number** | Chosen; `direct_calls.rs`, `mapped_code.rs`. |
+
+The argument is an induction over the code of the process. All executable mappings are scanned at both
+ends of an interval. Code can appear and vanish between them only through `dlclose`, through `mmap` or
+`mprotect` with `PROT_EXEC`, which all count as unlogged, or through a direct call, which the scan has
+found. Writable code, an untraceable number and a file that is gone all mean distrust.
+
+Listing the ways around the wrappers found more than inline assembly. A ring of io_uring or a context of
+kernel AIO was distrusted only in the epoch that created or submitted it, and `dlsym` on a handle of libc
+(Python's ctypes) or `RTLD_DEEPBIND` reaches the hidden functions. These now disable the log for good.
+
+My first version made ROMS compare whole files in every epoch: NetCDF loads libcrypto, whose tables of
+curve points lie in its code segment and decode to `syscall` and `int 0x80`. An untraceable call is now
+taken for data if both the 128 instructions before and after it have 3 that cannot run in a process.
+
+The scan is no proof against code written to evade it: a jump into the middle of an instruction, or into
+another function just before its call, or a pointer from `dlsym(RTLD_NEXT)` in a later library.
+
+Refusing direct `open` calls uses the same scan, but only for a known number, since sanitizers and
+language runtimes have generic stubs, and only with images, since the Rust API has such calls itself.
