@@ -3,6 +3,7 @@
 mod checksum;
 mod copy;
 mod matrix;
+mod parallel;
 mod placement;
 mod slots;
 mod streaming;

@@ -2,17 +2,15 @@
 //! slots whose bytes are still current.
 
 use std::sync::Mutex;
-use std::thread;
 
 use serde::{Deserialize, Serialize};
 
+use crate::parallel::{BATCH_SEGMENTS, run_on_threads, split_into_units};
 use crate::{SEGMENT_BYTES, SegmentHasher, gather_with_checksums};
 
 /// Stands for a segment of zeros, which is not stored.
 pub const ZERO_SLOT: u32 = u32::MAX;
 pub static ZERO_SEGMENT: [u8; SEGMENT_BYTES] = [0; SEGMENT_BYTES];
-/// The segments that a thread takes at once. A late or slow thread takes fewer batches.
-const BATCH_SEGMENTS: usize = 32;
 
 /// The slots that one copy may use.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,57 +46,31 @@ pub fn gather_into_slots<'a>(
     let read_slot = |slot| if slot == ZERO_SLOT { &ZERO_SEGMENT[..] } else { take_slot(slot) };
     let base_segments: Vec<&[u8]> = offer.base_slots.iter().copied().map(read_slot).collect();
 
-    let segments = split_into_segments(regions);
+    let segments = split_into_units(regions, SEGMENT_BYTES, <[u8]>::split_at);
     let mut entries = vec![(0, 0); segments.len()];
-    let queue = Mutex::new(entries.chunks_mut(BATCH_SEGMENTS).zip((0..).step_by(BATCH_SEGMENTS)));
-    let take_batch = || queue.lock().expect(POISONED).next();
-    let copy_batches = || {
-        while let Some((entries, first_index)) = take_batch() {
-            let mut changed = Vec::new();
-            for (entry, index) in entries.iter_mut().zip(first_index..) {
-                let pieces = &segments[index];
-                let base = base_segments.get(index).map(|&bytes| (offer.base_slots[index], bytes));
-                let mut candidates = [(ZERO_SLOT, &ZERO_SEGMENT[..])].into_iter().chain(base);
-                match candidates.find(|(_, bytes)| is_prefix(pieces, bytes)) {
-                    Some((slot, _)) => *entry = (slot, compute_piecewise_checksum(pieces)),
-                    None => changed.push((entry, pieces)),
-                }
-            }
-            // One batch gets consecutive slots, which the data plane sends with one call.
-            let slots =
-                Vec::from_iter(free_slots.lock().expect(POISONED).by_ref().take(changed.len()));
-            assert_eq!(slots.len(), changed.len(), "too few free slots were offered");
-            for ((entry, pieces), (slot, bytes)) in changed.into_iter().zip(slots) {
-                *entry = (slot, gather_with_checksums(pieces.iter().copied(), bytes)[0]);
+    let batches = entries.chunks_mut(BATCH_SEGMENTS).zip((0..).step_by(BATCH_SEGMENTS));
+    run_on_threads(batches, thread_count, |(entries, first_index)| {
+        let mut changed = Vec::new();
+        for (entry, index) in entries.iter_mut().zip(first_index..) {
+            let pieces = &segments[index];
+            let base = base_segments.get(index).map(|&bytes| (offer.base_slots[index], bytes));
+            let mut candidates = [(ZERO_SLOT, &ZERO_SEGMENT[..])].into_iter().chain(base);
+            match candidates.find(|(_, bytes)| is_prefix(pieces, bytes)) {
+                Some((slot, _)) => *entry = (slot, compute_piecewise_checksum(pieces)),
+                None => changed.push((entry, pieces)),
             }
         }
-    };
-    thread::scope(|scope| {
-        for _ in 1..thread_count {
-            // The other threads take the batches of one that cannot start.
-            let _ = thread::Builder::new().spawn_scoped(scope, copy_batches);
+        // One batch gets consecutive slots, which the data plane sends with one call.
+        let slots = Vec::from_iter(
+            free_slots.lock().expect("no holder panics").by_ref().take(changed.len()),
+        );
+        assert_eq!(slots.len(), changed.len(), "too few free slots were offered");
+        for ((entry, pieces), (slot, bytes)) in changed.into_iter().zip(slots) {
+            *entry = (slot, gather_with_checksums(pieces.iter().copied(), bytes)[0]);
         }
-        copy_batches();
     });
     let (slots, checksums) = entries.into_iter().unzip();
     SegmentTable { slots, checksums }
-}
-
-const POISONED: &str = "no holder of the lock panics";
-
-/// Returns the pieces of each segment of the concatenation of `regions`.
-fn split_into_segments<'a>(regions: impl IntoIterator<Item = &'a [u8]>) -> Vec<Vec<&'a [u8]>> {
-    let (mut segments, mut length) = (Vec::<Vec<_>>::new(), 0);
-    for mut region in regions {
-        while !region.is_empty() {
-            let missing_bytes = SEGMENT_BYTES - length % SEGMENT_BYTES;
-            let (head, tail) = region.split_at(region.len().min(missing_bytes));
-            segments.resize_with(length / SEGMENT_BYTES + 1, || Vec::with_capacity(1));
-            segments[length / SEGMENT_BYTES].push(head);
-            (region, length) = (tail, length + head.len());
-        }
-    }
-    segments
 }
 
 /// Returns whether `bytes` starts with the concatenation of `pieces`.

@@ -1,8 +1,10 @@
 //! Reads a snapshot whose segments need not be adjacent in memory.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use crate::copy::copy_with_checksums;
+use crate::parallel::{BATCH_SEGMENTS, run_on_threads, split_into_units};
 use crate::{ChecksumMismatch, SEGMENT_BYTES, compute_checksum};
 
 pub struct SnapshotView<'a> {
@@ -46,6 +48,36 @@ impl<'a> SnapshotView<'a> {
             bytes.extend_from_slice(&segment[range.start.saturating_sub(start)..end]);
         }
         Ok(bytes)
+    }
+
+    /// Like `scatter_verified` for disjoint `regions`, on up to `thread_count` threads. Each calls
+    /// `prepare` for a piece of at most 2 MiB before it fills that piece.
+    pub fn scatter_in_parallel<'r>(
+        &self,
+        regions: impl IntoIterator<Item = &'r mut [u8]>,
+        thread_count: usize,
+        prepare: impl Fn(&[u8]) + Sync,
+    ) -> Result<(), ChecksumMismatch> {
+        let mut batches =
+            split_into_units(regions, BATCH_SEGMENTS * SEGMENT_BYTES, <[u8]>::split_at_mut);
+        let batch_count = self.segments.len().div_ceil(BATCH_SEGMENTS);
+        assert!(batches.len() <= batch_count, "the snapshot is shorter than the regions");
+        batches.resize_with(batch_count, Vec::new);
+        let mismatch = OnceLock::new();
+        let batches = batches.into_iter().zip((0..).step_by(BATCH_SEGMENTS));
+        run_on_threads(batches, thread_count, |(pieces, first_index)| {
+            let indexes = first_index..self.segments.len().min(first_index + BATCH_SEGMENTS);
+            let view =
+                Self::new(self.segments[indexes.clone()].iter().copied(), &self.checksums[indexes]);
+            if let Err(error) =
+                view.scatter_verified(pieces.into_iter().inspect(|piece| prepare(piece)))
+            {
+                mismatch.get_or_init(|| first_index + error.segment_index);
+            }
+        });
+        mismatch
+            .into_inner()
+            .map_or(Ok(()), |segment_index| Err(ChecksumMismatch { segment_index }))
     }
 
     /// Fills `regions` from consecutive bytes, and verifies the whole snapshot. After an error the

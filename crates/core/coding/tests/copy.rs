@@ -59,6 +59,9 @@ proptest! {
             store.chunks(SEGMENT_BYTES).nth(table.slots[index] as usize).unwrap_or(&ZERO_SEGMENT)
         };
         let view = SnapshotView::from_slots(expected.len(), &table.checksums, read_slot);
+        let mut restored = vec![0; expected.len()];
+        prop_assert_eq!(view.scatter_in_parallel(restored.chunks_mut(99_999), thread_count, |_| ()), Ok(()));
+        prop_assert!(restored == expected);
         prop_assert!(view.read_verified(0..expected.len()) == Ok(expected));
         prop_assert!(store[..SEGMENT_BYTES] == [GUARD_BYTE; SEGMENT_BYTES]);
     }
@@ -82,4 +85,17 @@ fn regions_that_cover_part_of_the_snapshot_are_an_error() {
     let result = SnapshotView::from_bytes(&snapshot, &checksums)
         .scatter_verified([&mut vec![0; SEGMENT_BYTES][..]]);
     assert_eq!(result, Err(ChecksumMismatch { segment_index: 1 }));
+}
+
+#[test]
+fn parallel_scatter_verifies_every_batch() {
+    let mut snapshot = vec![7; 70 * SEGMENT_BYTES];
+    let (checksums, mut restored) = (compute_segment_checksums(&snapshot), snapshot.clone());
+    let view = SnapshotView::from_bytes(&snapshot, &checksums);
+    let result = view.scatter_in_parallel([&mut restored[..64 * SEGMENT_BYTES]], 2, |_| ());
+    assert_eq!(result, Err(ChecksumMismatch { segment_index: 64 }));
+    snapshot[40 * SEGMENT_BYTES] = 0;
+    let view = SnapshotView::from_bytes(&snapshot, &checksums);
+    let result = view.scatter_in_parallel([&mut restored[..]], 2, |_| ());
+    assert_eq!(result, Err(ChecksumMismatch { segment_index: 40 }));
 }

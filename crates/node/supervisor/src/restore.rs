@@ -124,6 +124,7 @@ impl Worker {
                         slots: slots.get_slots().to_vec(),
                         checksums: snapshot.get_manifest().checksums.clone(),
                     },
+                    thread_count: self.context.config.copy_thread_count,
                     restart_directory: directory.as_ref().map(|directory| directory.path().into()),
                 };
                 tracing::debug!(rank = rank.rank.0, "restoring");

@@ -205,7 +205,8 @@ fn receive_memory(
             restorer
                 .create_mappings(space, catalog, reserve)
                 .unwrap_or_else(|cause| fail_restore(&cause));
-            if restorer.fill_mappings(space, &image).is_ok() {
+            let thread_count = choose_copy_thread_count(source.snapshot_bytes, source.thread_count);
+            if restorer.fill_mappings(space, &image, thread_count).is_ok() {
                 return description;
             }
             require_success("clear its memory", restorer.remove_mappings());

@@ -173,6 +173,8 @@ pub struct SnapshotSource {
     pub buffer: BufferDescription,
     pub snapshot_bytes: usize,
     pub table: SegmentTable,
+    /// The most threads that the restore of an image may use.
+    pub thread_count: usize,
     /// Holds verified copies of the restart files, if the rank saved any.
     pub restart_directory: Option<PathBuf>,
 }

@@ -18,8 +18,6 @@ use super::{AddressSpace, Backing, FileCatalog, PageReserve, SavedMapping, subtr
 const UPPER_ADDRESSES: Range<usize> = 0x1_0000..0x7fff_ffff_f000;
 const MIN_HUGE_MAPPING_BYTES: usize = 4 << 20;
 const MAX_FILLED_BYTES: usize = 64 << 10;
-/// The call blocks MPI's own mappings, so it takes at most this much at once.
-const POPULATE_BYTES: usize = 1 << 20;
 
 pub(crate) struct MemoryRestorer {
     kernel_mappings: KernelMappings,
@@ -82,19 +80,20 @@ impl MemoryRestorer {
         &self,
         space: &AddressSpace,
         image: &SnapshotView,
+        thread_count: usize,
     ) -> Result<(), ChecksumMismatch> {
         let page_bytes: usize = space.extents.iter().map(Range::len).sum();
         let mut trailer = vec![0; image.get_length() - page_bytes];
-        let chunks = space.extents.iter().flat_map(|extent| {
-            let starts = extent.clone().step_by(POPULATE_BYTES);
-            starts.map(|start| start..extent.end.min(start + POPULATE_BYTES))
+        // SAFETY: the pages are mapped for writing, extents are disjoint, and nothing else refers
+        // to them.
+        let pieces = space.extents.iter().map(|extent| unsafe {
+            std::slice::from_raw_parts_mut(extent.start as *mut u8, extent.len())
         });
-        let pieces = chunks.map(|chunk| {
-            advise_range(&chunk, libc::MADV_POPULATE_WRITE);
-            // SAFETY: the pages are mapped for writing, and nothing else refers to them.
-            unsafe { std::slice::from_raw_parts_mut(chunk.start as *mut u8, chunk.len()) }
-        });
-        image.scatter_verified(pieces.chain([&mut trailer[..]]))
+        let populate_pages = |piece: &[u8]| {
+            let start = piece.as_ptr().addr();
+            advise_range(&(start..start + piece.len()), libc::MADV_POPULATE_WRITE);
+        };
+        image.scatter_in_parallel(pieces.chain([&mut trailer[..]]), thread_count, populate_pages)
     }
 
     /// Gives the mappings their protection, and tells the kernel where the heap is.
