@@ -143,7 +143,7 @@ impl SlotList {
     /// Returns whether the store suits a successor of `length` bytes.
     pub fn can_store_successor(&self, length: usize) -> bool {
         let buffer_bytes = self.store.get_buffer().get_mapping().get_length();
-        let min_length = buffer_bytes.saturating_sub(SEGMENT_BYTES + buffer_bytes / 16);
+        let min_length = buffer_bytes.saturating_sub(4 * SEGMENT_BYTES + buffer_bytes / 16);
         !self.store.lock_usage().is_retired
             && (min_length..=buffer_bytes * (EXTENSION_FACTOR / 2 - 1)).contains(&length)
     }
