@@ -63,7 +63,7 @@ pub struct PlanArguments {
     /// The silence after which a node is fenced.
     #[arg(long, value_name = "D", default_value = "2s", value_parser = parse_duration)]
     failure_timeout: Duration,
-    /// The program's own start-up, which an MPI program repeats after every failure.
+    /// The start-up that every recovery repeats: `MPI_Init` with images, all of it with regions.
     #[arg(long, value_name = "D", default_value = "0s", value_parser = parse_duration_or_zero)]
     initialization_time: Duration,
     /// The rate of the shared file system, for the comparison with checkpoints on disk.
