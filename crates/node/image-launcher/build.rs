@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::{env, fs};
+use std::{env, fs, io};
 
 const ARTIFACTS: [(&str, &str); 2] = [
     ("respare-image-preload", "librespare_image_preload.so"),
@@ -25,6 +25,8 @@ fn main() {
     // OUT_DIR is TARGET_DIRECTORY/PROFILE/build/PACKAGE/out. All feature sets share one build.
     let build_directory =
         output_directory.ancestors().nth(3).expect("OUT_DIR is nested").join("rank");
+    claim_build_directory(&build_directory, &workspace)
+        .expect("cannot prepare the build directory");
     let mut command = Command::new(env::var_os("CARGO").expect("cargo sets CARGO"));
     command.current_dir(&workspace).args(["build", "--profile", "rank", "--target", &target]);
     command.arg("--target-dir").arg(&build_directory);
@@ -44,4 +46,19 @@ fn main() {
     for path in ["Cargo.toml", "Cargo.lock", "crates/core", "crates/rank"] {
         println!("cargo::rerun-if-changed={}", workspace.join(path).display());
     }
+}
+
+/// Empties `build_directory` if another copy of the source has used it.
+///
+/// Cargo identifies the crates by paths relative to `workspace`, and assumes that files in its Git
+/// checkouts never change. With a reused target directory, `cargo install --git` would otherwise
+/// embed the image runtime of an earlier commit.
+fn claim_build_directory(build_directory: &Path, workspace: &Path) -> io::Result<()> {
+    let marker = build_directory.join("workspace-path");
+    let workspace = workspace.as_os_str().as_encoded_bytes();
+    if fs::read(&marker).is_ok_and(|previous| previous != workspace) {
+        fs::remove_dir_all(build_directory)?;
+    }
+    fs::create_dir_all(build_directory)?;
+    fs::write(marker, workspace)
 }
