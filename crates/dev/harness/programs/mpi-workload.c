@@ -23,7 +23,7 @@
 enum { STEP_COUNT = 300, BLOCK_COUNT = 16, PAGE_WORDS = 512, PAGE_SIZE = 4096, MAX_LAG = 3 };
 /* Above the eager limit of every transport. */
 enum { MAX_MESSAGE_WORDS = 40000 };
-enum { RING_TAG = 1, WILDCARD_TAG, THREAD_TAG };
+enum { RING_TAG = 1, WILDCARD_TAG, THREAD_TAG, FINAL_TAG };
 
 static uint64_t seed, digest;
 static int rank = -1, rank_count, left, right, step;
@@ -310,6 +310,14 @@ static void *run_mpi_thread(void *argument) {
     return argument;
 }
 
+/* Waits in MPI for the whole run, so it takes some of the cuts. */
+static void *run_listener_thread(void *argument) {
+    int final_step;
+    MPI_Recv(&final_step, 1, MPI_INT, left, FINAL_TAG, thread_communicator, MPI_STATUS_IGNORE);
+    CHECK(final_step == STEP_COUNT);
+    return argument;
+}
+
 /* Allocates, writes and verifies memory at its own pace, so a cut finds it at any instruction. */
 static void *run_background_thread(void *argument) {
     uint64_t *words = 0, count = 0, key = 0;
@@ -426,6 +434,8 @@ int main(int argc, char **argv) {
     pthread_barrier_init(&pool_barrier, 0, POOL_SIZE + 1);
     for (; thread_variant == POOL_THREADS && thread_count < POOL_SIZE; thread_count++)
         CHECK(!pthread_create(&threads[thread_count], 0, run_pool_thread, (void *)(thread_count + 1)));
+    int has_listener = thread_variant == MPI_THREAD && choose_variant("listener thread", 2);
+    if (has_listener) CHECK(!pthread_create(&threads[thread_count++], 0, run_listener_thread, 0));
     if (choose_variant("background thread", 3) == 0)
         CHECK(!pthread_create(&threads[thread_count++], 0, run_background_thread, 0));
 
@@ -440,6 +450,7 @@ int main(int argc, char **argv) {
     }
     append_progress("Step");
     if (choose_variant("nonblocking collective", 4) == 0) advance_nonblocking_collective();
+    if (has_listener) MPI_Send(&step, 1, MPI_INT, right, FINAL_TAG, thread_communicator);
     is_finished = 1;
     while (thread_count) pthread_join(threads[--thread_count], 0);
     for (int index = 0; index < BLOCK_COUNT; index++) check_block(index);
