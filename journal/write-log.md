@@ -81,3 +81,24 @@ another function just before its call, or a pointer from `dlsym(RTLD_NEXT)` in a
 
 Refusing direct `open` calls uses the same scan, but only for a known number, since sanitizers and
 language runtimes have generic stubs, and only with images, since the Rust API has such calls itself.
+
+## ROMS
+UPWELLING on 2 ranks, four NetCDF-4 files held open, epochs of 1.5 s, one run each. The figures are the
+growth of `/proc/PID/task/TID/io` of the output threads, which compare and seal; publishing adds one read
+and one write of the sealed bytes.
+
+| Version | Published so far | Read per epoch | Sealed per epoch |
+|---|---|---|---|
+| Distrusts libcrypto | 11 MB | 12 MB | 0 |
+| Disables the log for any `io_submit` | 62 MB | 34 MB, and more on other threads | 8.8 MB |
+| Final | 68 MB | 7.7 MB | 5.9 MB |
+
+The second row was my own regression: the rank's stdout detector submits polls, and no test had the whole
+runtime in the process. `mpi-tests/tests/write_log.rs` now has. In the final run the files grew by about
+6 MB per epoch, and only the last epoch compared whole files. A reading is also repeated up to 16 times,
+since I saw MPI's socket writes in progress; I did not measure that change by itself.
+
+## The identity of an opened output
+`cp` requires `stat` and `open` to give one inode, but opening a published file makes a working copy.
+Copying at `stat` is exact, and made `ls -l` or `INQUIRE` copy every old output (commit e078ad1). Now the
+preload reports the earlier inode number while that descriptor is open; `preload/identity.c`.

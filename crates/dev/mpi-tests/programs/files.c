@@ -182,5 +182,15 @@ static void run_sequential_file(void) {
     open_file(MPI_COMM_WORLD, "stream", MPI_MODE_CREATE | MPI_MODE_WRONLY | MPI_MODE_SEQUENTIAL, MPI_INFO_NULL);
 }
 
-MAIN(VARIANT(changing_views), VARIANT(removed_file), VARIANT(sequential_file), VARIANT(file_views),
+/* Each step rewrites 4 bytes of a file with 64 MiB. */
+static void run_large_file(void) {
+    FILE *stream = rank == 0 ? fopen("large", "w+") : NULL;
+    CHECK(!stream || ftruncate(fileno(stream), 64 << 20) == 0);
+    FOR_EACH_STEP {
+        if (stream) rewind(stream), fwrite(&step, sizeof step, 1, stream), fflush(stream);
+        delay_rank(), MPI_Barrier(MPI_COMM_WORLD);
+    }
+}
+
+MAIN(VARIANT(large_file), VARIANT(changing_views), VARIANT(removed_file), VARIANT(sequential_file), VARIANT(file_views),
      VARIANT(shared_file_pointer), VARIANT(nonblocking_file_access), VARIANT(file_series))

@@ -4,6 +4,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <linux/fs.h>
 #include <pthread.h>
 #include <stdatomic.h>
@@ -147,9 +148,17 @@ WRAP_CHANGE(int, ioctl, (int file, unsigned long request, void *argument),
             (file, request, argument), is_clone_request(request), 0)
 /* clang-format on */
 
+/* A write can end at any later time. respare itself submits polls. */
+static void check_requests(long count, struct iocb *const *requests) {
+    for (long index = 0; requests && index < count; index++)
+        if (requests[index]->aio_lio_opcode == IOCB_CMD_PWRITE ||
+            requests[index]->aio_lio_opcode == IOCB_CMD_PWRITEV)
+            disable_write_log();
+}
+
 /* libaio's entry point. */
 DEFINE(int, io_submit, (void *context, long count, void *requests)) {
-    disable_write_log();
+    check_requests(count, requests);
     long result = syscall(SYS_io_submit, context, count, requests);
     return result < 0 ? -errno : result;
 }
@@ -207,7 +216,9 @@ DEFINE(long, syscall, (long number, long first, long second, long third, long fo
         log_range(first, 0, FILE_END);
     else if (number == SYS_truncate)
         note_unlogged_writes();
-    else if (number == SYS_io_submit || number == IO_URING_SETUP)
+    else if (number == SYS_io_submit)
+        check_requests(second, (void *)third);
+    else if (number == IO_URING_SETUP)
         disable_write_log();
     if (number == SYS_mmap || number == SYS_mprotect || number == SYS_pkey_mprotect)
         note_protection(third);

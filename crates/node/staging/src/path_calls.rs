@@ -96,12 +96,6 @@ impl Workspace {
                 self.create_entry(name, true).map(reply_with_path)
             }
             (_, None) => Err(refuse(libc::ENOENT)),
-            // `cp` and `tar` compare the inodes of `stat` and of a later `open`.
-            (PathCall::Inspect { .. }, Some(entry))
-                if entry.metadata.is_file() && self.is_own_output(&entry)? =>
-            {
-                self.open_entry(name, Some(entry), libc::O_RDONLY, false, process_id)
-            }
             (PathCall::ChangeExtendedAttribute { .. }, Some(_)) => Err(refuse(libc::ENOTSUP)),
             (PathCall::ChangeAttributes { .. }, Some(entry)) => {
                 self.prepare_attribute_change(name, &entry, process_id)

@@ -12,7 +12,7 @@
 //! | A child that inherits descriptors, `truncate` | Counted as unlogged |
 //! | Other direct system calls | `mapped_code` scans the code at both ends of the interval |
 //! | Code that exists only between the ends | `dlclose` and `PROT_EXEC` count as unlogged |
-//! | Kernel AIO, io_uring, a handle of libc, `RTLD_DEEPBIND` | The log is disabled for good |
+//! | A write by kernel AIO, io_uring, a handle of libc, `RTLD_DEEPBIND` | The log is disabled for good |
 //! | Another process, `O_TRUNC`, a rename | The agent serves the call |
 //!
 //! In the cases without logged blocks, the sealer compares the whole file. The agent only reads the
@@ -34,6 +34,7 @@ const ENTRY_CAPACITY: u64 = 16384;
 const OPEN_ENTRY_COUNT: u64 = 16;
 /// The logs of exited processes are dropped when a client has this many.
 const PRUNING_COUNT: usize = 64;
+const MAX_ATTEMPT_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -124,11 +125,14 @@ impl WriteLogs {
             })
         };
         let is_harmless = |code: &MappedCode| code.find_direct_calls() == DirectCalls::Harmless;
-        if current.unlogged_bytes != previous.unlogged_bytes
-            || current.headers.len() != previous.headers.len()
-            || !current.headers.iter().all(is_complete)
+        let unlogged_bytes = current.unlogged_bytes.wrapping_sub(previous.unlogged_bytes);
+        let are_logs_complete = current.headers.len() == previous.headers.len()
+            && current.headers.iter().all(is_complete);
+        if unlogged_bytes != 0
+            || !are_logs_complete
             || !previous.code.iter().chain(&current.code).all(is_harmless)
         {
+            tracing::debug!(process_id, unlogged_bytes, are_logs_complete, "comparing whole files");
             return None;
         }
         let mut changes = ChangedBlocks::new();
@@ -143,8 +147,17 @@ impl WriteLogs {
         Some(changes)
     }
 
-    /// Reads the entries that can have changed since the previous reading, or can still change.
+    /// A rank that waits for the seal can still be sending MPI messages, so this tries repeatedly.
     fn read_logs(&self, process_id: u32) -> Option<Reading> {
+        let reading = (0..MAX_ATTEMPT_COUNT).find_map(|_| self.read_logs_once(process_id));
+        if reading.is_none() {
+            tracing::debug!(process_id, "the write log is disabled, or a write is in progress");
+        }
+        Some(Reading { code: list_mapped_code(process_id)?, ..reading? })
+    }
+
+    /// Reads the entries that can have changed since the previous reading, or can still change.
+    fn read_logs_once(&self, process_id: u32) -> Option<Reading> {
         let memory = File::open(format!("/proc/{process_id}/mem")).ok()?;
         // A location is stale if the process has run another program since.
         let read_headers = || -> BTreeMap<u64, Header> {
@@ -163,7 +176,6 @@ impl WriteLogs {
             let keys = indexes.clone().map(|index| (address, index));
             entries.extend(keys.zip(read_entries(&memory, address, indexes)?));
         }
-        let code = list_mapped_code(process_id)?;
         let is_stable =
             headers == read_headers() && headers.values().all(|header| header.active_count == 0);
         let logged_bytes: u64 = headers.values().map(|header| header.byte_count).sum();
@@ -172,7 +184,7 @@ impl WriteLogs {
             headers,
             entries,
             unlogged_bytes,
-            code,
+            code: Vec::new(),
         })
     }
 }
