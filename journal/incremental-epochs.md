@@ -74,7 +74,7 @@ Parity nodes do not share: they copy retained segments while verifying them. The
 
 | Model | Image per rank | Changed: least, median, most | Sent by the busiest node, median |
 |---|---|---|---|
-| ROMS | 95 MB | 0.02, 0.28, 0.44 | 0.31 S |
+| ROMS | 95 MB | 0.02, 0.27, 0.44 | 0.30 S |
 | MITgcm | 37 MB | 0.02, 0.17, 0.31 | 0.17 S |
 
 ## Wide stripes
@@ -82,3 +82,7 @@ Parity nodes do not share: they copy retained segments while verifying them. The
 64 workers on loopback, CPU time at k = 64 relative to k = 16: 1.7 (encoding) and 1.9 to 2.3 (rebuild) with
 16 MiB shards, and 1.3 to 1.45 with 128 MiB. With 16 MiB each of the 4,160 streams carries only four segments,
 so its opening and closing dominate.
+
+With 128 MiB the cause was the socket buffer: 8 MiB / 64 is half of a block, so every block took several
+wakeups. With at least two blocks per stream, an encoding at k = 64 took 6.3 and 6.6 s of CPU time in two
+rounds, against 9.9 and 8.8 s before, and 7.5 and 6.7 s at k = 16. Separate machines are not measured.

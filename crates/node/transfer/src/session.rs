@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use futures::{FutureExt, try_join};
+use respare_coding::SEGMENT_BYTES;
 use respare_shard::Shard;
 use respare_types::transfer::{TransferError, TransferRequest, combine_manifest_digests};
 use tokio::task::{JoinError, JoinSet};
@@ -16,7 +17,7 @@ use crate::destination::Destination;
 use crate::engine::Resources;
 use crate::layout::ShardLayout;
 use crate::pacing::Pacing;
-use crate::plan::Plan;
+use crate::plan::{BLOCK_SEGMENTS, Plan};
 use crate::reducer::reduce_chunks;
 use crate::roles::{LocalSource, Roles};
 use crate::sender::send_inputs;
@@ -26,6 +27,8 @@ use crate::wire::{Introduction, Opening, Outline, StreamKey};
 
 /// The socket buffers of one lane in each direction. The kernel doubles it for its own overhead.
 const MAX_LANE_BUFFER_BYTES: usize = 8 << 20;
+/// A wide stripe gets more, so that each stream holds two blocks.
+const PREFERRED_STREAM_BUFFER_BYTES: usize = 2 * BLOCK_SEGMENTS * SEGMENT_BYTES;
 const MIN_STREAM_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct Session {
@@ -69,8 +72,9 @@ pub async fn run_transfer(
         .retain_peers(&roles.participants.iter().map(|entry| entry.peer).collect::<Vec<_>>());
     let pacing =
         Pacing::choose(request, resources.config.max_encoding_rate, connections.get_local_peer());
-    let lane_buffer_bytes =
-        MAX_LANE_BUFFER_BYTES.min(resources.config.socket_buffer_bytes / resources.runtimes.len());
+    let lane_buffer_bytes = MAX_LANE_BUFFER_BYTES
+        .max(roles.source_count * PREFERRED_STREAM_BUFFER_BYTES)
+        .min(resources.config.socket_buffer_bytes / resources.runtimes.len());
     let stream_buffer_bytes = MIN_STREAM_BUFFER_BYTES.max(lane_buffer_bytes / roles.source_count);
     let session = Arc::new(Session { roles, connections, pacing, stream_buffer_bytes });
     let roles = &session.roles;
