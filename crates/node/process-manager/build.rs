@@ -3,11 +3,14 @@
 fn main() {
     println!("cargo::rerun-if-changed=preload");
     let output_directory = std::env::var("OUT_DIR").expect("cargo sets OUT_DIR");
-    for name in ["segments", "yield"] {
-        let (source, library) =
-            (format!("preload/{name}.c"), format!("{output_directory}/{name}.so"));
+    let libraries: [(_, &[_]); 2] = [
+        ("markers", &["preload/segments.c", "preload/listeners.c"]),
+        ("yield", &["preload/yield.c"]),
+    ];
+    for (name, sources) in libraries {
+        let library = format!("{output_directory}/{name}.so");
         let mut command = cc::Build::new().get_compiler().to_command();
-        let status = command.args(["-shared", "-s", &source, "-ldl", "-o", &library]).status();
-        assert!(status.expect("cannot run the C compiler").success(), "{source} does not compile");
+        let status = command.args(sources).args(["-shared", "-s", "-ldl", "-o", &library]).status();
+        assert!(status.expect("cannot run the C compiler").success(), "{sources:?} do not compile");
     }
 }

@@ -17,7 +17,7 @@ const SYSTEM_V_MARKER_SUFFIX: &str = ".system-v-marker";
 pub(crate) const MARKER_DIRECTORY: &str = "segment-markers";
 const CLOSED_MARKER_DIRECTORY: &str = "closed-segment-markers";
 pub(crate) const MARKER_DIRECTORY_VARIABLE: &str = "RESPARE_SEGMENT_MARKER_DIRECTORY";
-pub(crate) const MARKER_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/segments.so"));
+pub(crate) const MARKER_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/markers.so"));
 
 /// The RAM directory of one node's MPI library in one generation. Dropping it removes it.
 pub(crate) struct GenerationDirectory(PathBuf);

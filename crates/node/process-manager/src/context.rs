@@ -98,11 +98,20 @@ impl GenerationContext {
     }
 
     /// Fences the local ranks. Fails if a rank of an earlier generation may have reached them.
-    pub fn guard_ranks(&self, is_before_exchange: bool) -> Result<(), String> {
-        match self.fence.guard_ranks(&self.directory, is_before_exchange) {
+    pub fn guard_ranks(&self, is_before_exchange: bool) -> Result<(), RankFailure> {
+        match self.fence.guard_ranks(is_before_exchange) {
             Ok(false) => Ok(()),
-            Ok(true) => Err("received a connection from outside its generation".to_owned()),
-            Err(error) => Err(format!("cannot be fenced against old ranks: {error}")),
+            Ok(true) => {
+                Err(self.create_crash("received a connection from outside its generation".into()))
+            }
+            Err(error) => {
+                let mut failure =
+                    self.create_crash(format!("cannot be fenced against old ranks: {error}"));
+                if error.kind() == io::ErrorKind::Unsupported {
+                    failure.kind = RankFailureKind::Errored;
+                }
+                Err(failure)
+            }
         }
     }
 
@@ -113,12 +122,14 @@ impl GenerationContext {
             self.guard_ranks(true)?;
             let key = format!("mpi-barrier-{barrier_index}");
             let result = self.exchange.allgather(&key, data).await;
-            result.map_err(|error| format!("cannot complete an MPI barrier: {error}"))
+            result.map_err(|error| {
+                self.create_crash(format!("cannot complete an MPI barrier: {error}"))
+            })
         };
         match result.await {
             Ok(contributions) => contributions,
-            Err(description) => {
-                self.report_crash(description);
+            Err(failure) => {
+                (self.on_failure)(ManagerFailure::Rank(failure));
                 std::future::pending().await
             }
         }

@@ -7,26 +7,11 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
+use respare_rank_ipc::environment::REDUCTION_ORDER_VARIABLES;
+
 use crate::context::GenerationContext;
 
 pub(crate) const YIELD_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/yield.so"));
-
-/// A restore starts a new MPI library, so the order of a reduction must not depend on earlier calls,
-/// on timing or on the host. See journal/reduction-order.md.
-const REDUCTION_ORDER_VARIABLES: [(&str, &str); 8] = [
-    // The MPICH family switches to shared memory at a communicator's fifth collective. It compares
-    // this value with an `int` counter, which can wrap.
-    ("MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD", "-2147483648"),
-    // Beyond this many KiB, the algorithm depends on which communicators were used first.
-    ("MPIR_CVAR_COLL_SHM_LIMIT_PER_NODE", "2097151"),
-    ("MPIR_CVAR_ENABLE_INTRANODE_TOPOLOGY_AWARE_TREES", "0"),
-    // These libraries reduce in switches while resources last, or in order of arrival.
-    ("MPIR_CVAR_ENABLE_HCOLL", "0"),
-    ("I_MPI_COLL_EXTERNAL", "0"),
-    ("OMPI_MCA_coll_hcoll_enable", "0"),
-    ("OMPI_MCA_coll_ucc_enable", "0"),
-    ("OMPI_MCA_coll_adapt_priority", "0"),
-];
 
 /// The variables of the launcher that started the agent, such as `srun --mpi=pmix`. They describe
 /// the agent's own job step, which a rank must not join.
@@ -67,9 +52,7 @@ pub(crate) fn configure_libraries(context: &GenerationContext, command: &mut Com
     ] {
         command.env(name, &context.directory);
     }
-    for (name, value) in REDUCTION_ORDER_VARIABLES {
-        set_default(command, name, value);
-    }
+    command.envs(REDUCTION_ORDER_VARIABLES.iter().copied());
     // Intel's tuner times the algorithms in turn.
     command.env_remove("I_MPI_TUNING_MODE");
     if context.is_oversubscribed {

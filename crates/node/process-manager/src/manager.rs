@@ -18,7 +18,7 @@ use crate::cleanup::{
     record_mapped_segments,
 };
 use crate::context::{GenerationContext, ManagerFailure, is_disconnection};
-use crate::fence::{Fence, format_directory_name};
+use crate::fence::{FILTER_DIRECTORY_VARIABLE, Fence, format_directory_name};
 use crate::launcher::{Proxies, bind_proxy_listener};
 use crate::pmi::PmiServer;
 use crate::pmix::PmixServer;
@@ -94,7 +94,7 @@ impl ProcessManager {
                 .collect(),
             interface: settings.interface.clone(),
             is_oversubscribed: config.is_oversubscribed,
-            fence: Fence::new(config.job, config.ram_directory),
+            fence: Fence::new(config.job, config.ram_directory, path.clone()),
             exchange,
             directory: path,
             // Open MPI 5 takes the number after the @ as the low 16 bits of its job identifier.
@@ -163,6 +163,7 @@ impl ProcessManager {
             Server::Launcher(proxies) => proxies.configure_rank(rank, command),
         };
         command.env(MARKER_DIRECTORY_VARIABLE, self.context.directory.join(MARKER_DIRECTORY));
+        command.env(FILTER_DIRECTORY_VARIABLE, &self.context.directory);
         self.preload_libraries.iter().for_each(|library| library.add_to_command(command));
         descriptors
     }
@@ -181,7 +182,7 @@ impl ProcessManager {
             context.is_closed.store(true, Ordering::Relaxed);
             return Ok(());
         }
-        context.guard_ranks(false).map_err(|description| context.create_crash(description))?;
+        context.guard_ranks(false)?;
         if let Server::Launcher(_) = self.server {
             let result =
                 record_mapped_segments(&context.directory, &context.fence.list_mapped_files());

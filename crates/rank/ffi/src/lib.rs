@@ -6,6 +6,7 @@ mod arguments;
 mod boundary;
 mod flush;
 mod fortran;
+mod messages;
 mod world;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
@@ -24,6 +25,10 @@ const OUTPUT_SHARED: c_int = 0x100;
 static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn announce_library() {
         rank_library::raw::announce_library();
+        if rank_library::raw::is_launched_for_regions() {
+            // `respare_init` repeats this, and reports its error.
+            let _ = messages::install_hooks();
+        }
     }
     announce_library
 };
@@ -36,6 +41,11 @@ pub extern "C" fn respare_init() -> c_int {
         }
         let mut session = Session::initialize()?;
         session.set_flush_hook(flush::flush_output);
+        if session.saves_regions() {
+            let describe = |error| Error::Usage(format!("cannot count MPI's messages: {error}"));
+            messages::install_hooks().map_err(describe)?;
+            session.set_message_count_hook(messages::list_message_counts);
+        }
         *lifecycle = Lifecycle::Active(Box::new(session));
         Ok(0)
     })

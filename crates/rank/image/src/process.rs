@@ -11,6 +11,7 @@ use std::time::SystemTime;
 use respare_image_abi::context::call_with_context;
 use respare_image_abi::system_call::get_process_id;
 use respare_image_abi::{IMAGE_STACK, compute_process_digest, thread_pointer};
+use respare_rank_ipc::environment::REDUCTION_ORDER_VARIABLES;
 use respare_rank_ipc::environment::{RESTORED_PROCESS, SNAPSHOT};
 use respare_rank_ipc::{AgentAddress, Greeting, MpiLaunch};
 
@@ -107,7 +108,9 @@ pub fn start_mpi(
         fail_unsupported("calls MPI_Init after its first checkpoint call; call it before");
     }
     let mut environment_changes = environment::list_changes();
-    environment_changes.extend(layer.list_required_variables().into_iter().map(|(name, value)| {
+    // A wrapper script or the program may have changed what the agent has set.
+    let pins = REDUCTION_ORDER_VARIABLES.iter().map(|&(name, value)| (name.into(), value.into()));
+    environment_changes.extend(pins.chain(layer.list_required_variables()).map(|(name, value)| {
         let convert = |text| CString::new(text).expect("a variable has no zero byte");
         (convert(name), Some(convert(value)))
     }));

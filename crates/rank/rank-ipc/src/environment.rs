@@ -15,3 +15,23 @@ pub const RESTORED_PROCESS: &str = "RESPARE_RESTORED_PROCESS";
 /// The inodes of the pipes from which the agent reads the rank's stdout and stderr.
 pub const STDOUT_INODE: &str = "RESPARE_STDOUT_INODE";
 pub const STDERR_INODE: &str = "RESPARE_STDERR_INODE";
+
+/// A restore starts a new MPI library, so the order of a reduction must not depend on earlier calls,
+/// on timing or on the host. The user cannot change these values. See journal/reduction-order.md.
+pub const REDUCTION_ORDER_VARIABLES: &[(&str, &str)] = &[
+    // The MPICH family switches to shared memory at a communicator's fifth collective. It compares
+    // this value with an `int` counter, which can wrap.
+    ("MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD", "-2147483648"),
+    // Beyond this many KiB, the algorithm depends on which communicators were used first.
+    ("MPIR_CVAR_COLL_SHM_LIMIT_PER_NODE", "2097151"),
+    ("MPIR_CVAR_ENABLE_INTRANODE_TOPOLOGY_AWARE_TREES", "0"),
+    // MVAPICH 2 and 3 switch to shared memory at the 16th collective, and no variable moves that.
+    ("MV2_USE_SHMEM_COLL", "0"),
+    ("MVP_USE_SHMEM_COLL", "0"),
+    // These libraries reduce in switches while resources last, or in order of arrival.
+    ("MPIR_CVAR_ENABLE_HCOLL", "0"),
+    ("I_MPI_COLL_EXTERNAL", "0"),
+    ("OMPI_MCA_coll_hcoll_enable", "0"),
+    ("OMPI_MCA_coll_ucc_enable", "0"),
+    ("OMPI_MCA_coll_adapt_priority", "0"),
+];

@@ -3,7 +3,12 @@
 //! A rank on this layer never sees a rollback; its agent kills and relaunches it.
 
 use std::collections::BTreeMap;
+use std::env;
 use std::path::PathBuf;
+
+use respare_rank_ipc::{AgentAddress, Greeting, environment};
+pub use respare_types::Rank;
+pub use respare_types::ranks::MessageCount;
 
 use crate::image_rank::ImageRank;
 pub use crate::output::OutputMode;
@@ -23,6 +28,7 @@ pub struct Session {
     regions: RegisteredRegions,
     /// Whether the program calls `begin_checkpoint`; `None` before the first checkpoint call.
     uses_restart_files: Option<bool>,
+    list_message_counts: fn() -> Vec<MessageCount>,
 }
 
 /// The exposed address and the size of each region.
@@ -45,13 +51,44 @@ pub fn announce_library() {
     respare_rank_ipc::ImageFunctions::find().inspect(|functions| (functions.record_library)());
 }
 
+/// Returns whether an agent has started this process without the image runtime.
+pub fn is_launched_for_regions() -> bool {
+    env::var_os(environment::SOCKET).is_some() && env::var_os(environment::SNAPSHOT).is_none()
+}
+
+/// Ends the job if a wrapper script has replaced one of these values. MPI may have read it already.
+fn check_reduction_order_variables() {
+    for (name, expected) in environment::REDUCTION_ORDER_VARIABLES {
+        if let Some(actual) = env::var_os(name).filter(|actual| actual != expected) {
+            let cause = format!(
+                "has {name}={}, with which a restore can change the last bits of a reduction; keep \
+                 respare's value {expected}",
+                actual.display()
+            );
+            AgentAddress::exit_with_failure(&cause, |identity, cause| Greeting::Unsupported {
+                identity,
+                cause,
+            });
+        }
+    }
+}
+
 impl Session {
     /// Connects to the agent, once per process. Outside respare the program runs unprotected.
     pub fn initialize() -> Result<Self> {
         let image = ImageRank::join();
         let protected = if image.is_some() { None } else { ProtectedRank::join(false)? };
-        let (unprotected_output, regions) = Default::default();
-        Ok(Self { protected, image, unprotected_output, regions, uses_restart_files: None })
+        protected.as_ref().inspect(|_| check_reduction_order_variables());
+        let (unprotected_output, regions, uses_restart_files) = Default::default();
+        let list_message_counts = Vec::new;
+        Ok(Self {
+            protected,
+            image,
+            unprotected_output,
+            regions,
+            uses_restart_files,
+            list_message_counts,
+        })
     }
 
     pub fn get_rank(&self) -> u32 {
@@ -74,6 +111,11 @@ impl Session {
         if let Some(protected) = &mut self.protected {
             protected.flush_hook = Some(hook);
         }
+    }
+
+    /// Sets the function that returns the messages sent and received so far, at a cut of regions.
+    pub fn set_message_count_hook(&mut self, hook: fn() -> Vec<MessageCount>) {
+        self.list_message_counts = hook;
     }
 
     /// Registers a region. The same `name` again replaces `address` and `size`.
@@ -153,7 +195,8 @@ impl Session {
         if protected.try_pass_call(step)? {
             return Ok(false);
         }
-        protected.stop_at_limit(step, self.regions.get_views(), uses_restart_files, Vec::new())
+        let message_counts = (self.list_message_counts)();
+        protected.stop_at_limit(step, self.regions.get_views(), uses_restart_files, message_counts)
     }
 
     #[inline]

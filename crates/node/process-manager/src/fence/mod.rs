@@ -9,6 +9,7 @@
 //! 2. The listening sockets of ranks drop connection requests from the other hosts of old ranks.
 
 mod filter;
+mod preloaded_filter;
 mod processes;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -16,7 +17,7 @@ use std::fs::{self, DirEntry};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, Once};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use respare_net::exchange::Exchange;
@@ -28,6 +29,7 @@ use socket2::{SockAddr, SockFilter, Socket};
 use tokio::sync::OnceCell;
 
 use self::filter::{build_job_filter, fold_address};
+pub(crate) use self::preloaded_filter::FILTER_DIRECTORY_VARIABLE;
 use crate::cleanup::remove_generation_directory;
 
 /// Bounds the wait for a killed rank that is stuck in the kernel. It cannot send any more.
@@ -116,6 +118,8 @@ async fn exchange_hosts(exchange: &Exchange, is_local: bool) -> io::Result<Hosts
 pub(crate) struct Fence {
     job: JobId,
     ram_directory: PathBuf,
+    /// The directory of this worker in this generation.
+    directory: PathBuf,
     /// Set once all workers have applied rule 1; to `None` if all use the loopback network.
     hosts: OnceCell<Option<Hosts>>,
     /// The socket cookies of the listeners that have a filter.
@@ -124,9 +128,9 @@ pub(crate) struct Fence {
 }
 
 impl Fence {
-    pub fn new(job: JobId, ram_directory: PathBuf) -> Self {
+    pub fn new(job: JobId, ram_directory: PathBuf, directory: PathBuf) -> Self {
         let (hosts, filtered_listeners, rank_pids) = Default::default();
-        Self { job, ram_directory, hosts, filtered_listeners, rank_pids }
+        Self { job, ram_directory, directory, hosts, filtered_listeners, rank_pids }
     }
 
     /// Applies rule 1, once, and waits until all workers have applied it.
@@ -141,6 +145,9 @@ impl Fence {
         let _ = tokio::time::timeout(EXIT_TIMEOUT, exits).await;
         let is_local = exchange.get_workers().iter().all(|peer| peer.address.ip().is_loopback());
         let hosts = exchange_hosts(exchange, is_local).await?;
+        if !is_local {
+            preloaded_filter::publish_filter(&self.directory, &hosts.filter)?;
+        }
         Ok((!is_local).then_some(hosts))
     }
 
@@ -157,38 +164,57 @@ impl Fence {
         processes::add_descendants(self.rank_pids.lock().unwrap().clone())
     }
 
-    /// Records the local ranks in `directory` for rule 1 and applies rule 2 to their listeners.
+    /// Records the local ranks for rule 1 and applies rule 2 to their listeners.
     /// Returns whether another host has connected to one of them before that.
     ///
-    /// `is_before_exchange` says that peers cannot know the address of a new listener yet.
-    pub fn guard_ranks(&self, directory: &Path, is_before_exchange: bool) -> io::Result<bool> {
+    /// `is_before_exchange` says that peers cannot know the address of a new listener yet; it is
+    /// `false` once the ranks compute. Fails with `Unsupported` if a listener cannot get a filter.
+    pub fn guard_ranks(&self, is_before_exchange: bool) -> io::Result<bool> {
         let pids = self.list_rank_processes();
-        match processes::record_processes(directory, &pids) {
+        match processes::record_processes(&self.directory, &pids) {
             // A later generation has removed the directory, and kills these ranks.
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
             result => result?,
         }
         let Some(Some(hosts)) = self.hosts.get() else { return Ok(false) };
-        match self.filter_listeners(hosts, pids, is_before_exchange) {
+        let result = match self.filter_listeners(hosts, &pids, is_before_exchange) {
             Err(error)
                 if matches!(Errno::from_io_error(&error), Some(Errno::NOSYS | Errno::PERM)) =>
             {
-                static WARNING: Once = Once::new();
-                WARNING.call_once(|| tracing::warn!("MPI's sockets get no filter against old ranks, because pidfd_getfd fails: {error}"));
-                Ok(false)
+                self.check_preloaded_filters(&pids, &error).map(|()| false)
             }
             result => result,
+        };
+        if !is_before_exchange {
+            preloaded_filter::withdraw_filter(&self.directory);
         }
+        result
+    }
+
+    /// Fails unless every listener of `pids` has had the filter since its start.
+    fn check_preloaded_filters(&self, pids: &[Pid], pidfd_error: &io::Error) -> io::Result<()> {
+        for (inode, address) in processes::list_tcp_listeners(pids)? {
+            if !address.ip().is_loopback() && !preloaded_filter::has_filter(&self.directory, inode)
+            {
+                let message = format!(
+                    "its TCP listener on {address} needs pidfd_getfd for a filter, which fails: \
+                     {pidfd_error}; link the program dynamically, keep respare's LD_PRELOAD, and \
+                     listen only after MPI_Init"
+                );
+                return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+            }
+        }
+        Ok(())
     }
 
     fn filter_listeners(
         &self,
         hosts: &Hosts,
-        pids: Vec<Pid>,
+        pids: &[Pid],
         is_before_exchange: bool,
     ) -> io::Result<bool> {
         let mut has_foreign_connection = false;
-        for pid in pids {
+        for &pid in pids {
             let mut listener_ports = HashSet::new();
             processes::visit_tcp_sockets(pid, |socket| {
                 if socket.is_listener()? {

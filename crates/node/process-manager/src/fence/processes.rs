@@ -1,10 +1,13 @@
 //! Finds, records and kills the processes of ranks, and inspects their sockets.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use procfs::net::TcpState;
 use procfs::process::{FDTarget, MMapPath, Process};
 use rustix::io::Errno;
 use rustix::process::{
@@ -90,17 +93,34 @@ pub(super) fn visit_tcp_sockets(
         Err(Errno::SRCH | Errno::NOENT | Errno::INVAL) => return Ok(()),
         result => result?,
     };
-    let descriptors = open_process(pid).and_then(|process| process.fd().ok());
-    for descriptor in descriptors.into_iter().flatten().flatten() {
-        if let FDTarget::Socket(_) = descriptor.target {
-            let socket = match pidfd_getfd(&handle, descriptor.fd, PidfdGetfdFlags::empty()) {
-                Err(Errno::SRCH | Errno::BADF) => continue,
-                result => Socket::from(result?),
-            };
-            if socket.protocol().is_ok_and(|protocol| protocol == Some(Protocol::TCP)) {
-                visit(&socket)?;
-            }
+    for (descriptor, _) in list_sockets(pid) {
+        let socket = match pidfd_getfd(&handle, descriptor, PidfdGetfdFlags::empty()) {
+            Err(Errno::SRCH | Errno::BADF) => continue,
+            result => Socket::from(result?),
+        };
+        if socket.protocol().is_ok_and(|protocol| protocol == Some(Protocol::TCP)) {
+            visit(&socket)?;
         }
     }
     Ok(())
+}
+
+/// Returns the descriptor and the inode of each socket of `pid`, or none if it has exited.
+fn list_sockets(pid: Pid) -> impl Iterator<Item = (i32, u64)> {
+    let descriptors = open_process(pid).and_then(|process| process.fd().ok());
+    descriptors.into_iter().flatten().flatten().filter_map(|descriptor| match descriptor.target {
+        FDTarget::Socket(inode) => Some((descriptor.fd, inode)),
+        _ => None,
+    })
+}
+
+/// Returns the inode and the address of each TCP listener of `pids`.
+pub(super) fn list_tcp_listeners(pids: &[Pid]) -> io::Result<Vec<(u64, SocketAddr)>> {
+    let inodes: HashSet<_> =
+        pids.iter().flat_map(|&pid| list_sockets(pid)).map(|(_, inode)| inode).collect();
+    let mut sockets = procfs::net::tcp().map_err(io::Error::other)?;
+    // The second table is absent without IPv6.
+    sockets.extend(procfs::net::tcp6().unwrap_or_default());
+    sockets.retain(|socket| socket.state == TcpState::Listen && inodes.contains(&socket.inode));
+    Ok(sockets.iter().map(|socket| (socket.inode, socket.local_address)).collect())
 }

@@ -1,96 +1,120 @@
 //! A rank of an old generation that returns cannot reach the ranks of the new one.
 
+use std::collections::HashSet;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use respare_driver::{Job, JobCommand, Rank, RankProcess, Signal, get_binary, poll_until};
+use anyhow::{Context, Result, ensure};
+use procfs::net::TcpState;
+use procfs::process::{FDTarget, Process};
+use respare_driver::{Job, JobCommand, Mpi, Rank, RankProcess, Signal, get_binary, poll_until};
 
 use crate::support::{
-    Family, TIMEOUT, Workspace, test_both_families, wait_for_recovery, wait_for_saved_step,
+    Family, TIMEOUT, Workspace, check_failure, test_both_families, wait_for_recovery,
+    wait_for_saved_step,
 };
 
 test_both_families!(
     old_rank_on_the_same_host_is_killed,
-    privileged_old_rank_cannot_use_a_reused_port
+    privileged_old_rank_cannot_use_a_reused_port,
+    privileged_old_rank_cannot_use_a_reused_port_without_pidfd
 );
 
-const SNAPSHOTS: [&str; 2] = ["regions", "image"];
+const SNAPSHOT_KINDS: [&str; 2] = ["image", "regions"];
 
 fn create_job(family: Family, snapshot: &str) -> Result<(Workspace, JobCommand)> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program(&family.get_tool("mpicc"), "returning_rank.c")?;
-    let command = workspace.create_job(program, 3)?.with_arguments([workspace.get_path(".")]);
-    let command = command.with_option("--snapshot", snapshot);
-    let command = command.with_option("--unprotected-directory", workspace.get_path(".").display());
+    let command = workspace
+        .create_job(program, 3)?
+        .with_arguments([workspace.get_path(".")])
+        .with_option("--snapshot", snapshot)
+        .with_option("--unprotected-directory", workspace.get_path(".").display());
     Ok((workspace, command.with_option("--checkpoint-interval", "1h")))
+}
+
+/// Needs root. Each agent has its own network and its own `/dev/shm`, as on separate hosts. Each
+/// host runs `script`, which ends by executing the agent's command `"$@"`.
+fn use_hosts(workspace: &Workspace, mut command: JobCommand, script: &str) -> Result<JobCommand> {
+    let script = workspace.write_script(&format!(
+        r#"set -e
+        [ "$1" = agent ] && exec unshare --mount "$0" "$RESPARE" "$@"
+        mount -t tmpfs tmpfs /dev/shm
+        {script}"#
+    ))?;
+    command.launcher = vec![get_binary("respare-test-cluster").into()];
+    command.launcher.extend(["--node-count", "7", "--namespaces"].map(Into::into));
+    command.launcher.extend([script.into(), "agent".into()]);
+    Ok(command.with_variable("RESPARE", get_binary("respare")))
+}
+
+fn compile_pidfd_blocker(workspace: &Workspace) -> Result<PathBuf> {
+    workspace.compile_with("cc", &["-Wl,--as-needed".as_ref()], "without_pidfd.c")
 }
 
 /// Pauses the node of rank 1 until it is replaced, and returns the old process of that rank.
 fn replace_paused_node(workspace: &Workspace, job: &mut Job) -> Result<RankProcess> {
-    wait_for_saved_step(job, 0)?;
-    wait_for_ports(workspace, 1)?;
     let old_process = job.get_cluster().ranks[&Rank(1)];
     fs::write(workspace.get_path("pause"), [])?;
     wait_for_recovery(job)?;
     Ok(old_process)
 }
 
-/// Returns the port of rank 0 in each of the first `generation_count` generations.
-fn wait_for_ports(workspace: &Workspace, generation_count: usize) -> Result<Vec<String>> {
-    let read_ports = || {
-        let text = fs::read_to_string(workspace.get_path("listeners")).unwrap_or_default();
-        let ports: Vec<String> = text.lines().map(str::to_owned).collect();
-        Ok((ports.len() >= generation_count).then_some(ports))
-    };
-    poll_until(TIMEOUT, read_ports)?.context("rank 0 has not recorded its port")
+/// Returns the port of the IPv4 listener of rank 0.
+fn find_port(job: &Job) -> Result<u16> {
+    let process = Process::new(job.get_cluster().ranks[&Rank(0)].pid as i32)?;
+    let inodes = process.fd()?.flatten().filter_map(|descriptor| match descriptor.target {
+        FDTarget::Socket(inode) => Some(inode),
+        _ => None,
+    });
+    let (inodes, mut sockets) = (HashSet::<u64>::from_iter(inodes), process.tcp()?);
+    sockets.retain(|socket| socket.state == TcpState::Listen && inodes.contains(&socket.inode));
+    sockets.iter().map(|socket| socket.local_address.port()).min().context("MPI has no listener")
 }
 
 fn old_rank_on_the_same_host_is_killed(family: Family) -> Result<()> {
-    SNAPSHOTS.into_iter().try_for_each(|snapshot| check_same_host(family, snapshot))
+    SNAPSHOT_KINDS.into_iter().try_for_each(|snapshot| {
+        let (workspace, command) = create_job(family, snapshot)?;
+        let mut job = command.start()?;
+        wait_for_saved_step(&mut job, 0)?;
+        let old_process = replace_paused_node(&workspace, &mut job)?;
+        assert!(!job.get_session().contains_process(old_process.pid));
+        job.signal_node(old_process.node, Signal::CONT)?;
+        fs::write(workspace.get_path("finish"), [])?;
+        job.wait(TIMEOUT)?.check_success()
+    })
 }
 
-fn check_same_host(family: Family, snapshot: &str) -> Result<()> {
-    let (workspace, command) = create_job(family, snapshot)?;
-    let mut job = command.start()?;
-    let old_process = replace_paused_node(&workspace, &mut job)?;
-    assert!(!job.get_session().contains_process(old_process.pid));
-    job.signal_node(old_process.node, Signal::CONT)?;
-    fs::write(workspace.get_path("finish"), [])?;
-    job.wait(TIMEOUT)?.check_success()
-}
-
-/// Needs root. Each agent has its own network and its own `/dev/shm`, as on separate hosts.
 fn privileged_old_rank_cannot_use_a_reused_port(family: Family) -> Result<()> {
-    SNAPSHOTS.into_iter().try_for_each(|snapshot| check_reused_port(family, snapshot))
+    SNAPSHOT_KINDS.into_iter().try_for_each(|snapshot| check_reused_port(family, snapshot, true))
 }
 
-fn check_reused_port(family: Family, snapshot: &str) -> Result<()> {
-    let (workspace, mut command) = create_job(family, snapshot)?;
-    let host_script = workspace.get_path("host");
+fn privileged_old_rank_cannot_use_a_reused_port_without_pidfd(family: Family) -> Result<()> {
+    SNAPSHOT_KINDS.into_iter().try_for_each(|snapshot| check_reused_port(family, snapshot, false))
+}
+
+fn check_reused_port(family: Family, snapshot: &str, has_pidfd: bool) -> Result<()> {
+    let (workspace, command) = create_job(family, snapshot)?;
+    let launcher = if has_pidfd { "env".into() } else { compile_pidfd_blocker(&workspace)? };
     // Without TIME_WAIT and delayed ACKs of a FIN, a port is free as soon as its listener has died.
-    let mount = r#"echo 0 > /proc/sys/net/ipv4/tcp_max_tw_buckets && ip route change $(ip -4 route show dev eth0) dev eth0 quickack 1 && mount -t tmpfs tmpfs /dev/shm && exec "$RESPARE" "$@""#;
-    fs::write(
-        &host_script,
-        format!("#!/bin/sh\nexec unshare --mount sh -c '{mount}' sh \"$@\"\n"),
-    )?;
-    fs::set_permissions(&host_script, fs::Permissions::from_mode(0o700))?;
-    command.launcher = vec![get_binary("respare-test-cluster").into()];
-    command.launcher.extend(["--node-count", "7", "--namespaces"].map(Into::into));
-    command.launcher.extend([host_script.into(), "agent".into()]);
-    let mut job = command
-        .with_variable("RESPARE", get_binary("respare"))
+    let script = format!(
+        r#"echo 0 > /proc/sys/net/ipv4/tcp_max_tw_buckets
+        ip route change $(ip -4 route show dev eth0) dev eth0 quickack 1
+        exec {launcher:?} "$@""#
+    );
+    let mut job = use_hosts(&workspace, command, &script)?
         .with_variable("UCX_TLS", "tcp,self")
         .with_variable("UCX_NET_DEVICES", "eth0")
         .with_variable("UCX_TCP_PORT_RANGE", "20000")
         .start()?;
 
+    wait_for_saved_step(&mut job, 0)?;
+    let port = find_port(&job)?;
     let old_process = replace_paused_node(&workspace, &mut job)?;
-    let ports = wait_for_ports(&workspace, 2)?;
-    assert_eq!(ports[0], ports[1], "the test needs rank 0 to reuse its port");
+    assert_eq!(find_port(&job)?, port, "the test needs rank 0 to reuse its port");
     let cluster = job.get_cluster();
     let address = cluster.nodes[&cluster.ranks[&Rank(0)].node].address.context("no address")?;
-    fs::write(workspace.get_path("target"), format!("{} {}", address.ip(), ports[0]))?;
+    fs::write(workspace.get_path("target"), format!("{} {port}", address.ip()))?;
 
     // Its agent stays stopped, so nothing on its own host can intervene.
     let session = job.get_session();
@@ -102,4 +126,40 @@ fn check_reused_port(family: Family, snapshot: &str) -> Result<()> {
     job.signal_node(old_process.node, Signal::KILL)?;
     fs::write(workspace.get_path("finish"), [])?;
     job.wait(TIMEOUT)?.check_success()
+}
+
+#[test]
+fn privileged_listener_without_a_filter_is_refused() -> Result<()> {
+    let (workspace, mut command) = create_job(Family::OpenMpi, "regions")?;
+    command.program.splice(0..0, ["env", "--unset", "LD_PRELOAD"].map(Into::into));
+    let script = format!(r#"exec {:?} "$@""#, compile_pidfd_blocker(&workspace)?);
+    let result = use_hosts(&workspace, command, &script)?.run(TIMEOUT)?;
+    check_failure(&result, 1, "needs pidfd_getfd for a filter")
+}
+
+/// Every host also has the interface `decoy0`, whose addresses share a subnet but no link.
+#[test]
+fn privileged_interface_option_selects_the_network_of_every_mpi() -> Result<()> {
+    let script = r#"number=$(ip -4 -o address show dev eth0 | sed -E 's|.*\.([0-9]+)/.*|\1|')
+        ip link add decoy0 index 100 up type veth peer name decoy1
+        ip link set decoy1 up
+        ip address add "10.99.0.$number/24" dev decoy0
+        ip route add default dev decoy0
+        ip link set eth0 down name job0
+        ip link set job0 up
+        # The arguments are: respare agent --seeds LIST --listen ADDRESS ...
+        seeds=$4
+        shift 6
+        exec "$RESPARE" agent --seeds "$seeds" --interface job0 "$@""#;
+    Mpi::ALL.into_iter().try_for_each(|mpi| {
+        let workspace = Workspace::create()?;
+        let command = workspace.create_job(workspace.compile_with_mpi(mpi, "reductions.c")?, 3)?;
+        let mut job = workspace.start_throttled(&use_hosts(&workspace, command, script)?)?;
+        wait_for_saved_step(&mut job, 3).with_context(|| format!("{mpi:?}"))?;
+        let sockets = Process::new(job.get_cluster().ranks[&Rank(0)].pid as i32)?.tcp()?;
+        let addresses = sockets.iter().map(|socket| socket.local_address.to_string());
+        let decoy_addresses = Vec::from_iter(addresses.filter(|text| text.starts_with("10.99.")));
+        ensure!(decoy_addresses.is_empty(), "{mpi:?} uses {decoy_addresses:?}");
+        workspace.finish_throttled(job).map(drop)
+    })
 }

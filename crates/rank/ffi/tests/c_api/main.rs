@@ -7,6 +7,7 @@ mod held_files;
 mod input;
 mod installation;
 mod output;
+mod panics;
 mod process_manager;
 mod regions;
 mod shared_memory;

@@ -125,6 +125,20 @@ fn reduction_order_is_constant_and_that_of_mpiexec() -> Result<()> {
 }
 
 #[test]
+fn user_cannot_override_the_reduction_order() -> Result<()> {
+    const NAME: &str = "MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD";
+    let workspace = Workspace::create()?;
+    let program = workspace.compile_with_mpi(Mpi::Mpich5, "reduction_order.c")?;
+    let command = workspace.create_job(program, 4)?.with_option("--ranks-per-node", 4);
+    let mut wrapped = command.clone();
+    wrapped.program.splice(0..0, ["env".into(), format!("{NAME}=5").into()]);
+    let use_regions = |command: JobCommand| command.with_option("--snapshot", "regions");
+    use_regions(command).with_variable(NAME, "5").run(TIMEOUT)?.check_success()?;
+    wrapped.run(TIMEOUT)?.check_success()?;
+    check_failure(&use_regions(wrapped).run(TIMEOUT)?, 2, &format!("has {NAME}=5"))
+}
+
+#[test]
 fn colon_form_starts_several_programs_in_one_world() -> Result<()> {
     for mpi in Mpi::ALL {
         let workspace = Workspace::create()?;

@@ -1,9 +1,10 @@
 //! `--snapshot regions` is exact without kernel state, and refuses the first cut that has any.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use respare_driver::JobCommand;
+use respare_driver::{JobCommand, Mpi};
 
 use crate::output::{RANK_COUNT, check_under_kills, run_plainly};
 use crate::support::{TIMEOUT, Workspace, check_failure, get_repository_path};
@@ -64,4 +65,38 @@ fn closed_files_and_redirected_stdout_survive_kills() -> Result<()> {
         &expected,
     )
     .map(drop)
+}
+
+/// Fails unless `program` survives kills without a crossing message, and is refused with each kind.
+fn check_crossing_messages(workspace: &Workspace, program: PathBuf, kinds: &[&str]) -> Result<()> {
+    let command = workspace.create_regions_job(program, 3)?.with_option("--ranks-per-node", 2);
+    workspace.run_under_kills(&command.clone().with_arguments(["none"]))?;
+    kinds.iter().try_for_each(|&kind| {
+        let job = workspace.start_throttled(&command.clone().with_arguments([kind]))?;
+        check_failure(&job.wait(TIMEOUT)?, 1, "is in flight across the checkpoint")
+            .context(kind.to_owned())
+    })
+}
+
+#[test]
+fn message_across_a_cut_is_refused_in_c() -> Result<()> {
+    Mpi::ALL.into_iter().try_for_each(|mpi| {
+        let workspace = Workspace::create()?;
+        let program = workspace.compile_with_mpi(mpi, "message_patterns.c")?;
+        check_crossing_messages(&workspace, program, &["unreceived", "posted", "matched"])
+            .with_context(|| format!("{mpi:?}"))
+    })
+}
+
+#[test]
+fn message_across_a_cut_is_refused_in_fortran() -> Result<()> {
+    let module = get_repository_path("include/respare.f90");
+    Mpi::ALL.into_iter().try_for_each(|mpi| {
+        let workspace = Workspace::create()?;
+        let compiler = mpi.create_fortran_compiler();
+        let program =
+            workspace.run_compiler(compiler, &[module.as_ref()], "message_patterns.f90")?;
+        check_crossing_messages(&workspace, program, &["unreceived"])
+            .with_context(|| format!("{mpi:?}"))
+    })
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 
 use anyhow::Result;
-use respare_driver::{Event, Job, JobCommand, Rank, Signal, get_binary};
+use respare_driver::{Job, JobCommand, Rank, Signal, get_binary};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::support::{TIMEOUT, Workspace, check_failure, wait_for_recovery, wait_for_saved_step};
@@ -104,15 +104,11 @@ fn agents_refuse_a_stdin_that_may_differ_between_nodes() -> Result<()> {
         use_agents(&workspace, command.clone(), r#"echo $$ | "$RESPARE" "$@""#)?.run(TIMEOUT)?;
     check_failure(&result, 2, "-bytes-with-digest-")?;
 
-    let command = use_agents(&workspace, command, r#"yes | "$RESPARE" "$@""#)?;
-    let mut job = workspace.start_throttled(&command)?;
-    job.wait_for_event(TIMEOUT, |event| match event {
-        Event::EpochSaved { step, .. } => {
-            assert_eq!(step.0, 0, "an epoch holds a position in the unfinished pipe");
-            false
-        }
-        Event::EpochAborted { reason, .. } => reason.contains("redirect stdin from a file"),
-        _ => false,
-    })?;
+    // An endless pipe, and one that has no byte when the agents compare theirs.
+    for producer in ["yes", "{ sleep 3; echo $$; }"] {
+        let script = format!(r#"{producer} | "$RESPARE" "$@""#);
+        let result = use_agents(&workspace, command.clone(), &script)?.run(TIMEOUT)?;
+        check_failure(&result, 2, "rank 0 reads a stdin that had not ended")?;
+    }
     Ok(())
 }

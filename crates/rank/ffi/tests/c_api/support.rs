@@ -85,7 +85,7 @@ impl Workspace {
         self.run_compiler(mpi.create_c_compiler(), &[], source)
     }
 
-    fn run_compiler(
+    pub fn run_compiler(
         &self,
         mut compiler: Command,
         arguments: &[&OsStr],

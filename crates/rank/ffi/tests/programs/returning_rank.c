@@ -18,23 +18,6 @@ static const char *get_path(const char *name) {
     return path;
 }
 
-/* Appends the port of MPI's TCP listener to the file `listeners`. */
-static void record_listener(void) {
-    for (int descriptor = 0; descriptor < 1024; descriptor++) {
-        struct sockaddr_in address;
-        socklen_t address_length = sizeof address, flag_length = sizeof(int);
-        int is_listener = 0;
-        getsockopt(descriptor, SOL_SOCKET, SO_ACCEPTCONN, &is_listener, &flag_length);
-        if (is_listener && !getsockname(descriptor, (void *)&address, &address_length) &&
-            address.sin_family == AF_INET) {
-            FILE *file = fopen(get_path("listeners"), "a");
-            CHECK(file && fprintf(file, "%d\n", ntohs(address.sin_port)) > 0 && !fclose(file));
-            return;
-        }
-    }
-    CHECK(!"MPI has no TCP listener");
-}
-
 /* Connects to the address in the file `target`, as a transport that connects on demand would. */
 static int connect_to_target(void) {
     char host[16];
@@ -68,7 +51,6 @@ int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     CHECK(respare_init() == 0 && respare_restore(&step) >= 0 && respare_checkpoint(0) == 0);
     directory = argv[1];
-    if (respare_get_rank() == 0) record_listener();
     for (int is_finished = 0, has_message; !is_finished; usleep(1000)) {
         if (respare_get_rank() == 1 && unlink(get_path("pause")) == 0) send_after_pause();
         is_finished = access(get_path("finish"), F_OK) == 0;
