@@ -5,6 +5,7 @@ use std::io;
 use std::process::Command;
 
 use respare_rank_ipc::{RankIdentity, environment};
+use respare_types::event::Outcome;
 use respare_types::ranks::RankEvent;
 use rustix::process::{Resource, Rlimit, getrlimit};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
@@ -92,6 +93,15 @@ fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildC
     }
     if let Some(configure_rank) = &config.configure_rank {
         configure_rank(identity.rank, &mut child);
+    }
+    if let Some(refusal) = child.refusal.take() {
+        let emit_event = context.on_event.clone();
+        tokio::spawn(async move {
+            if let Ok(cause) = refusal.await {
+                let problem = format!("rank {} {cause}", identity.rank);
+                emit_event(RankEvent::Fatal(Outcome::Misconfigured(problem)));
+            }
+        });
     }
     Ok(child)
 }

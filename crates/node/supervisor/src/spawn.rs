@@ -18,6 +18,7 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
 use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 
 /// Without the copy of the arguments that `execvpe` makes for a script.
 const STACK_BYTES: usize = 64 << 10;
@@ -37,6 +38,8 @@ pub struct ChildCommand {
     pub limits: Vec<(Resource, Rlimit)>,
     pub cpus: Option<CpuSet>,
     pub ignored_signal: Option<c_int>,
+    /// A text that arrives here ends the job with status 2. It completes "rank N ...".
+    pub refusal: Option<oneshot::Receiver<String>>,
 }
 
 /// What the child reads and writes in the agent's memory.
@@ -70,6 +73,7 @@ impl ChildCommand {
         let (niceness, limits, cpus, ignored_signal) = Default::default();
         Self {
             command,
+            refusal: None,
             stdin,
             stdout,
             stderr,

@@ -12,11 +12,14 @@ use std::time::Duration;
 
 use respare_output_client::stdin::{PipeReply, PipeRequest};
 use rustix::io::ioctl_fionread;
+use tokio::sync::oneshot;
 
 use super::Spool;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const PIPE_BYTES: usize = 64 << 10;
+const UNEQUAL_STDIN_CAUSE: &str = "reads a stdin that had not ended when its agent started, so the \
+    other nodes may not have the same bytes; redirect stdin from a file";
 
 /// The pipe of the latest process of rank 0 on this node.
 struct Pipe {
@@ -25,6 +28,8 @@ struct Pipe {
     writer: Option<File>,
     /// The position in stdin of the next byte to write.
     write_position: u64,
+    /// Ends the job.
+    refusal: Option<oneshot::Sender<String>>,
 }
 
 pub struct Feeder {
@@ -35,6 +40,10 @@ pub struct Feeder {
 }
 
 impl Pipe {
+    fn get_read_position(&self) -> io::Result<u64> {
+        Ok(self.write_position - ioctl_fionread(&self.reader)?)
+    }
+
     /// Empties the pipe, which then continues at `position`.
     fn restart_at(&mut self, position: u64) -> io::Result<()> {
         let unread_bytes = ioctl_fionread(&self.reader)?;
@@ -63,9 +72,14 @@ impl Feeder {
     }
 
     /// Returns the read end of a new pipe that starts at the first byte.
-    pub fn create_pipe(self: &Arc<Self>) -> io::Result<OwnedFd> {
+    pub fn create_pipe(self: &Arc<Self>, refusal: oneshot::Sender<String>) -> io::Result<OwnedFd> {
         let (reader, _) = io::pipe()?;
-        let mut pipe = Pipe { reader: reader.try_clone()?, writer: None, write_position: 0 };
+        let mut pipe = Pipe {
+            reader: reader.try_clone()?,
+            writer: None,
+            write_position: 0,
+            refusal: Some(refusal),
+        };
         pipe.restart_at(0)?;
         if self.lock_pipe().replace(pipe).is_none() {
             let feeder = self.clone();
@@ -91,9 +105,19 @@ impl Feeder {
     fn write_chunk(&self) -> io::Result<usize> {
         let mut pipe = self.lock_pipe();
         let Some(pipe) = pipe.as_mut() else { return Ok(0) };
+        // Bytes that may differ between nodes are withheld. The first one shows whether rank 0 reads.
+        let chunk_bytes = if self.spool.is_equal_on_all_nodes { PIPE_BYTES } else { 1 };
+        if !self.spool.is_equal_on_all_nodes && pipe.write_position > 0 {
+            if pipe.get_read_position()? > 0
+                && let Some(refusal) = pipe.refusal.take()
+            {
+                let _ = refusal.send(UNEQUAL_STDIN_CAUSE.into());
+            }
+            return Ok(0);
+        }
         let Some(writer) = &mut pipe.writer else { return Ok(0) };
         let (is_complete, mut chunk) = (self.spool.is_complete(), [0; PIPE_BYTES]);
-        let length = self.data.read_at(&mut chunk, pipe.write_position)?;
+        let length = self.data.read_at(&mut chunk[..chunk_bytes], pipe.write_position)?;
         if length == 0 && is_complete {
             pipe.writer = None;
             return Ok(0);
@@ -120,15 +144,11 @@ impl Feeder {
         let mut pipe = self.lock_pipe();
         let pipe = pipe.as_mut().ok_or(ErrorKind::NotConnected)?;
         let position = match *request {
-            PipeRequest::GetPosition => pipe.write_position - ioctl_fionread(&pipe.reader)?,
+            PipeRequest::GetPosition => pipe.get_read_position()?,
             PipeRequest::SetPosition(position) => pipe.restart_at(position).map(|()| position)?,
         };
         if position > 0 && !self.spool.is_equal_on_all_nodes {
-            return Ok(Err(
-                "reads a stdin that had not ended when its agent started, so the other \
-                           nodes may not have the same bytes; redirect stdin from a file"
-                    .into(),
-            ));
+            return Ok(Err(UNEQUAL_STDIN_CAUSE.into()));
         }
         Ok(Ok(position))
     }

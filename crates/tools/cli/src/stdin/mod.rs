@@ -22,7 +22,9 @@ pub fn create_configurator(spool: Spool, ram_directory: &Path) -> io::Result<Ran
         let descriptor = match feeder.as_ref().filter(|_| !spool.is_final()) {
             Some(feeder) => {
                 child.command.env(SOCKET_VARIABLE, &feeder.socket_path);
-                feeder.create_pipe()?
+                let (sender, receiver) = tokio::sync::oneshot::channel();
+                child.refusal = Some(receiver);
+                feeder.create_pipe(sender)?
             }
             None if spool.get_length()? == 0 => return Ok(()),
             None => File::open(spool.get_data_path())?.into(),
