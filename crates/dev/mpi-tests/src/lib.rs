@@ -68,6 +68,8 @@ pub struct Program {
     pub arguments: Vec<OsString>,
     /// Further options of `respare run`.
     pub options: Vec<(&'static str, String)>,
+    /// The words before `respare run`, such as `prlimit --stack=unlimited`.
+    pub launcher: Vec<OsString>,
     /// The names and contents of files in the launch directory. The first is also stdin.
     pub inputs: Vec<(&'static str, String)>,
     pub rank_count: u32,
@@ -95,6 +97,7 @@ impl Program {
             directory: tempfile::tempdir()?,
             arguments: Vec::new(),
             options: Vec::new(),
+            launcher: Vec::new(),
             inputs: Vec::new(),
             rank_count: 4,
             kill_count: std::env::var(KILL_COUNT_VARIABLE).map_or(Ok(3), |text| text.parse())?,
@@ -136,7 +139,8 @@ impl Program {
 
     /// Returns a job with a short checkpoint interval that runs in a new directory.
     pub fn create_job(&self) -> Result<JobCommand> {
-        let command = JobCommand::new(get_binary("respare"), self.get_path("program"));
+        let mut command = JobCommand::new(get_binary("respare"), self.get_path("program"));
+        command.launcher.splice(0..0, self.launcher.clone());
         let (directory, stdin) = self.create_launch_directory("launch")?;
         let command = JobCommand { working_directory: Some(directory), stdin, ..command }
             .with_variable("SCRATCH_DIRECTORY", self.create_empty_directory("scratch")?)

@@ -15,6 +15,7 @@ enum { MESSAGE_BYTES = 512 << 10, WORD_COUNT = MESSAGE_BYTES / sizeof(uint64_t) 
 static void abort_job(const char *message, long step) {
     fprintf(stderr, "%s in step %ld\n", message, step);
     MPI_Abort(MPI_COMM_WORLD, 1);
+    _exit(1);
 }
 
 static int replace_pages(void *address, size_t size) {

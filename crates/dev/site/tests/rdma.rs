@@ -1,0 +1,152 @@
+//! Process images of an MPI program whose messages travel over verbs, on soft-RoCE.
+//!
+//! Linux 6.1 runs soft-RoCE only in the initial network namespace, so all nodes share one device.
+
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use respare_driver::{Event, Job, JobCommand, JobResult, Mpi, Rank, Signal};
+use respare_site::{VirtualMachine, get_guest_binary, run_script};
+
+const PROGRAM: &str = "remapped_buffers";
+const THROTTLE_FILE: &str = "/tmp/throttled";
+const TIMEOUT: Duration = Duration::from_secs(400);
+const RANK_COUNT: u32 = 2;
+/// A message has 512 KiB, and a packet at most 4 KiB.
+const PACKETS_PER_MESSAGE: u64 = 128;
+
+/// Selects reliable connections, and asks for every registration cache.
+const UCX_VARIABLES: &[(&str, &str)] = &[
+    ("OMPI_MCA_pml", "ucx"),
+    ("OMPI_MCA_pml_ucx_tls", "any"),
+    ("OMPI_MCA_pml_ucx_devices", "any"),
+    ("OMPI_MCA_btl", "self"),
+    ("UCX_TLS", "rc_verbs,ud_verbs,self"),
+    ("UCX_NET_DEVICES", "rxe0:1"),
+    ("UCX_IB_GID_INDEX", "1"),
+    ("UCX_MEM_EVENTS", "y"),
+    ("UCX_RCACHE_ENABLE", "y"),
+    ("OMPI_MCA_mpi_leave_pinned", "1"),
+];
+
+fn run_with_device(mpi: Mpi, test: impl FnOnce() -> Result<()>) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let program = directory.path().join(PROGRAM);
+    if !VirtualMachine::is_guest() {
+        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("programs/remapped_buffers.c");
+        let status =
+            mpi.create_c_compiler().args(["-O2", "-o"]).arg(&program).arg(source).status()?;
+        ensure!(status.success(), "{PROGRAM} does not compile");
+    }
+    VirtualMachine { files: vec![program], ..VirtualMachine::default() }.run_test(|| {
+        run_script(
+            "hostname localhost
+             modprobe --all dummy rdma_rxe ib_uverbs rdma_ucm
+             ip link add roce0 mtu 9000 up type dummy
+             ip address add 10.1.0.1/24 dev roce0
+             rdma link add rxe0 type rxe netdev roce0",
+        )?;
+        test()
+    })
+}
+
+fn read_packet_count() -> Result<u64> {
+    let path = "/sys/class/infiniband/rxe0/ports/1/hw_counters/rcvd_pkts";
+    // The kernel refreshes the counters at most every 10 ms.
+    thread::sleep(Duration::from_millis(20));
+    Ok(fs::read_to_string(path)?.trim().parse()?)
+}
+
+fn create_job(variables: &[(&str, &str)]) -> JobCommand {
+    let command = JobCommand::new(get_guest_binary("respare"), get_guest_binary(PROGRAM));
+    let command = JobCommand { working_directory: Some("/mnt".into()), ..command }
+        .with_variable("HOME", "/tmp")
+        .with_variable("STEP_COUNT", "6")
+        .with_variable("THROTTLE_FILE", THROTTLE_FILE)
+        .with_option("--ranks", RANK_COUNT)
+        .with_option("--parity", 1)
+        .with_option("--spares", 2)
+        .with_option("--failure-timeout", "20s")
+        .with_option("--checkpoint-interval", "1s");
+    variables.iter().fold(command, |command, (name, value)| command.with_variable(name, value))
+}
+
+/// Fails unless the job has succeeded, and the device has received all of its messages.
+fn check_messages(result: &JobResult, initial_packet_count: u64) -> Result<()> {
+    println!("{}", result.stderr);
+    result.check_success()?;
+    let stdout = str::from_utf8(&result.stdout)?;
+    let count = stdout.trim().strip_prefix("checked messages: ").context(stdout.to_owned())?;
+    let (message_count, packet_count) =
+        (count.parse::<u64>()?, read_packet_count()? - initial_packet_count);
+    println!("{message_count} messages, {packet_count} packets");
+    ensure!(packet_count >= message_count * PACKETS_PER_MESSAGE, "RDMA has not carried them");
+    let start_count = result.stderr.matches("program started").count();
+    ensure!(start_count == RANK_COUNT as usize, "{start_count} starts");
+    Ok(())
+}
+
+/// Shows that the device and the program expose a stale cache. The hooks of the lower half miss
+/// every `munmap` of the program, as MPI's hooks miss the direct system calls here.
+fn check_stale_cache_corrupts(mpi: Mpi, variables: &[(&str, &str)]) -> Result<()> {
+    let mut command = mpi.create_mpiexec(RANK_COUNT);
+    command.arg(get_guest_binary(PROGRAM)).envs(variables.iter().copied()).current_dir("/tmp");
+    let output =
+        command.envs([("HOME", "/tmp"), ("STEP_COUNT", "6"), ("HIDE_MAPPINGS", "1")]).output()?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    ensure!(stderr.contains("corrupt message in step 1"), "expected a corrupt message: {stderr}");
+    Ok(())
+}
+
+fn wait_for_later_step(job: &mut Job) -> Result<()> {
+    let saved_step = job.get_cluster().saved.map_or(0, |(_, step)| step.0);
+    let is_later =
+        |event: &Event| matches!(event, Event::EpochSaved { step, .. } if step.0 > saved_step);
+    job.wait_for_event(TIMEOUT, is_later).map(drop)
+}
+
+fn wait_for_restore(job: &mut Job) -> Result<()> {
+    let is_restored =
+        |event: &Event| matches!(event, Event::RecoveryCompleted { epoch: Some(_), .. });
+    job.wait_for_event(TIMEOUT, is_restored).map(drop)
+}
+
+/// Kills a node, and then pauses another with its rank until that is replaced.
+fn run_under_faults(command: &JobCommand) -> Result<JobResult> {
+    fs::write(THROTTLE_FILE, [])?;
+    let mut job = command.start()?;
+    wait_for_later_step(&mut job)?;
+    job.signal_node(job.get_cluster().ranks[&Rank(0)].node, Signal::KILL)?;
+    wait_for_restore(&mut job)?;
+    wait_for_later_step(&mut job)?;
+
+    let old_process = job.get_cluster().ranks[&Rank(1)];
+    let owns_queue_pair = |pid: u32| -> Result<bool> {
+        Ok(run_script("rdma resource show qp")?.contains(&format!(" pid {pid} ")))
+    };
+    ensure!(owns_queue_pair(old_process.pid)?, "rank 1 has no queue pair");
+    job.signal_node(old_process.node, Signal::STOP)?;
+    wait_for_restore(&mut job)?;
+    ensure!(!owns_queue_pair(old_process.pid)?, "the old rank can still send");
+    job.signal_node(old_process.node, Signal::CONT)?;
+    wait_for_later_step(&mut job)?;
+    fs::remove_file(THROTTLE_FILE)?;
+    job.wait(TIMEOUT)
+}
+
+fn check_transport(mpi: Mpi, variables: &[(&str, &str)]) -> Result<()> {
+    run_with_device(mpi, || {
+        check_stale_cache_corrupts(mpi, variables)?;
+        let packet_count = read_packet_count()?;
+        check_messages(&create_job(variables).run(TIMEOUT)?, packet_count)?;
+        let packet_count = read_packet_count()?;
+        check_messages(&run_under_faults(&create_job(variables))?, packet_count)
+    })
+}
+
+#[test]
+fn remapped_buffers_survive_faults_over_ucx() -> Result<()> {
+    check_transport(Mpi::OpenMpi5, UCX_VARIABLES)
+}
