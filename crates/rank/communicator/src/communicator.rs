@@ -6,11 +6,11 @@ use bytemuck::Pod;
 use respare_types::Rank;
 use respare_types::ranks::MessageCount;
 
-use crate::collective::BinomialTree;
 use crate::error::{CommunicatorError, Result};
 use crate::message::{Incoming, Outgoing, Tag, WireTag};
 use crate::progress::Engine;
 use crate::provider::ChannelProvider;
+use crate::tree::BinomialTree;
 
 /// One rank's endpoint in one generation.
 ///

@@ -30,6 +30,7 @@ mod reduction;
 mod spin;
 pub mod testing;
 mod transport;
+mod tree;
 
 pub use bytemuck::{Pod, Zeroable};
 pub use communicator::Communicator;

@@ -7,9 +7,9 @@
 use bytemuck::Pod;
 use respare_types::Rank;
 
-use crate::collective::BinomialTree;
 use crate::communicator::Communicator;
 use crate::error::Result;
+use crate::tree::BinomialTree;
 
 /// Recursive doubling halves the latency of a tree but sends `n log n` messages, so it is limited
 /// to this many leaders. Changing the value changes the bits of floating-point sums.

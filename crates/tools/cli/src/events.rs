@@ -46,7 +46,7 @@ impl EventWriter {
     pub fn write_event(&mut self, record: &EventRecord) {
         let line = serde_json::to_string(record).expect("an event is serializable") + "\n";
         if let Some(Err(error)) = self.file.as_mut().map(|file| file.write_all(line.as_bytes())) {
-            crate::print_diagnostic(&format!(
+            crate::console::print_diagnostic(&format!(
                 "the event log ends here, and the job continues: {error}"
             ));
             self.file = None;
@@ -54,7 +54,7 @@ impl EventWriter {
         if self.update_visibility(&record.event)
             && let Some(progress) = describe_event(&record.event)
         {
-            crate::print_diagnostic(&format!(
+            crate::console::print_diagnostic(&format!(
                 "[{:7.2} s] {progress}",
                 self.started_at.elapsed().as_secs_f64()
             ));

@@ -2,6 +2,7 @@
 
 mod agent;
 mod binding;
+mod console;
 mod demo;
 mod domains;
 mod events;
@@ -13,15 +14,14 @@ mod plan;
 mod report;
 mod run;
 mod secret;
+mod signals;
 mod spares;
 mod stdin;
 mod table;
 mod values;
 mod verify;
 
-use std::io::Write;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -85,7 +85,7 @@ fn main() -> ExitCode {
         .log_internal_errors(false)
         .init();
     if matches!(command, Command::Cleanup { .. } | Command::PmixServer | Command::MpiProxy { .. }) {
-        ignore_stop_signal();
+        signals::ignore_stop_signal();
     }
     let result = match command {
         Command::Demo(arguments) => Ok(demo::run_demo(&arguments)),
@@ -124,77 +124,7 @@ fn main() -> ExitCode {
         }
     };
     flush_diagnostics();
-    result.unwrap_or_else(|error| report_outcome(&Outcome::Misconfigured(format!("{error:#}"))))
-}
-
-/// Prints one line of diagnostics. It is dropped if nobody reads stderr.
-fn print_diagnostic(message: &str) {
-    let _ = std::io::stderr().write_all(format!("respare: {message}\n").as_bytes());
-}
-
-/// Prints the result of a command. If the reader has gone, the exit status is that of SIGPIPE.
-fn print_result(text: &str) -> anyhow::Result<ExitCode> {
-    match writeln!(std::io::stdout(), "{text}") {
-        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {
-            Ok(get_signal_exit_code(rustix::process::Signal::PIPE.as_raw()))
-        }
-        result => Ok(result.map(|()| ExitCode::SUCCESS)?),
-    }
-}
-
-/// Returns where a job that generates its own secret keeps it.
-fn get_secret_path(output_directory: &std::path::Path) -> std::path::PathBuf {
-    output_directory.join(".respare/secret")
-}
-
-/// Atomically replaces `path` with a file that only its owner can read, unless it has this `content`.
-fn write_private_file(path: &std::path::Path, content: &[u8]) -> anyhow::Result<()> {
-    let write_file = || -> std::io::Result<()> {
-        if !std::fs::read(path).is_ok_and(|existing| existing == content) {
-            let directory = path.parent().expect("the path has a parent");
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            file.write_all(content)?;
-            file.persist(path)?;
-        }
-        Ok(())
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// SIGUSR1 is meant for the agent, but Slurm can send it to every process of a step.
-fn ignore_stop_signal() {
-    ignore_signal(libc::SIGUSR1);
-}
-
-fn ignore_signal(number: i32) {
-    // SAFETY: `SIG_IGN` installs no handler, and the call is async-signal-safe.
-    unsafe { libc::signal(number, libc::SIG_IGN) };
-}
-
-/// Says where the output of a failed job is, and shows the end of it if the program has failed.
-fn report_unpublished_output(output_directory: &Path, outcome: &Outcome) {
-    let directory = output_directory.join(".respare/unpublished");
-    if let Outcome::Failed(reason) = outcome {
-        let messages = respare_publisher::format_last_messages(&directory, reason);
-        messages.lines().for_each(print_diagnostic);
-    }
-    if directory.exists() {
-        print_diagnostic(&format!("the ranks' unpublished output is in {}", directory.display()));
-    }
-}
-
-/// Prints why a job did not succeed, and returns its exit status.
-fn report_outcome(outcome: &Outcome) -> ExitCode {
-    match outcome {
-        Outcome::Succeeded => {}
-        Outcome::Failed(message) => print_diagnostic(&format!("the job failed: {message}")),
-        Outcome::Misconfigured(message) => print_diagnostic(&format!("error: {message}")),
-        Outcome::Unrecoverable(message) => print_diagnostic(message),
-    }
-    ExitCode::from(outcome.get_exit_status())
-}
-
-/// Returns the exit status that a shell gives a process which `signal` ended.
-fn get_signal_exit_code(signal: i32) -> ExitCode {
-    ExitCode::from(128 + signal as u8)
+    result.unwrap_or_else(|error| {
+        console::report_outcome(&Outcome::Misconfigured(format!("{error:#}")))
+    })
 }

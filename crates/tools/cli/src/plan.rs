@@ -137,7 +137,7 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         disk_checkpoints: scenario.estimate_disk_checkpoints(),
         other_stripe_widths,
     };
-    crate::print_result(&if arguments.json {
+    crate::console::print_result(&if arguments.json {
         serde_json::to_string_pretty(&plan)?
     } else {
         format_plan(&plan, arguments)

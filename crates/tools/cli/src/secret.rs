@@ -1,8 +1,10 @@
-//! Reads the file with a job's secret.
+//! Reads and writes the file with a job's secret.
+
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 const MINIMUM_SECRET_BYTES: usize = 16;
 
@@ -24,4 +26,23 @@ pub fn read_secret(path: &Path) -> anyhow::Result<Vec<u8>> {
         path.display()
     );
     Ok(secret)
+}
+
+/// Returns where a job that generates its own secret keeps it.
+pub fn get_secret_path(output_directory: &Path) -> PathBuf {
+    output_directory.join(".respare/secret")
+}
+
+/// Atomically replaces `path` with a file that only its owner can read, unless it has this `content`.
+pub fn write_private_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
+    let write_file = || -> std::io::Result<()> {
+        if !std::fs::read(path).is_ok_and(|existing| existing == content) {
+            let directory = path.parent().expect("the path has a parent");
+            let mut file = tempfile::NamedTempFile::new_in(directory)?;
+            file.write_all(content)?;
+            file.persist(path)?;
+        }
+        Ok(())
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
 }

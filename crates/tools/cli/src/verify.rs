@@ -16,11 +16,11 @@ use respare_types::ranks::SnapshotKind;
 use respare_types::{JobId, Layout, NodeId};
 use respare_verify::{Filter, Report, RunError, Settings, kills, stepping};
 
+use crate::console::{print_diagnostic, print_result, report_outcome};
 use crate::host::{HostLoad, divide_host};
 use crate::options::{JobOptions, Program};
 use crate::run::Cleanup;
 use crate::stdin::{Scope, Spool, create_configurator};
-use crate::{print_diagnostic, print_result, report_outcome};
 
 /// The options of `respare run` that `verify` sets itself. They are accepted, ignored and hidden.
 const REPLACED_OPTIONS: [&str; 9] = [

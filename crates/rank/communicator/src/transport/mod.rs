@@ -1,5 +1,6 @@
 //! The two transports behind one interface. No operation blocks.
 
+mod outcome;
 mod ring;
 mod shared_memory;
 mod tcp;
@@ -9,49 +10,16 @@ use std::os::fd::AsFd;
 
 use rustix::event::epoll::{self, EventData, EventFlags};
 
+use self::outcome::Result;
+pub(crate) use self::outcome::{TransportError, WriteStatus};
 use self::shared_memory::SharedMemoryTransport;
 use self::tcp::TcpTransport;
-use crate::error::CommunicatorError;
 use crate::inbox::Delivery;
 use crate::message::Envelope;
 use crate::provider::ChannelSocket;
 
 /// The length of the buffer into which TCP reads whatever precedes a large payload.
 pub(crate) const SCRATCH_BYTES: usize = 16 << 10;
-
-pub(crate) enum TransportError {
-    /// The channel is unusable, for the stated reason.
-    Broken(String),
-    Local(CommunicatorError),
-}
-
-impl From<CommunicatorError> for TransportError {
-    fn from(error: CommunicatorError) -> Self {
-        Self::Local(error)
-    }
-}
-
-impl From<rustix::io::Errno> for TransportError {
-    fn from(error: rustix::io::Errno) -> Self {
-        Self::Broken(error.to_string())
-    }
-}
-
-impl TransportError {
-    fn describe_end_of_stream() -> Self {
-        Self::Broken("the peer closed it".to_owned())
-    }
-}
-
-type Result<T> = std::result::Result<T, TransportError>;
-
-/// The outcome of one attempt to write.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum WriteStatus {
-    Blocked,
-    Advanced,
-    Complete,
-}
 
 pub(crate) enum Transport {
     Tcp(TcpTransport),

@@ -11,8 +11,8 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags, recvmsg, send, sendmsg,
 };
 
+use super::outcome::{Result, TransportError, WriteStatus};
 use super::ring::{MAX_PAYLOAD_BYTES, RingReader, RingWriter};
-use super::{Result, TransportError, WriteStatus};
 use crate::error::describe_system_error;
 use crate::inbox::Delivery;
 use crate::message::Envelope;

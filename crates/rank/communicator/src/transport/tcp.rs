@@ -8,7 +8,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
 use twox_hash::XxHash3_64;
 
-use super::{Result, TransportError, WriteStatus};
+use super::outcome::{Result, TransportError, WriteStatus};
 use crate::inbox::Delivery;
 use crate::message::Envelope;
 

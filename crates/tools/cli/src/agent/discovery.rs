@@ -29,7 +29,7 @@ pub struct Endpoint {
 }
 
 pub fn print_warning(warning: &str) {
-    crate::print_diagnostic(&format!("WARNING: {warning}"));
+    crate::console::print_diagnostic(&format!("WARNING: {warning}"));
 }
 
 /// Warns of the options that `sbatch` and `srun` lack, and returns why the job must not start.
@@ -46,7 +46,7 @@ impl AgentArguments {
         if self.join {
             let seeds = self.wait_for_running_job()?;
             let secret = read_secret(
-                self.secret_file.as_ref().unwrap_or(&crate::get_secret_path(directory)),
+                self.secret_file.as_ref().unwrap_or(&crate::secret::get_secret_path(directory)),
             )?;
             let (listener, address) = self.listen.bind_listener(0, || Ok(seeds.clone()))?;
             return Ok(Endpoint { secret, seeds, listener, address, founding_step: None });
@@ -125,7 +125,7 @@ impl AgentArguments {
             let cause = format!("{error:#}");
             if reported_cause != cause {
                 let timeout = humantime::format_duration(self.job.unrecoverable_timeout);
-                crate::print_diagnostic(&format!(
+                crate::console::print_diagnostic(&format!(
                     "--join waits up to {timeout} for a running job: {cause}"
                 ));
                 reported_cause = cause;

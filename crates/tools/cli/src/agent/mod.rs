@@ -49,7 +49,7 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
 
     let endpoint = arguments.discover_job(step.as_ref());
     if arguments.join && crate::spares::has_requesting_job_ended(&options.output_directory) {
-        crate::print_diagnostic("the job that requested this spare has ended");
+        crate::console::print_diagnostic("the job that requested this spare has ended");
         return Ok(ExitCode::SUCCESS);
     }
     let Endpoint { secret, seeds, listener, address, founding_step } = endpoint?;
@@ -75,7 +75,7 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             leaves_if_spare: arguments.join,
             secret: Secret::from_bytes(&secret),
             address,
-            print_diagnostic: crate::print_diagnostic,
+            print_diagnostic: crate::console::print_diagnostic,
         };
         std::thread::spawn(|| warn_on_error(watcher.watch_time_limit()));
     }
@@ -134,9 +134,9 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     Ok(match exit {
         AgentExit::JobEnded(outcome) => {
             if reporter.job.get().is_some() && reporter.has_reported_end.load(Ordering::Relaxed) {
-                crate::report_unpublished_output(&options.output_directory, &outcome);
+                crate::console::report_unpublished_output(&options.output_directory, &outcome);
             }
-            let exit_code = crate::report_outcome(&outcome);
+            let exit_code = crate::console::report_outcome(&outcome);
             let is_leader = reporter.has_reported_end.load(Ordering::Relaxed);
             // Every open request has a requester among the members, and the leader may lack the command.
             if let Some((commands, &job)) = spare_commands.zip(reporter.job.get())
@@ -148,7 +148,7 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
                 warn_on_error(lifetime::release_orphaned_allocation(
                     &options.output_directory,
                     job,
-                    crate::print_diagnostic,
+                    crate::console::print_diagnostic,
                 ));
             }
             exit_code
@@ -159,25 +159,25 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
                 .get()
                 .is_some_and(|&job| has_job_succeeded(&options.output_directory, job)) =>
         {
-            crate::print_diagnostic("the job has succeeded without this node");
+            crate::console::print_diagnostic("the job has succeeded without this node");
             ExitCode::SUCCESS
         }
         AgentExit::GaveUp(outcome) => {
             // Without a coordinator the agent writes to no shared file, the event log included.
             reporter.print_unpublished_path();
-            crate::report_outcome(&outcome)
+            crate::console::report_outcome(&outcome)
         }
-        AgentExit::Faulty(fault) => crate::report_outcome(&Outcome::Misconfigured(format!(
-            "this node has left the job: {fault}"
-        ))),
+        AgentExit::Faulty(fault) => crate::console::report_outcome(&Outcome::Misconfigured(
+            format!("this node has left the job: {fault}"),
+        )),
         AgentExit::Drained => {
-            crate::print_diagnostic("this node is drained");
+            crate::console::print_diagnostic("this node is drained");
             ExitCode::SUCCESS
         }
         AgentExit::Interrupted(signal) => {
             reporter.report_interruption(signal);
             reporter.print_unpublished_path();
-            crate::get_signal_exit_code(signal)
+            crate::console::get_signal_exit_code(signal)
         }
     })
 }

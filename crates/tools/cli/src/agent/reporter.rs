@@ -42,7 +42,7 @@ impl DirectReporter {
     pub fn print_unpublished_path(&self) {
         let logs = self.job.get().map(|&job| get_staged_logs_path(&self.output_directory, job));
         if let Some(logs) = logs.filter(|logs| logs.exists()) {
-            crate::print_diagnostic(&format!(
+            crate::console::print_diagnostic(&format!(
                 "the ranks' unpublished stdout is in {}",
                 logs.display()
             ));
@@ -91,7 +91,10 @@ impl Reporter for DirectReporter {
             warn_on_error(stdin.save_for_joining_agents(directory).context("cannot save stdin"));
         }
         if let Some(secret) = &self.generated_secret {
-            warn_on_error(crate::write_private_file(&crate::get_secret_path(directory), secret));
+            warn_on_error(crate::secret::write_private_file(
+                &crate::secret::get_secret_path(directory),
+                secret,
+            ));
         }
     }
 }

@@ -73,7 +73,7 @@ pub fn run_demo(arguments: &DemoArguments) -> ExitCode {
     let result = run_and_compare(arguments);
     result.map_or_else(
         |error| {
-            crate::print_diagnostic(&format!("the demo failed: {error:#}"));
+            crate::console::print_diagnostic(&format!("the demo failed: {error:#}"));
             ExitCode::FAILURE
         },
         |()| ExitCode::SUCCESS,

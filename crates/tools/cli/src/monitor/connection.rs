@@ -63,7 +63,7 @@ impl JobLocation {
                 .collect::<Result<_, _>>()?,
         };
         let secret_file =
-            self.secret_file.clone().unwrap_or_else(|| crate::get_secret_path(directory));
+            self.secret_file.clone().unwrap_or_else(|| crate::secret::get_secret_path(directory));
         let secret =
             Secret::from_bytes(&read_secret(&secret_file).context("give the job's --secret-file")?);
         let ask_agent = async |address| {

@@ -65,7 +65,7 @@ pub fn print_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
             }
             false => status.format_tables(),
         };
-        let exit_code = crate::print_result(&text)?;
+        let exit_code = crate::console::print_result(&text)?;
         if !arguments.watch || exit_code != ExitCode::SUCCESS {
             return Ok(exit_code);
         }
@@ -73,7 +73,7 @@ pub fn print_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
         status = match fetch_status(&arguments.location) {
             Ok(status) => status,
             Err(error) => {
-                crate::print_diagnostic(&error.to_string());
+                crate::console::print_diagnostic(&error.to_string());
                 return Ok(ExitCode::SUCCESS);
             }
         };
@@ -82,7 +82,7 @@ pub fn print_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
 
 pub fn serve_metrics(arguments: &MetricsArguments) -> anyhow::Result<ExitCode> {
     let Some(address) = &arguments.listen else {
-        return crate::print_result(
+        return crate::console::print_result(
             format_metrics(Some(&fetch_status(&arguments.location)?)).trim_end(),
         );
     };
@@ -92,7 +92,10 @@ pub fn serve_metrics(arguments: &MetricsArguments) -> anyhow::Result<ExitCode> {
     };
     let server = tiny_http::Server::http(address)
         .map_err(|error| anyhow!("cannot listen on {address}: {error}"))?;
-    crate::print_diagnostic(&format!("serving metrics on http://{}/metrics", server.server_addr()));
+    crate::console::print_diagnostic(&format!(
+        "serving metrics on http://{}/metrics",
+        server.server_addr()
+    ));
     let content_type: tiny_http::Header =
         format!("Content-Type: {}", metrics::CONTENT_TYPE).parse().expect("the header is valid");
     for request in server.incoming_requests() {
@@ -122,7 +125,7 @@ pub fn request_stop(location: &JobLocation) -> anyhow::Result<ExitCode> {
     if !view.state.stop_requested {
         let _ = repeat_request(location, AdminRequest::Stop, |view| view.state.stop_requested);
     }
-    crate::print_result("The program is asked to stop at one of its next steps.")
+    crate::console::print_result("The program is asked to stop at one of its next steps.")
 }
 
 pub fn drain_node(arguments: &DrainArguments) -> anyhow::Result<ExitCode> {
@@ -171,5 +174,5 @@ pub fn drain_node(arguments: &DrainArguments) -> anyhow::Result<ExitCode> {
         !lacks_spare,
         "no spare is left to replace node {node}; it stays in the job, and is drained when one joins"
     );
-    crate::print_result(&format!("Node {node} has left the job and can be serviced."))
+    crate::console::print_result(&format!("Node {node} has left the job and can be serviced."))
 }

@@ -63,11 +63,11 @@ pub fn write_report(arguments: &ReportArguments) -> anyhow::Result<ExitCode> {
     let timeline = timeline::Timeline::from_records(&records);
     let page = page::render_page(&timeline, skipped_count).into_string();
     if arguments.output == Path::new("-") {
-        return crate::print_result(&page);
+        return crate::console::print_result(&page);
     }
     std::fs::write(&arguments.output, page)
         .with_context(|| format!("cannot write {}", arguments.output.display()))?;
-    crate::print_result(&format!("Wrote {}", arguments.output.display()))
+    crate::console::print_result(&format!("Wrote {}", arguments.output.display()))
 }
 
 fn is_same_file(first: &Path, second: &Path) -> bool {
@@ -105,7 +105,7 @@ fn read_events(path: &Path) -> anyhow::Result<(Vec<EventRecord>, usize)> {
     }
     if let Some((line, error)) = first_error {
         ensure!(!records.is_empty(), "{} is not a respare event log: {error}", path.display());
-        crate::print_diagnostic(&format!(
+        crate::console::print_diagnostic(&format!(
             "ignoring {skipped_count} unreadable records of {}, the first on line {line}",
             path.display()
         ));

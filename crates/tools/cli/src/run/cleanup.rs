@@ -51,7 +51,7 @@ impl Drop for Cleanup {
 /// Follows the records on stdin until it closes, then cleans up.
 pub fn clean_up_after_launcher(ram_directory: &Path) -> anyhow::Result<ExitCode> {
     // A scheduler signals every process of a job; this one must run last.
-    list_termination_signals().for_each(crate::ignore_signal);
+    list_termination_signals().for_each(crate::signals::ignore_signal);
     let mut groups = BTreeSet::new();
     for line in io::stdin().lines() {
         match line?.parse::<i32>()? {

@@ -24,8 +24,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::arguments::RunArguments;
+use super::cleanup::Cleanup;
 use super::local_agent::{AgentMessage, Assignment, LOCAL_AGENT_SUBCOMMAND};
-use super::{Cleanup, RunArguments};
 use crate::events::{EventWriter, create_job_record};
 use crate::host::{HostLoad, divide_host};
 use crate::options::{NodeSettings, Program};
@@ -207,7 +208,7 @@ impl<'a> Launcher<'a> {
     async fn start_agents(&mut self) -> anyhow::Result<()> {
         let node_count = self.settings.expected_node_count;
         let layout = self.arguments.get_layout();
-        crate::print_diagnostic(&format!(
+        crate::console::print_diagnostic(&format!(
             "starting {} ranks on {node_count} nodes: {} workers, {} parity nodes in {} stripes, {} spares",
             layout.rank_count,
             layout.get_worker_count(),
@@ -317,8 +318,8 @@ impl<'a> Launcher<'a> {
     /// Lets the job's owner run `respare status`, and add spares with `respare agent`.
     fn write_join_files(&self) -> anyhow::Result<()> {
         self.settings.stdin.save_for_joining_agents(&self.arguments.job.output_directory)?;
-        let path = crate::get_secret_path(&self.arguments.job.output_directory);
-        crate::write_private_file(&path, &self.settings.secret)
+        let path = crate::secret::get_secret_path(&self.arguments.job.output_directory);
+        crate::secret::write_private_file(&path, &self.settings.secret)
     }
 
     async fn reap_children(&mut self) -> anyhow::Result<()> {

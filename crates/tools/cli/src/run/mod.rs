@@ -1,5 +1,6 @@
 //! `respare run`: a whole cluster on this host.
 
+mod arguments;
 mod cleanup;
 mod launcher;
 mod local_agent;
@@ -10,33 +11,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use respare_publisher::{StdoutMerger, StdoutUpdate, create_spooled_pipe};
-use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
 
 use crate::events::EventWriter;
-use crate::options::JobOptions;
+pub use arguments::RunArguments;
 pub use cleanup::{CLEANUP_SUBCOMMAND, Cleanup, clean_up_after_launcher};
 use launcher::{Ending, Launcher};
 pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
-
-#[derive(clap::Args)]
-pub struct RunArguments {
-    /// Start a new spare for each dead node, as a repair would.
-    #[arg(long)]
-    replace_nodes: bool,
-    /// Put every N consecutive nodes into one failure domain. A replacement takes the dead node's.
-    #[arg(long, value_name = "N")]
-    nodes_per_domain: Option<std::num::NonZeroU32>,
-    #[command(flatten)]
-    job: JobOptions,
-}
-
-impl RunArguments {
-    /// The coordinator chooses the same stripes, given exactly the nodes of this layout.
-    fn get_layout(&self) -> Layout {
-        self.job.layout.choose_layout(self.job.spares, self.nodes_per_domain)
-    }
-}
 
 pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     let options = &arguments.job;
@@ -84,12 +65,12 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     }
     events.write_event(&EventRecord::create_now(outcome.to_event(), None));
     if job.is_some() {
-        crate::report_unpublished_output(&options.output_directory, &outcome);
+        crate::console::report_unpublished_output(&options.output_directory, &outcome);
     }
-    let exit_code = crate::report_outcome(&outcome);
+    let exit_code = crate::console::report_outcome(&outcome);
     Ok(match ending {
         Ending::Finished(_) => exit_code,
-        Ending::Interrupted(signal) => crate::get_signal_exit_code(signal),
+        Ending::Interrupted(signal) => crate::console::get_signal_exit_code(signal),
     })
 }
 

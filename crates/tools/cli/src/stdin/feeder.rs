@@ -14,7 +14,7 @@ use respare_output_client::stdin::{PipeReply, PipeRequest};
 use rustix::io::ioctl_fionread;
 use tokio::sync::oneshot;
 
-use super::Spool;
+use super::spool::Spool;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const PIPE_BYTES: usize = 64 << 10;
@@ -83,7 +83,7 @@ impl Feeder {
         pipe.restart_at(0)?;
         if self.lock_pipe().replace(pipe).is_none() {
             let feeder = self.clone();
-            let feed = move || super::exit_on_error(feeder.feed_pipes());
+            let feed = move || super::failure::exit_on_error(feeder.feed_pipes());
             thread::Builder::new().name("stdin-feeder".into()).spawn(feed)?;
         }
         Ok(reader.into())

@@ -1,5 +1,6 @@
 //! Gives rank 0 the command's stdin from its first byte, in every generation and on every node.
 
+mod failure;
 mod feeder;
 mod spool;
 
@@ -12,6 +13,7 @@ use respare_output_client::stdin::{IDENTITY_VARIABLE, SOCKET_VARIABLE, format_id
 use respare_supervisor::{ChildCommand, RankConfigurator};
 use respare_types::Rank;
 
+use self::failure::exit_after_error;
 use self::feeder::Feeder;
 pub use self::spool::{Scope, Spool};
 
@@ -38,17 +40,4 @@ pub fn create_configurator(spool: Spool, ram_directory: &Path) -> io::Result<Ran
             set_stdin(child).unwrap_or_else(|error| exit_after_error(&error));
         }
     }))
-}
-
-/// Handles the result of a thread. The RAM directory disappears when the job has ended.
-fn exit_on_error(result: io::Result<()>) {
-    if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
-        exit_after_error(&error);
-    }
-}
-
-/// Ends this process, because rank 0 must not take a missing part of stdin for its end.
-fn exit_after_error(error: &io::Error) -> ! {
-    crate::print_diagnostic(&format!("cannot keep stdin for rank 0 in --ram-directory: {error}"));
-    std::process::exit(2)
 }

@@ -96,7 +96,7 @@ impl Spool {
             spool.description = "unfinished-pipe".into();
         }
         if !is_complete {
-            let copy = move || super::exit_on_error(copier.copy_on_demand());
+            let copy = move || super::failure::exit_on_error(copier.copy_on_demand());
             thread::Builder::new().name("stdin".into()).spawn(copy)?;
         }
         Ok(spool)
