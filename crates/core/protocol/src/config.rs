@@ -74,14 +74,14 @@ pub struct NodeConfig {
     pub node: Option<NodeId>,
     /// The label of the failure domain. `None` is a domain of its own.
     pub domain: Option<String>,
-    /// The same list on every node. The first seed that is alive founds the job.
+    /// The same list on every node. The first seed that is alive bootstraps the job.
     pub seeds: Vec<SocketAddr>,
     /// Further addresses at which the job may be running.
     pub known_addresses: Vec<SocketAddr>,
-    /// The job of the previous incarnation. This one joins no other job and founds none.
+    /// The job of the previous incarnation. This one joins no other job and bootstraps none.
     pub previous_job: Option<JobId>,
-    /// Why this node must not found a job, for example because the output directory is in use.
-    pub founding_error: Option<String>,
+    /// Why this node must not bootstrap a job, for example because the output directory is in use.
+    pub bootstrap_error: Option<String>,
     /// If this node can request spares, the time after which a request counts as failed.
     pub spare_timeout: Option<Duration>,
     /// The run time that the program loses per second of this node's data-plane CPU time.

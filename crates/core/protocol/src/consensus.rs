@@ -43,7 +43,7 @@ impl Consensus {
     }
 
     /// Creates a group whose only voter leads it.
-    pub fn create_founder(incarnation: Incarnation) -> Self {
+    pub fn create_bootstrap_voter(incarnation: Incarnation) -> Self {
         let mut snapshot = Snapshot::default();
         let metadata = snapshot.mut_metadata();
         (metadata.index, metadata.term) = (JobState::INITIAL_INDEX, 1);

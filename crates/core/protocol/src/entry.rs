@@ -20,7 +20,7 @@ pub enum Entry {
         placement: Placement<Incarnation>,
     },
     ChangeVoters(VoterChange),
-    /// Every node claims the output directory. From here on the job cannot be founded again.
+    /// Every node claims the output directory. From here on the job cannot be bootstrapped again.
     ClaimOutput,
     Start {
         /// The token of the output directory, if all nodes see the same one.

@@ -43,7 +43,7 @@ pub struct JoinRequest {
 pub struct Announcement {
     pub job: JobId,
     pub is_established: bool,
-    pub founder_seed_index: u32,
+    pub bootstrap_seed_index: u32,
     pub leader: Option<Peer>,
 }
 

@@ -48,7 +48,7 @@ pub struct Fault {
     pub kind: FaultKind,
     /// Unix seconds.
     pub time: f64,
-    pub victims: Vec<NodeId>,
+    pub targets: Vec<NodeId>,
     /// The stripe against which the failure counts.
     pub stripe: Option<u32>,
 }
@@ -66,11 +66,11 @@ pub enum Schedule {
 struct JobProgress {
     examined_event_count: usize,
     remaining_warm_up_epoch_count: u32,
-    unfenced_victims: Vec<NodeId>,
+    unfenced_targets: Vec<NodeId>,
     degraded_stripe: Option<u32>,
     is_recovering: bool,
     has_saved_since_repair: bool,
-    stopped_victims: Vec<NodeId>,
+    stopped_targets: Vec<NodeId>,
     epoch_start_time: f64,
     /// The time from the start of the last saved epoch to its commit.
     epoch_seconds: f64,
@@ -79,7 +79,7 @@ struct JobProgress {
 
 impl JobProgress {
     fn is_repaired(&self) -> bool {
-        self.unfenced_victims.is_empty() && self.degraded_stripe.is_none() && !self.is_recovering
+        self.unfenced_targets.is_empty() && self.degraded_stripe.is_none() && !self.is_recovering
     }
 }
 
@@ -109,33 +109,33 @@ impl FaultInjector {
         if !self.progress.is_repaired() {
             return Ok(None);
         }
-        for node in self.progress.stopped_victims.drain(..) {
+        for node in self.progress.stopped_targets.drain(..) {
             // The node has exited if the job has just ended.
             job.signal_node(node, Signal::CONT).ok();
         }
         let (Some(kind), Some(due_time)) = (self.get_next_kind(), self.progress.due_time) else {
             return Ok(None);
         };
-        let victims =
-            if time < due_time { Vec::new() } else { self.choose_victims(kind, job.get_cluster()) };
+        let targets =
+            if time < due_time { Vec::new() } else { self.choose_targets(kind, job.get_cluster()) };
         let signal = if kind.is_silent() { Signal::STOP } else { Signal::KILL };
         // A signal fails when the job has just ended.
-        if victims.is_empty() || victims.iter().any(|node| job.signal_node(*node, signal).is_err())
+        if targets.is_empty() || targets.iter().any(|node| job.signal_node(*node, signal).is_err())
         {
             return Ok(None);
         }
-        let stripe = job.get_cluster().nodes[&victims[0]].get_failure_stripe();
+        let stripe = job.get_cluster().nodes[&targets[0]].get_failure_stripe();
         self.progress.due_time = self.draw_random_time(due_time);
-        self.progress.unfenced_victims.clone_from(&victims);
+        self.progress.unfenced_targets.clone_from(&targets);
         self.progress.degraded_stripe = stripe;
         self.progress.has_saved_since_repair = false;
         if kind.is_silent() {
-            self.progress.stopped_victims.clone_from(&victims);
+            self.progress.stopped_targets.clone_from(&targets);
         }
         if let Schedule::Sequence { kinds, .. } = &mut self.schedule {
             kinds.pop_front();
         }
-        Ok(Some(Fault { kind, time, victims, stripe }))
+        Ok(Some(Fault { kind, time, targets, stripe }))
     }
 
     fn get_next_kind(&self) -> Option<FaultKind> {
@@ -160,11 +160,11 @@ impl FaultInjector {
                 self.progress.due_time = self.draw_random_time(record.time);
             }
             Event::NodeFenced { node, .. } => {
-                progress.unfenced_victims.retain(|victim| victim != node)
+                progress.unfenced_targets.retain(|target| target != node)
             }
             Event::RecoveryStarted { .. } => progress.is_recovering = true,
             Event::RecoveryCompleted { .. } => progress.is_recovering = false,
-            Event::RedundancyRestored { stripe } if progress.unfenced_victims.is_empty() => {
+            Event::RedundancyRestored { stripe } if progress.unfenced_targets.is_empty() => {
                 progress.degraded_stripe.take_if(|degraded| degraded == stripe);
             }
             Event::EpochStarted { .. } => {
@@ -192,25 +192,25 @@ impl FaultInjector {
         }
     }
 
-    /// Returns no victim while the cluster has too few spares to replace them.
-    fn choose_victims(&mut self, kind: FaultKind, cluster: &Cluster) -> Vec<NodeId> {
-        let victim_count = if kind == FaultKind::TwoWorkers { 2 } else { 1 };
+    /// Returns no target while the cluster has too few spares to replace them.
+    fn choose_targets(&mut self, kind: FaultKind, cluster: &Cluster) -> Vec<NodeId> {
+        let target_count = if kind == FaultKind::TwoWorkers { 2 } else { 1 };
         let mut candidates = match kind {
             FaultKind::Leader | FaultKind::SilentLeader => cluster.leader.into_iter().collect(),
             FaultKind::AnyNode => cluster.list_nodes(|node| node.role.is_some()),
             _ => cluster.list_nodes(|node| node.role == Some(Role::Worker)),
         };
         if matches!(kind, FaultKind::OneWorker | FaultKind::TwoWorkers | FaultKind::SilentWorker)
-            && candidates.len() > victim_count
+            && candidates.len() > target_count
         {
             candidates.retain(|node| Some(*node) != cluster.leader);
         }
         if kind == FaultKind::TwoWorkers {
             candidates.retain(|node| cluster.nodes[node].stripe == Some(0));
         }
-        if candidates.len().min(cluster.list_spares().len()) < victim_count {
+        if candidates.len().min(cluster.list_spares().len()) < target_count {
             return Vec::new();
         }
-        candidates.choose_multiple(&mut self.random, victim_count).copied().collect()
+        candidates.choose_multiple(&mut self.random, target_count).copied().collect()
     }
 }

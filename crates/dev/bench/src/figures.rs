@@ -158,14 +158,14 @@ pub fn add_goodput_figures(report: &mut Report, unprotected: &[Run], faulty: &[R
     report.add_figure("false fencings", Count, [faulty.iter().map(count_false_fencings).sum()]);
 }
 
-/// Counts the fenced nodes that were not victims.
+/// Counts the fenced nodes that were not targets.
 pub fn count_false_fencings(run: &Run) -> f64 {
-    let is_victim = |node| run.faults.iter().any(|fault| fault.victims.contains(node));
+    let is_target = |node| run.faults.iter().any(|fault| fault.targets.contains(node));
     let fenced_nodes = run.result.events.iter().filter_map(|record| match &record.event {
         Event::NodeFenced { node, .. } => Some(node),
         _ => None,
     });
-    fenced_nodes.filter(|node| !is_victim(node)).count() as f64
+    fenced_nodes.filter(|node| !is_target(node)).count() as f64
 }
 
 /// Adds the figures of `recoveries`, whose names start with `label`.

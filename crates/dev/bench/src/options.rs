@@ -138,7 +138,7 @@ pub struct WorkloadOptions {
     /// Compares only the `digest HEX` line, for a program whose other output holds timings
     #[arg(long)]
     pub digest_only: bool,
-    /// Selects the victims and the times of failures
+    /// Selects the targets and the times of failures
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// A program in place of the ocean model; `{steps}` in its arguments becomes the step count

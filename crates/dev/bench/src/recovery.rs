@@ -77,7 +77,7 @@ pub fn analyze_fault(fault: &Fault, end_time: f64, events: &[EventRecord]) -> Op
             recomputation_seconds: fault.time - cut_times.reduce(f64::max)?,
         });
     }
-    list_times(|event| matches!(event, Event::NodeFenced { .. })).nth(fault.victims.len() - 1)?;
+    list_times(|event| matches!(event, Event::NodeFenced { .. })).nth(fault.targets.len() - 1)?;
     let redundancy_restored =
         list_times(|event| matches!(event, Event::RedundancyRestored { .. })).next_back();
     (fault.stripe.is_none() || redundancy_restored.is_some()).then(|| Recovery {
@@ -112,8 +112,8 @@ mod tests {
     fn splits_a_recovery_into_phases_and_rejects_an_unfinished_one() {
         let events = serde_json::Deserializer::from_str(EVENTS).into_iter();
         let events: Vec<EventRecord> = events.map(Result::unwrap).collect();
-        let victims = vec![NodeId(3)];
-        let fault = Fault { kind: FaultKind::OneWorker, time: 10.0, victims, stripe: Some(0) };
+        let targets = vec![NodeId(3)];
+        let fault = Fault { kind: FaultKind::OneWorker, time: 10.0, targets, stripe: Some(0) };
         let recovery = analyze_fault(&fault, f64::INFINITY, &events).unwrap();
         let expected = Rollback {
             started: 1.0,

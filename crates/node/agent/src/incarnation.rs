@@ -105,7 +105,7 @@ pub(crate) async fn run_incarnation(
         seeds: config.seeds.clone(),
         known_addresses: history.known_addresses.clone(),
         previous_job: history.job,
-        founding_error: directory_check.err().map(|error| error.to_string()),
+        bootstrap_error: directory_check.err().map(|error| error.to_string()),
         spare_timeout: config.spare_provider.as_ref().map(|provider| provider.get_timeout()),
         cpu_cost_factor: compute_background_cost(
             Duration::from_secs(1),

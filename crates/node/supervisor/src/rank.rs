@@ -142,7 +142,7 @@ pub(crate) struct RankProcess {
     /// The newest generation that the process has started.
     pub generation: SharedGeneration,
     pub exit_status: Option<ExitStatus>,
-    pub session: Option<Session>,
+    pub session: Option<RankConnection>,
     /// The slots that the rank may be writing. They must not be reused before the rank
     /// answers or is gone.
     pub lent_buffer: Option<SlotLoan>,
@@ -154,7 +154,7 @@ pub(crate) struct RankProcess {
 }
 
 /// The connection to the process that has called the rank library.
-pub(crate) struct Session {
+pub(crate) struct RankConnection {
     pub pid: u32,
     pub can_roll_back_in_place: bool,
     pub is_connected: bool,
@@ -197,7 +197,7 @@ impl RankProcess {
         );
         let death_pipe = Some(pipe_writer);
         let is_connected = true;
-        self.session = Some(Session {
+        self.session = Some(RankConnection {
             pid,
             can_roll_back_in_place,
             is_connected,

@@ -53,10 +53,10 @@ fn job_with_one_parity_node_survives_the_loss_of_each_domain_in_turn() -> Result
         let nodes = loop {
             wait_for_epoch(&mut job)?;
             let nodes = list_nodes(&job)?;
-            let is_victim = |node: &Value| {
+            let is_target = |node: &Value| {
                 killed_nodes.iter().any(|killed_node| killed_node["node"] == node["node"])
             };
-            if nodes.len() == 20 && !nodes.iter().any(is_victim) {
+            if nodes.len() == 20 && !nodes.iter().any(is_target) {
                 break nodes;
             }
         };

@@ -1,6 +1,6 @@
-//! Finds the job through the seeds, or founds it.
+//! Finds the job through the seeds, or bootstraps it.
 //!
-//! Founding needs no agreement: a group touches nothing before it has all the nodes that the job
+//! Bootstrapping needs no agreement: a group touches nothing before it has all the nodes that the job
 //! requires, and of two groups that meet, one dissolves.
 
 use std::collections::BTreeMap;
@@ -16,8 +16,8 @@ use crate::JobState;
 use crate::entry::Candidate;
 use crate::message::{JoinRequest, Leader, MemberMessage, Message, Update};
 
-/// Only the first seeds can found a job, so a list of all hosts causes no all-to-all traffic.
-pub(super) const FOUNDING_SEED_COUNT: usize = 8;
+/// Only the first seeds can bootstrap a job, so a list of all hosts causes no all-to-all traffic.
+pub(super) const BOOTSTRAP_SEED_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Discovery {
@@ -106,7 +106,7 @@ impl Discovery {
         None
     }
 
-    /// Asks to join, and returns the state of a new job if this node founds one.
+    /// Asks to join, and returns the state of a new job if this node bootstraps one.
     pub fn poll_seeds<S>(&mut self, context: &mut Context<S>) -> Option<JobState> {
         let now = context.clock.now;
         let job = context.config.job.clone();
@@ -117,15 +117,15 @@ impl Discovery {
         if let Some(outcome) = self.find_failure(context) {
             context.terminate_node(Termination::GaveUp(outcome));
         }
-        let seed_index = self.seed_index.filter(|&index| self.should_found(context, index))?;
-        Some(JobState::found(job, create_candidate(context), seed_index))
+        let seed_index = self.seed_index.filter(|&index| self.should_bootstrap(context, index))?;
+        Some(JobState::bootstrap(job, create_candidate(context), seed_index))
     }
 
     fn send_joins<S>(&mut self, context: &mut Context<S>) {
         if let Some((leader, _)) = self.leader {
             return context.send_message(leader, self.create_join(context, None));
         }
-        let (first, rest) = context.config.seeds.split_at(get_founding_seeds(context).len());
+        let (first, rest) = context.config.seeds.split_at(get_bootstrap_seeds(context).len());
         let mut targets: Vec<_> =
             first.iter().zip(0..).map(|(&seed, index)| (seed, Some(index))).collect();
         targets.extend(context.config.known_addresses.iter().map(|&address| (address, None)));
@@ -149,16 +149,16 @@ impl Discovery {
         })
     }
 
-    fn should_found<S>(&self, context: &Context<S>, own_index: u32) -> bool {
+    fn should_bootstrap<S>(&self, context: &Context<S>, own_index: u32) -> bool {
         let (config, now) = (&context.config, context.clock.now);
         let timeout = config.job.failure_timeout;
         let is_idle = |index| self.idle_seeds.get(&index).is_some_and(|&time| now - time < timeout);
-        let have_all_answered = (0..).zip(get_founding_seeds(context)).all(|(index, seed)| {
+        let have_all_answered = (0..).zip(get_bootstrap_seeds(context)).all(|(index, seed)| {
             index == own_index || is_idle(index) || self.failures.contains_key(seed)
         });
         let is_first = own_index == 0 && have_all_answered && config.known_addresses.is_empty();
         config.previous_job.is_none()
-            && config.founding_error.is_none()
+            && config.bootstrap_error.is_none()
             // A job that has stopped answering may have ended, and must not run a second time.
             && self.established_heard_at.is_none()
             && self.job_heard_at.is_none_or(|time| now - time >= timeout)
@@ -173,7 +173,7 @@ impl Discovery {
         let silence = now - self.job_heard_at.unwrap_or_default();
         let has_timed_out = silence >= config.job.unrecoverable_timeout.max(timeout * 12);
         let own_seed = self.seed_index.map(|index| config.seeds[index as usize]);
-        let addresses = get_founding_seeds(context).iter().chain(&config.known_addresses);
+        let addresses = get_bootstrap_seeds(context).iter().chain(&config.known_addresses);
         let mut addresses = addresses
             .filter(|&&address| Some(address) != own_seed && address != config.peer.address);
         let rejection = self.failures.iter().find_map(|(address, (failure, _))| match failure {
@@ -190,13 +190,13 @@ impl Discovery {
         if config.previous_job.is_some() {
             return (has_timed_out || have_all_failed).then(Outcome::describe_unreachable_job);
         }
-        let message = match (rejection, &config.founding_error) {
+        let message = match (rejection, &config.bootstrap_error) {
             (Some(rejection), _) if have_all_failed || has_timed_out => rejection,
             (_, Some(error)) if silence >= timeout * 3 => error.clone(),
             _ if has_timed_out => format!(
                 "no job answered at the seeds {:?} within --unrecoverable-timeout; at least one of the first \
-                 {FOUNDING_SEED_COUNT} seeds must be the --listen address of a running agent",
-                get_founding_seeds(context),
+                 {BOOTSTRAP_SEED_COUNT} seeds must be the --listen address of a running agent",
+                get_bootstrap_seeds(context),
             ),
             _ => return None,
         };
@@ -204,8 +204,8 @@ impl Discovery {
     }
 }
 
-pub(super) fn get_founding_seeds<S>(context: &Context<S>) -> &[SocketAddr] {
-    &context.config.seeds[..context.config.seeds.len().min(FOUNDING_SEED_COUNT)]
+pub(super) fn get_bootstrap_seeds<S>(context: &Context<S>) -> &[SocketAddr] {
+    &context.config.seeds[..context.config.seeds.len().min(BOOTSTRAP_SEED_COUNT)]
 }
 
 fn create_candidate<S>(Context { config, .. }: &Context<S>) -> Candidate {

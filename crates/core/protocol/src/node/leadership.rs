@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use respare_types::{Incarnation, Peer};
 
-use super::discovery::get_founding_seeds;
+use super::discovery::get_bootstrap_seeds;
 use super::replica::Replica;
 use super::{Action, Context, PeriodicTimer};
 use crate::JobState;
@@ -118,7 +118,7 @@ impl Leadership {
             return;
         }
         let message = Message::Announce(create_announcement(state, Some(context.config.peer)));
-        for address in get_founding_seeds(context).to_vec() {
+        for address in get_bootstrap_seeds(context).to_vec() {
             if state.members.values().all(|member| member.peer.address != address) {
                 context.push_action(Action::SendToAddress { address, message: message.clone() });
             }
@@ -130,7 +130,7 @@ pub(super) fn create_announcement(state: &JobState, leader: Option<Peer>) -> Ann
     Announcement {
         job: state.job,
         is_established: state.is_established(),
-        founder_seed_index: state.founder_seed_index,
+        bootstrap_seed_index: state.bootstrap_seed_index,
         leader,
     }
 }

@@ -50,7 +50,7 @@ fn create_config() -> NodeConfig {
         seeds: vec![get_peer(0).address],
         known_addresses: Vec::new(),
         previous_job: None,
-        founding_error: None,
+        bootstrap_error: None,
         spare_timeout: None,
         cpu_cost_factor: 0.0,
     }
@@ -58,7 +58,7 @@ fn create_config() -> NodeConfig {
 
 /// Returns the leader of a group that has admitted the nodes below `member_count`, in `phase`.
 fn create_leader(member_count: u32, phase: Phase) -> Node<()> {
-    let mut state = JobState::found(create_config().job, create_candidate(0), 0);
+    let mut state = JobState::bootstrap(create_config().job, create_candidate(0), 0);
     state.apply_entry(&Entry::Admit((1..member_count).map(create_candidate).collect()));
     (state.index, state.phase) = (JobState::INITIAL_INDEX, phase);
     let mut node = Node::new(create_config());
@@ -92,7 +92,7 @@ fn create_announcement(job: u64, is_established: bool) -> Announcement {
     Announcement {
         job: JobId(job),
         is_established,
-        founder_seed_index: 0,
+        bootstrap_seed_index: 0,
         leader: Some(get_peer(9)),
     }
 }
@@ -129,7 +129,7 @@ fn an_inferior_group_follows_its_successor() {
 }
 
 #[test]
-fn a_seed_that_has_heard_of_a_started_job_founds_no_second_one() {
+fn a_seed_that_has_heard_of_a_started_job_bootstraps_no_second_one() {
     for is_established in [false, true] {
         let mut node = Node::new(create_config());
         deliver_message(&mut node, 9, Message::Announce(create_announcement(101, is_established)));

@@ -27,8 +27,8 @@ pub struct JobState {
     /// The Raft index of the last applied entry.
     pub index: u64,
     pub job: JobId,
-    /// The founder's position among the seeds. Of two groups that form at once, the lower stays.
-    pub founder_seed_index: u32,
+    /// The bootstrap node's position among the seeds. Of two groups that form at once, the lower stays.
+    pub bootstrap_seed_index: u32,
     pub config: JobConfig,
     pub phase: Phase,
     pub members: BTreeMap<Incarnation, Member>,
@@ -66,7 +66,7 @@ pub struct JobState {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Phase {
-    /// The founder waits for nodes.
+    /// The bootstrap node waits for nodes.
     Forming,
     /// Roles are assigned, and the Raft group grows to 2m + 1 voters.
     Electing,
@@ -143,16 +143,20 @@ pub struct Counters {
 }
 
 impl JobState {
-    /// The index of the state that a founder starts from.
+    /// The index of the state that a bootstrap node starts from.
     pub(crate) const INITIAL_INDEX: u64 = 1;
 
-    /// Returns the state of a job whose only member and voter is `founder`.
-    pub(crate) fn found(config: JobConfig, founder: Candidate, founder_seed_index: u32) -> Self {
-        let incarnation = founder.peer.incarnation;
+    /// Returns the state of a job whose only member and voter is `first_member`.
+    pub(crate) fn bootstrap(
+        config: JobConfig,
+        first_member: Candidate,
+        bootstrap_seed_index: u32,
+    ) -> Self {
+        let incarnation = first_member.peer.incarnation;
         let mut state = Self {
             index: Self::INITIAL_INDEX,
             job: JobId(incarnation.0),
-            founder_seed_index,
+            bootstrap_seed_index,
             config,
             phase: Phase::Forming,
             members: BTreeMap::new(),
@@ -176,11 +180,11 @@ impl JobState {
             encoding_pacer: EncodingPacer::default(),
             run_time: Duration::ZERO,
         };
-        state.admit_candidate(&founder, &mut Vec::new());
+        state.admit_candidate(&first_member, &mut Vec::new());
         state
     }
 
-    /// Returns whether the job may own the output directory, so that it cannot be founded again.
+    /// Returns whether the job may own the output directory, so that it cannot be bootstrapped again.
     pub fn is_established(&self) -> bool {
         !matches!(self.phase, Phase::Forming | Phase::Electing)
     }

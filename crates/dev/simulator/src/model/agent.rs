@@ -94,12 +94,12 @@ impl Simulation<'_> {
             seeds: (0..scenario.seed_count).map(get_address).collect(),
             known_addresses: Vec::new(),
             previous_job: None,
-            founding_error: None,
+            bootstrap_error: None,
             spare_timeout: scenario.has_spare_command.then_some(scenario.job.failure_timeout * 10),
             cpu_cost_factor: 0.1,
         });
         config.peer = peer;
-        config.founding_error = owner.map(|job| format!("job {job} owns the output directory"));
+        config.bootstrap_error = owner.map(|job| format!("job {job} owns the output directory"));
         self.context.print_trace(host, format_args!("starts as {incarnation:?}"));
         self.hosts[host].is_powered = true;
         self.hosts[host].agent = Some(Box::new(Agent {

@@ -39,7 +39,7 @@ fn files_of_killed_ranks_are_removed(family: Family) -> Result<()> {
     let ram_directory = tempfile::tempdir_in("/dev/shm")?;
     let command = command.with_option("--ram-directory", ram_directory.path().display());
     let mut job = workspace.start_throttled(&command)?;
-    // PosixSession directories are named mpi-JOB-INCARNATION-GENERATION.
+    // Generation directories are named mpi-JOB-INCARNATION-GENERATION.
     let list_generations = || -> Result<BTreeSet<String>> {
         let paths = list_published_files(ram_directory.path())?;
         let names = paths.iter().flat_map(|path| path.iter().filter_map(|name| name.to_str()));

@@ -27,7 +27,7 @@ fn list_remaining_segments(log: &str) -> Result<Vec<&str>> {
     Ok(log.lines().filter(|line| has_segment(line)).collect())
 }
 
-fn check_segment_removal(family: Family, victim: &str, kills_launcher: bool) -> Result<()> {
+fn check_segment_removal(family: Family, target: &str, kills_launcher: bool) -> Result<()> {
     let workspace = Workspace::create()?;
     let compiler = family.get_tool("mpicc");
     let program = workspace.compile_with(&compiler, &["-rdynamic".as_ref()], "shared_memory.c")?;
@@ -36,10 +36,10 @@ fn check_segment_removal(family: Family, victim: &str, kills_launcher: bool) -> 
         .with_option("--unprotected-directory", workspace.get_path(".").display())
         .with_variable("SEGMENT_LOG", workspace.get_path("segments"))
         .with_variable("FOREIGN_SEGMENT", foreign_segment.path().strip_prefix("/dev/shm")?)
-        .with_variable("VICTIM", victim);
+        .with_variable("TARGET", target);
     let mut job = workspace.start_throttled(&command)?;
     wait_for_saved_step(&mut job, 1)?;
-    ensure!(job.get_cluster().generation.0 > 0, "no {victim} was killed");
+    ensure!(job.get_cluster().generation.0 > 0, "no {target} was killed");
     if kills_launcher {
         let session = job.get_session();
         session.signal_process(session.get_pid(), Signal::KILL)?;

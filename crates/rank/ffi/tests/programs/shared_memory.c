@@ -1,6 +1,6 @@
 /* Leaves every shared memory segment that MPI or the program creates, as a kill between creation and
  * removal would. Appends `PATH INODE` or the System V identifier of each to $SEGMENT_LOG. The first
- * process to create one is killed at that point, which is inside MPI_Init. $VICTIM says
+ * process to create one is killed at that point, which is inside MPI_Init. $TARGET says
  * whether that kill hits the `rank`, or its whole `node`. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -20,7 +20,7 @@ static int abandon_segment(const char *description) {
     int first_log = open(path, O_WRONLY | O_APPEND | O_CREAT | O_EXCL, 0600);
     int log = first_log >= 0 ? first_log : open(path, O_WRONLY | O_APPEND);
     dprintf(log, "%s\n", description);
-    if (first_log >= 0) kill(strcmp(getenv("VICTIM"), "node") == 0 ? 0 : getpid(), SIGKILL);
+    if (first_log >= 0) kill(strcmp(getenv("TARGET"), "node") == 0 ? 0 : getpid(), SIGKILL);
     return close(log);
 }
 

@@ -25,7 +25,7 @@ pub struct Endpoint {
     pub listener: TcpListener,
     pub address: SocketAddr,
     /// The step whose agents start the job, if they found each other through the output directory.
-    pub founding_step: Option<SlurmStep>,
+    pub bootstrap_step: Option<SlurmStep>,
 }
 
 pub fn print_warning(warning: &str) {
@@ -49,7 +49,7 @@ impl AgentArguments {
                 self.secret_file.as_ref().unwrap_or(&crate::secret::get_secret_path(directory)),
             )?;
             let (listener, address) = self.listen.bind_listener(0, || Ok(seeds.clone()))?;
-            return Ok(Endpoint { secret, seeds, listener, address, founding_step: None });
+            return Ok(Endpoint { secret, seeds, listener, address, bootstrap_step: None });
         }
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         // An unfinished job may be the one that this agent is meant to join.
@@ -69,7 +69,7 @@ impl AgentArguments {
         let first_seed = seeds.first().context("--seeds is empty; give at least one HOST:PORT")?;
         let (listener, address) =
             self.listen.bind_listener(first_seed.port(), || Ok(seeds.clone()))?;
-        Ok(Endpoint { secret, seeds, listener, address, founding_step: None })
+        Ok(Endpoint { secret, seeds, listener, address, bootstrap_step: None })
     }
 
     /// Agrees on seeds and a secret with the other agents of `step`.
@@ -105,7 +105,7 @@ impl AgentArguments {
             seeds,
             listener,
             address,
-            founding_step: Some(SlurmStep { task_count: agent_count, ..step.clone() }),
+            bootstrap_step: Some(SlurmStep { task_count: agent_count, ..step.clone() }),
         })
     }
 

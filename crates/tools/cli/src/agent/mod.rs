@@ -52,8 +52,8 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         crate::console::print_diagnostic("the job that requested this spare has ended");
         return Ok(ExitCode::SUCCESS);
     }
-    let Endpoint { secret, seeds, listener, address, founding_step } = endpoint?;
-    if let Some(step) = step.clone().filter(|step| founding_step.is_none() && step.is_first_task())
+    let Endpoint { secret, seeds, listener, address, bootstrap_step } = endpoint?;
+    if let Some(step) = step.clone().filter(|step| bootstrap_step.is_none() && step.is_first_task())
     {
         // These agents share no file through which all of them could refuse to start.
         std::thread::spawn(move || check_failure_options(&step).as_deref().map(print_warning));
@@ -93,9 +93,9 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         command: options.command.clone(),
         output_directory: options.output_directory.clone(),
         allow_continuation: options.allow_continuation,
-        generated_secret: (founding_step.is_some() && arguments.secret_file.is_none())
+        generated_secret: (bootstrap_step.is_some() && arguments.secret_file.is_none())
             .then(|| secret.clone()),
-        founding_step: founding_step.clone(),
+        bootstrap_step: bootstrap_step.clone(),
         job: OnceLock::new(),
         node: OnceLock::new(),
         has_reported_end: AtomicBool::new(false),
@@ -110,11 +110,11 @@ pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         // The file exists only if a job has run in this directory. A new step is never that job.
         known_addresses: addresses::read_addresses(&options.output_directory)
             .ok()
-            .filter(|_| founding_step.is_none())
+            .filter(|_| bootstrap_step.is_none())
             .unwrap_or_default(),
         node: None,
         failure_domain,
-        expected_node_count: founding_step.map_or(node_count, |step| step.task_count),
+        expected_node_count: bootstrap_step.map_or(node_count, |step| step.task_count),
         ram_directory: ram_directory.path().to_owned(),
         resources,
         program,

@@ -20,7 +20,7 @@ pub struct DirectReporter {
     pub command: Vec<std::ffi::OsString>,
     pub output_directory: PathBuf,
     pub allow_continuation: bool,
-    pub founding_step: Option<SlurmStep>,
+    pub bootstrap_step: Option<SlurmStep>,
     pub generated_secret: Option<Vec<u8>>,
     /// `None` if this agent has its stdin from the output directory.
     pub stdin: Option<Spool>,
@@ -84,7 +84,7 @@ impl Reporter for DirectReporter {
             self.report_event(create_job_record(job, &self.command));
         }
         let directory = &self.output_directory;
-        if let Some(step) = &self.founding_step {
+        if let Some(step) = &self.bootstrap_step {
             warn_on_error(lifetime::record_owner(directory, job, step));
         }
         if let Some(stdin) = &self.stdin {

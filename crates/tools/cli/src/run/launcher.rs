@@ -32,7 +32,7 @@ use crate::host::{HostLoad, divide_host};
 use crate::options::{NodeSettings, Program};
 use crate::stdin::{Scope, Spool};
 
-/// The first nodes, any of which can found the job.
+/// The first nodes, any of which can bootstrap the job.
 const SEED_COUNT: u32 = 3;
 /// The live nodes through which a replacement finds the job.
 const KNOWN_ADDRESS_COUNT: usize = 8;
@@ -342,7 +342,7 @@ impl<'a> Launcher<'a> {
                     let running = self.agents.values().filter(|agent| !agent.is_stopped);
                     let known_addresses =
                         running.take(KNOWN_ADDRESS_COUNT).map(|agent| agent.address).collect();
-                    // Only a seed can found the job. Another process may have taken its port.
+                    // Only a seed can bootstrap the job. Another process may have taken its port.
                     let is_seed = is_starting && self.settings.seeds.contains(&agent.address);
                     let listener = is_seed.then(|| bind_listener(agent.address).ok()).flatten();
                     self.start_agent(listener, known_addresses, agent.failure_domain).await?;

@@ -13,7 +13,7 @@ use crate::state::Phase;
 
 impl<S: Clone> Membership<S> {
     /// Of two groups that meet, the one that is not established dissolves, or else the one with the
-    /// later founder. Only one of them may know of the other, so the superior one answers.
+    /// later bootstrap node. Only one of them may know of the other, so the superior one answers.
     pub(super) fn handle_other_group(
         &self,
         context: &mut Context<S>,
@@ -24,7 +24,7 @@ impl<S: Clone> Membership<S> {
         let leader = self.get_live_leader(context.clock.now).map(|leader| leader.peer);
         let own = create_announcement(state, leader);
         let get_order =
-            |group: Announcement| (!group.is_established, group.founder_seed_index, group.job);
+            |group: Announcement| (!group.is_established, group.bootstrap_seed_index, group.job);
         if get_order(own) < get_order(other) {
             if !other.is_established {
                 context.send_message(sender, Message::Announce(own));

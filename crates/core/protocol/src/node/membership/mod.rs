@@ -46,11 +46,11 @@ pub(super) struct Membership<S> {
 }
 
 impl<S: Clone> Membership<S> {
-    /// Creates a member that `leader` has admitted, or the founder if there is no leader.
+    /// Creates a member that `leader` has admitted, or the bootstrap node if there is no leader.
     pub fn new(context: &Context<S>, state: JobState, leader: Option<Leader>) -> Self {
         let own = context.get_incarnation();
         Self {
-            voter: leader.is_none().then(|| Voter::new(Consensus::create_founder(own))),
+            voter: leader.is_none().then(|| Voter::new(Consensus::create_bootstrap_voter(own))),
             prober: Prober::new(state.config.get_heartbeat_interval()),
             replica: Replica::new(state, own),
             leader,
@@ -190,7 +190,7 @@ impl<S: Clone> Membership<S> {
             } if other.is_established() && !state.is_established() => {
                 self.handle_other_group(context, sender, create_announcement(&other, Some(sender)))
             }
-            // A job admitted this node, whose leader then died; the node has founded its own group.
+            // A job admitted this node, whose leader then died; the node has bootstrapped its own group.
             Message::Member { message: MemberMessage::Update(_), .. }
                 if !state.is_established() && state.members.len() == 1 =>
             {
