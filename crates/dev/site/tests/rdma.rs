@@ -31,6 +31,20 @@ const UCX_VARIABLES: &[(&str, &str)] = &[
     ("OMPI_MCA_mpi_leave_pinned", "1"),
 ];
 
+/// Selects the verbs provider, and asks for the cache that hooks keep current.
+const LIBFABRIC_VARIABLES: &[(&str, &str)] = &[
+    ("MPIR_CVAR_CH4_NETMOD", "ofi"),
+    ("MPIR_CVAR_NOLOCAL", "1"),
+    ("FI_PROVIDER", "verbs;ofi_rxm"),
+    ("FI_VERBS_IFACE", "roce0"),
+    // The default sizes exceed the limits of soft-RoCE.
+    ("FI_UNIVERSE_SIZE", "4"),
+    ("FI_VERBS_INLINE_SIZE", "64"),
+    ("FI_OFI_RXM_USE_SRX", "0"),
+    ("FI_MR_CACHE_MONITOR", "memhooks"),
+    ("FI_MR_CACHE_MAX_COUNT", "1024"),
+];
+
 fn run_with_device(mpi: Mpi, test: impl FnOnce() -> Result<()>) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let program = directory.path().join(PROGRAM);
@@ -149,4 +163,9 @@ fn check_transport(mpi: Mpi, variables: &[(&str, &str)]) -> Result<()> {
 #[test]
 fn remapped_buffers_survive_faults_over_ucx() -> Result<()> {
     check_transport(Mpi::OpenMpi5, UCX_VARIABLES)
+}
+
+#[test]
+fn remapped_buffers_survive_faults_over_libfabric() -> Result<()> {
+    check_transport(Mpi::Mpich5, LIBFABRIC_VARIABLES)
 }

@@ -130,8 +130,8 @@ fn check_reused_port(family: Family, snapshot: &str, has_pidfd: bool) -> Result<
 
 #[test]
 fn privileged_listener_without_a_filter_is_refused() -> Result<()> {
-    let (workspace, mut command) = create_job(Family::OpenMpi, "regions")?;
-    command.program.splice(0..0, ["env", "--unset", "LD_PRELOAD"].map(Into::into));
+    let (workspace, command) = create_job(Family::OpenMpi, "regions")?;
+    let command = command.with_arguments(["listen"]);
     let script = format!(r#"exec {:?} "$@""#, compile_pidfd_blocker(&workspace)?);
     let result = use_hosts(&workspace, command, &script)?.run(TIMEOUT)?;
     check_failure(&result, 1, "needs pidfd_getfd for a filter")

@@ -68,8 +68,18 @@ fn closed_files_and_redirected_stdout_survive_kills() -> Result<()> {
 }
 
 /// Fails unless `program` survives kills without a crossing message, and is refused with each kind.
-fn check_crossing_messages(workspace: &Workspace, program: PathBuf, kinds: &[&str]) -> Result<()> {
+fn check_crossing_messages(
+    workspace: &Workspace,
+    mpi: Mpi,
+    program: PathBuf,
+    kinds: &[&str],
+) -> Result<()> {
     let command = workspace.create_regions_job(program, 3)?.with_option("--ranks-per-node", 2);
+    // Over UCX, MPICH 5.0.2 loses messages to MPI_ANY_SOURCE, also under its own mpiexec.
+    let command = match mpi {
+        Mpi::Mpich5 => command.with_variable("MPIR_CVAR_CH4_NETMOD", "ofi"),
+        _ => command,
+    };
     workspace.run_under_kills(&command.clone().with_arguments(["none"]))?;
     kinds.iter().try_for_each(|&kind| {
         let job = workspace.start_throttled(&command.clone().with_arguments([kind]))?;
@@ -83,7 +93,7 @@ fn message_across_a_cut_is_refused_in_c() -> Result<()> {
     Mpi::ALL.into_iter().try_for_each(|mpi| {
         let workspace = Workspace::create()?;
         let program = workspace.compile_with_mpi(mpi, "message_patterns.c")?;
-        check_crossing_messages(&workspace, program, &["unreceived", "posted", "matched"])
+        check_crossing_messages(&workspace, mpi, program, &["unreceived", "posted", "matched"])
             .with_context(|| format!("{mpi:?}"))
     })
 }
@@ -96,7 +106,7 @@ fn message_across_a_cut_is_refused_in_fortran() -> Result<()> {
         let compiler = mpi.create_fortran_compiler();
         let program =
             workspace.run_compiler(compiler, &[module.as_ref()], "message_patterns.f90")?;
-        check_crossing_messages(&workspace, program, &["unreceived"])
+        check_crossing_messages(&workspace, mpi, program, &["unreceived"])
             .with_context(|| format!("{mpi:?}"))
     })
 }

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
@@ -48,6 +49,8 @@ static void send_after_pause(void) {
 
 int main(int argc, char **argv) {
     uint64_t step = 0;
+    /* With a second argument, it listens past the preloaded library, as a static MPI would. */
+    if (argc > 2) syscall(SYS_listen, socket(AF_INET, SOCK_STREAM, 0), 1);
     MPI_Init(&argc, &argv);
     CHECK(respare_init() == 0 && respare_restore(&step) >= 0 && respare_checkpoint(0) == 0);
     directory = argv[1];
