@@ -220,3 +220,15 @@ fn sender_that_blocks_before_its_checkpoint_call_is_released() -> Result<()> {
 fn synchronous_send_across_a_checkpoint_call_is_refused() -> Result<()> {
     compile_with_checkpoint_calls("synchronous_sender")?.check_refusal("synchronous sends")
 }
+
+#[test]
+fn mpich_finalizes_over_the_tcp_transport_of_ucx() -> Result<()> {
+    for mpi in [Mpi::Mpich4, Mpi::Mpich5] {
+        let program = compile_variant(mpi, "plain")?;
+        for _ in 0..4 {
+            let command = program.create_job()?.with_option("--ranks-per-node", 1);
+            command.with_variable("UCX_TLS", "tcp,self").run(TIMEOUT)?.check_success()?;
+        }
+    }
+    Ok(())
+}

@@ -72,6 +72,7 @@ impl PmiServer {
         let local_ranks = context.get_local_ranks();
         command
             .env("PMI_FD", socket.as_raw_fd().to_string())
+            .env(respare_rank_ipc::environment::PMI_SERVER, "1")
             .env("PMI_RANK", rank.to_string())
             .env("PMI_SIZE", context.layout.rank_count.to_string())
             .env("MPI_LOCALRANKID", (rank.0 - local_ranks.start).to_string())

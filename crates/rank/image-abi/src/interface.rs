@@ -113,6 +113,9 @@ pub trait LowerHalf: Sync {
     /// Returns a path or an error, whose bytes are valid until the next call.
     fn get_output_path(&self, request: &OutputPathRequest<'_>) -> Result<&[u8], (i32, &[u8])>;
 
+    /// All ranks call it directly before the `MPI_Finalize` of the lower half.
+    fn prepare_mpi_finalization(&self);
+
     /// Records that MPI may no longer be called.
     fn finish_mpi(&self);
 

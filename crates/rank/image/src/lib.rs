@@ -26,7 +26,8 @@ pub use cut::{
 };
 pub use lower::{call_lower, call_upper, find_lower_symbol};
 pub use process::{
-    fail_unsupported, finish_mpi, finish_process, initialize_process, is_enabled, start_mpi,
+    fail_unsupported, finish_mpi, finish_process, initialize_process, is_enabled,
+    prepare_mpi_finalization, start_mpi,
 };
 pub use respare_image_abi::{ALIAS_REGION, patch_function_entries};
 pub use suspension::CriticalSection;

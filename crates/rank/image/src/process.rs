@@ -187,6 +187,11 @@ pub(crate) fn record_rank_process() {
     RANK_PROCESS_ID.store(get_process_id(), Relaxed);
 }
 
+/// All ranks call it directly before the lower half's `MPI_Finalize`.
+pub fn prepare_mpi_finalization() {
+    with_lower_half(|lower_half| lower_half.prepare_mpi_finalization());
+}
+
 /// Call it after the lower half's `MPI_Finalize`.
 pub fn finish_mpi() {
     IS_MPI_FINISHED.store(true, Relaxed);

@@ -5,6 +5,7 @@
 
 mod agent_link;
 mod confinement;
+mod finalization;
 mod image;
 mod memory;
 mod mpi;

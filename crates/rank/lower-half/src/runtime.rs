@@ -235,6 +235,12 @@ impl LowerHalf for Runtime {
         error_number.map_or(Ok(text), |number| Err((number, text)))
     }
 
+    fn prepare_mpi_finalization(&self) {
+        let library = lock_state(&self.imager).mpi;
+        // An error means that the generation has ended, which `MPI_Finalize` finds out too.
+        let _ = library.as_ref().map(crate::finalization::stop_progress_together);
+    }
+
     fn finish_mpi(&self) {
         lock_state(&self.imager).mpi = None;
     }

@@ -5,7 +5,10 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use respare_image::{announce_mpi_ready, fail_unsupported, finish_mpi, is_enabled, start_mpi};
+use respare_image::{
+    announce_mpi_ready, fail_unsupported, finish_mpi, is_enabled, prepare_mpi_finalization,
+    start_mpi,
+};
 
 use crate::abi::{self, Kind};
 use crate::call::Call;
@@ -206,6 +209,7 @@ pub fn finalize(_: Call) -> Outcome {
     state.control.disconnect();
     request::test_active_requests(&mut state);
     require_real!(Comm_free, &mut state.communicators[INTERNAL].real);
+    prepare_mpi_finalization();
     call_real!(Finalize)?;
     IS_FINALIZED.store(true, Relaxed);
     drop(state);

@@ -12,6 +12,8 @@ pub const SNAPSHOT: &str = "RESPARE_SNAPSHOT";
 pub const LOWER_HALF: &str = "RESPARE_LOWER_HALF";
 /// In a generation that resumes from images, the `process_digest` of the rank's launch record.
 pub const RESTORED_PROCESS: &str = "RESPARE_RESTORED_PROCESS";
+/// Set if `PMI_FD` leads to the agent, which serves version 1 of the protocol.
+pub const PMI_SERVER: &str = "RESPARE_PMI_SERVER";
 /// The inodes of the pipes from which the agent reads the rank's stdout and stderr.
 pub const STDOUT_INODE: &str = "RESPARE_STDOUT_INODE";
 pub const STDERR_INODE: &str = "RESPARE_STDERR_INODE";

@@ -26,3 +26,7 @@ pub(super) fn withdraw_filter(directory: &Path) {
 pub(super) fn has_filter(directory: &Path, socket_inode: u64) -> bool {
     directory.join(format!("{MARKER_PREFIX}{socket_inode}")).exists()
 }
+
+pub(super) fn is_published(directory: &Path) -> bool {
+    directory.join(FILTER_NAME).exists()
+}
