@@ -31,4 +31,10 @@ precaution, without a reproduction: there is no fabric here, and `I_MPI_TUNING_M
 any result of the test. `I_MPI_CBWR` is not set, since Intel MPI was constant without it.
 
 MVAPICH2 2.3 builds its two-level communicator after 16 collectives (`shmem_coll_count_threshold`).
-No build was available and no variable for it was confirmed, so it is not pinned.
+Its source has no variable for the number, and counts only if `MV2_USE_SHMEM_COLL` is on, so that is
+pinned to 0, as is MVAPICH 3's `MVP_USE_SHMEM_COLL`. No build was available: this is read, not run, and
+its sums can differ from those of a plain run with the default setting.
+
+The pins first were defaults, so a site's module file could bring the wrong bits back. Now the agent
+overwrites them, the lower half sets them again after any wrapper script, and a rank with regions, whose
+MPI has started by then, refuses a changed value.

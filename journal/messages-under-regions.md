@@ -1,0 +1,23 @@
+# Messages in flight under regions
+
+Regions have no MPI wrappers. A message that crossed a checkpoint call was lost in a restore: a polled
+receive gave a wrong result with exit status 0, and a blocking one hung.
+
+## Options
+1. A barrier and a probe at the cut. It sees only the communicators that it knows, misses a posted
+   receive, and a barrier does not promise delivery. Rejected.
+2. A preloaded counting library. With `--snapshot auto` the kind is known only inside the rank, so it
+   would also sit under every program with images. Rejected.
+3. librespare rewrites the relocated addresses of `MPI_*` and `PMPI_*` in the loaded objects. It needs
+   no link order, covers the Fortran bindings, and never runs under images. Chosen.
+
+The counts go to the check that the Rust communicator already has, so no rank waits for another. One
+total would let a late message cancel an early one, so the key is the pair of ranks within the
+communicator, which needs no translation. A receive counts when it completes, unless it was cancelled.
+
+Not counted: partitioned and one-sided communication, nonblocking collectives, a static MPI, and objects
+that are loaded after `respare_init`. A late and an early message between the same two numbers still
+cancel. The cost per call (a mutex, a map and `MPI_Comm_rank`) is not measured.
+
+The test first hung with MPICH 5.0.2. Its UCX module loses messages to `MPI_ANY_SOURCE` under plain
+`mpiexec` too (3 of 3 runs, and 0 of 3 with libfabric), so the test selects libfabric there.
