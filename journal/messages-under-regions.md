@@ -21,3 +21,7 @@ cancel. The cost per call (a mutex, a map and `MPI_Comm_rank`) is not measured.
 
 The test first hung with MPICH 5.0.2. Its UCX module loses messages to `MPI_ANY_SOURCE` under plain
 `mpiexec` too (3 of 3 runs, and 0 of 3 with libfabric), so the test selects libfabric there.
+
+With libfabric it then hung before the first checkpoint in 3 of 3 runs, as did Intel MPI: one rank waited for
+its agent while MPI still held a message that another rank needed to get there. A waiting rank now
+probes every millisecond, as the lower half does under images.

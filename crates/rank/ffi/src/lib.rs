@@ -45,6 +45,7 @@ pub extern "C" fn respare_init() -> c_int {
             let describe = |error| Error::Usage(format!("cannot count MPI's messages: {error}"));
             messages::install_hooks().map_err(describe)?;
             session.set_message_count_hook(messages::list_message_counts);
+            session.set_progress_hook(world::make_progress);
         }
         *lifecycle = Lifecycle::Active(Box::new(session));
         Ok(0)

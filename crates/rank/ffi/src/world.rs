@@ -19,18 +19,40 @@ pub(crate) struct Membership {
     pub rank_count: c_int,
 }
 
-/// Returns `None` unless the process has an active MPI of a known ABI.
-fn query_mpi_world() -> Option<Membership> {
+/// `name` is a function that reports a flag, and that may be called now.
+fn query_flag(name: &CStr) -> Option<bool> {
+    let mut flag = 0;
+    // SAFETY: such a function has this signature.
+    unsafe { find_function::<unsafe extern "C" fn(&mut c_int) -> c_int>(name)?(&mut flag) };
+    Some(flag != 0)
+}
+
+/// Returns `MPI_COMM_WORLD`, or `None` unless the process has an active MPI of a known ABI.
+fn find_active_world() -> Option<usize> {
     let world = match find_symbol(c"ompi_mpi_comm_world") {
         Some(address) => address.addr().get(),
         None => find_symbol(c"MPIR_Dup_fn").map(|_| MPICH_COMM_WORLD)?,
     };
-    let query_flag = |name: &CStr| {
-        let mut flag = 0;
-        // SAFETY: both functions have this signature and may be called at any time.
-        unsafe { find_function::<unsafe extern "C" fn(&mut c_int) -> c_int>(name)?(&mut flag) };
-        Some(flag != 0)
-    };
+    (query_flag(c"PMPI_Initialized")? && !query_flag(c"PMPI_Finalized")?).then_some(world)
+}
+
+/// Lets MPI send what it has queued. Another rank may need that to reach its checkpoint call.
+pub(crate) fn make_progress() {
+    type Probe = unsafe extern "C" fn(c_int, c_int, usize, &mut c_int, &mut [u64; 8]) -> c_int;
+    // SAFETY: the function has this signature. MPI is active, and this is its main thread. The call
+    // receives nothing, and a status has at most 64 bytes.
+    unsafe {
+        if let Some(world) = find_active_world()
+            && query_flag(c"PMPI_Is_thread_main") == Some(true)
+            && let Some(probe) = find_function::<Probe>(c"PMPI_Iprobe")
+        {
+            probe(0, 0, world, &mut 0, &mut [0; 8]);
+        }
+    }
+}
+
+fn query_mpi_world() -> Option<Membership> {
+    let world = find_active_world()?;
     let query_world = |name: &CStr| {
         let mut value = 0;
         // SAFETY: MPI is active. The handle is a pointer or an int; on 64-bit Linux either is
@@ -42,9 +64,6 @@ fn query_mpi_world() -> Option<Membership> {
         };
         Some(value)
     };
-    if !query_flag(c"PMPI_Initialized")? || query_flag(c"PMPI_Finalized")? {
-        return None;
-    }
     Some(Membership {
         rank: query_world(c"PMPI_Comm_rank")?,
         rank_count: query_world(c"PMPI_Comm_size")?,

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use respare_communicator::{Channel, ChannelProvider, ChannelSocket};
 use respare_rank_ipc::{
@@ -11,9 +11,13 @@ use respare_rank_ipc::{
     ResumeState, SharedControlBlock, SnapshotSource, SupervisorMessage,
 };
 use respare_types::{Generation, Rank};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
 use rustix::net::RecvFlags;
 
 use crate::{Error, Result, termination};
+
+const PROGRESS_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
 /// The messages that have been read and not yet consumed.
 #[derive(Default)]
@@ -32,6 +36,8 @@ pub(crate) struct AgentLink {
     pub control: SharedControlBlock,
     pub rank: Rank,
     pub rank_count: u32,
+    /// Runs periodically while the rank waits for its agent.
+    pub progress_hook: OnceLock<fn()>,
 }
 
 impl AgentLink {
@@ -39,8 +45,9 @@ impl AgentLink {
         let identity = address.identity;
         let greeting = Greeting::Join { identity, version: LINK_VERSION, can_roll_back_in_place };
         let AgentConnection { socket, control, rank_count } = address.join(&greeting, 0)?;
-        let (mailbox, rank) = (Mutex::default(), identity.rank);
-        let link = Box::leak(Box::new(Self { socket, mailbox, control, rank, rank_count }));
+        let (mailbox, rank, progress_hook) = (Mutex::default(), identity.rank, OnceLock::new());
+        let link =
+            Box::leak(Box::new(Self { socket, mailbox, control, rank, rank_count, progress_hook }));
         termination::record_exit_in(&link.control);
         Ok(link)
     }
@@ -83,6 +90,12 @@ impl AgentLink {
     }
 
     fn read_blocking(&self, mailbox: &mut Mailbox) -> Result<()> {
+        while let Some(make_progress) = self.progress_hook.get()
+            && let Ok(0) | Err(Errno::INTR) =
+                poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&PROGRESS_INTERVAL))
+        {
+            make_progress();
+        }
         self.read_message(mailbox, RecvFlags::empty())
             .map_err(Error::wrap_io("read from the agent"))
     }

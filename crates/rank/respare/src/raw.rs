@@ -118,6 +118,11 @@ impl Session {
         self.list_message_counts = hook;
     }
 
+    /// Sets, once, a function that runs periodically while a rank with regions waits for its agent.
+    pub fn set_progress_hook(&mut self, hook: fn()) {
+        self.protected.as_ref().inspect(|protected| _ = protected.link.progress_hook.set(hook));
+    }
+
     /// Registers a region. The same `name` again replaces `address` and `size`.
     ///
     /// # Safety
