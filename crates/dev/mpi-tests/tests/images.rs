@@ -205,6 +205,16 @@ fn long_step_of_one_rank_is_no_hang() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn rank_that_never_reaches_a_shared_mpi_causes_a_warning() -> Result<()> {
+    let mut program = Program::new(Mpi::OpenMpi4)?.wrap_in_script("#!/bin/sh\nsleep 600\n")?;
+    program.options.push(("--failure-timeout", "200ms".into()));
+    let job = program.create_job()?.start()?;
+    let has_warned = || Ok(job.read_stderr().contains("not protected yet").then_some(()));
+    ensure!(poll_until(TIMEOUT, has_warned)?.is_some(), "no warning:\n{}", job.read_stderr());
+    Ok(())
+}
+
 fn compile_with_checkpoint_calls(variant: &str) -> Result<Program> {
     let library = format!("-DLIBRARY_PATH={:?}", respare_driver::get_binary("librespare.so"));
     let source = get_program_path("checkpoint_calls.c");

@@ -15,6 +15,8 @@ use crate::restore::RestoreProgress;
 /// A rank that has not rolled back after this many failure timeouts is in a long step or hangs.
 /// A new process is then faster.
 const ROLLBACK_TIMEOUT_FACTOR: u32 = 3;
+/// The job warns if its first rank has not connected after this many failure timeouts.
+const LATE_CONNECTION_FACTOR: u32 = 30;
 /// Bounds the wait for the socket of an exited rank, which a forked child can keep open.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -30,6 +32,7 @@ pub(crate) struct Watchdog {
     pub is_stalled: bool,
     /// The number of workers that the latest `Stalled` has listed.
     reported_peer_count: usize,
+    has_warned_about_connection: bool,
 }
 
 impl Watchdog {
@@ -39,6 +42,7 @@ impl Watchdog {
             is_job_computing: false,
             is_stalled: false,
             reported_peer_count: 0,
+            has_warned_about_connection: false,
         }
     }
 }
@@ -90,6 +94,7 @@ impl Worker {
         self.report_stall();
         self.observe_waiting(elapsed);
         self.warn_about_late_cut();
+        self.warn_about_late_connection();
         while self.tasks.try_join_next().is_some() || self.stderr_tasks.try_join_next().is_some() {}
     }
 
@@ -155,6 +160,23 @@ impl Worker {
             let description =
                 format!("made no checkpoint call for the step timeout of {timeout:?}");
             self.fail_rank(index, RankFailureKind::Crashed, description);
+        }
+    }
+
+    /// A long initialization is legal, but a rank whose MPI is linked statically never connects.
+    fn warn_about_late_connection(&mut self) {
+        let (rank, config) = (&self.ranks[0], &self.context.config);
+        let timeout = LATE_CONNECTION_FACTOR * config.failure_timeout;
+        if self.plan.worker_index == 0
+            && rank.activity.idle_time >= timeout
+            && rank.process.as_ref().is_some_and(|process| process.session.is_none())
+            && !std::mem::replace(&mut self.watchdog.has_warned_about_connection, true)
+        {
+            (config.stderr_sink)(format!(
+                "respare: WARNING: the job is not protected yet; in {timeout:?}, rank 0 has called \
+                 neither MPI_Init of a shared MPI library nor respare_init. If it never does, as \
+                 with a statically linked MPI, the job will fail at its end"
+            ));
         }
     }
 
