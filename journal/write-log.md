@@ -79,8 +79,10 @@ taken for data if both the 128 instructions before and after it have 3 that cann
 The scan is no proof against code written to evade it: a jump into the middle of an instruction, or into
 another function just before its call, or a pointer from `dlsym(RTLD_NEXT)` in a later library.
 
-Refusing direct `open` calls uses the same scan, but only for a known number, since sanitizers and
-language runtimes have generic stubs, and only with images, since the Rust API has such calls itself.
+Refusing direct `open` calls uses the same scan, but only for a known number, since language
+runtimes have generic stubs, and only with images, since the Rust API has such calls itself. Of 1,777
+libraries and programs on the test machine, five MPIs among them, it would refuse only glibc and the four
+sanitizer runtimes, which are exempt. It distrusts LLVM, libitm, liburing and two of Intel MPI's libraries.
 
 ## ROMS
 UPWELLING on 2 ranks, four NetCDF-4 files held open, epochs of 1.5 s, one run each. The figures are the

@@ -19,7 +19,6 @@ use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 
-use crate::direct_calls::DirectCalls;
 use crate::mapped_code::list_mapped_code;
 use crate::rounds::{Usage, Usages, add_usage};
 use crate::unstaged::UnstagedFiles;
@@ -229,7 +228,7 @@ impl Client {
         }
         self.library_size = library_size;
         let code = list_mapped_code(process_id).into_iter().flatten().find(|code| {
-            code.find_direct_calls() == DirectCalls::BypassStaging
+            code.bypasses_staging()
                 && workspace.is_protected_path(code.path.as_os_str().as_encoded_bytes())
         });
         code.map_or(Ok(()), |code| {

@@ -31,6 +31,8 @@ const EXEMPT_PREFIXES: [&str; 13] = [
     "librespare.so",
 ];
 
+const SANITIZER_PREFIXES: [&str; 4] = ["libasan.so", "liblsan.so", "libtsan.so", "libubsan.so"];
+
 /// The device, the inode number, the length and the change time.
 type FileIdentity = (u64, u64, u64, i64, i64);
 
@@ -89,6 +91,13 @@ pub fn list_mapped_code(process_id: u32) -> Option<Vec<MappedCode>> {
 }
 
 impl MappedCode {
+    /// The direct calls of a sanitizer open only `/proc` and its own reports.
+    pub fn bypasses_staging(&self) -> bool {
+        let name = self.path.file_name().unwrap_or_default().as_bytes();
+        !SANITIZER_PREFIXES.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+            && self.find_direct_calls() == DirectCalls::BypassStaging
+    }
+
     pub fn find_direct_calls(&self) -> DirectCalls {
         match &self.source {
             Source::File { inode } => scan_file_once(&self.path, *inode),
