@@ -73,6 +73,7 @@ pub enum Mark {
     // Situations that need a `Focus` to occur in a few thousand schedules.
     FormingGroupsMet,
     EndLearnedFromDismissal,
+    RebuiltShardReportedLost,
     VoterAddedAfterCompaction,
 }
 

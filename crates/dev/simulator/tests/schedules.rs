@@ -43,3 +43,9 @@ fn every_member_learns_the_outcome_if_the_leader_dies_at_the_end() {
 fn a_voter_is_replaced_after_the_log_is_compacted() {
     check_scenario(run_schedules(1..40, Focus::Compaction), Mark::VoterAddedAfterCompaction);
 }
+
+#[test]
+fn a_late_report_of_a_corrupt_shard_spares_its_replacement() {
+    let summary = run_schedules(60_397_551..60_397_552, Focus::Everything);
+    check_scenario(summary, Mark::RebuiltShardReportedLost);
+}

@@ -29,6 +29,10 @@ impl Checker<'_> {
         if context.is_traced {
             context.print_trace(host, format_args!("LOG {}", describe_state(state)));
         }
+        // A new leader commits the entries of its predecessor before it reports its election.
+        if self.leader_host.replace(host) != Some(host) {
+            self.elected_at = context.now;
+        }
         let previous = self.committed.take().filter(|previous| previous.job == state.job);
         match &previous {
             Some(previous) => {

@@ -50,6 +50,8 @@ pub struct Checker<'a> {
     /// Since when an aborted epoch could have been opened again.
     retry_due_at: Option<Time>,
     elected_at: Time,
+    /// The host that has committed the latest entry.
+    leader_host: Option<HostIndex>,
     terminations: Vec<(Incarnation, Termination)>,
     /// The time at which the last fault that is not permanent ends.
     healed_at: Time,
@@ -77,6 +79,7 @@ impl<'a> Checker<'a> {
             spare_commands: BTreeSet::new(),
             retry_due_at: None,
             elected_at: 0,
+            leader_host: None,
             terminations: Vec::new(),
             healed_at: 0,
             faulted_at: None,

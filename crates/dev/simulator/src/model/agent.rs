@@ -159,6 +159,13 @@ impl Simulation<'_> {
 
     fn record_rare_input(&mut self, host: HostIndex, input: &Input<ShardHandle>) {
         let Agent { node, peer, .. } = self.get_agent(host);
+        if let Input::Rank(respare_types::ranks::RankEvent::ShardLost { epoch }) = input
+            && node
+                .get_saved_shards()
+                .any(|(saved, _, shard)| saved == *epoch && shard.read_verified().is_some())
+        {
+            return self.context.record_mark(Mark::RebuiltShardReportedLost, host);
+        }
         let (Input::Message { message, .. }, Some(state)) = (input, node.get_state()) else {
             return;
         };

@@ -72,6 +72,8 @@ pub(super) struct Participant<S> {
     repair_result: Option<(TransferId, Result<Duration, String>)>,
     /// The saved epoch that the ranks of this generation resume and have not been given yet.
     awaited_restore: Option<Epoch>,
+    /// The epoch of a corrupt shard that the supervisor may still hold, and has yet to report.
+    dropped_epoch: Option<Epoch>,
     resumed_epoch: Option<Epoch>,
     requested_publication: Option<Epoch>,
     published: Option<Epoch>,
@@ -93,6 +95,7 @@ impl<S> Default for Participant<S> {
             has_transfer_failed: false,
             repair_result: None,
             awaited_restore: None,
+            dropped_epoch: None,
             resumed_epoch: None,
             requested_publication: None,
             published: None,
@@ -106,7 +109,9 @@ impl<S: Clone> Participant<S> {
     }
 
     pub fn drop_shard(&mut self, epoch: Epoch, shard_index: u32) {
-        self.shards.remove(&(epoch, shard_index));
+        if self.shards.remove(&(epoch, shard_index)).is_some() {
+            self.dropped_epoch = Some(epoch);
+        }
     }
 
     pub fn is_publishing_final_epoch(&self, state: &JobState) -> bool {

@@ -191,7 +191,12 @@ impl<S: Clone> Participant<S> {
                 });
                 let shard_index =
                     state.get_stripe_of(own).and_then(|stripe| stripe.get_worker_shard_index(own));
-                shard_index.into_iter().for_each(|shard_index| self.drop_shard(epoch, shard_index));
+                // The report can concern the predecessor of a shard that is rebuilt by now. If the
+                // new one is corrupt too, the repeated command reports it again.
+                let is_outdated = self.dropped_epoch.take() == Some(epoch);
+                if let Some(shard_index) = shard_index.filter(|_| !is_outdated) {
+                    self.drop_shard(epoch, shard_index);
+                }
                 self.requested_publication
                     .take_if(|requested| *requested == epoch && self.published != Some(epoch));
                 self.awaited_restore =
