@@ -181,3 +181,12 @@ quorum gave up after 1,504 of its 2,000 final files, and now finishes them. Four
 No single range of 1,000,000 was completed, because the host was overloaded. Three successive versions of
 the protocol ran fresh seeds without a violation: 550,000 from 30,000,000; 350,000 from 40,000,000, after the
 delay for refused cuts; and 200,000 from 50,000,000, after the change to the final publication.
+
+## One range of 1,000,000, on 28 machines
+
+Seeds from 60,000,000 gave six violations.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Seed 60397551: a shard counts as lost although it was rebuilt | The report that its corrupt predecessor was dropped arrived after the rebuild, and removed the new copy from the leader's record. | The report names the dropped epoch. The seed is a test, with the mark `RebuiltShardReportedLost`. |
+| Five false alarms | Checker: the deadline for retrying an aborted epoch restarts at an election, but a new leader commits its predecessor's entries before it reports its election. | The deadline also restarts when another host commits. |
