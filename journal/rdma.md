@@ -8,7 +8,7 @@ on soft-RoCE in the virtual machine (Linux 6.1, software emulation, a loaded hos
 |---|---|---|---|
 | `mpiexec`, mapping by direct system calls | corrupt in step 1 | corrupt in step 1 | corrupt in step 1 |
 | Images, with the required variables renamed in the binary | corrupt in step 1 | corrupt in step 1 | corrupt in step 1 |
-| Images, while the environment asks for the caches | right | right | right |
+| Images, while the environment asks for the caches | right | right, but see the hang below | right |
 
 The corruption is silent: MPI reports no error. In the UCX test 86 messages took 20,717 packets of at
 most 4 KiB, with a kill and a pause. The paused rank's queue pairs were gone before the next generation
@@ -24,6 +24,10 @@ MPICH over UCX hung at the end of 3 of 5 jobs on soft-RoCE, and of 3 of 4 over T
 ranks along a tree, so a child still polled, answered its parent's flush, and then waited for a parent
 that made no more progress. An `MPI_Barrier` would leave the same race. Two barriers of PMI now come
 first, one with progress and one without. With `--mpi-launcher` the protocol on `PMI_FD` is unknown, and the race remains.
+
+Over TCP, 0 of 8 jobs then hung. My guess that soft-RoCE had the same cause was wrong: with MPICH 5 over UCX's
+rc, 1 of 3 jobs still hung at its end. There one rank has exited, and the other spins with its queue pairs open.
+The cause is unknown. Open MPI over the same UCX, and MPICH over libfabric, did not hang.
 
 ## The listener filter without pidfd_getfd
 The agent could not reach the ranks' sockets on Linux 4.18, and only warned. Now the preloaded library
