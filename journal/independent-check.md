@@ -4,7 +4,83 @@ The promises were checked with `respare-soak` by someone who had written none of
 used virtual machines with 8 cores and up to 11 concurrent jobs, mostly at load averages of 30-60. Each
 job ran within one machine. The simulated schedules are in [simulator.md](simulator.md).
 
-## The final check: 2c407d6
+## The check of process images
+
+The checker again wrote none of the product, except the three fixes below. All runs were on one machine with
+32 cores, at load averages of 30-130.
+
+### The promises, and how `respare-soak --mpi-workload` checks each
+
+| Promise | Source | Check |
+|---|---|---|
+| P1: recovery uses the latest complete epoch | Brief | The event log, as before. Two recoveries of one epoch resume each rank in the same iteration. |
+| P2: identical output within the tolerance | Brief | Stdout and files equal those of a run without epochs, rounded sums included. |
+| P3: a stop with status 3 beyond it | Brief | As before; all published output is a prefix of the correct one. |
+| P4: no two live copies of a rank | Brief | As before. Within a generation, a rank's iterations are consecutive. |
+| P5: only the work since the epoch is lost | Brief | No rank repeats an iteration that it had finished 0.5 s before the epoch started. |
+| No initialization after a saved epoch | Design, images.md | `main` reports its start, outside the output directory. |
+| Memory, threads, the stack, the rounding mode and open files are exact | images.md, kernel-state.md | The program verifies all against functions of its seed. It reports a mismatch outside the job, since a rollback could hide its exit. No rank may end with SIGSEGV, SIGBUS, SIGILL or SIGFPE. |
+| Messages in flight, requests and communicators are saved; `MPI_Wtime` is monotonic | mpi.md | Length, source, order and content of every message. |
+| Cuts need no collective, and a program without obstacles is not refused | images.md | 40% of the seeds have no blocking collective of all ranks. No epoch may be aborted with "rank N has ...". |
+| Output never changes or runs ahead | output.md | Samples every 25 ms. None may hold an iteration that a later rollback repeats, or that no rank had finished at the last commit. |
+| No process, shared memory or staged file remains | guarantees.md | As before. |
+
+The soak does not cover Fortran, MPI-IO, windows, wrapper scripts, refusals or differing hosts. It does not check
+that cuts continue to succeed while nothing refuses them. The reference runs under `respare run`, so a wrapper that is wrong in every
+run shows only in the program's own checks; these do not cover the rounded sums.
+
+### Runs
+
+311 runs, each once. **None failed.** Two more were terminated with their series, and have no result.
+
+| Build | MPI | First seeds | Runs |
+|---|---|---|---|
+| Before incremental epochs | Open MPI 4, MPICH 4 | 0, 100 | 30, 15 |
+| With incremental transfers | Likewise | 200, 300 | 21, 31 |
+| 5617118, with shared segments | Likewise | 400, 500 | 36, 36 |
+| 5617118, a listener thread forced on | Likewise | 600, 610 | 5, 5 |
+| 5617118, `--partitions` | Likewise | 700, 720 | 10, 10 |
+| e01039f, with the parallel restore | Likewise | 800, 900 | 30, 30 |
+| e01039f | Open MPI 5, MPICH 5, Intel MPI | 1000 | 8 each |
+| 1efb264 | Open MPI 4, MPICH 4 | 1100, 1200 | 14, 14 |
+
+They had 649 node kills, 234 pauses, 212 drain requests, 122 rank faults, 87 attempts to flip bits and 34 partitions;
+10,634 saved epochs and 466 recoveries, of which 341 completed. 277 jobs succeeded, and 34 stopped after a planned loss.
+
+### Whether the checker can fail
+
+Damaged records test each rule. A workload in which a restored `MPI_Recv` flips one bit failed at its sixth seed.
+The first version of the check had two holes:
+
+- It looked for the word "SIGSEGV" in `rank_lost`, which the agent never writes. Its unit test had the same wrong text.
+- It passed 45 runs on a build with a real defect, since fixed by 74467bd: after a restore, the thread that had taken the
+  cut never stopped again, so no epoch was saved. A refusal was no violation, and 14 runs with that rule passed too,
+  because no second thread stayed in MPI. With a listener thread, that build fails at the first seed.
+
+### Probes
+
+55 small programs and scripts, most compared with `mpiexec` under 3 kills. 40 were right after restores.
+
+| Probe | Result | Now |
+|---|---|---|
+| A program raises its own stack limit | SIGSEGV at 128 MiB of stack, with no failure at all: without randomization the kernel leaves exactly that gap | Fixed with `ADDR_COMPAT_LAYOUT`. A larger limit at `exec` was rejected, since glibc derives the size of thread stacks from it. |
+| A script copies the executable to `mktemp -d` | Status 2, only at the first restore | Fixed: the image holds the pages of temporary files that the rank has written. |
+| A statically linked MPI; `ld.so ./model` | Unprotected with no message, and status 1 at the end | A warning after 30 failure timeouts. No refusal, since a long initialization looks the same. |
+| A thread waits in `MPI_Recv` | No epoch after a restore | Fixed by 74467bd. |
+| `MAP_PRIVATE` of an output file that the rank then writes with `pwrite` | **Another result, with status 0**: the restored mapping is a copy | Open, and documented. POSIX leaves it unspecified. Reopening the file would endanger libraries that the job builds. |
+| A rank or thread waits in `MPI_Bcast` or `MPI_Reduce` throughout; no MPI call but `MPI_Wtime`, or none (5 probes) | No epoch, and no message in 97 s for `MPI_Bcast` | The job warns. It is not protected. |
+| `MPI_Ibarrier` is pending on some ranks throughout | Status 2 after 54 s | Documented; the manual says 10 s. |
+| An unlinked, closed `shm_open` mapping | Status 2 after 12 s | Documented. |
+| `-fsanitize=address` | Status 1 at the start: ASan refuses any preloaded library | Open. |
+| `-pg` | `gmon.out` is written into the launch directory, by a call inside glibc | Open. |
+
+### Changed tests since 0.1
+
+One was weaker: the MPI fence was tested only with regions after images had become the default. It now runs with both,
+and passes. `a_dismissed_node_need_not_retain_its_shard` and its coverage mark have no successor. The other removed tests
+belong to deleted heuristics, or have successors that are as strict; this was a skim, with no mutation of them.
+
+## The final check of release 0.1: 2c407d6
 
 1,210 runs with fresh seeds, each run once, with up to 12 concurrent jobs at load averages of up to 117.
 **None failed.** The simulator found [three violations](simulator.md#a-fourth-million-on-2c407d6).
