@@ -35,7 +35,7 @@ program is nearly undisturbed and the encoding takes 21% longer.
 
 The agent does not know the rate of the path: an interface's nominal speed says nothing about an
 oversubscribed switch. The coordinator therefore derives a duration from earlier encodings
-([the rules](../docs/data-plane.md#sharing-the-network-with-the-program)). It is part of the replicated
+([the rules](#the-resulting-rules)). It is part of the replicated
 state, so a replacement node knows it, and all stripes take as long as the slowest, which costs nothing.
 
 **A duration, not a rate.** A rate measured on a small state is bound by latency, and would make a later
@@ -90,3 +90,26 @@ S / rate is 1.85 s, so no row meets T5; the program's halos use the same link.
 encodings took 9% longer than requested on these machines, so no probe gained 5%, and two unpaced encodings
 that happened to be slow fixed the save time at 4.2 s. Probes now ask for 0.8, and steady requests are
 shortened by the least observed lag.
+
+## The resulting rules
+
+An encoding at full speed keeps every link's queue full, and the program's messages wait in it. So the
+kernel paces each stream of a background encoding (`SO_MAX_PACING_RATE`), at a rate in proportion to
+its bytes. The coordinator derives one duration for all stripes from the earlier encodings:
+
+| Background encoding | Duration |
+|---|---|
+| The first two | Not paced. |
+| A probe: the third, and one after every 32 steady ones | 0.8 times the fastest so far. Probes repeat while they gain 5%. |
+| Steady | 1.05 times the fastest, scaled with the bytes sent. The request is shortened by the least observed lag, up to 10%. |
+
+The measurement starts again after two steady encodings in a row beyond 1.25 times the fastest, or when
+the bytes sent change by more than a factor of 2. Rebuilds, blocking mode, the epochs of a stop or a
+drain, encodings shorter than 100 ms, and stripes on one IP address run at full speed.
+
+Pacing removes the wait in queues. It does not remove the CPU time of the network stack, or help a
+program that needs much of the link itself.
+
+Each lane asks for socket buffers of 8 MiB / k per stream and direction, at least 512 KiB, and all nodes
+of a host together for at most 2% of its available memory. The kernel caps
+each at `net.core.rmem_max` and `net.core.wmem_max`. On a fast network, raise both to that size.

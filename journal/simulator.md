@@ -190,3 +190,16 @@ Seeds from 60,000,000 gave six violations.
 |---|---|---|
 | Seed 60397551: a shard counts as lost although it was rebuilt | The report that its corrupt predecessor was dropped arrived after the rebuild, and removed the new copy from the leader's record. | The report names the dropped epoch. The seed is a test, with the mark `RebuiltShardReportedLost`. |
 | Five false alarms | Checker: the deadline for retrying an aborted epoch restarts at an election, but a new leader commits its predecessor's entries before it reports its election. | The deadline also restarts when another host commits. |
+
+## The resulting schedules
+
+The faults are node and domain losses, faulty and slow nodes, pauses, partitions, lost and repeated
+messages, failed ranks, flipped bits, failed requests for spares, and drain and stop requests. They come
+at random times and right after protocol steps.
+
+| Profile | Share | Faults | Required result |
+|---|---|---|---|
+| Fault-free | 5% | Requests, reset transfers, pauses of the whole job | Success, and no node fenced |
+| Within the tolerance | 60% | Any, while a stripe has at most m failures | Success |
+| Transient | 15% | Any pauses and partitions that end before the unrecoverable timeout | Success |
+| Unrestricted | 20% | Any | Success, or a stop after more than m failures in a stripe |
