@@ -36,4 +36,6 @@ a field faults instead of reading a wrong value. The private functions that rema
   corrupted memory. Intel's `mpi_f08` exists only for its own compiler; a C program tests this one call.
 - Loading Open MPI's Fortran library at `MPI_Init`, for programs that `dlopen` Fortran code later, would
   change which definition of `MPI_IN_PLACE` it binds to. The search is repeated in `MPI_*_f2c` instead.
-  If the very first call through a late library is one of those in the table, it still faults.
+  If the very first call through a late library is one of those in the table, the search finds that
+  function among its callers and fails by name. `MPI_Op_create` as the first call converts no handle before
+  it writes a field, and still faults unless a `c2f` or `f2c` call has followed the `dlopen`.

@@ -72,3 +72,30 @@ One run of the C patterns with 12 kills ended with a failed check near its last 
 lost. The suspected cause is that the names under which restores wrote temporary files displaced the
 removed paths from the agent's list of 256. They are no longer listed. Four later runs with 10-12 kills passed, one of them
 before that change, so the cause is not confirmed.
+
+## Changes that no image knows
+
+An image lists only what its rank had changed before the cut. A file that existed before the job and was first
+changed after the cut stayed changed, and so did everything that a lost node had created in a shared directory.
+
+| Option | Verdict |
+|---|---|
+| The agent keeps the originals in memory | Lost with the node. |
+| A log in the output directory | A spare cannot tell whether its `/tmp` is the lost node's. |
+| A log per rank | Wrong when one rank creates a file and another appends: the order of undoing is unknown. |
+| **One log per job, in the temporary directory itself; the first entry for a path wins** | Chosen. It is visible exactly where the changes are. It costs a file per changed path and generation, and one copy of an existing file. Not timed. |
+
+`/dev/shm` and `/run` now count as temporary directories. MPI's segments are told apart by the half that opens
+them, since a list of name prefixes would miss an unknown MPI. In `~/.cache`, saving every written file would copy
+downloaded models at each cut, so only a file that already has content when it is written is saved.
+
+A wrapper script runs again before a restore, and `mktemp -d` gives it a new name. Seeding `mktemp` would depend on
+its version, and a refusal would stop harmless scripts. Linking the new name to the old one breaks the script's
+`cd` and `rm -r`. So the old name becomes a link to the new directory, paired by parent, length and creation time.
+Wrong guess: that an agent could remove the log when it stops. `respare run` kills its agents, so it does that too.
+
+Sixteen further 12-kill runs of the C patterns, before the log, failed no check; six of them ran out of steps after
+11 kills and compared no output. The last step of `write_after_unlink` creates a file with `O_EXCL`, which fits the
+suspected cause, and the log no longer depends on the list of removed paths.
+
+ROMS's image grows from 308 to 460 MB between steps 1,200 and 7,200, both with no restore and with ten.

@@ -30,6 +30,14 @@ static void run_late_library(void) {
     }
 }
 
+/* The first call through the late library is one that reads a field of a group. */
+static void run_late_library_first_call(void) {
+    MPI_Group world;
+    MPI_Comm_group(MPI_COMM_WORLD, &world);
+    MPI_Fint group = MPI_Group_c2f(world), one = 1, result, error;
+    find_binding("libmpi_mpifh.so.40", "mpi_group_incl_")(&group, &one, &rank, &result, &error);
+}
+
 /* Intel's compiler passes the two TYPE(C_PTR) arguments of a user operation by reference. */
 static void add_doubled(int **input, int **output, int *count, MPI_Fint *datatype) {
     CHECK(*datatype == MPI_Type_c2f(MPI_INT));
@@ -48,4 +56,4 @@ static void run_intel_f08_operation(void) {
     }
 }
 
-MAIN(VARIANT(late_library), VARIANT(intel_f08_operation))
+MAIN(VARIANT(late_library), VARIANT(late_library_first_call), VARIANT(intel_f08_operation))

@@ -72,6 +72,8 @@ pub struct Program {
     pub launcher: Vec<OsString>,
     /// The names and contents of files in the launch directory. The first is also stdin.
     pub inputs: Vec<(&'static str, String)>,
+    /// Further environment variables of `respare run`.
+    pub variables: Vec<(&'static str, OsString)>,
     pub rank_count: u32,
     pub kill_count: u32,
 }
@@ -99,6 +101,7 @@ impl Program {
             options: Vec::new(),
             launcher: Vec::new(),
             inputs: Vec::new(),
+            variables: Vec::new(),
             rank_count: 4,
             kill_count: std::env::var(KILL_COUNT_VARIABLE).map_or(Ok(3), |text| text.parse())?,
         })
@@ -150,6 +153,9 @@ impl Program {
             .with_option("--ranks-per-node", 2)
             .with_option("--checkpoint-interval", "20ms")
             .with_flag("--replace-nodes");
+        let variables = self.variables.iter();
+        let command =
+            variables.fold(command, |command, (name, value)| command.with_variable(name, value));
         Ok(self
             .options
             .iter()

@@ -107,6 +107,12 @@ fn fortran_library_is_loaded_after_initialization() -> Result<()> {
 }
 
 #[test]
+fn first_call_that_precedes_the_redirection_fails_by_name() -> Result<()> {
+    compile_variant(Mpi::OpenMpi4, "fortran_calls.c", "late_library_first_call", &[])?
+        .check_refusal("which it has loaded after MPI_Init")
+}
+
+#[test]
 fn intel_f08_operation_gets_pointers_by_reference() -> Result<()> {
     let options = ["-Wl,--no-as-needed"];
     compile_variant(Mpi::Intel, "fortran_calls.c", "intel_f08_operation", &options)?

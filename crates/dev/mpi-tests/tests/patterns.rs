@@ -98,6 +98,55 @@ echo "rank $rank has ended" >&5
     program.wrap_in_script(script)?.check_restores()
 }
 
+/// The files exist before the job, or the job creates them, in the directory `parent`.
+fn check_closed_files(parent: &str, is_cache: bool) -> Result<()> {
+    let directory = tempfile::tempdir_in(parent)?;
+    for index in 0..48 {
+        for name in ["appended", "removed"] {
+            std::fs::write(directory.path().join(format!("{name}-{index}")), "0")?;
+        }
+    }
+    let mut program = compile_patterns(Mpi::Mpich5, "closed_files.c", &[])?;
+    program.variables.push(("FILE_DIRECTORY", directory.path().into()));
+    if is_cache {
+        program.variables.push(("XDG_CACHE_HOME", directory.path().into()));
+        program.arguments = ["counter", "appended"].map(Into::into).into();
+    }
+    program.run_under_kills()?;
+    let file_count = directory.path().read_dir()?.count();
+    ensure!(file_count == 2 * 48 + 1, "{file_count} files remain; expected 97 and no undo log");
+    let counter = std::fs::read_to_string(directory.path().join("counter"))?;
+    ensure!(counter.len() == 48, "the counter has {} bytes; expected 48", counter.len());
+    Ok(())
+}
+
+#[test]
+fn closed_files_in_a_temporary_directory() -> Result<()> {
+    check_closed_files("/tmp", false)
+}
+
+#[test]
+fn closed_files_in_shared_memory() -> Result<()> {
+    check_closed_files("/dev/shm", false)
+}
+
+#[test]
+fn closed_files_in_a_cache() -> Result<()> {
+    check_closed_files(env!("CARGO_TARGET_TMPDIR"), true)
+}
+
+#[test]
+fn random_directory_of_a_wrapper_script() -> Result<()> {
+    let script = r#"#!/bin/sh -e
+SCRATCH_DIRECTORY=$(mktemp -d -p "$SCRATCH_DIRECTORY")
+other_directory=$(mktemp -d -p "$(dirname "$SCRATCH_DIRECTORY")")
+"$0.wrapped" write-appended-temporary stdio-held-temporary stdio-series-temporary mmap-held-temporary
+cp "$SCRATCH_DIRECTORY"/* .
+rmdir "$other_directory"
+"#;
+    compile_patterns(Mpi::OpenMpi4, "files.c", &["-lz"])?.wrap_in_script(script)?.check_restores()
+}
+
 #[test]
 fn changed_input_fails_the_restore_by_name() -> Result<()> {
     let program =

@@ -346,6 +346,7 @@ impl EventLoop<'_> {
         let Some(state) = self.node.get_state().filter(|state| state.is_established()) else {
             return sleep(FLUSH_DELAY).await;
         };
+        respare_supervisor::remove_undo_log(state.job);
         if is_leader {
             self.wait_for_voters(state).await;
         }

@@ -39,6 +39,8 @@ static bool has_regions;
 static const char *write_log_path;
 
 _Atomic unsigned respare_staging_call_count;
+/* Set in the copy of this library that serves MPI alone, whose files in memory no image saves. */
+_Atomic bool respare_staging_ignores_memory_files;
 
 static void set_agent(const char *socket_name, const char *client) {
     size_t length = strlen(socket_name);
@@ -187,7 +189,10 @@ static bool needs_agent(char *path, bool is_change, bool checks_temporary_files)
         resolved[length = *target == '/' ? 0 : parent_length] = 0;
     }
     bool is_checked = is_change || (checks_temporary_files && is_temporary(resolved));
-    return is_checked && !is_inside(resolved, "/dev") && !is_unprotected(resolved);
+    bool is_ignored = is_inside(resolved, "/dev/shm") || is_inside(resolved, "/run")
+                          ? respare_staging_ignores_memory_files
+                          : is_inside(resolved, "/dev");
+    return is_checked && !is_ignored && !is_unprotected(resolved);
 }
 
 void read_descriptor_path(int descriptor, char *path) {

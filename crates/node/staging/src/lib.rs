@@ -5,7 +5,7 @@
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `path_calls`, `segments`, `preload/` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `step_files` |
 //! | Code that bypasses glibc is found | `mapped_code`, `direct_calls` |
-//! | Images save temporary files | `temporary` |
+//! | Images save temporary files | `temporary`, `undo_log` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer` |
 //! | A saved epoch is published | `background` |
 
@@ -27,8 +27,10 @@ mod temporary;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod undo_log;
 mod unstaged;
 mod workspace;
 mod write_log;
 
 pub use service::{OutputConfig, OutputEvent, OutputService};
+pub use undo_log::remove_undo_log;

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX};
+use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX, HIDDEN_DIRECTORY};
 use respare_output_client::protocol::{PathCall, ProgramPath};
 use respare_publisher::directory::read_marker;
 use respare_publisher::error::{OutputError, Result, refuse};
@@ -14,10 +14,12 @@ use respare_publisher::name::OutputName;
 
 use crate::workspace::{Entry, Layer, Workspace};
 
-const SYSTEM_DIRECTORIES: [&str; 4] = ["/dev", "/proc", "/sys", "/run"];
+const SYSTEM_DIRECTORIES: [&str; 3] = ["/dev", "/proc", "/sys"];
+const MEMORY_DIRECTORIES: [&str; 3] = ["/dev/shm", "/run", "/run/lock"];
 const TEMPORARY_DIRECTORIES: [&str; 2] = ["/tmp", "/var/tmp"];
-/// The caches of libraries and GPU drivers, relative to `$HOME`.
-const CACHE_DIRECTORIES: [&str; 2] = [".cache", ".nv"];
+/// The caches of libraries and of GPU drivers, relative to `$HOME`.
+const CACHE_DIRECTORY: &str = ".cache";
+const DRIVER_CACHE_DIRECTORY: &str = ".nv";
 const PYTHON_CACHE_DIRECTORY: &str = "__pycache__";
 /// How the names start that MPI libraries and their launchers create in a temporary directory.
 const MPI_SESSION_PREFIXES: [&str; 6] = ["ompi.", "openmpi-", "pmix", "prte", "spmix_", "mpich_"];
@@ -35,6 +37,14 @@ pub enum Policy {
     /// It may write scratch files, but no results.
     Temporary,
     ReadOnly,
+}
+
+/// Which of the unprotected files in a directory an image saves nevertheless.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SavedFiles {
+    Changed,
+    /// A file that is written once is a cache entry, and one that is written again carries state.
+    Rewritten,
 }
 
 pub enum Location {
@@ -65,20 +75,65 @@ pub struct LocatedCall {
 pub struct UnstagedDirectories {
     unprotected: Vec<PathBuf>,
     temporary: Vec<PathBuf>,
+    memory: Vec<PathBuf>,
+    caches: Vec<PathBuf>,
 }
 
 impl UnstagedDirectories {
     /// Adds the directories of the system and of the environment to `unprotected`.
     pub fn new(unprotected: &[PathBuf]) -> Self {
         let home = env::var_os("HOME").map(PathBuf::from);
-        let caches = home.iter().flat_map(|home| CACHE_DIRECTORIES.map(|name| home.join(name)));
+        let caches = (home.iter().map(|home| home.join(CACHE_DIRECTORY)))
+            .chain(env::var_os("XDG_CACHE_HOME").map(PathBuf::from));
+        let user_directory = format!("/run/user/{}", rustix::process::geteuid().as_raw());
+        let memory = MEMORY_DIRECTORIES.map(PathBuf::from).into_iter();
+        let memory = resolve_all(memory.chain([user_directory.into()]));
         let unprotected = (unprotected.iter().cloned())
             .chain(SYSTEM_DIRECTORIES.map(PathBuf::from))
-            .chain(caches)
-            .chain(env::var_os("XDG_CACHE_HOME").map(PathBuf::from));
+            .chain(home.iter().map(|home| home.join(DRIVER_CACHE_DIRECTORY)));
         let temporary = TEMPORARY_DIRECTORIES.map(PathBuf::from).into_iter();
         let temporary = temporary.chain([env::temp_dir()]);
-        Self { unprotected: resolve_all(unprotected), temporary: resolve_all(temporary) }
+        let (unprotected, temporary) = (resolve_all(unprotected), resolve_all(temporary));
+        Self { unprotected, temporary, memory, caches: resolve_all(caches) }
+    }
+
+    /// Lists the directories in which images save files.
+    pub fn list_saved_directories(&self) -> Vec<PathBuf> {
+        [&self.temporary[..], &self.memory, &self.caches].concat()
+    }
+
+    /// Returns the path of `location` if images save files there.
+    pub fn find_saved_path<'a>(&self, location: &'a Location) -> Option<(&'a Path, SavedFiles)> {
+        let path = match location {
+            Location::Unstaged(path, Policy::Temporary) => {
+                return Some((path, SavedFiles::Changed));
+            }
+            Location::Unstaged(path, Policy::Unprotected) => path,
+            _ => return None,
+        };
+        // `/dev` contains `/dev/shm`, but is no exemption.
+        let is_exempt = |directory: &PathBuf| directory != "/dev" && path.starts_with(directory);
+        if self.unprotected.iter().any(is_exempt) || self.is_library_file(path) {
+            None
+        } else if find_longest_match(&self.memory, path).is_some() {
+            Some((path, SavedFiles::Changed))
+        } else {
+            find_longest_match(&self.caches, path).map(|_| (path.as_path(), SavedFiles::Rewritten))
+        }
+    }
+
+    fn is_mpi_session(&self, path: &Path) -> bool {
+        self.temporary.iter().any(|directory| {
+            let name =
+                path.strip_prefix(directory).map_or(&[][..], |name| name.as_os_str().as_bytes());
+            MPI_SESSION_PREFIXES.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+        })
+    }
+
+    /// Returns whether `path` belongs to MPI, Python or respare.
+    fn is_library_file(&self, path: &Path) -> bool {
+        self.is_mpi_session(path)
+            || path.iter().any(|name| name == PYTHON_CACHE_DIRECTORY || name == HIDDEN_DIRECTORY)
     }
 }
 
@@ -250,15 +305,13 @@ impl Workspace {
             (self.get_launch_directory(), &self.unstaged_directories);
         let launch_match = find_longest_match(&[launch_directory], &path);
         let output_match = find_longest_match(&[&self.directory.root], &path);
-        let unprotected_match = find_longest_match(&unstaged.unprotected, &path);
+        let unprotected_match = [&unstaged.unprotected, &unstaged.memory, &unstaged.caches]
+            .into_iter()
+            .filter_map(|directories| find_longest_match(directories, &path))
+            .max();
         let temporary_match = find_longest_match(&unstaged.temporary, &path);
-        let is_mpi_session = unstaged.temporary.iter().any(|directory| {
-            let name =
-                path.strip_prefix(directory).map_or(&[][..], |name| name.as_os_str().as_bytes());
-            MPI_SESSION_PREFIXES.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
-        });
         let staged_match = launch_match.max(output_match);
-        if (is_mpi_session && temporary_match >= staged_match)
+        if (unstaged.is_mpi_session(&path) && temporary_match >= staged_match)
             || path.iter().any(|component| component == PYTHON_CACHE_DIRECTORY)
         {
             return Location::Unstaged(path, Policy::Unprotected);

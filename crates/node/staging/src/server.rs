@@ -33,6 +33,7 @@ use crate::path_calls::{is_write_open, reply_with_path};
 use crate::service::{CommandSender, OutputEvent};
 use crate::temporary::find_temporary_path;
 use crate::timeline::{Clients, Timeline};
+use crate::undo_log::UndoLog;
 use crate::workspace::Workspace;
 
 /// The most stdout that a node keeps in memory between two seals.
@@ -198,8 +199,12 @@ impl Server {
                 self.timeline = Some(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
             }
-            (Command::AddClient { client_id, client }, _) => {
+            (Command::AddClient { client_id, mut client }, _) => {
                 let generation = client.get_generation();
+                let undo_log =
+                    UndoLog::new(&self.unstaged_directories, self.directory.job_id, generation);
+                undo_log.undo_earlier_generations()?;
+                client.unstaged_files.temporary_paths.undo_log = Some(undo_log);
                 for old in
                     self.clients.values_mut().filter(|old| old.get_generation() != generation)
                 {
@@ -390,6 +395,8 @@ impl Server {
                     }
                     timeline.step_files.check_call(path_call, &located, label)?;
                 }
+                let temporary_paths = &mut client.unstaged_files.temporary_paths;
+                temporary_paths.record_call(path_call, &located, &self.unstaged_directories)?;
                 match client.unstaged_files.serve_call(path_call, &located, label)? {
                     Some(reply) => reply,
                     None => workspace

@@ -7,18 +7,21 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use respare_output_client::protocol::{PathCall, RESTORED_FILE_PREFIX, TEMPORARY_LIST_BYTES};
+use respare_publisher::error::Result;
 
-use crate::location::{LocatedCall, Location, Policy};
+use crate::location::{LocatedCall, Location, Policy, SavedFiles, UnstagedDirectories};
 use crate::path_calls::is_write_open;
+use crate::undo_log::UndoLog;
 
-/// How many removed paths stay listed. A restore removes them again, if a lost node shares the
-/// directory with its successor.
+/// How many removed paths stay listed, apart from those that the undo log would bring back.
 const MAX_ABSENT_COUNT: usize = 256;
 
 #[derive(Clone, Copy)]
 struct Change {
     /// Whether the path did not exist before the rank's first change.
     is_new: bool,
+    is_before_images: bool,
+    has_undo_entry: bool,
     /// The number of the rank's last call on it.
     call_index: u64,
 }
@@ -27,6 +30,7 @@ struct Change {
 pub struct TemporaryPaths {
     /// Whether the rank saves images, and thus these paths.
     pub is_imaged: bool,
+    pub undo_log: Option<UndoLog>,
     changes: BTreeMap<PathBuf, Change>,
     call_count: u64,
     /// The size of `changes` after the last pruning.
@@ -50,8 +54,23 @@ impl TemporaryPaths {
     }
 
     /// Runs before the rank makes `call`.
-    pub fn record_call(&mut self, call: &PathCall, LocatedCall { source, target }: &LocatedCall) {
-        let target = find_temporary_path(&target.location);
+    pub fn record_call(
+        &mut self,
+        call: &PathCall,
+        LocatedCall { source, target }: &LocatedCall,
+        directories: &UnstagedDirectories,
+    ) -> Result<()> {
+        let is_replaced = matches!(call, PathCall::Open { .. } | PathCall::Rename { .. });
+        let find_path = |location, is_replaced: bool| {
+            let (path, saved_files) = directories.find_saved_path(location)?;
+            let has_content = || path.metadata().is_ok_and(|file| file.is_file() && file.len() > 0);
+            (saved_files == SavedFiles::Changed
+                || self.changes.contains_key(path)
+                || is_replaced && has_content())
+            .then_some(path)
+        };
+        let source = source.as_ref().and_then(|end| find_path(&end.location, false));
+        let target = find_path(&target.location, is_replaced);
         let is_change = match call {
             PathCall::Open { flags, .. } => {
                 let is_file = |path: &Path| path.metadata().map_or(true, |entry| entry.is_file());
@@ -60,8 +79,7 @@ impl TemporaryPaths {
             }
             PathCall::MakeDirectory { .. } => target.is_some_and(is_absent),
             PathCall::Rename { .. } => {
-                let source = source.as_ref().and_then(|end| find_temporary_path(&end.location));
-                source.inspect(|source| self.record_rename(source, target));
+                source.map_or(Ok(()), |source| self.record_rename(source, target))?;
                 true
             }
             PathCall::ChangeAttributes { .. }
@@ -71,29 +89,48 @@ impl TemporaryPaths {
             | PathCall::Link { .. } => true,
             _ => false,
         };
-        target.filter(|_| is_change).inspect(|path| self.record_change(path));
+        target.filter(|_| is_change).map_or(Ok(()), |path| self.record_change(path))?;
         if self.changes.len() > 2 * self.pruned_count + 4 * MAX_ABSENT_COUNT {
             self.prune_absent_paths();
         }
+        Ok(())
     }
 
-    fn record_change(&mut self, path: &Path) {
+    fn record_change(&mut self, path: &Path) -> Result<()> {
         let name = path.file_name().unwrap_or_default();
         if name.as_bytes().starts_with(RESTORED_FILE_PREFIX.as_bytes()) {
-            return;
+            return Ok(());
         }
         self.call_count += 1;
-        let is_new = self.changes.get(path).map_or_else(|| is_absent(path), |change| change.is_new);
-        self.changes.insert(path.into(), Change { is_new, call_index: self.call_count });
+        let is_before_images = !self.is_imaged;
+        let create_change = || Change {
+            is_new: is_absent(path),
+            is_before_images,
+            has_undo_entry: false,
+            call_index: 0,
+        };
+        let change = self.changes.entry(path.into()).or_insert_with(create_change);
+        change.call_index = self.call_count;
+        if let Some(undo_log) = self.undo_log.as_ref().filter(|_| self.is_imaged)
+            && !change.has_undo_entry
+            && !(change.is_before_images && change.is_new)
+        {
+            change.has_undo_entry = undo_log.add_entry(path)?;
+        }
+        Ok(())
     }
 
-    fn record_rename(&mut self, source: &Path, target: Option<&Path>) {
-        self.record_change(source);
-        let Some(target) = target else { return };
-        let paths =
-            self.iterate_paths_after(source).map_while(|path| path.strip_prefix(source).ok());
-        let moved_paths: Vec<_> = paths.map(|name| target.join(name)).collect();
-        moved_paths.iter().for_each(|path| self.record_change(path));
+    /// A directory moves with all its entries, also those that the rank has not changed.
+    fn record_rename(&mut self, source: &Path, target: Option<&Path>) -> Result<()> {
+        self.record_change(source)?;
+        if source.symlink_metadata().is_ok_and(|entry| entry.is_dir()) {
+            for entry in fs::read_dir(source).into_iter().flatten().flatten() {
+                let target = target.map(|target| target.join(entry.file_name()));
+                self.record_rename(&entry.path(), target.as_deref())?;
+                target.map_or(Ok(()), |target| self.record_change(&target))?;
+            }
+        }
+        Ok(())
     }
 
     fn iterate_paths_after(&self, start: &Path) -> impl Iterator<Item = &PathBuf> {
@@ -103,12 +140,24 @@ impl TemporaryPaths {
     }
 
     fn prune_absent_paths(&mut self) {
-        let absent_changes = self.changes.iter().filter(|(path, _)| is_absent(path));
+        let absent_changes = self
+            .changes
+            .iter()
+            .filter(|(path, change)| (change.is_new || !change.has_undo_entry) && is_absent(path));
         let mut call_indices: Vec<_> =
             absent_changes.map(|(_, change)| change.call_index).collect();
         call_indices.sort_unstable();
         call_indices.truncate(call_indices.len().saturating_sub(MAX_ABSENT_COUNT));
-        self.changes.retain(|_, change| call_indices.binary_search(&change.call_index).is_err());
+        self.changes.retain(|path, change| {
+            let is_pruned = call_indices.binary_search(&change.call_index).is_ok();
+            if let Some(undo_log) = &self.undo_log
+                && is_pruned
+                && change.has_undo_entry
+            {
+                undo_log.remove_entry(path);
+            }
+            !is_pruned
+        });
         self.pruned_count = self.changes.len();
     }
 
@@ -127,11 +176,12 @@ impl TemporaryPaths {
         bytes
     }
 
-    /// Removes what a rank of a lost generation has created. Its image holds what existed at the cut.
+    /// Removes what a rank of a lost generation has created before it could use the undo log.
     pub fn remove_new_paths(&mut self) {
         if self.is_imaged {
             let changes = std::mem::take(&mut self.changes).into_iter().rev();
-            for (path, _) in changes.filter(|(_, change)| change.is_new) {
+            for (path, _) in changes.filter(|(_, change)| change.is_new && change.is_before_images)
+            {
                 let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir(&path));
             }
         }

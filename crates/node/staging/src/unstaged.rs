@@ -84,7 +84,7 @@ impl UnstagedFiles {
     pub fn serve_call(
         &mut self,
         call: &PathCall,
-        located @ LocatedCall { source, target }: &LocatedCall,
+        LocatedCall { source, target }: &LocatedCall,
         label: u64,
     ) -> Result<Option<Reply>> {
         if let PathCall::MissLibrary { path } = call {
@@ -95,7 +95,6 @@ impl UnstagedFiles {
                 String::from_utf8_lossy(&path.path)
             )));
         }
-        self.temporary_paths.record_call(call, located);
         if let Some(source) = source {
             let is_rename = matches!(call, PathCall::Rename { .. });
             if is_rename {

@@ -24,6 +24,8 @@ mod restore;
 mod spawn;
 mod watchdog;
 
+pub use respare_staging::remove_undo_log;
+
 pub use config::{RankConfigurator, SupervisorConfig};
 pub use handle::Supervisor;
 pub use spawn::ChildCommand;

@@ -20,6 +20,9 @@ const ROBUST_LIST_HEAD_BYTES: usize = 24;
 const RSEQ_SIGNATURE: usize = 0x5305_3053;
 const RSEQ_UNREGISTER: usize = 1;
 const MIN_RSEQ_BYTES: usize = 32;
+const PRIO_PROCESS: usize = libc::PRIO_PROCESS as usize;
+/// The system call `getpriority` returns this minus the nice value.
+const NICE_BIAS: isize = 20;
 const ARCH_SET_GS: usize = 0x1001;
 const ARCH_GET_GS: usize = 0x1004;
 
@@ -84,6 +87,8 @@ pub(crate) struct ThreadState {
     alternate_stack: libc::stack_t,
     name: [u8; 16],
     affinity: CpuSet,
+    nice_value: isize,
+    timer_slack_nanoseconds: usize,
     x87_environment: [u8; 28],
     mxcsr: u32,
 }
@@ -99,6 +104,9 @@ impl ThreadState {
             state.is_main_thread = state.thread_id == get_process_id();
             state.pointer = thread_pointer::get();
             state.affinity = CpuSet::read(0);
+            state.nice_value = NICE_BIAS - invoke(libc::SYS_getpriority, [PRIO_PROCESS, 0]);
+            state.timer_slack_nanoseconds =
+                invoke(SYS_prctl, [libc::PR_GET_TIMERSLACK as usize]) as usize;
             let mut length = 0usize;
             let robust_list = &raw mut state.robust_list as usize;
             invoke(libc::SYS_get_robust_list, [0, robust_list, &raw mut length as usize]);
@@ -160,6 +168,8 @@ impl ThreadState {
             invoke(libc::SYS_sigaltstack, [&raw const alternate_stack as usize, 0]);
             invoke(SYS_prctl, [libc::PR_SET_NAME as usize, &raw const self.name as usize]);
             invoke(libc::SYS_arch_prctl, [ARCH_SET_GS, self.gs_base]);
+            invoke(libc::SYS_setpriority, [PRIO_PROCESS, 0, self.nice_value as usize]);
+            invoke(SYS_prctl, [libc::PR_SET_TIMERSLACK as usize, self.timer_slack_nanoseconds]);
             let set = &raw const affinity as usize;
             invoke(libc::SYS_sched_setaffinity, [0, size_of::<CpuSet>(), set]);
             asm!(

@@ -13,9 +13,12 @@ mod locations;
 mod ownership;
 mod proc_file;
 mod process;
+mod script_directories;
 mod timers;
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 use std::time::SystemTime;
 
@@ -31,6 +34,7 @@ use crate::locations::Locations;
 use crate::ownership::ExclusiveAccess;
 use crate::proc_file::ProcFile;
 use crate::process::{Confinement, ProcessAttributes};
+use crate::script_directories::ScriptDirectories;
 use crate::timers::Timers;
 
 /// The kernel state of one cut.
@@ -39,6 +43,7 @@ pub struct KernelState {
     files: OpenFiles,
     attributes: ProcessAttributes,
     timers: Timers,
+    script_directories: ScriptDirectories,
     first_start_time: SystemTime,
 }
 
@@ -54,7 +59,18 @@ pub struct FileUses<'a> {
 pub struct ProcessAudit {
     locations: Locations,
     confinement: Confinement,
+    script_directories: ScriptDirectories,
     lower_timer_ids: Mutex<Vec<i32>>,
+}
+
+/// Sets whether the agent misses this half's calls in `/dev/shm` and `/run`, which are MPI's.
+fn ignore_memory_files(is_ignored: bool) {
+    // SAFETY: the library that stages files defines the symbol with this type, and stays loaded.
+    let flag = unsafe {
+        let name = c"respare_staging_ignores_memory_files";
+        libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).cast::<AtomicBool>().as_ref()
+    };
+    flag.inspect(|flag| flag.store(is_ignored, Relaxed));
 }
 
 impl ProcessAudit {
@@ -66,11 +82,18 @@ impl ProcessAudit {
         let status = ProcFile::read("/proc/self/status").context("read /proc/self/status")?;
         ownership::start().context("reserve descriptor numbers for MPI")?;
         libc_hooks::install_hooks().context("replace functions of the second libc")?;
+        ignore_memory_files(true);
         Ok(Self {
+            script_directories: Default::default(),
             locations: Locations::from_environment(start_time),
             confinement: Confinement::parse(&status),
             lower_timer_ids: Default::default(),
         })
+    }
+
+    /// `temporary_paths` are those that the rank and its wrapper scripts have changed so far.
+    pub fn record_script_directories(&mut self, temporary_paths: &[PathBuf]) {
+        self.script_directories = ScriptDirectories::find(temporary_paths);
     }
 
     /// Runs `initialize`, and assigns the descriptors and timers that it creates to the lower half.
@@ -93,6 +116,7 @@ impl ProcessAudit {
             files,
             attributes,
             timers,
+            script_directories: self.script_directories.clone(),
             first_start_time: self.locations.first_start_time,
         })
     }
@@ -103,7 +127,10 @@ impl ProcessAudit {
         let access = ExclusiveAccess::acquire().map_err(std::io::Error::other);
         let access = access.context("restore the descriptors")?;
         self.locations.first_start_time = state.first_start_time;
+        ignore_memory_files(false);
+        state.script_directories.link_to(&self.script_directories)?;
         state.files.restore(&self.locations, &access)?;
+        ignore_memory_files(true);
         state.attributes.restore()?;
         state.timers.restore()?;
         state.files.list_inode_changes().context("inspect the restored descriptors")

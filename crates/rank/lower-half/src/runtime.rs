@@ -58,11 +58,12 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
     result
         .unwrap_or_else(|error| fail_unsupported(&format!("cannot start a second libc: {error}")));
     let generation_variables = list_generation_variables(handshake.preload_list);
-    let audit = require_audit(ProcessAudit::start(handshake.started_at));
+    let mut audit = require_audit(ProcessAudit::start(handshake.started_at));
     let ((link, resume), output) = require_audit(audit.run_mpi_initialization(|| {
         (AgentLink::join(), require_success(STAGE_OUTPUT, OutputClient::connect()))
     }));
     require_success(STAGE_OUTPUT, output.announce_images());
+    audit.record_script_directories(&require_success(STAGE_OUTPUT, output.list_temporary_paths()));
     let link = Box::leak(Box::new(link));
     let imager = Imager {
         link,

@@ -83,12 +83,10 @@ pub fn convert_handle(call: Call) -> usize {
     let (kind, to_fortran, _) = functions
         .find(|&(_, to, from)| call.function == to || call.function == from)
         .expect("the table agrees with the handler");
+    crate::fortran::find_fortran_library();
     match call.function == to_fortran {
         true => convert_to_fortran(kind, call.arguments[0].get_word()) as usize,
-        false => {
-            crate::fortran::find_fortran_library();
-            convert_from_fortran(kind, call.arguments[0].get_integer())
-        }
+        false => convert_from_fortran(kind, call.arguments[0].get_integer()),
     }
 }
 

@@ -1,6 +1,7 @@
 /* One pattern for each kind of kernel state that an image saves, apart from the content of files. */
 #include "patterns.h"
 
+#include <locale.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -180,6 +181,30 @@ static void run_process_attributes(void) {
     }
 }
 
+static void run_priority(void) {
+    int nice_value = nice(1);
+    CHECK(!prctl(PR_SET_TIMERSLACK, 70000L, 0L, 0L, 0L));
+    FOR_EACH_STEP CHECK(nice(0) == nice_value && prctl(PR_GET_TIMERSLACK, 0L, 0L, 0L, 0L) == 70000);
+}
+
+static atomic_int is_locale_thread_stopped;
+static void *change_locale(void *unused) {
+    for (int count = 0; !is_locale_thread_stopped; count++) {
+        setlocale(LC_ALL, count % 2 ? "C" : "C.UTF-8");
+        if (count % 200 == 0) usleep(1000);
+    }
+    return NULL;
+}
+
+/* A lock with a stale owner would block the thread forever. */
+static void run_locale_lock(void) {
+    pthread_t thread;
+    CHECK(!pthread_create(&thread, NULL, change_locale, NULL));
+    FOR_EACH_STEP;
+    is_locale_thread_stopped = 1;
+    CHECK(!pthread_join(thread, NULL) && setlocale(LC_ALL, "C"));
+}
+
 static void run_timers(void) {
     timer_t timers[2];
     struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGUSR2};
@@ -264,7 +289,7 @@ static void run_lock_owners(void) {
     CHECK(!pthread_mutex_unlock(&checking_mutex) && !pthread_join(thread, &error) && !error);
 }
 
-enum { WAIT_MILLISECONDS = 30, WAIT_KIND_COUNT = 11 };
+enum { WAIT_MILLISECONDS = 30, WAIT_KIND_COUNT = 12 };
 static atomic_int wait_counts[WAIT_KIND_COUNT], failed_wait_kind;
 
 /* Returns whether the wait has reported its timeout. */
@@ -280,6 +305,7 @@ static int wait_for_timeout(long kind) {
     sigset_t set;
     sem_t semaphore;
     int word = 0, error;
+    static int ends[2];
     switch (kind) {
     case 0: return !nanosleep(&duration, NULL);
     case 1: return !usleep(timeout.tv_usec);
@@ -294,6 +320,12 @@ static int wait_for_timeout(long kind) {
     case 8: /* FUTEX_WAIT_BITSET_PRIVATE */
         return syscall(SYS_futex, &word, 137, 0, &deadline, NULL, -1) < 0 && errno == ETIMEDOUT;
     case 9: return !pselect(0, NULL, NULL, NULL, &duration, NULL);
+    case 10:
+        /* The kernel counts this timeout in ticks, so it can end one tick early. */
+        timeout.tv_usec += 10000;
+        if (!ends[1]) socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+        setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
+        return recv(ends[0], &word, 1, 0) < 0 && errno == EAGAIN;
     default:
         pthread_condattr_init(&attributes), pthread_condattr_setclock(&attributes, CLOCK_MONOTONIC);
         pthread_cond_init(&condition, &attributes), pthread_mutex_lock(&mutex);
@@ -399,5 +431,6 @@ int main(int argc, char **argv) {
     ADD_PATTERN(cached_ids), ADD_PATTERN(clocks), ADD_PATTERN(lock_owners), ADD_PATTERN(waits);
     ADD_PATTERN(wait_ended_by_handler), ADD_PATTERN(writer_thread), ADD_PATTERN(openmp);
     ADD_PATTERN(descriptors_before_mpi), ADD_PATTERN(redirected_streams);
+    ADD_PATTERN(priority), ADD_PATTERN(locale_lock);
     return run_patterns(argc, argv);
 }

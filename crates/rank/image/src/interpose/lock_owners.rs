@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicI32, AtomicU32};
 
 use libc::{CLOCK_MONOTONIC, ETIMEDOUT, clockid_t, timespec};
@@ -40,6 +40,8 @@ struct ReadWriteLock {
 
 /// The locks that threads hold or wait for, and that a restore cannot give a new owner.
 static UNRESTORABLE_COUNT: AtomicI32 = AtomicI32::new(0);
+/// The calls in progress that take one of libc's internal write locks.
+static LOCALE_CALL_COUNT: AtomicI32 = AtomicI32::new(0);
 /// The addresses of the dynamic loader's `_rtld_global`, which contains recursive mutexes.
 static LOADER_STATE: OnceLock<Range<usize>> = OnceLock::new();
 
@@ -228,9 +230,38 @@ fn is_loader_locked() -> bool {
 pub fn find_obstacle() -> Option<&'static str> {
     if UNRESTORABLE_COUNT.load(Relaxed) > 0 {
         Some("holds a robust or priority-inheriting mutex, or more than 32 locks in one thread")
+    } else if LOCALE_CALL_COUNT.load(Relaxed) > 0 {
+        Some("has a thread inside setlocale or a related function")
     } else {
         is_loader_locked().then_some("has a thread inside the dynamic loader")
     }
+}
+
+fn count_locale_call<R>(call: impl FnOnce() -> R) -> R {
+    LOCALE_CALL_COUNT.fetch_add(1, SeqCst);
+    let result = call();
+    LOCALE_CALL_COUNT.fetch_sub(1, SeqCst);
+    result
+}
+
+type Pointer = *mut c_void;
+
+interpose! {
+    fn setlocale(category: c_int, name: Pointer) -> Pointer
+        = |next| count_locale_call(|| next(category, name));
+    fn newlocale(mask: c_int, name: Pointer, base: Pointer) -> Pointer
+        = |next| count_locale_call(|| next(mask, name, base));
+    fn __newlocale(mask: c_int, name: Pointer, base: Pointer) -> Pointer
+        = |next| count_locale_call(|| next(mask, name, base));
+    fn duplocale(locale: Pointer) -> Pointer = |next| count_locale_call(|| next(locale));
+    fn __duplocale(locale: Pointer) -> Pointer = |next| count_locale_call(|| next(locale));
+    fn freelocale(locale: Pointer) -> () = |next| count_locale_call(|| next(locale));
+    fn __freelocale(locale: Pointer) -> () = |next| count_locale_call(|| next(locale));
+    fn textdomain(domain: Pointer) -> Pointer = |next| count_locale_call(|| next(domain));
+    fn bindtextdomain(domain: Pointer, directory: Pointer) -> Pointer
+        = |next| count_locale_call(|| next(domain, directory));
+    fn bind_textdomain_codeset(domain: Pointer, codeset: Pointer) -> Pointer
+        = |next| count_locale_call(|| next(domain, codeset));
 }
 
 type Condition = *mut c_void;

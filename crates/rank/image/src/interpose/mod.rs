@@ -41,6 +41,7 @@ mod deadlines;
 mod identity;
 mod inodes;
 mod lock_owners;
+mod sockets;
 mod unsupported;
 mod waits;
 

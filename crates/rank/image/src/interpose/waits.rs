@@ -39,7 +39,7 @@ fn has_failed_with<R: Into<i64>>(error: c_int) -> impl Fn(R) -> bool {
 }
 
 /// For a call that sets `errno`, and has no timeout or reduces it itself.
-fn retry_plain<R: Copy + Into<i64>>(call: impl FnMut() -> R) -> R {
+pub fn retry_plain<R: Copy + Into<i64>>(call: impl FnMut() -> R) -> R {
     retry_call(call, has_failed_with(libc::EINTR))
 }
 

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use self::directory::Directory;
 use self::events::EventObject;
 use self::file::NamedFile;
+pub use self::file::SavedPath;
 use self::locks::Lock;
 use self::mappings::SavedMapping;
 pub use self::mappings::SharedMapping;
@@ -207,7 +208,7 @@ impl OpenFiles {
         let mut objects = Vec::new();
         for group in group_by_object(&descriptors)? {
             let descriptions = capture_descriptions(&group)?;
-            let object = capture_object(&group, &descriptions, &descriptors, locations)?;
+            let object = capture_object(&group, &descriptions, &descriptors, files, locations)?;
             objects.push((object, descriptions));
         }
         let capture_mapping = |mapping| SavedMapping::capture(mapping, &descriptors, locations);
@@ -332,6 +333,7 @@ fn capture_object(
     group: &[&OpenDescriptor],
     descriptions: &[Description],
     all_descriptors: &[OpenDescriptor],
+    files: &FileUses<'_>,
     locations: &Locations,
 ) -> Result<Object, Obstacle> {
     let first = group[0];
@@ -341,6 +343,9 @@ fn capture_object(
     }
     match first.get_type() {
         _ if is_job_stdin(first) => Stdin::capture(first).map(Object::Stdin),
+        FileType::RegularFile if files.temporary_paths.contains(&first.path) => {
+            ScratchFile::capture(group, &locks, locations).map(Object::ScratchFile)
+        }
         FileType::RegularFile | FileType::CharacterDevice => {
             match NamedFile::capture(group, &locks, locations)? {
                 Some(file) => Ok(Object::File(file)),

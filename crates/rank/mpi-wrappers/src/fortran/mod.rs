@@ -13,7 +13,7 @@ mod open_mpi;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::ffi::c_void;
+use std::ffi::{CStr, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
@@ -86,6 +86,22 @@ fn normalize_name(name: &str) -> Cow<'_, str> {
     }
 }
 
+/// Returns the name of a caller whose entry is a key of `patches`. It would continue in its old code.
+fn find_running_function(patches: &BTreeMap<usize, usize>) -> Option<String> {
+    let mut frames = [std::ptr::null_mut(); 16];
+    // SAFETY: `backtrace` writes only to `frames`, and `dladdr` only to `symbol`, whose name is a
+    // string if it has an address.
+    unsafe {
+        let frame_count = libc::backtrace(frames.as_mut_ptr(), frames.len() as i32) as usize;
+        frames[..frame_count].iter().find_map(|&frame| {
+            let mut symbol: libc::Dl_info = std::mem::zeroed();
+            libc::dladdr(frame, &mut symbol);
+            let is_patched = patches.contains_key(&(symbol.dli_saddr as usize));
+            is_patched.then(|| CStr::from_ptr(symbol.dli_sname).to_string_lossy().into())
+        })
+    }
+}
+
 fn patch_library(library: &Library) {
     let replacements = select::<fn() -> _>(mpich::list_replacements, open_mpi::list_replacements)();
     let patches = library.exports.iter().filter(|export| export.is_function).filter_map(|export| {
@@ -93,13 +109,19 @@ fn patch_library(library: &Library) {
         let (_, target) = replacements.iter().find(|(names, _)| names.contains(&&*name))?;
         Some((export.address, *target))
     });
-    // SAFETY: each replacement has the signature of its entry, and none of these is running: the
-    // program is in `MPI_Init`, or in its first call through a newly loaded library.
-    unsafe { patch_function_entries(&Vec::from_iter(BTreeMap::from_iter(patches))) }
-        .unwrap_or_else(|error| {
-            let path = library.path.display();
-            fail_unsupported(&format!("cannot redirect the Fortran functions of {path}: {error}"))
-        });
+    let patches = BTreeMap::from_iter(patches);
+    if let Some(name) = find_running_function(&patches) {
+        fail_unsupported(&format!(
+            "calls {name} first in {}, which it has loaded after MPI_Init; load \
+             that library before MPI_Init",
+            library.path.display()
+        ));
+    }
+    // SAFETY: each replacement has the signature of its entry, and none of these is running.
+    unsafe { patch_function_entries(&Vec::from_iter(patches)) }.unwrap_or_else(|error| {
+        let path = library.path.display();
+        fail_unsupported(&format!("cannot redirect the Fortran functions of {path}: {error}"))
+    });
 }
 
 pub(crate) fn install_replacements(mpi_library: &Library) {
@@ -110,7 +132,7 @@ pub(crate) fn install_replacements(mpi_library: &Library) {
 }
 
 /// A Python program can load Fortran code after `MPI_Init`. Open MPI's bindings begin by converting
-/// their handles, which leads here.
+/// their handles, and so do their callers in C, which leads here.
 #[inline(always)]
 pub(crate) fn find_fortran_library() {
     if !HAS_FORTRAN_LIBRARY.load(Relaxed) {

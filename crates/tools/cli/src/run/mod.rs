@@ -55,6 +55,7 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     if let Some(job) = job {
         respare_publisher::mark_job_finished(&options.output_directory, job, &outcome)
             .unwrap_or_else(|error| tracing::warn!("{error}"));
+        respare_supervisor::remove_undo_log(job);
         // The launcher has already ended the commands that were still running.
         spare_commands.inspect(|commands| commands.withdraw_requests(job, Duration::ZERO));
     }
