@@ -41,13 +41,15 @@ pub(crate) fn reconnect(socket_name: &CStr, client_id: &CStr) {
     }
 }
 
-/// Suspends the other threads at a time when none is inside a call on a staged path.
+/// Suspends the other threads at a time when none is inside a call on a staged path, or holds
+/// the lock of the locale.
 pub(crate) fn suspend_outside_calls() -> Suspension {
     let is_in_call =
         || LIBRARY.get().into_iter().flatten().any(|library| library.call_count.load(Acquire) > 0);
     for _ in 0..MAX_ATTEMPT_COUNT {
         let suspension = Suspension::begin();
-        if !is_in_call() || suspension.obstacle.is_some() {
+        if !is_in_call() && !crate::interpose::is_in_locale_call() || suspension.obstacle.is_some()
+        {
             return suspension;
         }
         drop(suspension);
@@ -56,6 +58,6 @@ pub(crate) fn suspend_outside_calls() -> Suspension {
     let mut suspension = Suspension::begin();
     suspension
         .obstacle
-        .get_or_insert("has a thread that stays inside a call on a file name".into());
+        .get_or_insert("has a thread that stays inside setlocale or a call on a file name".into());
     suspension
 }

@@ -230,11 +230,13 @@ fn is_loader_locked() -> bool {
 pub fn find_obstacle() -> Option<&'static str> {
     if UNRESTORABLE_COUNT.load(Relaxed) > 0 {
         Some("holds a robust or priority-inheriting mutex, or more than 32 locks in one thread")
-    } else if LOCALE_CALL_COUNT.load(Relaxed) > 0 {
-        Some("has a thread inside setlocale or a related function")
     } else {
         is_loader_locked().then_some("has a thread inside the dynamic loader")
     }
+}
+
+pub fn is_in_locale_call() -> bool {
+    LOCALE_CALL_COUNT.load(SeqCst) > 0
 }
 
 fn count_locale_call<R>(call: impl FnOnce() -> R) -> R {

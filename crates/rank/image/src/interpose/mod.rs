@@ -50,6 +50,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicUsize, compiler_fence};
 
 pub(crate) use self::clocks::read_host_time;
+pub(crate) use self::lock_owners::is_in_locale_call;
 use crate::thread_storage::get_thread_storage;
 
 static RESTORE_COUNT: AtomicU32 = AtomicU32::new(0);
