@@ -67,9 +67,9 @@ The first version of the check had two holes:
 | A script copies the executable to `mktemp -d` | Status 2, only at the first restore | Fixed: the image holds the pages of temporary files that the rank has written. |
 | A statically linked MPI; `ld.so ./model` | Unprotected with no message, and status 1 at the end | A warning after 30 failure timeouts. No refusal, since a long initialization looks the same. |
 | A thread waits in `MPI_Recv` | No epoch after a restore | Fixed by 74467bd. |
-| `MAP_PRIVATE` of an output file that the rank then writes with `pwrite` | **Another result, with status 0**: the restored mapping is a copy | Open, and documented. POSIX leaves it unspecified. Reopening the file would endanger libraries that the job builds. |
+| `MAP_PRIVATE` of an output file that the rank then writes with `pwrite` | **Another result, with status 0**: the restored mapping is a copy | Fixed: a restore maps the restored file again and copies the modified pages. Files with an executable mapping remain copies. A refusal was rejected, since jobs map tables that they write once. |
 | A rank or thread waits in `MPI_Bcast` or `MPI_Reduce` throughout; no MPI call but `MPI_Wtime`, or none (5 probes) | No epoch, and no message in 97 s for `MPI_Bcast` | The job warns. It is not protected. |
-| `MPI_Ibarrier` is pending on some ranks throughout | Status 2 after 54 s | Documented; the manual says 10 s. |
+| `MPI_Ibarrier` is pending on some ranks throughout | Status 2 after 54 s | The manual states the rule: three refused cuts. |
 | An unlinked, closed `shm_open` mapping | Status 2 after 12 s | Documented. |
 | `-fsanitize=address` | Status 1 at the start: ASan refuses any preloaded library | Open. |
 | `-pg` | `gmon.out` is written into the launch directory, by a call inside glibc | Open. |

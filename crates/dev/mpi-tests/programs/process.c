@@ -1,6 +1,7 @@
 /* State of the process that has nothing to do with MPI: memory, threads and signals. */
 #include "common.h"
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <fenv.h>
 #include <netinet/in.h>
 #include <omp.h>
@@ -220,6 +221,49 @@ static void run_raised_stack_limit(void) {
     }
 }
 
+/* The first page of each mapping shows every write to its file, and the second is modified. The
+ * files are an open output, a closed output, a closed temporary file and a memfd. */
+static void run_private_mapping(void) {
+    enum { FILE_COUNT = 4, MODIFIED_INDEX = PAGE_BYTES / 8 };
+    char names[FILE_COUNT][64] = {{'0' + rank}, {'a' + rank}, "/tmp/private-mapping-XXXXXX"};
+    int files[FILE_COUNT] = {open(names[0], O_RDWR | O_CREAT, 0644), open(names[1], O_RDWR | O_CREAT, 0644),
+                             mkstemp(names[2]), memfd_create("mapping", 0)};
+    volatile uint64_t *mappings[FILE_COUNT];
+    for (int index = 0; index < FILE_COUNT; index++) {
+        CHECK(!ftruncate(files[index], 2 * PAGE_BYTES));
+        mappings[index] = mmap(NULL, 2 * PAGE_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE, files[index], 0);
+        CHECK(mappings[index] != MAP_FAILED);
+        if (index == 1 || index == 2) files[index] = (close(files[index]), -1);
+    }
+    FOR_EACH_STEP {
+        exchange_digests();
+        for (int index = 0; index < FILE_COUNT; index++) {
+            CHECK(mappings[index][MODIFIED_INDEX]++ == (uint64_t)step);
+            if (step % 10 != 9) continue;
+            int file = files[index] < 0 ? open(names[index], O_WRONLY) : dup(files[index]);
+            CHECK(pwrite(file, &digest, sizeof digest, 0) == sizeof digest && !close(file));
+            if (*mappings[index] != digest) printf("mapping %d is stale in step %d\n", index, step);
+        }
+    }
+    unlink(names[2]);
+}
+
+/* Loads a copy of a library that the rank has written into the output directory. */
+static void run_copied_library(void) {
+    Dl_info library;
+    char command[4096], name[] = {'.', '/', '0' + rank, 0};
+    CHECK(dladdr(dlsym(dlopen("libresolv.so.2", RTLD_NOW), "ns_get16"), &library));
+    snprintf(command, sizeof command, "cp %s %s", library.dli_fname, name);
+    CHECK(!system(command));
+    void *copy = dlopen(name, RTLD_NOW);
+    CHECK(copy);
+    unsigned (*decode_integer)(const char *) = dlsym(copy, "ns_get16");
+    FOR_EACH_STEP {
+        exchange_digests();
+        CHECK(decode_integer("\1\2") == 258);
+    }
+}
+
 static void run_deadlock(void) {
     FOR_EACH_STEP MPI_Barrier(MPI_COMM_WORLD);
     MPI_Recv(&step, 1, MPI_INT, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
@@ -231,4 +275,5 @@ static void run_long_step(void) {
 }
 
 MAIN(VARIANT(endless), VARIANT(deadlock), VARIANT(long_step), VARIANT(plain), VARIANT(memory), VARIANT(threads, MPI_THREAD_FUNNELED), VARIANT(signals),
-     VARIANT(large_state), VARIANT(raised_stack_limit), VARIANT(constant_state), VARIANT(early_socket), VARIANT(late_socket))
+     VARIANT(large_state), VARIANT(raised_stack_limit), VARIANT(constant_state), VARIANT(early_socket), VARIANT(late_socket),
+     VARIANT(private_mapping), VARIANT(copied_library))

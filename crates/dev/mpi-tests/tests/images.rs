@@ -139,6 +139,16 @@ fn obstacle_from_the_start_ends_the_job() -> Result<()> {
 }
 
 #[test]
+fn private_mappings_show_later_writes_after_a_restore() -> Result<()> {
+    compile_variant(Mpi::OpenMpi4, "private_mapping")?.check_restores()
+}
+
+#[test]
+fn library_copied_into_the_output_directory_is_restored() -> Result<()> {
+    compile_variant(Mpi::OpenMpi4, "copied_library")?.check_restores()
+}
+
+#[test]
 fn later_obstacle_ages_the_protection() -> Result<()> {
     let program = compile_variant(Mpi::OpenMpi4, "late_socket")?;
     let mut job = program.start_throttled()?;

@@ -26,7 +26,7 @@ use respare_image_abi::InodeChange;
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::OpenFiles;
-pub use crate::descriptors::SharedMapping;
+pub use crate::descriptors::{PrivateMapping, SharedMapping};
 use crate::error::Context;
 pub use crate::error::{Error, Obstacle};
 pub use crate::libc_hooks::invoke_and_record;
@@ -51,6 +51,8 @@ pub struct KernelState {
 pub struct FileUses<'a> {
     /// Its shared mappings of files that the job changes.
     pub mappings: &'a [SharedMapping],
+    /// Its private mappings of data files that the job has written.
+    pub private_mappings: &'a [PrivateMapping],
     /// The paths in temporary directories that it has created, written or removed.
     pub temporary_paths: &'a [PathBuf],
 }

@@ -118,7 +118,11 @@ impl Imager {
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings())
             .map_err(|obstacle| RankMessage::CutRefused { obstacle, is_transient: false })?;
-        let files = FileUses { mappings: &memory.shared_mappings, temporary_paths };
+        let files = FileUses {
+            mappings: &memory.shared_mappings,
+            private_mappings: &memory.private_mappings,
+            temporary_paths,
+        };
         let kernel_state =
             self.audit.capture(&files).map_err(|obstacle| RankMessage::CutRefused {
                 obstacle: obstacle.to_string(),

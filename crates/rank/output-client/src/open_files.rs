@@ -57,8 +57,9 @@ pub fn list_open_files(pid: u32) -> io::Result<Vec<OpenFile>> {
     for line in fs::read(format!("/proc/{pid}/maps"))?.split(|&byte| byte == b'\n') {
         let is_shared =
             line.split(|&byte| byte == b' ').nth(1).is_some_and(|mode| mode.ends_with(b"s"));
-        if is_shared && let Some(start) = line.iter().position(|&byte| byte == b'/') {
-            files.extend(parse_path(&line[start..], None, true));
+        // A private mapping reads the working copy, which must therefore not be evicted.
+        if let Some(start) = line.iter().position(|&byte| byte == b'/') {
+            files.extend(parse_path(&line[start..], None, is_shared));
         }
     }
     files.sort_by_key(|file| file.descriptor);

@@ -31,7 +31,7 @@ use self::file::NamedFile;
 pub use self::file::SavedPath;
 use self::locks::Lock;
 use self::mappings::SavedMapping;
-pub use self::mappings::SharedMapping;
+pub use self::mappings::{PrivateMapping, SharedMapping};
 use self::pipe::Pipe;
 use self::scratch_file::ScratchFile;
 use self::socket::SocketPair;
@@ -212,7 +212,11 @@ impl OpenFiles {
             objects.push((object, descriptions));
         }
         let capture_mapping = |mapping| SavedMapping::capture(mapping, &descriptors, locations);
-        let mappings = files.mappings.iter().map(capture_mapping).collect::<Result<_, _>>()?;
+        let mut mappings: Vec<_> =
+            files.mappings.iter().map(capture_mapping).collect::<Result<_, _>>()?;
+        mappings.extend(files.private_mappings.iter().filter_map(|mapping| {
+            SavedMapping::capture_private(mapping, &descriptors, files.temporary_paths, locations)
+        }));
         let temporary_entries =
             temporary::capture_entries(files.temporary_paths, &descriptors, locations)?;
         Ok(Self { objects, mappings, temporary_entries })

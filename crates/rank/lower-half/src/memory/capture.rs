@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use respare_image_abi::system_call::invoke;
 use respare_image_abi::{PAGE_BYTES, WINDOW};
-use respare_kernel_state::SharedMapping;
+use respare_kernel_state::{PrivateMapping, SharedMapping};
 
 use super::maps::{MapsEntry, PageMap, iterate_entries, list_untouched_mappings, read_proc_file};
 use super::process_layout::ProcessLayout;
@@ -24,6 +24,7 @@ const SHARED_ZEROS_NAME: &[u8] = b"/dev/zero (deleted)";
 pub(crate) struct CapturedMemory {
     pub space: AddressSpace,
     pub shared_mappings: Vec<SharedMapping>,
+    pub private_mappings: Vec<PrivateMapping>,
 }
 
 impl CapturedMemory {
@@ -78,17 +79,39 @@ pub(crate) fn capture_memory(
         untouched_ranges: None,
         shared_mappings: Vec::new(),
     };
+    let mut private_mappings = Vec::new();
     for entry in iterate_entries(&maps).filter(|entry| !entry.is_kernel_mapping()) {
         for range in subtract_ranges(entry.range.clone(), &lower_ranges) {
             let offset = entry.offset + (range.start - entry.range.start) as u64;
             let entry = MapsEntry { range, offset, ..entry };
             let backing = scan.find_backing(&entry)?;
+            if backing.is_none() && !entry.is_shared && !has_executable_mapping(&maps, &entry) {
+                let pages = scan.page_map.list_private_pages(entry.range.clone());
+                let private_pages = pages.map_err(describe_error)?;
+                private_mappings
+                    .push(PrivateMapping { line: convert_entry(&entry), private_pages });
+            }
             scan.add_mapping(&entry, backing).map_err(describe_error)?;
         }
     }
-    let memory = CapturedMemory { space: scan.space, shared_mappings: scan.shared_mappings };
+    let Scan { space, shared_mappings, .. } = scan;
+    let memory = CapturedMemory { space, shared_mappings, private_mappings };
     memory.protect_unreadable_mappings(libc::PROT_READ);
     Ok(memory)
+}
+
+/// Returns whether the file of `entry` is a loaded library or executable.
+fn has_executable_mapping(maps: &[u8], entry: &MapsEntry<'_>) -> bool {
+    iterate_entries(maps).any(|other| {
+        (other.inode, other.name) == (entry.inode, entry.name)
+            && other.protection & libc::PROT_EXEC != 0
+    })
+}
+
+fn convert_entry(entry: &MapsEntry<'_>) -> SharedMapping {
+    let MapsEntry { protection, offset, inode, .. } = *entry;
+    let (range, path) = (entry.range.clone(), entry.get_path().into());
+    SharedMapping { range, protection, offset, inode, path }
 }
 
 struct Scan<'a> {
@@ -128,9 +151,7 @@ impl<'a> Scan<'a> {
             Some(self.space.files.len() - 1)
         });
         if entry.is_shared && (index.is_none() || entry.protection & libc::PROT_WRITE != 0) {
-            let MapsEntry { protection, offset, inode, .. } = *entry;
-            let (range, path) = (entry.range.clone(), path.into());
-            self.shared_mappings.push(SharedMapping { range, protection, offset, inode, path });
+            self.shared_mappings.push(convert_entry(entry));
             // The kernel state replaces these zeros with the file.
             return Ok(Some(Backing::Zeros));
         }

@@ -124,7 +124,7 @@ impl Audit {
             return Ok(Some((format!("holds {:?} open", get_program_path(&path)), remedy)));
         }
         let files = if client.uses_files() { list_open_files(process::id())? } else { Vec::new() };
-        let mapping = files.into_iter().find(|file| file.descriptor.is_none());
+        let mapping = files.into_iter().find(|file| file.descriptor.is_none() && file.is_writable);
         Ok(mapping.map(|file| (format!("maps {:?}", file.name), "unmap it before each call")))
     }
 }
