@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-const SOURCES: [&str; 8] = [
+const SOURCES: [&str; 9] = [
     "preload/attributes.c",
     "preload/forward.c",
     "preload/identity.c",
     "preload/libraries.c",
     "preload/programs.c",
+    "preload/system_calls.c",
     "preload/tree_walk.c",
     "preload/wrappers.c",
     "preload/writes.c",

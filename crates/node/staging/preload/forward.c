@@ -19,8 +19,6 @@
 /* The variants of Operation and Reply. */
 enum { OPERATION_PATH, OPERATION_ANNOUNCE_WRITE_LOG };
 enum { REPLY_UNCHANGED, REPLY_PATH, REPLY_DONE, REPLY_ERROR, REPLY_COPIED_PATH, REPLY_READ_ONLY_PATH };
-/* Marks a protected input. It has no effect on reads, and children and images keep it. */
-enum { INPUT_FLAG = O_DSYNC };
 
 /* Shows the rank library that this library is loaded. */
 const char respare_preload_marker = 1;
@@ -179,7 +177,7 @@ static bool needs_agent(char *path, bool is_change, bool checks_temporary_files)
 
         char *target = resolved + length + 1;
         long capacity = sizeof resolved - length - 1;
-        long target_length = syscall(SYS_readlinkat, AT_FDCWD, resolved, target, capacity);
+        long target_length = call_unstaged(SYS_readlinkat, AT_FDCWD, resolved, target, capacity);
         if (target_length <= 0) continue;
         if (target_length == capacity || target_length + strlen(rest) >= PATH_MAX ||
             ++link_count > MAX_LINK_COUNT)
@@ -198,7 +196,7 @@ static bool needs_agent(char *path, bool is_change, bool checks_temporary_files)
 void read_descriptor_path(int descriptor, char *path) {
     char link[32];
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    long length = syscall(SYS_readlinkat, AT_FDCWD, link, path, PATH_MAX - 1);
+    long length = call_unstaged(SYS_readlinkat, AT_FDCWD, link, path, PATH_MAX - 1);
     path[length < 0 ? 0 : length] = 0;
 }
 
@@ -261,7 +259,7 @@ void announce_write_log(bool is_restored) {
 
 /* Makes `descriptor` a read-only one of `path`, at the same offset. */
 static bool move_reader(int descriptor, const char *path, int open_flags) {
-    int copy = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | open_flags);
+    int copy = call_unstaged(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | open_flags);
     if (copy < 0) return false;
     int flags = fcntl(descriptor, F_GETFD) & FD_CLOEXEC ? O_CLOEXEC : 0;
     long offset = syscall(SYS_lseek, descriptor, 0L, SEEK_CUR);
@@ -316,8 +314,8 @@ static void log_unstaged_write(int directory, const char *path) {
     int saved_errno = errno;
     char base[PATH_MAX], link[32] = "/proc/self/cwd";
     if (directory != AT_FDCWD) snprintf(link, sizeof link, "/proc/self/fd/%d", directory);
-    long length = path[0] == '/' ? 0 : syscall(SYS_readlinkat, AT_FDCWD, link, base, sizeof base);
-    int log = syscall(SYS_openat, AT_FDCWD, write_log_path, O_WRONLY | O_APPEND | O_CLOEXEC);
+    long length = path[0] == '/' ? 0 : call_unstaged(SYS_readlinkat, AT_FDCWD, link, base, sizeof base);
+    int log = call_unstaged(SYS_openat, AT_FDCWD, write_log_path, O_WRONLY | O_APPEND | O_CLOEXEC);
     struct iovec entry[] = {{base, length}, {"/", length > 0}, {(char *)path, strlen(path) + 1}};
     if (log >= 0 && length >= 0) (void)!writev(log, entry, 3);
     if (log >= 0) syscall(SYS_close, log);

@@ -2,6 +2,7 @@
 #ifndef RESPARE_FORWARD_H
 #define RESPARE_FORWARD_H
 
+#include <fcntl.h>
 #include <limits.h>
 #include <stdbool.h>
 #include <stdint.h>
@@ -25,6 +26,9 @@ enum call_kind {
     CALL_CHANGE_INPUT,
     CALL_MISS_LIBRARY,
 };
+
+/* Marks a protected input. It has no effect on reads, and children and images keep it. */
+enum { INPUT_FLAG = O_DSYNC };
 
 enum forward_result {
     FORWARD_FAILED = -1, /* errno is set. */
@@ -84,6 +88,12 @@ void record_identity(const char *path, const char *actual_path, const struct sta
 void keep_identity(const char *path, const char *actual_path, int descriptor);
 void apply_identity(struct stat *status);
 void drop_identity(int descriptor);
+
+/* Defined in system_calls.c. Both are `syscall`; `call_staged` takes an array of 6 arguments. */
+typedef long system_call_function(long number, ...);
+system_call_function *get_next_syscall(void);
+#define call_unstaged(...) get_next_syscall()(__VA_ARGS__)
+long call_staged(long number, long *arguments);
 
 /* Defined in writes.c. */
 uint64_t get_write_log_address(void);

@@ -50,7 +50,7 @@ static bool expand_path(char path[PATH_MAX], text source, int length, text name,
     int token_length = starts_with(source, "$ORIGIN") ? 7 : starts_with(source, "${ORIGIN}") ? 9 : 0;
     char executable[PATH_MAX] = "";
     if (token_length && !*object->l_name)
-        syscall(SYS_readlinkat, AT_FDCWD, "/proc/self/exe", executable, PATH_MAX - 1);
+        call_unstaged(SYS_readlinkat, AT_FDCWD, "/proc/self/exe", executable, PATH_MAX - 1);
     text origin = token_length && *object->l_name ? object->l_name : executable;
     return snprintf(path, PATH_MAX, "%.*s%.*s%s%s", (int)(strrchr(origin, '/') ? strrchr(origin, '/') - origin : 0),
                     origin, length - token_length, source + token_length, name && length ? "/" : "",

@@ -17,7 +17,7 @@
 #define PRELOAD_PREFIX "LD_PRELOAD="
 
 bool read_status(text path, struct stat *status) {
-    return syscall(SYS_newfstatat, AT_FDCWD, path, status, 0) == 0;
+    return call_unstaged(SYS_newfstatat, AT_FDCWD, path, status, 0) == 0;
 }
 
 /* Replaces `*path` if the program sees another file there than the kernel does. Any other file
@@ -44,7 +44,7 @@ static text search_file(struct message *message, char candidate[PATH_MAX], text 
         text path = candidate;
         struct stat status;
         if (translate_path(message, &path) && read_status(path, &status) &&
-            S_ISREG(status.st_mode) && syscall(SYS_faccessat, AT_FDCWD, path, mode) == 0) {
+            S_ISREG(status.st_mode) && call_unstaged(SYS_faccessat, AT_FDCWD, path, mode) == 0) {
             *is_staged = path != candidate;
             return path;
         }
@@ -58,7 +58,7 @@ static bool is_static_executable(text path) {
     text name = basename(path);
     if (starts_with(name, "ld-") || starts_with(name, "ld.so") || starts_with(name, "ldconfig"))
         return false;
-    int file = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+    int file = call_unstaged(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
     Elf64_Ehdr header;
     bool is_static = file >= 0 && pread(file, &header, sizeof header, 0) == sizeof header &&
                      memcmp(header.e_ident, ELFMAG, SELFMAG) == 0 &&
@@ -201,6 +201,7 @@ DEFINE(int, posix_spawn_file_actions_addopen,
        (void *actions, int descriptor, text path, int flags, mode_t mode)) {
     DECLARE_MESSAGE(message);
     if (forward_call(&message, &path, CALL_OPEN, AT_FDCWD, flags) != FORWARD_PROCEED) path = "";
+    if (message.is_input) flags = (flags & ~(O_ACCMODE | O_CREAT | O_SYNC)) | O_RDONLY | INPUT_FLAG;
     return NEXT(posix_spawn_file_actions_addopen)(actions, descriptor, path, flags, mode);
 }
 

@@ -63,7 +63,7 @@ WRAP_OPEN(open, (text path, int flags, ...), (path, flags, mode), AT_FDCWD)
 WRAP_OPEN(open64, (text path, int flags, ...), (path, flags, mode), AT_FDCWD)
 WRAP_OPEN(openat, (int at, text path, int flags, ...), (at, path, flags, mode), at)
 WRAP_OPEN(openat64, (int at, text path, int flags, ...), (at, path, flags, mode), at)
-WRAP(int, __open_2, (text path, int flags), (path, flags), CALL_OPEN, AT_FDCWD, flags)
+WRAP_CHECKED_OPEN(__open_2, (text path, int flags), (path, flags), AT_FDCWD)
 WRAP_CHECKED_OPEN(__open64_2, (text path, int flags), (path, flags), AT_FDCWD)
 WRAP_CHECKED_OPEN(__openat_2, (int at, text path, int flags), (at, path, flags), at)
 WRAP_CHECKED_OPEN(__openat64_2, (int at, text path, int flags), (at, path, flags), at)
@@ -199,7 +199,7 @@ DECLARE(int, fstatat, (int at, text path, void *result, int flags));
 int stat_unstaged(int at, text path, void *result, int flags) {
     __typeof__(&wrap_fstatat) function = NEXT(fstatat);
     return function ? function(at, path, result, flags)
-                    : syscall(SYS_newfstatat, at, path, result, flags);
+                    : call_unstaged(SYS_newfstatat, at, path, result, flags);
 }
 
 /* An open directory is a listing in .../generation-G/[output-]view-W/NAME. This gives it the status

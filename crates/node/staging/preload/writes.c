@@ -63,7 +63,7 @@ __attribute__((noinline)) static void log_range(int descriptor, uint64_t start, 
     static atomic_flag lock = ATOMIC_FLAG_INIT;
     struct statx status;
     int saved_errno = errno, flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
-    bool is_known = syscall(SYS_statx, descriptor, "", flags, STATX_TYPE | STATX_INO, &status) == 0;
+    bool is_known = call_unstaged(SYS_statx, descriptor, "", flags, STATX_TYPE | STATX_INO, &status) == 0;
     errno = saved_errno;
     if (is_known && !S_ISREG(status.stx_mode)) return;
     /* A signal handler can have interrupted the holder of the lock. */
@@ -222,7 +222,7 @@ DEFINE(long, syscall, (long number, long first, long second, long third, long fo
         disable_write_log();
     if (number == SYS_mmap || number == SYS_mprotect || number == SYS_pkey_mprotect)
         note_protection(third);
-    return NEXT(syscall)(number, first, second, third, fourth, fifth, sixth);
+    return call_staged(number, (long[]){first, second, third, fourth, fifth, sixth});
 }
 
 typedef ssize_t stream_function(FILE *stream, const void *bytes, ssize_t size);
@@ -238,7 +238,7 @@ static void log_stream_writes(void) {
     enum { TABLE_LENGTH = 21 };
     stream_function **table = dlsym(RTLD_NEXT, "_IO_file_jumps"), *replacement = write_stream;
     next_stream_write = dlsym(RTLD_NEXT, "_IO_file_write");
-    int memory = syscall(SYS_openat, AT_FDCWD, "/proc/self/mem", O_WRONLY | O_CLOEXEC);
+    int memory = call_unstaged(SYS_openat, AT_FDCWD, "/proc/self/mem", O_WRONLY | O_CLOEXEC);
     for (int index = 0; table && next_stream_write && index < TABLE_LENGTH; index++)
         if (table[index] == next_stream_write)
             syscall(SYS_pwrite64, memory, &replacement, sizeof replacement, &table[index]);

@@ -139,6 +139,36 @@ fn check_refusal(node: &mut Node, script: &str, expected_text: &str) {
     assert!(message.contains(expected_text), "{message}");
 }
 
+/// Returns a directory with the executable `system_calls`.
+fn compile_system_calls() -> tempfile::TempDir {
+    let tools = tempfile::tempdir().unwrap();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/system_calls.c");
+    run_natively(tools.path(), &format!("cc {source} -o system_calls"));
+    tools
+}
+
+#[test]
+fn paths_passed_to_syscall_are_staged() {
+    let tools = compile_system_calls();
+    check_scripts(&[&format!("{}/system_calls", tools.path().display())], false);
+}
+
+#[test]
+fn spawned_child_cannot_change_an_outside_input() {
+    let tools = compile_system_calls();
+    let target = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    let is_temporary = target.starts_with("/tmp") || target.starts_with(std::env::temp_dir());
+    let home = std::env::home_dir().filter(|_| is_temporary);
+    let input = tempfile::NamedTempFile::new_in(home.as_deref().unwrap_or(target)).unwrap();
+    fs::write(&input, "input\n").unwrap();
+    let command = format!("{}/system_calls {}", tools.path().display(), input.path().display());
+    let mut node = Node::start();
+    let reader_script = format!("{command} 'read line <&1; test $line = input'");
+    assert!(node.launch_rank(0, true, &reader_script).wait().unwrap().success());
+    check_refusal(&mut Node::start(), &format!("{command} 'echo changed'"), "changes the file");
+    assert_eq!(fs::read_to_string(&input).unwrap(), "input\n");
+}
+
 #[test]
 fn write_through_link_to_another_directory_is_refused_first() {
     for parent in [std::env::temp_dir(), env!("CARGO_TARGET_TMPDIR").into()] {

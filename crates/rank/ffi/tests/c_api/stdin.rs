@@ -112,3 +112,23 @@ fn agents_refuse_a_stdin_that_may_differ_between_nodes() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn silent_pipe_differs_from_dev_null() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let _fifo = create_fifo(&workspace)?;
+    let input = workspace.get_path("input");
+    let command = create_job(&workspace, "kernel_state.c")?;
+    let script = format!(r#"exec "$RESPARE" "$@" < "{}""#, input.display());
+    use_agents(&workspace, command, &script)?.run(TIMEOUT)?.check_success()?;
+
+    // Only the agent that creates the directory keeps the pipe.
+    let marker = workspace.get_path("first-agent");
+    let script = format!(
+        r#"mkdir "{}" 2> /dev/null && {script}; exec "$RESPARE" "$@" < /dev/null"#,
+        marker.display()
+    );
+    let command =
+        create_job(&workspace, "stdin_lines.c")?.with_option("--unrecoverable-timeout", "3s");
+    check_failure(&use_agents(&workspace, command, &script)?.run(TIMEOUT)?, 2, "unfinished-pipe")
+}

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 const READ_AHEAD_BYTES: u64 = 16 << 20;
 const CHUNK_BYTES: usize = 64 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+const EMPTY_DESCRIPTION: &str = "empty";
+const UNFINISHED_DESCRIPTION: &str = "unfinished-pipe";
 
 /// The nodes that use one spool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +45,8 @@ enum SavedStdin {
     /// The spool of `respare run`, whose agents share a host.
     Shared(Spool),
     Bytes(Vec<u8>),
+    /// The agents have pipes or terminals that had not reached EOF when they started.
+    Unfinished,
 }
 
 fn get_saved_path(output_directory: &Path) -> PathBuf {
@@ -63,12 +67,20 @@ impl Spool {
         };
         match saved {
             SavedStdin::Shared(spool) => Ok(spool),
-            SavedStdin::Bytes(bytes) => {
-                let source = tempfile::tempfile_in(ram_directory)?;
-                source.write_all_at(&bytes, 0)?;
-                Self::create(source, ram_directory, Scope::Node)
-            }
+            SavedStdin::Bytes(bytes) => Self::from_bytes(&bytes, ram_directory),
+            // The feeder ends the job if rank 0 reads this byte.
+            SavedStdin::Unfinished => Ok(Self {
+                description: UNFINISHED_DESCRIPTION.into(),
+                is_equal_on_all_nodes: false,
+                ..Self::from_bytes(&[0], ram_directory)?
+            }),
         }
+    }
+
+    fn from_bytes(bytes: &[u8], ram_directory: &Path) -> io::Result<Self> {
+        let source = tempfile::tempfile_in(ram_directory)?;
+        source.write_all_at(bytes, 0)?;
+        Self::create(source, ram_directory, Scope::Node)
     }
 
     /// Starts to copy `source`.
@@ -76,7 +88,7 @@ impl Spool {
         let mut spool = Self {
             directory: ram_directory.join("stdin"),
             scope,
-            description: "empty".into(),
+            description: EMPTY_DESCRIPTION.into(),
             is_equal_on_all_nodes: scope == Scope::Job,
         };
         fs::create_dir(&spool.directory)?;
@@ -92,8 +104,8 @@ impl Spool {
             let digest =
                 blake3::Hasher::new().update_reader(File::open(spool.get_data_path())?)?.finalize();
             spool.description = format!("{length}-bytes-with-digest-{:.16}", digest.to_hex());
-        } else if length > 0 {
-            spool.description = "unfinished-pipe".into();
+        } else if !is_complete {
+            spool.description = UNFINISHED_DESCRIPTION.into();
         }
         if !is_complete {
             let copy = move || super::failure::exit_on_error(copier.copy_on_demand());
@@ -105,7 +117,9 @@ impl Spool {
     /// Stores stdin for [`Self::from_running_job`], in place of an earlier job's.
     pub fn save_for_joining_agents(&self, output_directory: &Path) -> io::Result<()> {
         let path = get_saved_path(output_directory);
-        let saved = if self.is_final() && self.get_length()? == 0 || !self.is_equal_on_all_nodes {
+        let saved = if !self.is_equal_on_all_nodes {
+            SavedStdin::Unfinished
+        } else if self.description == EMPTY_DESCRIPTION {
             return match fs::remove_file(path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
                 result => result,
@@ -225,5 +239,27 @@ fn block_terminal_stop() {
         libc::sigemptyset(&mut signals);
         libc::sigaddset(&mut signals, libc::SIGTTIN);
         libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joining_agent_matches_a_job_with_silent_pipes() -> io::Result<()> {
+        let (output, first, second) =
+            (tempfile::tempdir()?, tempfile::tempdir()?, tempfile::tempdir()?);
+        fs::create_dir(output.path().join(".respare"))?;
+        let (reader, writer) = io::pipe()?;
+        // At EOF the copying thread would write to a removed directory.
+        std::mem::forget(writer);
+        let source = std::os::fd::OwnedFd::from(reader).into();
+        let spool = Spool::create(source, first.path(), Scope::Node)?;
+        spool.save_for_joining_agents(output.path())?;
+        let joined = Spool::from_running_job(second.path(), output.path())?;
+        assert_eq!([&spool.description, &joined.description], [UNFINISHED_DESCRIPTION; 2]);
+        assert!(!joined.is_final() && joined.get_length()? == 1);
+        Ok(())
     }
 }
