@@ -203,3 +203,8 @@ at random times and right after protocol steps.
 | Within the tolerance | 60% | Any, while a stripe has at most m failures | Success |
 | Transient | 15% | Any pauses and partitions that end before the unrecoverable timeout | Success |
 | Unrestricted | 20% | Any | Success, or a stop after more than m failures in a stripe |
+A second range, from 70,000,000, gave two violations with one real cause: lost output. A bit flips in a saved
+shard before it is published, and the supervisor's report is slow. Meanwhile the shard is rebuilt and the next
+epoch is sealed, which holds only the later output. A worker now begins a snapshot only after the saved epoch's
+publication has been confirmed. Delaying only `TakeSnapshot` was tried first and was wrong: a worker with a
+snapshot does not repeat the publication. Both seeds are a test.

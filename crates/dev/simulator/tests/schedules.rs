@@ -49,3 +49,11 @@ fn a_late_report_of_a_corrupt_shard_spares_its_replacement() {
     let summary = run_schedules(60_397_551..60_397_552, Focus::Everything);
     check_scenario(summary, Mark::RebuiltShardReportedLost);
 }
+
+#[test]
+fn no_epoch_supersedes_one_whose_publication_has_failed() {
+    for seed in [70_445_951, 70_839_905] {
+        let summary = run_schedules(seed..seed + 1, Focus::Everything);
+        check_scenario(summary, Mark::ShardLostOnLiveNode);
+    }
+}

@@ -106,7 +106,11 @@ impl<S: Clone> Participant<S> {
     ) {
         let Some(open) = state.open else { return };
         let epoch = open.epoch;
-        if self.snapshot.is_none() && self.transfer.is_none() && epoch > self.last_snapshot_epoch {
+        // A snapshot holds only the output since the saved epoch, whose publication can still fail.
+        let is_idle = self.snapshot.is_none()
+            && self.transfer.is_none()
+            && self.published >= state.get_saved_epoch();
+        if is_idle && epoch > self.last_snapshot_epoch {
             self.last_snapshot_epoch = epoch;
             self.ranks.iter_mut().for_each(|ranks| ranks.is_first_call_held = false);
             let stage = SnapshotStage::Holding;
