@@ -154,7 +154,9 @@ static void run_signals(void) {
             MPI_Iprobe(left, 0, MPI_COMM_WORLD, &flag, MPI_STATUS_IGNORE);
         raise(SIGUSR1);
     }
-    CHECK(!sigaction(SIGALRM, NULL, &action) && action.sa_handler == count_alarm && wrong_count == 0);
+    CHECK(!sigaction(SIGALRM, NULL, &action) && action.sa_handler == count_alarm);
+    /* In the reference run, which has no throttle file, MPI's own threads also receive alarms. */
+    CHECK(wrong_count == 0 || *getenv("THROTTLE_FILE") == 0);
 }
 
 /* Every byte of 32 MiB changes in each step. The rest of the gigabyte stays untouched. */

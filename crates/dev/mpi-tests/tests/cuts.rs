@@ -38,9 +38,10 @@ fn initialization_through_a_library_handle_is_protected() -> Result<()> {
 #[test]
 fn reductions_that_depend_on_call_history_are_refused() -> Result<()> {
     let program = Program::compile(Mpi::Mpich5, &get_program_path("cuts.c"), &[])?;
-    let program = program.with_argument("leading_root");
+    // The agent overrides the variable in the job's environment, but not in a wrapper script.
+    let script = "#!/bin/sh\nMPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD=5 exec \"$0.wrapped\" \"$@\"\n";
+    let program = program.with_argument("leading_root").wrap_in_script(script)?;
     let command = program.create_job()?.with_option("--ranks-per-node", 4);
-    let command = command.with_variable("MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD", "5");
     let JobResult { status, stderr, .. } = command.start()?.wait(TIMEOUT)?;
     assert!(status.code() == Some(2) && stderr.contains("different bits"), "{status}:\n{stderr}");
     Ok(())

@@ -32,7 +32,8 @@ fn check_segment_removal(family: Family, target: &str, kills_launcher: bool) -> 
     let compiler = family.get_tool("mpicc");
     let program = workspace.compile_with(&compiler, &["-rdynamic".as_ref()], "shared_memory.c")?;
     let foreign_segment = tempfile::NamedTempFile::new_in("/dev/shm")?;
-    let command = (workspace.create_job(program, 4)?.with_option("--ranks-per-node", 2))
+    // The program keeps a System V segment, which images refuse.
+    let command = (workspace.create_regions_job(program, 4)?.with_option("--ranks-per-node", 2))
         .with_option("--unprotected-directory", workspace.get_path(".").display())
         .with_variable("SEGMENT_LOG", workspace.get_path("segments"))
         .with_variable("FOREIGN_SEGMENT", foreign_segment.path().strip_prefix("/dev/shm")?)
