@@ -1,5 +1,7 @@
 //! Cuts are found, and are correct, in states that need the negotiation or the drain.
 
+use std::process::Command;
+
 use anyhow::Result;
 use respare_driver::JobResult;
 use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path};
@@ -34,14 +36,19 @@ fn initialization_through_a_library_handle_is_protected() -> Result<()> {
     Program::compile(Mpi::OpenMpi4, &get_program_path("lookup.c"), &["-ldl"])?.check_restores()
 }
 
-/// With this value, MPICH 5 sums in another order from a communicator's fifth collective on.
+/// By default, MPICH 5 sums in another order from a communicator's fifth collective on.
 #[test]
 fn reductions_that_depend_on_call_history_are_refused() -> Result<()> {
     let program = Program::compile(Mpi::Mpich5, &get_program_path("cuts.c"), &[])?;
-    // The agent overrides the variable in the job's environment, but not in a wrapper script.
-    let script = "#!/bin/sh\nMPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD=5 exec \"$0.wrapped\" \"$@\"\n";
-    let program = program.with_argument("leading_root").wrap_in_script(script)?;
-    let command = program.create_job()?.with_option("--ranks-per-node", 4);
+    let program = program.with_argument("leading_root");
+    let mut command = program.create_job()?.with_option("--ranks-per-node", 4);
+    // This copy of respare does not know the variable, as with an MPI that has further tuning.
+    let binary = program.get_path("respare");
+    let script = r#"sed s/POSIX_NUM_COLLS/POSIX_NUM_COLLZ/g "$0" > "$1" && chmod +x "$1""#;
+    let mut shell = Command::new("sh");
+    shell.env("LC_ALL", "C").args(["-c", script]).args([&*command.launcher[0], binary.as_os_str()]);
+    assert!(shell.status()?.success());
+    command.launcher[0] = binary.into();
     let JobResult { status, stderr, .. } = command.start()?.wait(TIMEOUT)?;
     assert!(status.code() == Some(2) && stderr.contains("different bits"), "{status}:\n{stderr}");
     Ok(())

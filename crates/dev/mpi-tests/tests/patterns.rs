@@ -169,6 +169,15 @@ fn changed_input_fails_the_restore_by_name() -> Result<()> {
 }
 
 #[test]
+fn write_to_an_input_with_a_read_only_mapping_is_refused() -> Result<()> {
+    let program = Program::compile(Mpi::OpenMpi4, &get_program_path("mapped_input.c"), &[])?;
+    let result = add_inputs(program).create_job()?.start()?.wait(TIMEOUT)?;
+    let is_named = result.stderr.contains("/input through a read-only descriptor");
+    ensure!(result.status.code() == Some(2) && is_named, "{}:\n{}", result.status, result.stderr);
+    Ok(())
+}
+
+#[test]
 fn each_obstacle_refuses_every_cut_by_name() -> Result<()> {
     let obstacles = [
         ("socket", "a socket whose connection cannot be saved"),

@@ -18,6 +18,7 @@ use respare_publisher::name::OutputName;
 use rustix::fs::Access as Permission;
 
 use crate::location::{LocatedCall, Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
+use crate::readers::check_unmapped;
 use crate::unstaged::refuse_static_program;
 use crate::workspace::{Access, Entry, Layer, Workspace, forget_cached_content};
 
@@ -217,6 +218,7 @@ impl Workspace {
                 return Err(refuse(libc::EACCES));
             }
             Some(entry) => {
+                check_unmapped(&entry, process_id)?;
                 let keeps_content = !has_flags(libc::O_TRUNC);
                 self.record_access(
                     name,

@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use procfs::process::{MMapPath, Process};
 use respare_output_client::open_files::list_descriptors;
 use respare_output_client::protocol::Reply;
 use respare_publisher::attributes::open_for_reading;
@@ -107,6 +108,25 @@ impl Workspace {
         }
         Ok(is_same)
     }
+}
+
+/// Fails if process `process_id` maps `original`, whose working copy it opens for writing.
+pub fn check_unmapped(original: &Entry, process_id: u32) -> Result<()> {
+    if original.layer == Layer::Staged {
+        return Ok(());
+    }
+    let path = original.path.canonicalize().context("resolve", &original.path)?;
+    let mappings = Process::new(process_id as i32).and_then(|process| process.maps());
+    let is_original = |mapped: MMapPath| matches!(mapped, MMapPath::Path(mapped) if mapped == path);
+    if mappings.into_iter().flatten().map(|mapping| mapping.pathname).any(is_original) {
+        return Err(OutputError::Unprotected(format!(
+            "a rank has mapped {} through a read-only descriptor and now opens it for writing, so \
+             the mapping would keep the old content; map it through a descriptor that is open for \
+             reading and writing",
+            path.display()
+        )));
+    }
+    Ok(())
 }
 
 /// Returns whether two files of equal length have the same bytes.
