@@ -44,3 +44,11 @@ gives UCX. Six concurrent loops on 4 cores failed 33 of 84 runs. At all 36 faile
 orphaned socket in FIN_WAIT1, so the old rank was dead, and the peer had not acknowledged the FIN.
 With `quickack` on the hosts' route, 84 of 84 passed. The assertions are unchanged. A user who restricts
 MPI to as many ports as ranks would meet the same error; docs/mpi.md says so.
+
+## Kernels that deny the filter
+
+The NFS tests, whose agents are unprivileged, failed at the start once a listener without a filter became an
+error. The message blamed `pidfd_getfd`, and that was the first guess. The cause is the fix for CVE-2026-53236,
+in Debian's 6.1.197 and in 7.3: `SO_ATTACH_FILTER` on a TCP socket needs a privilege. Every other test of the
+fence runs as root. Where the call fails, the preloaded library now checks the peer's address in `accept`, and
+closes the connection before MPI sees it. The old rank's `connect` succeeds, but nothing is delivered.

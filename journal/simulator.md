@@ -208,3 +208,10 @@ shard before it is published, and the supervisor's report is slow. Meanwhile the
 epoch is sealed, which holds only the later output. A worker now begins a snapshot only after the saved epoch's
 publication has been confirmed. Delaying only `TakeSnapshot` was tried first and was wrong: a worker with a
 snapshot does not repeat the publication. Both seeds are a test.
+
+A third range, from 80,000,000, ran with that fix and gave two violations. Both are open.
+
+| Seed | Finding | State |
+|---|---|---|
+| 80799933 | The job runs a second time. There is no shared file system. A seed is cut off before it learns that its group is complete; the others finish the job within 4 s; two late agents then give the seed enough nodes for another one. | Real. Letting a member of a complete group wait for `--unrecoverable-timeout` did not fix it, and gave 15 violations in 15,000 schedules that focus on the start. With a shared file system, the claim of the output directory refuses the second job. |
+| 80747838 | An aborted epoch is retried 1.68 s after the network has healed; the limit is 1.5 s. The leader is a slow node, and three nodes are lost. | Not analysed further. |

@@ -51,9 +51,25 @@ pub(super) fn fold_address(address: &IpAddr) -> u32 {
 /// Returns the filter for a job with the `current` addresses, whose ranks have also run at the
 /// `former` ones.
 pub(super) fn build_job_filter(current: &BTreeSet<u32>, former: &BTreeSet<u32>) -> Vec<SockFilter> {
+    apply_job_policy(current, former, build_filter)
+}
+
+/// Returns the policy of [`build_job_filter`] as 1 to allow or 0 to deny, and then the addresses.
+pub(super) fn encode_job_policy(current: &BTreeSet<u32>, former: &BTreeSet<u32>) -> Vec<u32> {
+    apply_job_policy(current, former, |policy| match policy {
+        Policy::Allow(addresses) => [&1].into_iter().chain(addresses).copied().collect(),
+        Policy::Deny(addresses) => [&0].into_iter().chain(addresses).copied().collect(),
+    })
+}
+
+fn apply_job_policy<R>(
+    current: &BTreeSet<u32>,
+    former: &BTreeSet<u32>,
+    convert: impl FnOnce(Policy<'_>) -> R,
+) -> R {
     match current.len() <= MAX_ALLOWED_ADDRESS_COUNT {
-        true => build_filter(Policy::Allow(current)),
-        false => build_filter(Policy::Deny(&(former - current))),
+        true => convert(Policy::Allow(current)),
+        false => convert(Policy::Deny(&(former - current))),
     }
 }
 

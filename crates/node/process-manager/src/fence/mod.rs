@@ -28,7 +28,7 @@ use rustix::process::{Pid, geteuid};
 use socket2::{SockAddr, SockFilter, Socket};
 use tokio::sync::OnceCell;
 
-use self::filter::{build_job_filter, fold_address};
+use self::filter::{build_job_filter, encode_job_policy, fold_address};
 pub(crate) use self::preloaded_filter::FILTER_DIRECTORY_VARIABLE;
 use crate::cleanup::remove_generation_directory;
 
@@ -91,6 +91,7 @@ static KNOWN_WORKERS: Mutex<BTreeMap<Incarnation, Vec<u32>>> = Mutex::new(BTreeM
 struct Hosts {
     addresses: BTreeSet<u32>,
     filter: Vec<SockFilter>,
+    policy: Vec<u32>,
 }
 
 /// Exchanges the addresses of this host, and of the workers that have left, with all workers.
@@ -112,7 +113,8 @@ async fn exchange_hosts(exchange: &Exchange, is_local: bool) -> io::Result<Hosts
         known_workers.extend(former_workers);
     }
     let known_addresses = known_workers.values().flatten().copied().collect();
-    Ok(Hosts { filter: build_job_filter(&addresses, &known_addresses), addresses })
+    let policy = encode_job_policy(&addresses, &known_addresses);
+    Ok(Hosts { policy, filter: build_job_filter(&addresses, &known_addresses), addresses })
 }
 
 pub(crate) struct Fence {
@@ -146,7 +148,7 @@ impl Fence {
         let is_local = exchange.get_workers().iter().all(|peer| peer.address.ip().is_loopback());
         let hosts = exchange_hosts(exchange, is_local).await?;
         if !is_local {
-            preloaded_filter::publish_filter(&self.directory, &hosts.filter)?;
+            preloaded_filter::publish_filter(&self.directory, &hosts.filter, &hosts.policy)?;
         }
         Ok((!is_local).then_some(hosts))
     }
