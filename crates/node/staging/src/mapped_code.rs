@@ -96,6 +96,13 @@ impl MappedCode {
         let name = self.path.file_name().unwrap_or_default().as_bytes();
         !SANITIZER_PREFIXES.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
             && self.find_direct_calls() == DirectCalls::BypassStaging
+            && !self.contains_rank_library()
+    }
+
+    /// `librespare.a` makes direct calls itself. The name of its variable survives `strip`.
+    fn contains_rank_library(&self) -> bool {
+        let name = respare_rank_ipc::environment::SOCKET.as_bytes();
+        fs::read(&self.path).is_ok_and(|bytes| memchr::memmem::find(&bytes, name).is_some())
     }
 
     pub fn find_direct_calls(&self) -> DirectCalls {
