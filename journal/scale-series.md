@@ -65,7 +65,7 @@ respare-bench overview --repeats 1 --ranks RANKS --steps STEPS --seed SEED -- \
     respare-ocean --output-interval 0 --steps {steps} --state-size 16MiB
 ```
 
-![Median times by rank count](../docs/scaling.svg)
+![Median times by rank count](scaling.svg)
 
 `respare-bench plot scaling` drew the medians of the three runs. All nodes share 32 vCPUs, so the times
 grow with the total state; the plot says nothing about separate machines. A run has one recovery of each
