@@ -23,8 +23,8 @@ initialization; that difference was not profiled on this host.
 SCR ran once, on a second host at 2af6f17: blocked 3.21, 3.15, 3.34 and 3.43 s, restarts 4.35, 3.28 and 3.79 s. That is
 over twice its earlier figure, for an unknown reason, so the ratio of 58 to the stall flatters respare. Against the earlier
 1.44 s it is 25. The recoveries there took 1.80 s and 0.34 s; the first spent 1.49 s in its restore, probably on first touch.
-T13 (a sixth of SCR's restart) is thus missed by the first and met by the second. Its 60 s of initialization were not
-run at this size; the hour below has 30 s.
+T13 (a sixth of SCR's restart) is thus missed by the first and met by the second. With 60 s of initialization, one job
+on that host, which ran tests meanwhile, recovered in 1.65, 0.34 and 0.42 s. Release 0.1 was not run with 60 s; the hour below has 30 s.
 
 ## Touching a spare's pages during the rebuild
 
