@@ -61,3 +61,9 @@ versions. Later than 4.18 are `pidfd_open` and `pidfd_send_signal`, without whic
 silently not killed; `pidfd_getfd` (5.6), for the MPI socket filter; and `MADV_POPULATE_*` and
 `MADV_COLLAPSE`, whose failure costs only time. `IOCB_CMD_POLL` and `rseq` arrived in 4.18, and
 `MAP_FIXED_NOREPLACE` in 4.17.
+
+## A write to an input that is mapped read-only
+
+The write goes to a working copy, so the mapping kept the old content, with exit status 0 and no failure. A process that
+opens a file for writing while it maps the original now ends the job with status 2. Replacing the mapping would be exact,
+and was not tried. The check sees only the writer's own mappings.

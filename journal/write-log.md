@@ -84,6 +84,13 @@ runtimes have generic stubs, and only with images, since the Rust API has such c
 libraries and programs on the test machine, five MPIs among them, it would refuse only glibc and the four
 sanitizer runtimes, which are exempt. It distrusts LLVM, libitm, liburing and two of Intel MPI's libraries.
 
+## Programs that link `librespare.a`
+
+The refusal of inline opens also hit every program that links the static library, which makes such calls itself. Two
+tests of `respare verify` showed it. A file that contains the string `RESPARE_SOCKET` is now exempt from the refusal,
+though its write log stays distrusted. A symbol would not survive `strip`. The price is that such a program's own inline
+opens go undetected. Building the library without direct calls would remove the exemption, and was not tried.
+
 ## ROMS
 UPWELLING on 2 ranks, four NetCDF-4 files held open, epochs of 1.5 s, one run each. The figures are the
 growth of `/proc/PID/task/TID/io` of the output threads, which compare and seal; publishing adds one read
