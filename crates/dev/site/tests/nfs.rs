@@ -20,13 +20,13 @@ const RANK_COUNT: u8 = 3;
 const HOST_COUNT: u8 = RANK_COUNT + 3;
 const JOB_OPTIONS: &str = "--parity 1 --spares 2 --checkpoint-interval 300ms --failure-timeout 15s";
 
-/// Runs `program` in the new directory `name` of the export, and returns the output directory. After
-/// a newly saved epoch each, it kills one worker and pauses another until that is replaced.
-fn run_with_faults(hosts: &[Host], name: &str, program: &str) -> Result<PathBuf> {
+/// Runs `command` in the new directory `name` of the export, and returns that directory. After a
+/// newly saved epoch each, it kills one worker and pauses another until that is replaced.
+fn run_with_faults(hosts: &[Host], name: &str, command: &str) -> Result<PathBuf> {
     let exported = Path::new(EXPORT_DIRECTORY).join(name);
     let path = exported.display();
     run_script(&format!("mkdir {path}; echo input > {path}/input; chown -R nobody {path}"))?;
-    let arguments = format!("--ranks {RANK_COUNT} {JOB_OPTIONS} -- {program}");
+    let arguments = format!("--ranks {RANK_COUNT} {JOB_OPTIONS} {command}");
     let arguments = Vec::from_iter(arguments.split(' '));
     fs::write(THROTTLE_FILE, [])?;
     let mut job = SiteJob::start(hosts, &Path::new(MOUNT_DIRECTORY).join(name), &arguments)?;
@@ -48,8 +48,7 @@ fn run_with_faults(hosts: &[Host], name: &str, program: &str) -> Result<PathBuf>
     let recoveries =
         result.events.iter().filter(|event| matches!(event, Event::RecoveryCompleted { .. }));
     ensure!(recoveries.count() >= 2, "expected 2 recoveries: {:?}", result.events);
-    ensure!(fs::read_to_string(exported.join("input"))? == "input\n", "the input has changed");
-    Ok(exported.join("respare-output"))
+    Ok(exported)
 }
 
 fn check_identical(expected: &Path, actual: &Path) -> Result<()> {
@@ -69,22 +68,23 @@ fn check_file_workload(hosts: &[Host]) -> Result<()> {
         "mkdir /tmp/expected; cd /tmp/expected; echo input > input; {program} {RANK_COUNT}"
     ))?;
     let actual = run_with_faults(hosts, "files", &program)?;
-    fs::remove_dir_all(actual.join("stdout"))?;
     check_identical("/tmp/expected".as_ref(), &actual)
 }
 
 fn check_ocean(hosts: &[Host]) -> Result<()> {
     let [respare, ocean] = ["respare", "respare-ocean"].map(get_guest_binary);
-    let program = format!("{} --state-size 64KiB --output-interval 4 --steps 80", ocean.display());
+    let program = format!(
+        "--output-directory output -- {} --state-size 64KiB --output-interval 4 --steps 80",
+        ocean.display()
+    );
     run_script(&format!(
         "mkdir /tmp/ocean; cd /tmp/ocean
-         {} run --ranks {RANK_COUNT} --checkpoint-interval never --failure-timeout 60s -- {program}",
+         {} run --ranks {RANK_COUNT} --checkpoint-interval never --failure-timeout 60s {program}",
         respare.display()
     ))?;
-    check_identical(
-        "/tmp/ocean/respare-output".as_ref(),
-        &run_with_faults(hosts, "ocean", &program)?,
-    )
+    let actual = run_with_faults(hosts, "ocean", &program)?;
+    ensure!(fs::read_to_string(actual.join("input"))? == "input\n", "the input has changed");
+    check_identical("/tmp/ocean/output".as_ref(), &actual.join("output"))
 }
 
 fn check_mpi_program(hosts: &[Host]) -> Result<()> {

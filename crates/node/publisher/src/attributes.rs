@@ -64,8 +64,9 @@ impl Attributes {
 
 /// Returns a descriptor that identifies the entry at `path`, and needs no permission on it.
 pub fn open_handle(path: &Path) -> io::Result<File> {
-    nfs::refresh_entry(path)?;
-    File::options().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).open(path)
+    nfs::use_current_entry(path, || {
+        File::options().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).open(path)
+    })
 }
 
 /// Opens the file of `handle`, even if the program has taken the owner's permission away.
@@ -87,8 +88,7 @@ pub fn reopen_handle(handle: &File, is_writable: bool) -> io::Result<File> {
 
 /// Opens `path` to read what any host has written and synced, whatever its mode.
 pub fn open_for_reading(path: &Path) -> io::Result<File> {
-    nfs::refresh_entry(path)?;
-    match File::open(path) {
+    match nfs::use_current_entry(path, || File::open(path)) {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => {
             reopen_handle(&open_handle(path)?, false)
         }

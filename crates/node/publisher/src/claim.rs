@@ -13,7 +13,7 @@ use crate::attributes::open_for_reading;
 use crate::directory::{
     ATTRIBUTES_DIRECTORY, HIDDEN_DIRECTORY, OutputDirectory, STDOUT_DIRECTORY,
     TOMBSTONES_DIRECTORY, UNPUBLISHED_DIRECTORY, find_metadata, generate_unique_name, get_log_name,
-    is_present, list_directory, list_generations, read_attributes_marker, remove_file_if_present,
+    is_absent, list_directory, list_generations, read_attributes_marker, remove_file_if_present,
     remove_tree_if_present, rename_path, report_damage, sync_path,
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
@@ -69,7 +69,7 @@ pub fn claim_output_directory(path: &Path, job_id: JobId, allow_continuation: bo
 }
 
 fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
-    for subdirectory in [&directory.staging, &directory.root.join(STDOUT_DIRECTORY)] {
+    for subdirectory in [&directory.staging, &directory.state_root.join(STDOUT_DIRECTORY)] {
         fs::create_dir_all(subdirectory).context("create", subdirectory)?;
     }
     check_operations(directory)?;
@@ -97,8 +97,9 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
     // These steps go through the staging directory, so they fail once a caller has retired it.
     let marker = directory.staging.join(generate_unique_name("finished"));
     let finished_path = directory.get_finished_path();
-    let result = nfs::refresh_entry(&directory.staging).and_then(|()| fs::write(&marker, content));
-    let result = result.and_then(|()| fs::rename(&marker, &finished_path));
+    let result = nfs::use_current_entry(&directory.staging, || fs::write(&marker, &content));
+    let result = result
+        .and_then(|()| nfs::use_current_entry(&marker, || fs::rename(&marker, &finished_path)));
     result.tolerate(ErrorKind::NotFound).context("write", &finished_path)?;
     let earlier_output = directory.staging.join(generate_unique_name("earlier-job"));
     rename_if_present(&directory.get_unpublished_path(), &earlier_output)?;
@@ -119,7 +120,7 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
 
 /// Returns whether [`mark_job_finished`] has work left to do for `job_id`.
 pub fn has_staged_output(path: &Path, job_id: JobId) -> bool {
-    list_staging_paths(&OutputDirectory::new(path, job_id)).iter().any(|path| is_present(path))
+    list_staging_paths(&OutputDirectory::new(path, job_id)).iter().any(|path| !is_absent(path))
 }
 
 /// Returns the successive paths of the staging directory.
@@ -168,7 +169,7 @@ pub fn save_unpublished_log(directory: &OutputDirectory, name: &str, bytes: &[u8
     let staged = directory.get_staged_logs_path();
     let is_staged =
         write_log(&staged).tolerate(ErrorKind::NotFound).context("write in", &staged)?.is_some();
-    if is_staged || has_job_succeeded(&directory.root, directory.job_id) {
+    if is_staged || has_job_succeeded(&directory.state_root, directory.job_id) {
         return Ok(());
     }
     let unpublished = directory.get_unpublished_path();
@@ -184,7 +185,7 @@ fn remove_tombstoned_directories(directory: &OutputDirectory, retired: &Path) ->
     for name in names.iter().rev() {
         // The name of a removed input is absent, and a directory can hold the user's own files.
         let path = directory.root.join(name);
-        let _ = nfs::refresh_entry(&path).and_then(|()| fs::remove_dir(&path));
+        let _ = nfs::use_current_entry(&path, || fs::remove_dir(&path));
     }
     Ok(())
 }
@@ -198,7 +199,7 @@ fn apply_directory_attributes(directory: &OutputDirectory, retired: &Path) -> Re
     markers.sort_by(|(_, left), (_, right)| right.cmp(left));
     for (attributes, name) in markers {
         let path = directory.root.join(name);
-        let result = nfs::refresh_entry(&path).and_then(|()| attributes.apply(&File::open(&path)?));
+        let result = nfs::use_current_entry(&path, || attributes.apply(&File::open(&path)?));
         // The program has removed the directory, or another caller has made it unreadable.
         let result = result.tolerate(ErrorKind::NotFound).tolerate(ErrorKind::PermissionDenied);
         result.context("set the attributes of", &path)?;
@@ -219,11 +220,13 @@ fn keep_unpublished_output(directory: &OutputDirectory, retired: &Path) -> Resul
     })
 }
 
-/// Returns the file system's time, in seconds, at which the last job claimed `directory`.
-pub fn read_claim_time(directory: &OutputDirectory) -> Result<i64> {
-    let path =
-        get_claim_path(&directory.root, read_claims(&directory.root)?.len().saturating_sub(1));
-    Ok(path.metadata().context("inspect", &path)?.mtime())
+/// Returns the file system's time, in seconds and nanoseconds, at which the last job claimed
+/// `directory`.
+pub fn read_claim_time(directory: &OutputDirectory) -> Result<(i64, i64)> {
+    let root = &directory.state_root;
+    let path = get_claim_path(root, read_claims(root)?.len().saturating_sub(1));
+    let metadata = path.metadata().context("inspect", &path)?;
+    Ok((metadata.mtime(), metadata.mtime_nsec()))
 }
 
 fn get_claim_path(path: &Path, index: usize) -> PathBuf {

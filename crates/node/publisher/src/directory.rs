@@ -15,6 +15,9 @@
 //!     removed/                 markers of removed inputs and directories
 //!     directories/             markers with the attributes that directories get at the job's end
 //! ```
+//!
+//! A job without `--output-directory` has a job directory `LAUNCH_DIRECTORY/.respare/NAME` with this
+//! layout. Its files are published in the launch directory.
 
 use std::fs::{self, Metadata, Permissions};
 use std::io::ErrorKind;
@@ -39,7 +42,10 @@ pub const OWNER_PERMISSIONS: u32 = 0o700;
 
 #[derive(Clone, Debug)]
 pub struct OutputDirectory {
+    /// The directory in which files are published.
     pub root: PathBuf,
+    /// The directory with the logs and `.respare/`: `root`, or a job directory.
+    pub state_root: PathBuf,
     /// No code creates this directory except the claim, so a node that wakes after the job has
     /// ended can create nothing.
     pub staging: PathBuf,
@@ -47,14 +53,24 @@ pub struct OutputDirectory {
 }
 
 impl OutputDirectory {
-    pub fn new(root: &Path, job_id: JobId) -> Self {
-        nfs::detect_mount(root);
-        let staging = root.join(HIDDEN_DIRECTORY).join(format!("staging-{job_id}"));
-        Self { root: root.into(), staging, job_id }
+    /// `path` is an output directory or a job directory.
+    pub fn new(path: &Path, job_id: JobId) -> Self {
+        nfs::detect_mount(path);
+        let staging = path.join(HIDDEN_DIRECTORY).join(format!("staging-{job_id}"));
+        let root = find_launch_directory(path).unwrap_or(path).into();
+        Self { root, state_root: path.into(), staging, job_id }
     }
 
     pub fn get_hidden_path(&self, name: impl AsRef<Path>) -> PathBuf {
-        self.root.join(HIDDEN_DIRECTORY).join(name)
+        self.state_root.join(HIDDEN_DIRECTORY).join(name)
+    }
+
+    /// Fails if respare itself writes `name`.
+    pub fn check_not_reserved(&self, name: &OutputName) -> Result<()> {
+        match self.root != self.state_root && name.as_path().starts_with(STDOUT_DIRECTORY) {
+            true => Ok(()),
+            false => name.check_not_reserved(),
+        }
     }
 
     pub fn get_finished_path(&self) -> PathBuf {
@@ -103,6 +119,22 @@ impl OutputDirectory {
     }
 }
 
+/// Returns the launch directory if `path` is a job directory.
+pub fn find_launch_directory(path: &Path) -> Option<&Path> {
+    let launch_directory =
+        path.parent().filter(|parent| parent.ends_with(HIDDEN_DIRECTORY))?.parent();
+    launch_directory.map(|path| if path.as_os_str().is_empty() { Path::new(".") } else { path })
+}
+
+/// Lists the job directories in `launch_directory`.
+pub fn list_job_directories(launch_directory: &Path) -> Result<Vec<PathBuf>> {
+    nfs::detect_mount(launch_directory);
+    let mut paths = list_directory(&launch_directory.join(HIDDEN_DIRECTORY))?;
+    // Another user's job directory may be unreadable.
+    paths.retain(|path| is_present(&path.join(HIDDEN_DIRECTORY)));
+    Ok(paths)
+}
+
 pub fn get_log_name(rank: Rank) -> String {
     format!("rank-{rank}.log")
 }
@@ -114,19 +146,25 @@ pub fn generate_unique_name(prefix: &str) -> String {
 
 /// Returns the metadata of `path` itself, or `None` if there is no such entry.
 pub fn find_metadata(path: &Path) -> Result<Option<Metadata>> {
-    let result = nfs::refresh_entry(path).and_then(|()| fs::symlink_metadata(path));
+    let result = nfs::use_current_entry(path, || fs::symlink_metadata(path));
     let result = result.tolerate(ErrorKind::NotADirectory);
     let result = result.tolerate(ErrorKind::NotFound).context("inspect", path)?;
     Ok(result.flatten())
 }
 
+/// Returns whether `path` is known not to exist. After an error, neither this nor [`is_present`] holds.
+pub fn is_absent(path: &Path) -> bool {
+    matches!(find_metadata(path), Ok(None))
+}
+
+/// Returns whether `path` is known to exist.
 pub fn is_present(path: &Path) -> bool {
     matches!(find_metadata(path), Ok(Some(_)))
 }
 
 /// Lists the entries of `directory` in the order of their names; none if it does not exist.
 pub fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
-    let names = nfs::refresh_entry(directory).and_then(|()| nfs::read_names(directory));
+    let names = nfs::use_current_entry(directory, || nfs::read_names(directory));
     let names = names.tolerate(ErrorKind::NotFound).context("list", directory)?;
     let mut paths = Vec::from_iter(names.into_iter().flatten().map(|name| directory.join(name)));
     paths.retain(|path| !nfs::is_hidden_name(path));
@@ -144,13 +182,13 @@ pub fn list_generations(staging: &Path) -> Result<Vec<(Generation, PathBuf)>> {
 }
 
 pub fn remove_file_if_present(path: &Path) -> Result<()> {
-    let result = nfs::refresh_entry(path).and_then(|()| fs::remove_file(path));
+    let result = nfs::use_current_entry(path, || fs::remove_file(path));
     result.tolerate(ErrorKind::NotFound).map(drop).context("remove", path)
 }
 
 /// Also removes directories whose permissions the program has taken away.
 pub fn remove_tree_if_present(path: &Path) -> Result<()> {
-    let result = nfs::refresh_entry(path).and_then(|()| fs::remove_dir_all(path));
+    let result = nfs::use_current_entry(path, || fs::remove_dir_all(path));
     if result.tolerate(ErrorKind::NotFound).is_ok() {
         return Ok(());
     }
@@ -177,7 +215,7 @@ pub fn report_damage(path: &Path, reason: impl Into<String>) -> OutputError {
 
 /// Returns the target of the symbolic link `path`. Such a link stores a small value atomically.
 pub fn read_marker(path: &Path) -> Result<Option<PathBuf>> {
-    let result = nfs::refresh_entry(path).and_then(|()| fs::read_link(path));
+    let result = nfs::use_current_entry(path, || fs::read_link(path));
     result.tolerate(ErrorKind::NotFound).context("read", path)
 }
 
@@ -198,6 +236,6 @@ pub fn read_number_marker(path: &Path) -> Result<Option<u64>> {
 }
 
 pub fn rename_path(source: &Path, target: &Path) -> Result<()> {
-    let result = nfs::refresh_entry(source).and_then(|()| nfs::refresh_entry(target));
-    result.and_then(|()| fs::rename(source, target)).context("move a file to", target)
+    let rename = || nfs::refresh_entry(target).and_then(|()| fs::rename(source, target));
+    nfs::use_current_entry(source, rename).context("move a file to", target)
 }

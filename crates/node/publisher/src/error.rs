@@ -101,8 +101,6 @@ fn is_kind(error: &io::Error, kind: ErrorKind) -> bool {
             (kind, error.kind()),
             // XFS, and any file system through NFS 4, reports a full directory this way.
             (ErrorKind::DirectoryNotEmpty, ErrorKind::AlreadyExists)
-            // Another NFS client has removed the entry or its directory.
-            | (ErrorKind::NotFound, ErrorKind::StaleNetworkFileHandle)
         )
 }
 

@@ -35,6 +35,8 @@ use crate::change_time::ChangeTime;
 /// Bounds the memory of `LISTINGS`.
 const MAX_LISTING_COUNT: usize = 4096;
 
+const MAX_STALE_ATTEMPT_COUNT: u32 = 8;
+
 /// Whether this process has an output directory on NFS.
 static IS_USED: AtomicBool = AtomicBool::new(false);
 static LISTINGS: LazyLock<Mutex<HashMap<PathBuf, Listing>>> = LazyLock::new(Mutex::default);
@@ -74,6 +76,19 @@ pub fn run_in_snapshot<T>(work: impl FnOnce() -> T) -> T {
 /// Makes this host see the server's current entry at `path`, with its attributes, or its absence.
 pub fn refresh_entry(path: &Path) -> io::Result<()> {
     if is_used() { fetch_entry(path).map(drop) } else { Ok(()) }
+}
+
+/// Calls `operation` on the server's current entry at `path`. `ESTALE` says that another host has
+/// removed or replaced what this one has looked up, not that `path` is absent, so it tries again.
+pub fn use_current_entry<T>(path: &Path, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let attempt = || refresh_entry(path).and_then(|()| operation());
+    for _ in 1..MAX_STALE_ATTEMPT_COUNT {
+        match attempt() {
+            Err(error) if error.kind() == ErrorKind::StaleNetworkFileHandle => {}
+            result => return result,
+        }
+    }
+    attempt()
 }
 
 /// Makes this host read the data of `file` from the server again.
@@ -144,7 +159,16 @@ fn is_listed(directory: &Path, name: &OsStr, since: Option<Instant>) -> io::Resu
         return Ok(listing.names.contains(name));
     }
     let names = match read_names(directory) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+        // The caller's own operation on the path follows, and reports what persists.
+        Err(error)
+            if matches!(
+                error.kind(),
+                ErrorKind::NotFound
+                    | ErrorKind::NotADirectory
+                    | ErrorKind::StaleNetworkFileHandle
+                    | ErrorKind::PermissionDenied
+            ) =>
+        {
             return Ok(false);
         }
         result => result?,
@@ -160,19 +184,32 @@ fn is_listed(directory: &Path, name: &OsStr, since: Option<Instant>) -> io::Resu
 
 /// Returns the names that the server has in `directory`.
 pub fn read_names(directory: &Path) -> io::Result<HashSet<OsString>> {
-    let list = || -> io::Result<HashSet<_>> {
-        let file = File::options().read(true).custom_flags(libc::O_DIRECTORY).open(directory)?;
-        drop_cached_data(&file)?;
-        let mut names = HashSet::new();
-        for entry in Dir::new(file)? {
-            names.insert(OsStr::from_bytes(entry?.file_name().to_bytes()).to_owned());
-        }
-        names.retain(|name| name != "." && name != "..");
-        Ok(names)
-    };
-    list().map_err(|error: io::Error| match error.kind() {
-        // Another host has removed the directory.
-        ErrorKind::StaleNetworkFileHandle => ErrorKind::NotFound.into(),
-        _ => error,
-    })
+    let file = File::options().read(true).custom_flags(libc::O_DIRECTORY).open(directory)?;
+    drop_cached_data(&file)?;
+    let mut names = HashSet::new();
+    for entry in Dir::new(file)? {
+        names.insert(OsStr::from_bytes(entry?.file_name().to_bytes()).to_owned());
+    }
+    names.retain(|name| name != "." && name != "..");
+    Ok(names)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::error::IoTolerance;
+
+    #[test]
+    fn stale_handle_is_retried_and_never_taken_for_absence() {
+        let find_entry = |stale_count: u32| {
+            let attempt_count = Cell::new(0);
+            let operation = || match attempt_count.replace(attempt_count.get() + 1) < stale_count {
+                true => Err(Errno::STALE.into()),
+                false => Ok(7),
+            };
+            use_current_entry(Path::new("entry"), operation).tolerate(ErrorKind::NotFound)
+        };
+        assert_eq!(find_entry(MAX_STALE_ATTEMPT_COUNT - 1).unwrap(), Some(7));
+        assert_eq!(find_entry(u32::MAX).unwrap_err().kind(), ErrorKind::StaleNetworkFileHandle);
+    }
 }

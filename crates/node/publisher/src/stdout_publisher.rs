@@ -27,7 +27,7 @@ const UPDATE_BYTES: usize = 512 << 10;
 const CHUNK_HEADER_BYTES: usize = 32;
 
 pub fn get_log_path(directory: &OutputDirectory, rank: Rank) -> PathBuf {
-    directory.root.join(STDOUT_DIRECTORY).join(get_log_name(rank))
+    directory.state_root.join(STDOUT_DIRECTORY).join(get_log_name(rank))
 }
 
 /// Writes the stdout in `batches` to the logs. At the job's end, a silent rank gets an empty log.

@@ -9,7 +9,7 @@ use std::{env, fs};
 use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX, HIDDEN_DIRECTORY};
 use respare_output_client::protocol::{PathCall, ProgramPath};
 use respare_publisher::directory::read_marker;
-use respare_publisher::error::{OutputError, Result, refuse};
+use respare_publisher::error::{IoContext, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
 
 use crate::workspace::{Entry, Layer, Workspace};
@@ -139,7 +139,7 @@ impl UnstagedDirectories {
 
 fn resolve_all(paths: impl Iterator<Item = PathBuf>) -> Vec<PathBuf> {
     let paths = paths.filter(|path| path.is_absolute());
-    paths.flat_map(|path| resolve_path("/".into(), &path, |path, _| Ok(read_link(path)))).collect()
+    paths.flat_map(|path| resolve_path("/".into(), &path, |path, _| read_link(path))).collect()
 }
 
 /// Returns the length of the longest of `directories` that contains `path`.
@@ -148,9 +148,23 @@ fn find_longest_match(directories: &[impl AsRef<Path>], path: &Path) -> Option<u
     matches.map(|directory| directory.as_ref().as_os_str().len()).max()
 }
 
-fn read_link(path: &Path) -> Option<PathBuf> {
+/// Returns `None` if `path` is no link, or if the program's own call fails in the same way.
+fn read_link(path: &Path) -> Result<Option<PathBuf>> {
     // The links in `/proc` depend on the process that reads them.
-    (!path.starts_with("/proc")).then(|| fs::read_link(path).ok()).flatten()
+    if path.starts_with("/proc") {
+        return Ok(None);
+    }
+    match fs::read_link(path) {
+        Err(error)
+            if matches!(
+                error.raw_os_error(),
+                Some(libc::EINVAL | libc::ENOENT | libc::ENOTDIR | libc::EACCES)
+            ) =>
+        {
+            Ok(None)
+        }
+        result => result.map(Some).context("inspect", path),
+    }
 }
 
 /// Applies `path`, which need not exist, to the directory `resolved`. `find_target` gets each
@@ -238,7 +252,7 @@ impl Workspace {
             }
             let Location::Staged { name, is_in_output_directory } = self.classify_path(path.into())
             else {
-                return Ok(follows_link.then(|| read_link(path)).flatten());
+                return if follows_link { read_link(path) } else { Ok(None) };
             };
             if !may_use_files {
                 return Err(OutputError::Frozen);
@@ -248,7 +262,11 @@ impl Workspace {
             }
             entry = self.find_entry(&name)?;
             let is_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir());
-            entry.take_if(|entry| is_in_output_directory && entry.layer == Layer::Input);
+            if is_in_output_directory
+                && entry.as_ref().is_some_and(|entry| entry.layer == Layer::Input)
+            {
+                entry = self.find_published(&name)?;
+            }
             match &entry {
                 Some(link) if follows_link && link.metadata.is_symlink() => {
                     has_followed_staged_link = true;
@@ -321,7 +339,10 @@ impl Workspace {
             let root = if is_in_output_directory { &self.directory.root } else { launch_directory };
             let name = path.strip_prefix(root).ok().and_then(OutputName::from_path);
             return match name {
-                Some(name) if !is_in_output_directory || name.check_not_reserved().is_ok() => {
+                Some(name)
+                    if output_match < launch_match
+                        || self.directory.check_not_reserved(&name).is_ok() =>
+                {
                     Location::Staged { name, is_in_output_directory }
                 }
                 _ => Location::Unstaged(path, Policy::ReadOnly),

@@ -3,12 +3,11 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use respare_output_client::protocol::{PathCall, Reply};
 use respare_publisher::attributes::copy_file;
-use respare_publisher::claim::read_claim_time;
 use respare_publisher::directory::{
     generate_unique_name, list_directory, read_marker, remove_file_if_present,
     remove_tree_if_present, rename_path,
@@ -29,11 +28,6 @@ pub fn is_write_open(flags: i32) -> bool {
 
 pub fn reply_with_path(path: PathBuf) -> Reply {
     Reply::Path(path.into_os_string().into_vec())
-}
-
-/// Devices, pipes and sockets hold no results.
-fn is_special_file(Entry { metadata, .. }: &Entry) -> bool {
-    !metadata.is_file() && !metadata.is_dir() && !metadata.is_symlink()
 }
 
 impl Workspace {
@@ -75,7 +69,7 @@ impl Workspace {
                 Ok(reply_with_path(root.iter().chain(name.as_path()).collect()))
             }
             (PathCall::RunStatic { .. }, _) => Err(refuse_static_program(name.as_path())),
-            (_, Some(entry)) if is_special_file(&entry) => Ok(reply_with_path(entry.path)),
+            (_, Some(entry)) if entry.is_special_file() => Ok(reply_with_path(entry.path)),
             (PathCall::Open { flags, .. }, entry) => {
                 self.open_entry(name, entry, *flags as i32, is_repeatable, process_id)
             }
@@ -139,13 +133,6 @@ impl Workspace {
         }
         let path = self.stage_directory(name)?;
         self.restore_directory_mode(name).map(|()| reply_with_path(path))
-    }
-
-    /// Returns whether this job, rather than an earlier one or the user, has published `entry`.
-    fn is_own_output(&self, entry: &Entry) -> Result<bool> {
-        Ok(self.is_shared_file_system
-            && entry.layer == Layer::Published
-            && entry.metadata.ctime() >= read_claim_time(&self.directory)?)
     }
 
     fn get_root(&self, is_output_directory: bool) -> &Path {
@@ -328,7 +315,7 @@ impl Workspace {
                 if rename_flags.is_none() =>
             {
                 let entry = self.find_entry(source)?.ok_or(refuse(libc::ENOENT))?;
-                if entry.metadata.is_dir() || is_special_file(&entry) {
+                if entry.metadata.is_dir() || entry.is_special_file() {
                     return Err(refuse(libc::EPERM));
                 }
                 let path = self.create_entry(target, false)?;
@@ -358,7 +345,7 @@ impl Workspace {
                     Location::Staged { name: target, .. } if entry.metadata.is_dir() => {
                         return self.move_directory(name, target);
                     }
-                    _ if entry.metadata.is_dir() || is_special_file(&entry) => {
+                    _ if entry.metadata.is_dir() || entry.is_special_file() => {
                         return Err(refuse(libc::EXDEV));
                     }
                     _ => self.record_access(name, Access::Write)?,

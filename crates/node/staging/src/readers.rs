@@ -12,7 +12,7 @@ use respare_output_client::open_files::list_descriptors;
 use respare_output_client::protocol::Reply;
 use respare_publisher::attributes::open_for_reading;
 use respare_publisher::change_time::ChangeTime;
-use respare_publisher::directory::{is_present, read_marker};
+use respare_publisher::directory::{is_absent, read_marker};
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::name::OutputName;
 use respare_types::Rank;
@@ -62,7 +62,7 @@ impl Workspace {
     }
 
     pub fn has_copied_files(&self) -> bool {
-        is_present(&self.root.join(COPIED_DIRECTORY))
+        !is_absent(&self.root.join(COPIED_DIRECTORY))
     }
 
     /// Fails if `path`, which `rank` holds open for reading, has a working copy that has changed.

@@ -19,13 +19,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX};
 use respare_publisher::attributes::{Attributes, copy_file, open_for_reading};
 use respare_publisher::change_time::ChangeTime;
+use respare_publisher::claim::read_claim_time;
 use respare_publisher::directory::{
     OWNER_PERMISSIONS, OutputDirectory, find_metadata, generate_unique_name, list_directory,
     read_attributes_marker, read_marker, read_number_marker, remove_file_if_present,
@@ -71,6 +72,17 @@ pub struct Entry {
     pub layer: Layer,
     pub path: PathBuf,
     pub metadata: Metadata,
+}
+
+impl Entry {
+    /// Devices, pipes and sockets hold no results.
+    pub fn is_special_file(&self) -> bool {
+        !self.metadata.is_file() && !self.metadata.is_dir() && !self.metadata.is_symlink()
+    }
+
+    fn get_change_time(&self) -> (i64, i64) {
+        (self.metadata.ctime(), self.metadata.ctime_nsec())
+    }
 }
 
 pub struct Workspace {
@@ -136,7 +148,7 @@ impl Workspace {
 
     /// Records that a rank changes `name`, or fails if it may not.
     pub fn record_access(&mut self, name: &OutputName, access: Access) -> Result<()> {
-        name.check_not_reserved()?;
+        self.directory.check_not_reserved(name)?;
         if !self.is_shared_file_system {
             return Err(OutputError::NoSharedFileSystem { name: name.to_string() });
         }
@@ -156,7 +168,10 @@ impl Workspace {
 
     /// Like [`Self::find_entry`], but ignores inputs.
     pub fn find_output(&self, name: &OutputName) -> Result<Option<Entry>> {
-        Ok(self.find_entry(name)?.filter(|entry| entry.layer != Layer::Input))
+        match self.find_entry(name)? {
+            Some(entry) if entry.layer == Layer::Input => self.find_published(name),
+            entry => Ok(entry),
+        }
     }
 
     pub fn find_staged(&self, name: &OutputName) -> Result<Option<Entry>> {
@@ -167,7 +182,10 @@ impl Workspace {
     /// Returns the entry that a new generation would see.
     pub fn find_lower(&self, name: &OutputName) -> Result<Option<Entry>> {
         let entry = match self.find_published(name)? {
-            Some(entry) if !entry.metadata.is_dir() => return Ok(Some(entry)),
+            Some(entry) if !entry.metadata.is_dir() => match self.find_newer_input(name, &entry)? {
+                None => return Ok(Some(entry)),
+                input => input,
+            },
             Some(entry) => Some(entry),
             None => self.find_input(name)?,
         };
@@ -177,20 +195,47 @@ impl Workspace {
         Ok(entry)
     }
 
-    pub fn find_published(&self, name: &OutputName) -> Result<Option<Entry>> {
-        let path = self.directory.get_published_path(name);
-        let metadata =
-            if name.check_not_reserved().is_err() { None } else { find_metadata(&path)? };
-        let metadata = metadata
-            .filter(|metadata| metadata.is_file() || metadata.is_dir() || metadata.is_symlink());
-        Ok(metadata.map(|metadata| Entry { layer: Layer::Published, path, metadata }))
+    /// Returns the input `name` if the user has changed it since an earlier job has `published` it.
+    fn find_newer_input(&self, name: &OutputName, published: &Entry) -> Result<Option<Entry>> {
+        let is_newer = |input: &Entry| {
+            !input.metadata.is_dir() && input.get_change_time() > published.get_change_time()
+        };
+        match self.find_input(name)?.filter(is_newer) {
+            Some(input) if !self.is_own_output(published)? => Ok(Some(input)),
+            _ => Ok(None),
+        }
     }
 
+    /// Returns whether `entry` was published after the start of this job.
+    pub fn is_own_output(&self, entry: &Entry) -> Result<bool> {
+        Ok(self.is_shared_file_system
+            && entry.layer == Layer::Published
+            && entry.get_change_time() >= read_claim_time(&self.directory)?)
+    }
+
+    pub fn find_published(&self, name: &OutputName) -> Result<Option<Entry>> {
+        if self.directory.check_not_reserved(name).is_err() {
+            return Ok(None);
+        }
+        let path = self.directory.get_published_path(name);
+        let entry =
+            find_metadata(&path)?.map(|metadata| Entry { layer: Layer::Published, path, metadata });
+        Ok(entry.filter(|entry| !entry.is_special_file()))
+    }
+
+    /// Where files are published in the launch directory, only special files are inputs.
     pub fn find_input(&self, name: &OutputName) -> Result<Option<Entry>> {
         let Some(launch_directory) = &self.launch_directory else { return Ok(None) };
         let path = launch_directory.join(name.as_path());
-        let metadata = fs::symlink_metadata(&path).ok();
-        Ok(metadata.map(|metadata| Entry { layer: Layer::Input, path, metadata }))
+        let is_published_path = path == self.directory.get_published_path(name);
+        // The job does not change inputs, so what an NFS client has cached is good enough.
+        let result = fs::symlink_metadata(&path).tolerate(ErrorKind::NotADirectory);
+        let metadata = match result.tolerate(ErrorKind::NotFound) {
+            Ok(metadata) => metadata.flatten(),
+            Err(_) => find_metadata(&path)?,
+        };
+        let entry = metadata.map(|metadata| Entry { layer: Layer::Input, path, metadata });
+        Ok(entry.filter(|entry| !is_published_path || entry.is_special_file()))
     }
 
     /// Returns whether the removed entry was a directory, or `None` if `name` has no whiteout.

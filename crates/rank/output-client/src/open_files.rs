@@ -13,6 +13,8 @@ pub const GENERATION_PREFIX: &str = "generation-";
 pub const FILES_DIRECTORY: &str = "files";
 /// The hidden subdirectory of the output directory.
 pub const HIDDEN_DIRECTORY: &str = ".respare";
+/// Every path in a staging directory contains this.
+pub const STAGING_MARKER: &str = "/.respare/staging-";
 const DELETED_SUFFIX: &[u8] = b" (deleted)";
 
 #[derive(Debug, PartialEq, Eq)]
@@ -83,9 +85,11 @@ pub(crate) fn parse_path(
     if path.ends_with(DELETED_SUFFIX) || is_hidden_by_nfs(Path::new(OsStr::from_bytes(path))) {
         return None;
     }
-    let mut components = Path::new(OsStr::from_bytes(path)).iter();
-    components.find(|component| *component == HIDDEN_DIRECTORY)?;
+    let start = path
+        .windows(STAGING_MARKER.len())
+        .position(|window| window == STAGING_MARKER.as_bytes())?;
+    let mut components = Path::new(OsStr::from_bytes(&path[start + 1..])).iter().skip(1);
     let generation = components.nth(1)?.to_str()?.strip_prefix(GENERATION_PREFIX)?.parse().ok()?;
     components.next().filter(|component| *component == FILES_DIRECTORY)?;
-    Some(OpenFile { generation, name: components.as_path().into(), descriptor, is_writable })
+    Some(OpenFile { generation, name: components.collect(), descriptor, is_writable })
 }

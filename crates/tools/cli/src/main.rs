@@ -7,6 +7,7 @@ mod demo;
 mod domains;
 mod events;
 mod host;
+mod job_directory;
 mod monitor;
 mod network;
 mod options;

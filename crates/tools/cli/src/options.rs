@@ -106,10 +106,14 @@ pub struct JobOptions {
     /// A shell command that starts the ranks of each generation, for an MPI that needs its launcher.
     #[arg(long, value_name = "COMMAND")]
     pub mpi_launcher: Option<String>,
-    /// Where files and `stdout/rank-N.log` are published.
-    #[arg(long, value_name = "DIR", default_value = "respare-output")]
+    /// Publish the files of the current directory, and `stdout/rank-N.log`, in this directory
+    /// [default: publish each file where the program wrote it].
+    #[arg(id = "output_directory", long = "output-directory", value_name = "DIR")]
+    pub requested_output_directory: Option<PathBuf>,
+    /// The output directory or the job directory; see `choose_output_directory`.
+    #[arg(skip)]
     pub output_directory: PathBuf,
-    /// Add to the output directory of a job that has ended.
+    /// Add to the --output-directory of a job that has ended.
     #[arg(long = "continue")]
     pub allow_continuation: bool,
     /// Run ranks in the current directory. The files that they open are then not protected or checked.

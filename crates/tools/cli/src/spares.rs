@@ -90,7 +90,7 @@ impl SpareCommands {
         // In a group of its own, the command survives a signal to this node.
         command.args(["-c", script]).process_group(0).stdin(Stdio::null()).stdout(io::stderr());
         command.env(JOB_VARIABLE, job.to_string());
-        command.env("RESPARE_OUTPUT_DIRECTORY", &self.output_directory);
+        command.env(crate::job_directory::OUTPUT_DIRECTORY_VARIABLE, &self.output_directory);
         command.envs(request.map(|request| ("RESPARE_SPARE_REQUEST", request.to_string())));
         for name in respare_slurm::list_step_variables() {
             command.env_remove(name);

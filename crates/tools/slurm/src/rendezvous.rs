@@ -28,10 +28,7 @@ impl Rendezvous {
         step: &SlurmStep,
         agent_count: u32,
     ) -> anyhow::Result<Self> {
-        let SlurmStep { job_id, restart_count, step_id, .. } = step;
-        let step_id = if step.is_one_per_node { "all".to_owned() } else { step_id.to_string() };
-        let directory = get_slurm_directory(output_directory)
-            .join(format!("{job_id}.{restart_count}.{step_id}"));
+        let directory = get_slurm_directory(output_directory).join(step.format_id());
         std::fs::create_dir_all(&directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(Self { directory, seed_count: agent_count.min(SEED_COUNT) })

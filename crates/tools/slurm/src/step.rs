@@ -47,6 +47,13 @@ fn read_number(name: &str) -> anyhow::Result<u32> {
 }
 
 impl SlurmStep {
+    /// Returns a file name that is equal for the agents of one job, and for no others.
+    pub fn format_id(&self) -> String {
+        let step_id =
+            if self.is_one_per_node { "all".to_owned() } else { self.step_id.to_string() };
+        format!("{}.{}.{step_id}", self.job_id, self.restart_count)
+    }
+
     /// Returns `None` unless `srun` started this process.
     pub fn from_environment(is_one_per_node: bool) -> anyhow::Result<Option<Self>> {
         if std::env::var_os("SLURM_STEP_NUM_TASKS").is_none() {

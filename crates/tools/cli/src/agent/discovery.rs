@@ -14,6 +14,7 @@ use respare_slurm::failure_options::find_missing_options;
 use respare_slurm::rendezvous::Rendezvous;
 use respare_slurm::{SlurmStep, lifetime};
 use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -41,6 +42,35 @@ pub fn check_failure_options(step: &SlurmStep) -> Option<String> {
 }
 
 impl AgentArguments {
+    /// Without `--output-directory`, chooses the job directory that all agents of the job choose.
+    pub fn choose_output_directory(&mut self, step: Option<&SlurmStep>) -> anyhow::Result<()> {
+        if self.join && self.job.requested_output_directory.is_none() {
+            self.job.requested_output_directory = Some(self.wait_for_job_directory()?);
+        }
+        let job_name = match step.filter(|_| self.seeds.is_empty()) {
+            Some(step) => format!("slurm-{}", step.format_id()),
+            None => {
+                let mut seeds = Vec::from_iter(self.seeds.iter().map(|seed| seed.trim()));
+                seeds.sort_unstable();
+                format!("seeds-{}", &blake3::hash(seeds.join(",").as_bytes()).to_hex()[..16])
+            }
+        };
+        self.job.choose_output_directory(&job_name)
+    }
+
+    fn wait_for_job_directory(&self) -> anyhow::Result<PathBuf> {
+        let deadline = Instant::now() + self.job.unrecoverable_timeout;
+        loop {
+            match JobLocation::find_running_job(self.secret_file.as_deref()) {
+                Err(_) if Instant::now() < deadline => std::thread::sleep(JOIN_POLL_INTERVAL),
+                result => {
+                    return result
+                        .context("--join found no running job within --unrecoverable-timeout");
+                }
+            }
+        }
+    }
+
     pub fn discover_job(&self, step: Option<&SlurmStep>) -> anyhow::Result<Endpoint> {
         let directory = &self.job.output_directory;
         if self.join {

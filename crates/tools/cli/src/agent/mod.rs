@@ -30,12 +30,13 @@ use reporter::{DirectReporter, warn_on_error};
 
 pub const SRUN_SUBCOMMAND: &str = "srun-step";
 
-pub fn run_node(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
+pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
+    let mut program = arguments.job.validate()?;
+    let step = SlurmStep::from_environment(arguments.step_per_node)?;
+    arguments.choose_output_directory(step.as_ref())?;
     let options = &arguments.job;
     let layout = options.get_layout();
-    let mut program = options.validate()?;
     program.mpi.interface = arguments.listen.interface.as_deref().map(|name| name.trim().into());
-    let step = SlurmStep::from_environment(arguments.step_per_node)?;
     let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
     let failure_domain = arguments.domain.find_label(&host_name)?;
     let owns_cpus = step.as_ref().map(|step| adopt_allocated_cpus(step.cpu_count)).transpose()?;

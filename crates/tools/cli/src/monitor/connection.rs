@@ -1,7 +1,7 @@
 //! Finds a running job and asks one of its agents.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -21,9 +21,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Identifies a running job.
 #[derive(clap::Args)]
 pub struct JobLocation {
-    /// The job's output directory, which records its addresses.
-    #[arg(long, value_name = "DIR", default_value = "respare-output")]
-    output_directory: PathBuf,
+    /// The job's output directory, which records its addresses [default: that of the job which runs
+    /// in the current directory].
+    #[arg(long, value_name = "DIR")]
+    output_directory: Option<PathBuf>,
     /// Addresses of the job's agents, for a host that does not see the output directory.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     seeds: Vec<String>,
@@ -40,12 +41,24 @@ pub struct JobView {
 
 impl JobLocation {
     pub fn new(output_directory: PathBuf, secret_file: Option<PathBuf>) -> Self {
-        Self { output_directory, seeds: Vec::new(), secret_file }
+        Self { output_directory: Some(output_directory), seeds: Vec::new(), secret_file }
+    }
+
+    /// Returns the directory of the job that runs in the current directory.
+    pub fn find_running_job(secret_file: Option<&Path>) -> anyhow::Result<PathBuf> {
+        crate::job_directory::find_job_directory(|path| {
+            let location = Self::new(path.into(), secret_file.map(Into::into));
+            location.send_request(AdminRequest::Status).is_ok()
+        })
     }
 
     /// Sends `request` to all known agents, and returns the first answer of a member of the job.
     pub fn send_request(&self, request: AdminRequest) -> anyhow::Result<JobView> {
-        let directory = &self.output_directory;
+        let directory = &match &self.output_directory {
+            Some(path) => path.clone(),
+            None if !self.seeds.is_empty() && self.secret_file.is_some() => PathBuf::new(),
+            None => Self::find_running_job(self.secret_file.as_deref())?,
+        };
         let addresses: Vec<SocketAddr> = match self.seeds.is_empty() {
             true => read_addresses(directory)
                 .ok()

@@ -10,6 +10,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::Context;
+use respare_publisher::directory::generate_unique_name;
 use respare_publisher::{StdoutMerger, StdoutUpdate, create_spooled_pipe};
 use respare_types::event::{EventRecord, Outcome};
 
@@ -19,9 +20,10 @@ pub use cleanup::{CLEANUP_SUBCOMMAND, Cleanup, clean_up_after_launcher};
 use launcher::{Ending, Launcher};
 pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
 
-pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
+pub fn run_job(mut arguments: RunArguments) -> anyhow::Result<ExitCode> {
+    let program = arguments.job.validate()?;
+    arguments.job.choose_output_directory(&generate_unique_name("run"))?;
     let options = &arguments.job;
-    let program = options.validate()?;
     respare_publisher::check_output_directory(
         &options.output_directory,
         options.allow_continuation,
@@ -52,6 +54,9 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     {
         outcome = Outcome::Succeeded;
     }
+    // A spare that starts late reads the end of the job from its directory.
+    let is_directory_needed = job.is_some()
+        && (outcome != Outcome::Succeeded || stdout_result.is_err() || spare_commands.is_some());
     if let Some(job) = job {
         respare_publisher::mark_job_finished(&options.output_directory, job, &outcome)
             .unwrap_or_else(|error| tracing::warn!("{error}"));
@@ -67,6 +72,9 @@ pub fn run_job(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     events.write_event(&EventRecord::create_now(outcome.to_event(), None));
     if job.is_some() {
         crate::console::report_unpublished_output(&options.output_directory, &outcome);
+    }
+    if !is_directory_needed && options.requested_output_directory.is_none() {
+        crate::job_directory::remove_job_directory(&options.output_directory);
     }
     let exit_code = crate::console::report_outcome(&outcome);
     Ok(match ending {

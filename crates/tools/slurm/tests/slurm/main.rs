@@ -263,7 +263,7 @@ srun --no-kill --wait=0 taskset -c "$first_cpu" respare agent --ranks 4 --ranks-
         r#"#!/bin/sh -e
 echo "rank $(ulimit -n) ${SLURM_PROCID-unset} ${SLURM_STEP_ID-unset} $SLURM_JOB_ID"
 test "$RESPARE_RANK" != 0 || until respare status --json --output-directory \
-    "$SLURM_SUBMIT_DIR/respare-output" >"$SLURM_SUBMIT_DIR/status.json"; do sleep 0.1; done
+    "$SLURM_SUBMIT_DIR"/.respare/slurm-* >"$SLURM_SUBMIT_DIR/status.json"; do sleep 0.1; done
 taskset -p $$ | sed 's/.*: //' >"$SLURM_SUBMIT_DIR/mask-$RESPARE_RANK"
 exec ./model --state-size 64KiB --steps 20
 "#,
@@ -280,7 +280,7 @@ exec ./model --state-size 64KiB --steps 20
     assert!(state == "COMPLETED" && log.contains("digest "), "{log}");
     assert_eq!(log.matches(&format!("rank 777 unset unset {job}\n")).count(), 4, "{log}");
     let [first, second, third] = [0, 1, 2].map(|rank| -> BTreeSet<usize> {
-        let mask = cluster.run_shell(&format!("cat respare-output/mask-{rank}")).unwrap();
+        let mask = cluster.run_shell(&format!("cat mask-{rank}")).unwrap();
         let digits = mask.chars().rev().filter_map(|digit| digit.to_digit(16));
         let bits = digits.flat_map(|digit| (0..4).map(move |bit| digit >> bit & 1));
         bits.enumerate().filter(|&(_, bit)| bit == 1).map(|(cpu, _)| cpu).collect()
@@ -292,8 +292,7 @@ exec ./model --state-size 64KiB --steps 20
     let is_one_core = first.len() == 2 && cluster.run_shell(siblings)? != "0";
     assert!(first.is_disjoint(&second) || is_one_core, "{first:?} {second:?}");
 
-    let status: Value =
-        serde_json::from_str(&cluster.run_shell("cat respare-output/status.json")?)?;
+    let status: Value = serde_json::from_str(&cluster.run_shell("cat status.json")?)?;
     let members = status["nodes"].as_array().unwrap().iter().filter(|node| node["role"] != "spare");
     let mut domains: Vec<_> =
         members.map(|node| node["failure_domain"].as_str().unwrap()).collect();

@@ -1,0 +1,92 @@
+//! Chooses and finds the job directory `.respare/NAME` of a job without `--output-directory`.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use respare_publisher::directory::{HIDDEN_DIRECTORY, find_launch_directory, list_job_directories};
+use respare_publisher::{OutputError, check_output_directory};
+
+use crate::options::JobOptions;
+
+/// Set for `--spare-command`.
+pub const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_OUTPUT_DIRECTORY";
+
+impl JobOptions {
+    /// Sets `output_directory`: to the option, or else to the job directory `job_name`, which this
+    /// creates.
+    pub fn choose_output_directory(&mut self, job_name: &str) -> anyhow::Result<()> {
+        if let Some(path) = &self.requested_output_directory {
+            self.output_directory = path.clone();
+            return Ok(());
+        }
+        let parent =
+            std::path::absolute(HIDDEN_DIRECTORY).context("cannot find the current directory")?;
+        ensure!(
+            !parent.is_symlink(),
+            "{} is a symbolic link; remove it, or pass --output-directory",
+            parent.display()
+        );
+        self.output_directory = parent.join(job_name);
+        // Agents with the same seeds use one job directory for successive jobs.
+        self.allow_continuation = true;
+        loop {
+            match fs::create_dir_all(&self.output_directory) {
+                // A job that ends has just removed the empty parent.
+                Err(error)
+                    if error.kind() == ErrorKind::NotFound
+                        && Path::new(".").canonicalize().is_ok() => {}
+                result => {
+                    return result.with_context(|| {
+                        format!(
+                            "cannot create {}; start the job in a writable directory, or pass --output-directory",
+                            self.output_directory.display()
+                        )
+                    });
+                }
+            }
+        }
+    }
+}
+
+/// Returns the directory of the job that a command without `--output-directory` refers to: the one
+/// in the environment, or else the only unfinished job of the current directory for which
+/// `is_running` holds.
+pub fn find_job_directory(is_running: impl Fn(&Path) -> bool) -> anyhow::Result<PathBuf> {
+    if let Some(path) = std::env::var_os(OUTPUT_DIRECTORY_VARIABLE) {
+        return Ok(path.into());
+    }
+    let launch_directory = std::env::current_dir().context("cannot find the current directory")?;
+    let mut paths = list_job_directories(&launch_directory)?;
+    paths.push(launch_directory);
+    paths.retain(|path| {
+        matches!(check_output_directory(path, true), Err(OutputError::UnfinishedJob { .. }))
+    });
+    if paths.len() > 1 {
+        paths.retain(|path| is_running(path));
+    }
+    match &paths[..] {
+        [] => bail!("no job is running in the current directory; give its --output-directory"),
+        [path] => Ok(path.clone()),
+        paths => {
+            let options =
+                paths.iter().map(|path| format!("\n    --output-directory {}", path.display()));
+            bail!(
+                "{} jobs are running in the current directory; choose one of:{}",
+                paths.len(),
+                options.collect::<String>()
+            )
+        }
+    }
+}
+
+/// Removes `path` if it is a job directory. Call it only if that holds no output of which there is no
+/// other copy.
+pub fn remove_job_directory(path: &Path) {
+    if let Some(launch_directory) = find_launch_directory(path) {
+        // What remains does no harm, and other jobs may use the parent.
+        let _ = fs::remove_dir_all(path)
+            .and_then(|()| fs::remove_dir(launch_directory.join(HIDDEN_DIRECTORY)));
+    }
+}
