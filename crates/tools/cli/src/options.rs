@@ -267,13 +267,14 @@ impl JobOptions {
         let paths = [
             ("the current directory", &current_directory),
             ("the program", &program),
-            ("--output-directory", &self.output_directory),
             ("--ram-directory", &self.ram_directory),
         ];
         let events = self.events.iter().map(|path| ("--events", path));
+        let output =
+            self.requested_output_directory.iter().map(|path| ("--output-directory", path));
         let unprotected =
             self.unprotected_directory.iter().map(|path| ("--unprotected-directory", path));
-        for (name, path) in paths.into_iter().chain(events).chain(unprotected) {
+        for (name, path) in paths.into_iter().chain(output).chain(events).chain(unprotected) {
             ensure!(path.to_str().is_some(), "{name} {path:?} is not valid UTF-8; rename it");
         }
         Ok(())
