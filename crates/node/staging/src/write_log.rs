@@ -8,7 +8,7 @@
 //! | `write` and its variants, and C streams | Logged |
 //! | Any other write call: direct, inside glibc, `aio_write`, `sendfile` | The kernel's `wchar` has grown by more than the logged bytes |
 //! | `ftruncate`, `fallocate`, `splice`, cloning, a shared mapping, also through `syscall` | Logged up to the end of the file |
-//! | A mapping that outlives a cut | Listed in `/proc/PID/maps` |
+//! | A shared mapping that outlives a cut, or that a restore has made | Listed in `/proc/PID/maps` at the start of the interval |
 //! | A child that inherits descriptors, `truncate` | Counted as unlogged |
 //! | Other direct system calls | `mapped_code` scans the code at both ends of the interval |
 //! | Code that exists only between the ends | `dlclose` and `PROT_EXEC` count as unlogged |
@@ -24,6 +24,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytemuck::{Pod, Zeroable, bytes_of_mut, cast_slice_mut};
+use respare_output_client::open_files::list_file_mappings;
 
 use crate::direct_calls::DirectCalls;
 use crate::mapped_code::{MappedCode, list_mapped_code};
@@ -67,6 +68,8 @@ struct Reading {
     /// The bytes that the kernel has counted and the logs have not.
     unlogged_bytes: u64,
     code: Vec<MappedCode>,
+    /// The inode numbers of the files with a shared mapping.
+    mapped_inodes: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -144,6 +147,9 @@ impl WriteLogs {
             };
             changes.entry(entry.inode).or_default().push(first_block..entry.last_block + 1);
         }
+        for inode in previous.mapped_inodes {
+            changes.entry(inode).or_default().push(0..u64::MAX);
+        }
         Some(changes)
     }
 
@@ -153,7 +159,10 @@ impl WriteLogs {
         if reading.is_none() {
             tracing::debug!(process_id, "the write log is disabled, or a write is in progress");
         }
-        Some(Reading { code: list_mapped_code(process_id)?, ..reading? })
+        let mappings = list_file_mappings(process_id).ok()?.into_iter();
+        let mapped_inodes = mappings.filter_map(|file| file.is_shared.then_some(file.inode));
+        let mapped_inodes = mapped_inodes.collect();
+        Some(Reading { code: list_mapped_code(process_id)?, mapped_inodes, ..reading? })
     }
 
     /// Reads the entries that can have changed since the previous reading, or can still change.
@@ -185,6 +194,7 @@ impl WriteLogs {
             entries,
             unlogged_bytes,
             code: Vec::new(),
+            mapped_inodes: Vec::new(),
         })
     }
 }

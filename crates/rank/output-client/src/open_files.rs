@@ -33,6 +33,24 @@ pub struct Descriptor {
     pub is_writable: bool,
 }
 
+pub struct FileMapping {
+    pub path: PathBuf,
+    pub inode: u64,
+    pub is_shared: bool,
+}
+
+/// Lists the mappings of files in process `pid`.
+pub fn list_file_mappings(pid: u32) -> io::Result<Vec<FileMapping>> {
+    let parse_line = |line: &[u8]| {
+        let (fields, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
+        let mut fields = str::from_utf8(fields).ok()?.split(' ');
+        let (is_shared, inode) = (fields.nth(1)?.ends_with('s'), fields.nth(2)?.parse().ok()?);
+        Some(FileMapping { path: OsStr::from_bytes(path).into(), inode, is_shared })
+    };
+    let text = fs::read(format!("/proc/{pid}/maps"))?;
+    Ok(text.split(|&byte| byte == b'\n').filter_map(parse_line).collect())
+}
+
 /// Lists the descriptors of process `pid`.
 pub fn list_descriptors(pid: u32) -> io::Result<Vec<Descriptor>> {
     let mut descriptors = Vec::new();
@@ -56,13 +74,9 @@ pub fn list_open_files(pid: u32) -> io::Result<Vec<OpenFile>> {
     for Descriptor { number, path, is_writable } in list_descriptors(pid)? {
         files.extend(parse_path(path.as_os_str().as_bytes(), Some(number), is_writable));
     }
-    for line in fs::read(format!("/proc/{pid}/maps"))?.split(|&byte| byte == b'\n') {
-        let is_shared =
-            line.split(|&byte| byte == b' ').nth(1).is_some_and(|mode| mode.ends_with(b"s"));
-        // A private mapping reads the working copy, which must therefore not be evicted.
-        if let Some(start) = line.iter().position(|&byte| byte == b'/') {
-            files.extend(parse_path(&line[start..], None, is_shared));
-        }
+    // A private mapping reads the working copy, which must therefore not be evicted.
+    for FileMapping { path, is_shared, .. } in list_file_mappings(pid)? {
+        files.extend(parse_path(path.as_os_str().as_bytes(), None, is_shared));
     }
     files.sort_by_key(|file| file.descriptor);
     Ok(files)

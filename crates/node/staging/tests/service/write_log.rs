@@ -7,7 +7,7 @@ use crate::Node;
 use crate::overlay::run_natively;
 
 const LOGGED_WAYS: [&str; 5] = ["write", "append", "pwritev", "stream", "reopen"];
-const OTHER_WAYS: [&str; 16] = [
+const OTHER_WAYS: [&str; 17] = [
     "wide",
     "direct",
     "dprintf",
@@ -19,6 +19,7 @@ const OTHER_WAYS: [&str; 16] = [
     "store",
     "unmap",
     "map-briefly",
+    "map-before-restore",
     "map-directly",
     "punch",
     "ftruncate",

@@ -99,6 +99,14 @@ int main(void) {
             mapping[offset] = 5;
             munmap(mapping, FILE_BYTES);
         }
+        WAY("map-before-restore") {
+            /* A restore makes the mapping, and then announces the log. */
+            mapping = mmap(NULL, FILE_BYTES, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+            void (*reconnect)(char *, char *) = dlsym(RTLD_DEFAULT, "respare_staging_reconnect");
+            reconnect(strdup(getenv("RESPARE_OUTPUT_SOCKET")), strdup(getenv("RESPARE_OUTPUT_CLIENT")));
+            mapping[offset] = 8;
+            munmap(mapping, FILE_BYTES);
+        }
         WAY("map-directly") {
             mapping = (char *)syscall(SYS_mmap, 0L, (long)FILE_BYTES, 3L, (long)MAP_SHARED, (long)file, 0L);
             mapping[offset] = 6;
