@@ -56,15 +56,15 @@ impl CostHistory {
 }
 
 /// Returns the run time that a background save takes from the program: the `stall` plus the
-/// `background_cost`, or the measured `slowdown` if that is larger. Both include the copy, as
-/// `save_time` does, and a program loses at most the whole save.
+/// larger of the measured `slowdown` and the `background_cost`, which follows from CPU time.
+/// `save_time` includes the copy, and a program loses at most the whole save.
 pub fn estimate_save_cost(
     stall: Duration,
     background_cost: Duration,
     slowdown: Duration,
     save_time: Duration,
 ) -> Duration {
-    (stall + background_cost).max(slowdown).min(save_time).max(stall)
+    (stall + background_cost.max(slowdown)).min(save_time).max(stall)
 }
 
 /// Returns the run time that a program loses when its node, which has `cpu_count` CPUs, spends

@@ -209,8 +209,8 @@ pub struct SnapshotSummary {
     pub stall: Duration,
     /// The time from the start of the first local copy to this event.
     pub age: Duration,
-    /// The run time that the previous background save took from the program, measured from its
-    /// rate of checkpoint calls; `None` if there was none in this generation.
+    /// The run time that the previous background save took from the program beyond its stall,
+    /// measured from its rate of work; `None` if there was none in this generation.
     pub previous_slowdown: Option<Duration>,
 }
 

@@ -58,7 +58,7 @@ fn a_save_costs_at_most_its_duration() {
     };
     assert_eq!(estimate_milliseconds([250, 1200, 1050, 1100]), 1100);
     assert_eq!(estimate_milliseconds([60, 400, 0, 3000]), 460);
-    assert_eq!(estimate_milliseconds([60, 400, 2500, 3000]), 2500);
+    assert_eq!(estimate_milliseconds([60, 400, 2500, 3000]), 2560);
     assert_eq!(estimate_milliseconds([60, 400, 8000, 3000]), 3000, "the slowdown of a cold epoch");
     assert_eq!(estimate_milliseconds([500, 10, 0, 100]), 500, "held before the first copy");
 }

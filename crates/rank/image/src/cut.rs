@@ -158,6 +158,13 @@ pub fn report_waiting(is_waiting: bool) {
     }
 }
 
+/// Counts a send or a collective, from whose rate the agent measures what a checkpoint costs. The
+/// caller holds the lock of the MPI layer.
+#[inline(always)]
+pub fn record_operation() {
+    get_control_block().record_operation();
+}
+
 /// Returns whether the agent asks for a cut at any MPI call. All ranks get the request.
 #[inline(always)]
 pub fn is_cut_requested() -> bool {

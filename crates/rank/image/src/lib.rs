@@ -22,7 +22,7 @@ mod thread_storage;
 
 pub use cut::{
     MpiLayer, announce_mpi_ready, call_lower_in_step, decline_requested_cut,
-    enter_world_collective, is_cut_requested, report_waiting, take_requested_cut,
+    enter_world_collective, is_cut_requested, record_operation, report_waiting, take_requested_cut,
 };
 pub use lower::{call_lower, call_upper, find_lower_symbol};
 pub use process::{

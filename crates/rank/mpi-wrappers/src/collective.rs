@@ -34,6 +34,7 @@ fn count_collective(mut state: StateGuard, sequence: Handle) -> StateGuard {
         state = lock_state();
     }
     record_collective(&mut state, sequence);
+    respare_image::record_operation();
     state
 }
 

@@ -213,6 +213,7 @@ fn start_send(
     )?;
     let Transfer { communicator, peer, tag, .. } = *transfer;
     state.communicators[communicator].message_balance += 1;
+    respare_image::record_operation();
     let envelopes = &mut state.traffic.envelopes;
     state.traffic.has_sent_synchronously |= mode == Mode::Synchronous;
     let mut ordinal = 0;

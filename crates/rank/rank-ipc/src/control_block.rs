@@ -36,6 +36,8 @@ pub struct ControlBlock {
     is_waiting: AtomicBool,
     /// Images: grows whenever the rank completes a wait in MPI or enters a step.
     progress_count: AtomicU64,
+    /// Images: the sends and collectives that the rank has begun.
+    operation_count: AtomicU64,
 }
 
 impl ControlBlock {
@@ -97,6 +99,18 @@ impl ControlBlock {
     #[inline]
     pub fn get_progress_count(&self) -> u64 {
         self.progress_count.load(Relaxed)
+    }
+
+    /// The caller excludes concurrent calls.
+    #[inline]
+    pub fn record_operation(&self) {
+        self.operation_count.store(self.operation_count.load(Relaxed) + 1, Relaxed);
+    }
+
+    /// Returns a measure of the rank's work that, unlike `get_progress_count`, does not depend on
+    /// how long it has waited: its checkpoint calls, sends and collectives.
+    pub fn get_work_count(&self) -> u64 {
+        self.get_next_call() + self.operation_count.load(Relaxed)
     }
 
     pub fn record_exit(&self) {

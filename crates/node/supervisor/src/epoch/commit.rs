@@ -23,12 +23,8 @@ impl Worker {
             return;
         }
         let is_final = open.ranks.is_empty();
-        if let Some(control) = self.ranks[0].get_control() {
-            let last_call = control.get_next_call().saturating_sub(1);
-            self.checkpoints
-                .slowdown
-                .record_commit(respare_rank_ipc::MonotonicTime::now(), last_call);
-        }
+        let sample = self.sample_work();
+        self.checkpoints.slowdown.record_commit(sample);
         self.close_epoch(is_stop_requested);
         self.context.emit_event(RankEvent::SnapshotCommitted { epoch, shard });
         self.checkpoints.has_saved_shard = true;

@@ -41,6 +41,8 @@ impl Worker {
         let background_fits = self.is_within_budget(CheckpointMode::Background);
         open.background_fits = background_fits;
         self.checkpoints.open = Some(open);
+        let sample = self.sample_work();
+        self.checkpoints.slowdown.record_opening(sample);
         let call = match self.checkpoints.is_holding_first_call
             || self.context.config.is_single_stepping
         {

@@ -1,58 +1,93 @@
 //! Measures the run time that a background save takes from the program, whatever the cause: CPU,
-//! memory bandwidth, or messages that queue behind bulk traffic.
+//! memory bandwidth, waiting for a delayed rank, or messages that queue behind bulk traffic.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use respare_rank_ipc::MonotonicTime;
+use crate::generation::Worker;
 
-/// Compares the rate of checkpoint calls from a cut to its commit with the rate from that commit to
-/// the next cut.
+/// The mean of the local ranks' `ControlBlock::get_work_count` at one time.
+#[derive(Clone, Copy)]
+pub(super) struct WorkSample {
+    time: Instant,
+    work_count: f64,
+}
+
+impl Worker {
+    pub(super) fn sample_work(&self) -> WorkSample {
+        let controls = self.ranks.iter().filter_map(|rank| rank.get_control());
+        let total_count: u64 = controls.map(|control| control.get_work_count()).sum();
+        WorkSample {
+            time: Instant::now(),
+            work_count: total_count as f64 / self.ranks.len() as f64,
+        }
+    }
+}
+
+/// Compares the rate of work from the opening of an epoch to its commit with the rate from that
+/// commit to the next opening.
 #[derive(Default)]
 pub(super) struct SlowdownMeter {
-    cut: Option<(MonotonicTime, u64)>,
-    /// The time of the commit of `cut`, and the index of the last call before it.
-    commit: Option<(MonotonicTime, u64)>,
+    opening: Option<WorkSample>,
+    stall: Duration,
+    commit: Option<WorkSample>,
+    previous_slowdown: Option<Duration>,
 }
 
 impl SlowdownMeter {
-    /// Records that `call` was entered at `time`, and returns the time lost to the previous save.
-    pub fn record_cut(&mut self, time: MonotonicTime, call: u64) -> Option<Duration> {
-        let previous = self.cut.replace((time, call)).zip(self.commit.take());
-        previous.map(|((cut_time, cut_call), (commit_time, commit_call))| {
-            let saving =
-                (commit_time.duration_since(cut_time), commit_call.saturating_sub(cut_call));
-            compute_lost_time(
-                saving,
-                (time.duration_since(commit_time), call.saturating_sub(commit_call)),
-            )
-        })
+    pub fn record_opening(&mut self, sample: WorkSample) {
+        let previous = self.opening.replace(sample).zip(self.commit.take());
+        self.previous_slowdown = previous.map(|(opening, commit)| {
+            compute_lost_time([opening, commit, sample]).saturating_sub(self.stall)
+        });
     }
 
-    pub fn record_commit(&mut self, time: MonotonicTime, last_call: u64) {
-        self.commit = Some((time, last_call));
+    /// Records the stall of the open epoch, and returns the time that the previous epoch took from
+    /// the program beyond its own stall.
+    pub fn record_stall(&mut self, stall: Duration) -> Option<Duration> {
+        self.stall = stall;
+        self.previous_slowdown
+    }
+
+    pub fn record_commit(&mut self, sample: WorkSample) {
+        self.commit = Some(sample);
     }
 }
 
-/// Each period is a duration and the calls in it. On average the commit falls in the middle of a step.
-fn compute_lost_time(saving: (Duration, u64), quiet: (Duration, u64)) -> Duration {
-    let step_time = quiet.0.div_f64((quiet.1 as f64 - 0.5).max(0.5));
-    saving.0.saturating_sub(step_time.mul_f64(saving.1 as f64 + 0.5))
+/// Each period can contain almost one unit of work more than its count shows. Where few units fit
+/// in a save, this result is therefore a lower bound.
+fn compute_lost_time([opening, commit, next_opening]: [WorkSample; 3]) -> Duration {
+    let quiet_count = (next_opening.work_count - commit.work_count).max(1.0);
+    let unit_time = (next_opening.time - commit.time).div_f64(quiet_count);
+    let saving_count = (commit.work_count - opening.work_count).max(0.0) + 1.0;
+    (commit.time - opening.time).saturating_sub(unit_time.mul_f64(saving_count))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn counts_only_the_missing_steps() {
-        let get_lost_milliseconds = |call_count| {
-            let quiet = (Duration::from_millis(9950), 100);
-            (compute_lost_time((Duration::from_millis(3050), call_count), quiet).as_secs_f64()
-                * 1e3)
-                .round()
+    /// Returns the milliseconds that a save of 3 s with a stall of 200 ms has taken beyond that
+    /// stall, if 10 s without a save follow.
+    fn measure_milliseconds(saving_count: u32, quiet_count: u32) -> f64 {
+        let start = Instant::now();
+        let create_sample = |seconds, work_count: u32| WorkSample {
+            time: start + Duration::from_secs(seconds),
+            work_count: work_count.into(),
         };
-        assert_eq!(get_lost_milliseconds(30), 0.0, "steps of 100 ms at full speed");
-        assert_eq!(get_lost_milliseconds(10), 2000.0);
-        assert_eq!(get_lost_milliseconds(40), 0.0);
+        let mut meter = SlowdownMeter::default();
+        meter.record_opening(create_sample(0, 0));
+        assert_eq!(meter.record_stall(Duration::from_millis(200)), None);
+        meter.record_commit(create_sample(3, saving_count));
+        meter.record_opening(create_sample(13, saving_count + quiet_count));
+        (meter.record_stall(Duration::ZERO).unwrap().as_secs_f64() * 1e3).round()
+    }
+
+    #[test]
+    fn counts_only_the_missing_work() {
+        assert_eq!(measure_milliseconds(2800, 10_000), 0.0, "only the stall is lost");
+        assert_eq!(measure_milliseconds(1999, 10_000), 800.0);
+        assert_eq!(measure_milliseconds(4000, 10_000), 0.0, "faster than without a save");
+        assert_eq!(measure_milliseconds(0, 2), 0.0, "a step is longer than the save");
+        assert_eq!(measure_milliseconds(0, 0), 0.0, "a program that does not communicate");
     }
 }

@@ -271,6 +271,7 @@ impl Worker {
             .map(|cut| cut.stall + now.duration_since(cut.held_since.unwrap_or(now)));
         let ranks = self.ranks.iter().take(open.ranks.len());
         let part_lengths = open.iterate_state_parts().map(|part| part.get_manifest().length);
+        let stall = stalls.max().unwrap_or_default() + output_stall;
         let summary = SnapshotSummary {
             step: shard.get_step(),
             manifest_digest: shard.get_digest(),
@@ -279,9 +280,9 @@ impl Worker {
                 .sum(),
             snapshot,
             max_part_bytes: part_lengths.max().unwrap_or(0) as u64,
-            stall: stalls.max().unwrap_or_default() + output_stall,
+            stall,
             age: now.duration_since(first_copy_at),
-            previous_slowdown: self.checkpoints.slowdown.record_cut(first_copy_at, open.call),
+            previous_slowdown: self.checkpoints.slowdown.record_stall(stall),
         };
         let message_counts = std::mem::take(&mut open.message_counts);
         open.phase = Phase::Ready(Arc::clone(&shard));
