@@ -1,5 +1,8 @@
 //! Verifies saved shards in the background, so that corruption is repaired before a failure needs
 //! the shard.
+//!
+//! An epoch reads every byte of the shard that it supersedes or replaces it, so only a shard that
+//! outlives the interval is scrubbed. A scrub takes one CPU from a rank, for which all others wait.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -8,12 +11,14 @@ use std::time::{Duration, Instant};
 
 use respare_protocol::Node;
 use respare_shard::Shard;
+use respare_types::Epoch;
 
 use crate::inbox::{Inbox, Received};
 
 pub(crate) struct Scrubber {
     interval: Duration,
-    /// When the saved shards were last verified.
+    saved_epoch: Option<Epoch>,
+    /// When the shards of `saved_epoch` were saved or last verified.
     verified_at: Instant,
     /// Set to end the running scrub, which holds its shards and so delays their reuse.
     cancellation: Arc<AtomicBool>,
@@ -37,14 +42,21 @@ impl Write for CancellableSink<'_> {
 
 impl Scrubber {
     pub fn new(interval: Duration) -> Self {
-        Self { interval, verified_at: Instant::now(), cancellation: Arc::default() }
+        Self {
+            interval,
+            saved_epoch: None,
+            verified_at: Instant::now(),
+            cancellation: Arc::default(),
+        }
     }
 
     /// Starts a scrub if one is due, and cancels it when an epoch opens.
     pub fn poll_shards(&mut self, node: &Node<Arc<Shard>>, inbox: &Inbox) {
-        if node.get_state().is_none_or(|state| state.open.is_some()) {
-            self.cancellation.store(true, Ordering::Relaxed);
-            return;
+        let Some(state) = node.get_state().filter(|state| state.open.is_none()) else {
+            return self.cancellation.store(true, Ordering::Relaxed);
+        };
+        if self.saved_epoch != state.get_saved_epoch() {
+            (self.saved_epoch, self.verified_at) = (state.get_saved_epoch(), Instant::now());
         }
         let is_running = Arc::strong_count(&self.cancellation) > 1;
         if is_running || self.verified_at.elapsed() < self.interval {

@@ -97,8 +97,8 @@ pub struct JobOptions {
     /// Restart a rank that makes no progress for this long.
     #[arg(long, value_name = "D", value_parser = parse_duration)]
     pub step_timeout: Option<Duration>,
-    /// How often each node verifies its saved shard.
-    #[arg(long, value_name = "D", default_value = "60s", value_parser = parse_duration)]
+    /// How often each node verifies a saved shard that no newer epoch has replaced.
+    #[arg(long, value_name = "D", default_value = "30m", value_parser = parse_duration)]
     pub scrub_interval: Duration,
     /// `auto`, `none`, `pmi` (MPICH family) or `pmix` (Open MPI) [default: auto].
     #[arg(long, value_name = "KIND")]
