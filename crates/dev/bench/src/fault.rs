@@ -101,6 +101,11 @@ impl FaultInjector {
         }
     }
 
+    /// Returns whether every failure of a sequence has been injected and repaired.
+    pub fn is_finished(&self) -> bool {
+        self.get_next_kind().is_none() && self.progress.is_repaired()
+    }
+
     /// Injects the next failure if it is due at `time`.
     pub fn inject_if_due(&mut self, job: &mut Job, time: f64) -> Result<Option<Fault>> {
         for record in &job.read_events()?[self.progress.examined_event_count..] {

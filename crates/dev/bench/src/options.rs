@@ -7,6 +7,8 @@ use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use humantime::parse_duration;
 
+use crate::scale_model::ScaleModelOptions;
+
 /// Measures jobs under `respare run`. The output of every run is compared with an unprotected run.
 #[derive(Parser)]
 #[command(version)]
@@ -19,6 +21,9 @@ pub struct Arguments {
 pub enum Command {
     #[command(flatten)]
     Measure(Box<Scenario>),
+    /// The run time that an epoch costs in a scale model of a cluster: nodes with their own CPUs
+    /// and rate-limited links, and an MPI rank on every CPU. Needs root, iproute2 and an MPI
+    CheckpointCost(Box<ScaleModelOptions>),
     /// The time from the kill of a node to its fencing
     Fencing {
         #[arg(long, default_value_t = 2000)]

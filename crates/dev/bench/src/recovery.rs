@@ -32,9 +32,16 @@ pub struct Rollback {
     pub recomputation_seconds: f64,
 }
 
+/// Returns the repairs of those `faults` whose repair ended before the job did.
+pub fn analyze_faults(faults: &[Fault], events: &[EventRecord]) -> Vec<Recovery> {
+    let end_times = faults.iter().skip(1).map(|fault| fault.time).chain([f64::INFINITY]);
+    let windows = faults.iter().zip(end_times);
+    windows.filter_map(|(fault, end_time)| analyze_fault(fault, end_time, events)).collect()
+}
+
 /// Returns the repair of `fault` from the events before `end_time`, or `None` if the job finished
 /// before the repair did.
-pub fn analyze_fault(fault: &Fault, end_time: f64, events: &[EventRecord]) -> Option<Recovery> {
+fn analyze_fault(fault: &Fault, end_time: f64, events: &[EventRecord]) -> Option<Recovery> {
     let window: Vec<_> =
         events.iter().filter(|record| (fault.time..end_time).contains(&record.time)).collect();
     let list_times = |predicate: fn(&Event) -> bool| {

@@ -17,6 +17,8 @@ pub enum Unit {
     /// A multiple of the mean shard size S.
     Shards,
     Count,
+    /// A quotient of two figures.
+    Ratio,
 }
 
 impl Unit {
@@ -29,12 +31,20 @@ impl Unit {
             Self::Bytes => format!("{:.1} MiB", value / f64::from(1 << 20)),
             Self::Fraction => format!("{:.2} %", value * 100.0),
             Self::Shards => format!("{value:.3} S"),
+            Self::Ratio => format!("{value:.3}"),
             Self::Count => format!("{value}"),
         }
     }
 }
 
-/// The distribution of one measured quantity. Percentiles use the nearest rank.
+/// Returns the nearest-rank percentile, or `None` without samples.
+pub fn compute_percentile(samples: impl IntoIterator<Item = f64>, percent: usize) -> Option<f64> {
+    let mut samples: Vec<_> = samples.into_iter().collect();
+    samples.sort_by(f64::total_cmp);
+    samples.get((samples.len() * percent).div_ceil(100).saturating_sub(1)).copied()
+}
+
+/// The distribution of one measured quantity.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Figure {
     pub name: String,
@@ -66,12 +76,11 @@ impl Report {
 
     /// Adds a figure, unless `samples` has no finite value.
     pub fn add_figure(&mut self, name: &str, unit: Unit, samples: impl IntoIterator<Item = f64>) {
-        let mut samples: Vec<_> = samples.into_iter().filter(|value| value.is_finite()).collect();
-        samples.sort_by(f64::total_cmp);
-        let (Some(&min), Some(&max)) = (samples.first(), samples.last()) else { return };
+        let samples: Vec<_> = samples.into_iter().filter(|value| value.is_finite()).collect();
+        let percentiles =
+            [0, 50, 99, 100].map(|percent| compute_percentile(samples.clone(), percent));
+        let [Some(min), Some(median), Some(p99), Some(max)] = percentiles else { return };
         let sample_count = samples.len();
-        let [median, p99] =
-            [50, 99].map(|percent| samples[(sample_count * percent).div_ceil(100) - 1]);
         self.figures.push(Figure {
             name: name.to_owned(),
             unit,

@@ -3,11 +3,11 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use respare_driver::{Cluster, Event, JobCommand, JobResult, poll_until};
+use respare_driver::{Cluster, Event, EventRecord, JobCommand, JobResult, poll_until};
 
 use crate::fault::{Fault, FaultInjector};
 use crate::memory::{MemorySample, MemorySampler};
-use crate::recovery::{Recovery, analyze_fault};
+use crate::recovery::{Recovery, analyze_faults};
 
 pub struct Run {
     pub result: JobResult,
@@ -22,7 +22,7 @@ pub struct Run {
     pub memory_samples: Vec<MemorySample>,
 }
 
-fn get_unix_time() -> f64 {
+pub fn get_unix_time() -> f64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
@@ -80,40 +80,40 @@ impl Run {
 
     /// Returns the failures whose repair ended before the job did.
     pub fn list_recoveries(&self) -> Vec<Recovery> {
-        let end_times = self.faults.iter().skip(1).map(|fault| fault.time).chain([f64::INFINITY]);
-        let windows = self.faults.iter().zip(end_times);
-        windows
-            .filter_map(|(fault, end_time)| analyze_fault(fault, end_time, &self.result.events))
-            .collect()
+        analyze_faults(&self.faults, &self.result.events)
     }
 
     pub fn list_saved_epochs(&self) -> Vec<SavedEpoch> {
-        let epochs = self.result.events.iter().filter_map(|record| match record.event {
-            Event::EpochSaved {
-                state_bytes,
-                changed_bytes,
-                stall_seconds,
-                save_seconds,
-                max_node_sent_bytes,
-                mode,
-                cost_seconds,
-                commit_seconds,
-                ..
-            } => Some(SavedEpoch {
-                time: record.time,
-                state_bytes,
-                changed_bytes,
-                stall_seconds,
-                save_seconds,
-                max_node_sent_bytes,
-                mode,
-                cost_seconds,
-                commit_seconds,
-            }),
-            _ => None,
-        });
-        epochs.collect()
+        list_saved_epochs(&self.result.events)
     }
+}
+
+pub fn list_saved_epochs(events: &[EventRecord]) -> Vec<SavedEpoch> {
+    let epochs = events.iter().filter_map(|record| match record.event {
+        Event::EpochSaved {
+            state_bytes,
+            changed_bytes,
+            stall_seconds,
+            save_seconds,
+            max_node_sent_bytes,
+            mode,
+            cost_seconds,
+            commit_seconds,
+            ..
+        } => Some(SavedEpoch {
+            time: record.time,
+            state_bytes,
+            changed_bytes,
+            stall_seconds,
+            save_seconds,
+            max_node_sent_bytes,
+            mode,
+            cost_seconds,
+            commit_seconds,
+        }),
+        _ => None,
+    });
+    epochs.collect()
 }
 
 /// The fields of one `epoch_saved` event.

@@ -36,14 +36,19 @@ pub fn create_command(
     if let Some(mode) = &options.checkpoint_mode {
         command = command.with_option("--checkpoint-mode", mode);
     }
-    for option in &options.job_options {
+    Ok(add_job_options(command, &options.job_options))
+}
+
+/// Adds `options`, each of the form `NAME[=VALUE]`, to `command`.
+pub fn add_job_options(mut command: JobCommand, options: &[String]) -> JobCommand {
+    for option in options {
         let option = format!("--{}", option.trim_start_matches('-'));
         command = match option.split_once('=') {
             Some((name, value)) => command.with_option(name, value),
             None => command.with_flag(&option),
         };
     }
-    Ok(command)
+    command
 }
 
 pub struct Workload<'a> {

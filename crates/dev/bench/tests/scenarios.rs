@@ -89,3 +89,34 @@ fn a_run_whose_output_differs_fails_the_benchmark() {
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && stderr.contains("wrong result"), "{stderr}");
 }
+
+const SMALL_SCALE_MODEL: &str = "checkpoint-cost --workers 3 --ranks-per-node 1 --oversubscribe \
+    --state-size 4MiB,1MiB,1MiB --checkpoint-interval 200ms --timeout 3m";
+
+#[test]
+fn privileged_scale_model_reports_the_cost_for_each_coupling() {
+    let directory = tempfile::tempdir().unwrap();
+    let baseline = format!(" --baseline {} --repeats 1", get_binary("respare").display());
+    for (coupling, options) in [("allreduce", &*baseline), ("halo", ""), ("none", "")] {
+        let arguments = format!("{SMALL_SCALE_MODEL} --epochs 2 --coupling {coupling}{options}");
+        let get_median = measure_scenario(directory.path(), &arguments);
+        let scale = get_median("cost at 2 GB per rank") / get_median("cost");
+        assert!((scale - 2e9 / (2.0 * 1024.0 * 1024.0)).abs() < 1e-6, "{scale}");
+        assert!(get_median("changed bytes") > 0.0 && get_median("save time") > 0.0);
+        if options == baseline {
+            let expected = get_median("cost") / get_median("baseline: cost");
+            assert!((get_median("cost over baseline") / expected - 1.0).abs() < 1e-6);
+        }
+    }
+}
+
+#[test]
+fn privileged_scale_model_recovers_from_more_kills_than_it_has_spares() {
+    let directory = tempfile::tempdir().unwrap();
+    // The slow link keeps each save open until the kill.
+    let arguments = format!("{SMALL_SCALE_MODEL} --kills 2 --link-rate-per-cpu 8MB");
+    let get_median = measure_scenario(directory.path(), &arguments);
+    assert!(get_median("kills that aborted an epoch") >= 1.0);
+    assert!(get_median("worst kill: recovery time") >= get_median("all kills: recovery time"));
+    assert!(get_median("worst kill: recovery time") > get_median("worst kill: rebuild"));
+}

@@ -27,6 +27,9 @@ fn enter_new_namespace() -> Result<()> {
     unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.context("cannot create a network namespace")
 }
 
+/// The network of all host addresses.
+pub const SUBNET: &str = "10.0.0.0/24";
+
 pub fn get_host_address(index: u8) -> Ipv4Addr {
     Ipv4Addr::new(10, 0, 0, index + 1)
 }
@@ -65,6 +68,21 @@ pub fn create_host(index: u8) -> Result<File> {
     })??;
     run_ip(&format!("link set dev port{index} master switch up"))?;
     Ok(host)
+}
+
+/// Gives the link of `host`, which `create_host(index)` returned, the jumbo frames of a cluster
+/// network, and limits what it sends to `bytes_per_second`. Its queue respects packet priorities.
+pub fn emulate_cluster_link(index: u8, host: &File, bytes_per_second: u64) -> Result<()> {
+    run_ip(&format!("link set dev port{index} mtu 9000"))?;
+    run_in_namespace(host, || {
+        run_ip("link set dev eth0 mtu 9000")?;
+        let limiter =
+            format!("root handle 1: tbf rate {bytes_per_second}bps burst 512k latency 50ms");
+        [limiter.as_str(), "parent 1:1 pfifo_fast"].into_iter().try_for_each(|queue| {
+            let arguments = "qdisc add dev eth0".split(' ').chain(queue.split(' '));
+            run_command(Command::new("tc").args(arguments)).map(drop)
+        })
+    })?
 }
 
 /// Runs the nftables `script` in the host of the process `pid`, and returns its output.

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -16,6 +17,7 @@ use clap::Parser;
 use respare_harness::history::AgentExit;
 use respare_harness::network;
 use respare_net::Secret;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
@@ -28,6 +30,15 @@ struct Options {
     /// Gives each agent a network namespace of its own. Needs root.
     #[arg(long)]
     namespaces: bool,
+    /// Limits what each host sends to this many bytes per second.
+    #[arg(long, requires = "namespaces")]
+    link_rate: Option<u64>,
+    /// Confines each agent to this many of the available CPUs, which are assigned cyclically.
+    #[arg(long)]
+    cpus_per_node: Option<usize>,
+    /// Restarts a killed agent at once, on its old host.
+    #[arg(long)]
+    restart_killed: bool,
     /// By default the agents get a new secret.
     #[arg(long)]
     secret_file: Option<PathBuf>,
@@ -48,7 +59,15 @@ impl Options {
         SocketAddrV4::new(host, PORT)
     }
 
-    fn create_agent_command(&self, index: u8, secret_file: &PathBuf) -> Command {
+    fn create_host(&self, index: u8) -> Result<File> {
+        let host = network::create_host(index)?;
+        if let Some(link_rate) = self.link_rate {
+            network::emulate_cluster_link(index, &host, link_rate)?;
+        }
+        Ok(host)
+    }
+
+    fn create_agent_command(&self, index: u8, secret_file: &PathBuf) -> Result<Command> {
         let seeds: Vec<_> =
             (0..self.node_count).map(|it| self.get_address(it).to_string()).collect();
         let mut command = Command::new(&self.command[0]);
@@ -56,7 +75,17 @@ impl Options {
         command.arg("--listen").arg(self.get_address(index).to_string());
         command.arg("--secret-file").arg(secret_file).args(&self.command[2..]).process_group(0);
         command.stdout(Stdio::null());
-        command
+        if let Some(cpu_count) = self.cpus_per_node {
+            let available = sched_getaffinity(None)?;
+            let cpus = (0..CpuSet::MAX_CPU).filter(|cpu| available.is_set(*cpu)).cycle();
+            let mut affinity = CpuSet::new();
+            cpus.skip(usize::from(index) * cpu_count)
+                .take(cpu_count)
+                .for_each(|cpu| affinity.set(cpu));
+            // SAFETY: the closure makes one system call and neither allocates nor locks.
+            unsafe { command.pre_exec(move || Ok(sched_setaffinity(None, &affinity)?)) };
+        }
+        Ok(command)
     }
 }
 
@@ -83,16 +112,18 @@ async fn run_agents(options: Options) -> Result<ExitCode> {
     let mut agents = JoinSet::new();
     // Creating a host can take seconds, so all exist before the first agent's timeouts start.
     let host_indexes = (0..options.node_count).filter(|_| options.namespaces);
-    let hosts = host_indexes.map(|index| Ok((index, network::create_host(index)?)));
+    let hosts = host_indexes.map(|index| Ok((index, options.create_host(index)?)));
     let mut hosts = hosts.collect::<Result<BTreeMap<_, _>>>()?;
     let mut start_agent = |agents: &mut JoinSet<_>, index| -> Result<()> {
         let mut command =
-            tokio::process::Command::from(options.create_agent_command(index, &secret_file));
+            tokio::process::Command::from(options.create_agent_command(index, &secret_file)?);
         command.kill_on_drop(true);
         let mut child = match options.namespaces {
             true => {
-                let host = hosts.remove(&index).map_or_else(|| network::create_host(index), Ok)?;
-                network::run_in_namespace(&host, || command.spawn())??
+                let host = hosts.remove(&index).map_or_else(|| options.create_host(index), Ok)?;
+                let child = network::run_in_namespace(&host, || command.spawn())??;
+                hosts.extend(options.restart_killed.then_some((index, host)));
+                child
             }
             false => command.spawn()?,
         };
@@ -119,7 +150,11 @@ async fn run_agents(options: Options) -> Result<ExitCode> {
                 let Some(ended) = ended else { break };
                 let (index, pid, status) = ended?;
                 let status = status?.code();
-                killed_indexes.extend(status.is_none().then_some(index));
+                match status {
+                    None if options.restart_killed => start_agent(&mut agents, index)?,
+                    None => killed_indexes.push(index),
+                    Some(_) => {}
+                }
                 // One write, so that the agents' own lines cannot split it.
                 eprint!("{}", AgentExit { pid, status }.format_line());
                 first_status = first_status.or(status);
