@@ -64,6 +64,73 @@ static void run_rank_in_barrier(void) {
     MPI_Barrier(MPI_COMM_WORLD);
 }
 
+/* The last rank waits in one rooted collective for the whole run, after many others. */
+static void wait_in_collective(void (*call)(int *values, int count), int count) {
+    static int values[LARGE_COUNT];
+    for (int index = 0; index < 300; index++) call(values, 1);
+    compute_without_last_rank();
+    fill_values(values, count);
+    call(values, count);
+    RECORD(values);
+}
+
+static void broadcast_from_first(int *values, int count) {
+    MPI_Bcast(values, count, MPI_INT, 0, MPI_COMM_WORLD);
+}
+
+static void broadcast_from_last(int *values, int count) {
+    MPI_Bcast(values, count, MPI_INT, rank_count - 1, MPI_COMM_WORLD);
+}
+
+static void reduce_to_last(int *values, int count) {
+    int root = rank_count - 1;
+    MPI_Reduce(rank == root ? MPI_IN_PLACE : values, values, count, MPI_INT, MPI_SUM, root, MPI_COMM_WORLD);
+}
+
+static void run_rank_in_broadcast(void) { wait_in_collective(broadcast_from_first, 1); }
+static void run_root_in_long_broadcast(void) { wait_in_collective(broadcast_from_last, LARGE_COUNT); }
+static void run_root_in_reduction(void) { wait_in_collective(reduce_to_last, 1); }
+
+static void run_rank_in_constructor(void) {
+    MPI_Comm duplicate;
+    compute_without_last_rank();
+    MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+}
+
+/* The standard forbids relying on a root that does not wait, but every library allows it. */
+static void run_send_after_broadcast(void) {
+    FOR_EACH_STEP {
+        int values[2];
+        fill_values(values, 2);
+        delay_rank();
+        if (rank == 1) MPI_Recv(values, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        MPI_Bcast(values + 1, 1, MPI_INT, 0, MPI_COMM_WORLD);
+        if (rank == 0) MPI_Send(values, 1, MPI_INT, 1, 0, MPI_COMM_WORLD);
+        RECORD(values);
+    }
+}
+
+/* Cuts are requested between MPI_Comm_idup and the next collective on its parent. */
+static void run_overlapping_duplications(void) {
+    FOR_EACH_STEP {
+        MPI_Comm duplicates[2];
+        MPI_Request requests[3];
+        MPI_Status statuses[3];
+        int values[2];
+        fill_values(values, 2);
+        MPI_Comm_idup(MPI_COMM_WORLD, &duplicates[0], &requests[0]);
+        delay_rank();
+        MPI_Iallreduce(MPI_IN_PLACE, values, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &requests[1]);
+        MPI_Waitall(2, requests, statuses);
+        MPI_Comm_idup(MPI_COMM_WORLD, &duplicates[1], &requests[2]);
+        MPI_Sendrecv_replace(values, 1, MPI_INT, right, 0, left, 0, duplicates[0], MPI_STATUS_IGNORE);
+        MPI_Bcast(values + 1, 1, MPI_INT, step % rank_count, MPI_COMM_WORLD);
+        MPI_Wait(&requests[2], MPI_STATUS_IGNORE);
+        MPI_Comm_free(&duplicates[0]), MPI_Comm_free(&duplicates[1]);
+        RECORD(values);
+    }
+}
+
 /* The root is many broadcasts ahead of the others, on communicators that come and go. */
 static void run_leading_root(void) {
     FOR_EACH_STEP {
@@ -126,4 +193,6 @@ static void run_early_info(void) {
 }
 
 MAIN(VARIANT(sparse_exchange), VARIANT(finalizing_rank), VARIANT(rank_in_barrier), VARIANT(leading_root),
-     VARIANT(short_lived_datatypes), VARIANT(early_info))
+     VARIANT(short_lived_datatypes), VARIANT(early_info), VARIANT(rank_in_broadcast),
+     VARIANT(root_in_long_broadcast), VARIANT(root_in_reduction), VARIANT(rank_in_constructor),
+     VARIANT(send_after_broadcast), VARIANT(overlapping_duplications))

@@ -94,13 +94,13 @@ pub(crate) fn announce_finalization() {
 }
 
 /// Counts a blocking collective of all ranks, which is a step unless the program has its own.
-/// Pass the result to [`call_lower_in_step`].
+/// With `orders_stdout` it also begins a step of stdout. Pass the result to [`call_lower_in_step`].
 #[inline]
-pub fn enter_world_collective() -> Option<u64> {
-    let step = WORLD_COLLECTIVE_COUNT.load(Relaxed) + 1;
-    WORLD_COLLECTIVE_COUNT.store(step, Relaxed);
+pub fn enter_world_collective(orders_stdout: bool) -> Option<u64> {
+    WORLD_COLLECTIVE_COUNT.store(WORLD_COLLECTIVE_COUNT.load(Relaxed) + 1, Relaxed);
     get_control_block().record_progress();
     if !checkpoint_calls::is_library_loaded() {
+        let step = orders_stdout.then(|| STDOUT_STEP.load(Relaxed).max(1))?;
         record_stdout_step(step);
         return Some(step);
     }

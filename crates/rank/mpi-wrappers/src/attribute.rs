@@ -15,6 +15,8 @@ pub struct Keyval {
     delete_function: usize,
     extra_state: usize,
     language: Language,
+    /// Only attributes still refer to it.
+    is_freed: bool,
 }
 
 /// Holds a reference to its keyval.
@@ -107,8 +109,10 @@ pub fn create_keyval(
     extra_state: usize,
     language: Language,
 ) -> i32 {
-    lock_state().keyvals.insert(0, Keyval { copy_function, delete_function, extra_state, language })
-        as i32
+    lock_state().keyvals.insert(
+        0,
+        Keyval { copy_function, delete_function, extra_state, language, is_freed: false },
+    ) as i32
 }
 
 /// MPICH's Fortran bindings create a keyval as C does, with the address of the extra state.
@@ -229,7 +233,20 @@ pub fn delete_attributes(kind: Kind, handle: Handle) -> Outcome {
     Ok(())
 }
 
-pub(crate) fn copy_attributes(kind: Kind, original: Handle, duplicate: Handle) -> Outcome {
+/// Completes `call`, which has duplicated its first argument. If a callback fails, the application
+/// gets the null handle instead of `duplicate`.
+pub(crate) fn finish_duplicate(call: Call, duplicate: Handle) -> Outcome {
+    let (kind, original) = call.get_object();
+    copy_attributes(kind, original, duplicate).inspect_err(|_| {
+        // The application gets the error of the copy callback.
+        _ = delete_attributes(kind, duplicate);
+        lock_state().release(kind, duplicate);
+        let result = call.find_argument(Parameter::NewHandle(kind));
+        result.inspect(|result| result.write_handle(kind, 0, kind.get_null()));
+    })
+}
+
+fn copy_attributes(kind: Kind, original: Handle, duplicate: Handle) -> Outcome {
     let state = lock_state();
     let attributes = state
         .properties
@@ -273,7 +290,10 @@ pub fn handle_create_keyval(call: Call) -> Outcome {
 pub fn free_keyval(call: Call) -> Outcome {
     let mut state = lock_state();
     let (keyval, _) = resolve_keyval(&state, call.arguments[0].read())?;
-    state.keyvals.release(keyval);
+    // A delete callback may free its keyval once for each attribute.
+    if !std::mem::replace(&mut state.keyvals[keyval].is_freed, true) {
+        state.keyvals.release(keyval);
+    }
     call.arguments[0].write(abi::get_invalid_keyval());
     Ok(())
 }

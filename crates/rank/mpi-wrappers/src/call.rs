@@ -384,6 +384,12 @@ pub fn forward(call: Call) -> Outcome {
     }
 }
 
+/// Handles a local call that returns a value instead of an error code.
+pub fn forward_for_value(call: Call) -> usize {
+    let state = lock_state();
+    call.function.call_for_word(RealCall::translate(&state, call).get_words())
+}
+
 /// Frees an object that has no attributes.
 pub fn free_object(call: Call) -> Outcome {
     let (mut state, (kind, handle)) = (lock_state(), call.get_object());

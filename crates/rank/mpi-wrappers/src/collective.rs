@@ -2,22 +2,18 @@
 
 use respare_image::{call_lower_in_step, enter_world_collective, is_cut_requested, report_waiting};
 
-use crate::abi::{self, Handle, Kind};
+use crate::abi::{Handle, Kind};
 use crate::call::{Call, Parameter, RealCall, RecordedCall, require_recreated};
-use crate::function::{Error, Function, Outcome};
+use crate::function::{Error, Outcome};
 use crate::handle_table::is_virtual;
+use crate::lifecycle::is_on_main_thread;
 use crate::negotiation::compute_hash;
 use crate::request::{Definition, Operation, Phase, Request};
 use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{call_real, communicator, cut};
-
-/// A rank can wait in a collective for a whole run, for example one that has no work. So this many
-/// synchronizing collectives of each communicator are preceded by a barrier that allows cuts. That
-/// costs about a millisecond in all, and a communicator with more of them is unlikely to be idle.
-const ENTRY_BARRIER_COUNT: u32 = 256;
+use crate::{arrival, call_real, communicator, cut};
 
 #[inline(always)]
-fn record_collective(state: &mut State, sequence: Handle) {
+pub(crate) fn record_collective(state: &mut State, sequence: Handle) {
     state.negotiator.count_collective(sequence);
     if !state.negotiator.outbox.is_empty() {
         cut::send_outbox(state);
@@ -69,58 +65,19 @@ pub fn run_blocking_call<T>(state: &mut StateGuard, call: impl FnOnce() -> T) ->
     result
 }
 
-/// Returns whether no rank can leave the collective before all have entered it.
-#[inline(always)]
-fn is_synchronizing(function: Function) -> bool {
-    use Function::*;
-    matches!(function, Barrier | Allreduce | Allreduce_c | Allgather | Allgather_c)
-}
-
-/// Waits for all members in a way that allows cuts. The barrier is counted when it completes, so a
-/// cut treats it as not begun, and a restored rank begins it again.
-#[cold]
-fn wait_in_entry_barrier(handle: Handle) -> Outcome {
-    let mut backoff = Backoff::default();
-    loop {
-        let mut state = lock_state();
-        let is_begun = state.communicators[handle].entry_barrier.is_some();
-        if !is_cut_requested() || !cut::serve_cut(&mut state, !is_begun) {
-            let (communicator, mut flag) = (&mut state.communicators[handle], 0_i32);
-            let mut request = communicator.entry_barrier.take().unwrap_or(0);
-            if request == 0 {
-                call_real!(Ibarrier, communicator.real, &mut request)?;
-            }
-            call_real!(Test, &mut request, &mut flag, abi::get_status_ignore())?;
-            if flag != 0 {
-                communicator.entry_barrier_count += 1;
-                let sequence = communicator.sequence;
-                record_collective(&mut state, sequence);
-                return Ok(());
-            }
-            communicator.entry_barrier = Some(request);
-        }
-        drop(state);
-        report_waiting(true);
-        backoff.pass_lock();
-    }
-}
-
 #[inline(always)]
 pub fn run_blocking(call: Call) -> Outcome {
     let [communicator] = call.get_last_arguments();
     let mut state = lock_state();
     let handle = communicator::resolve(&state, communicator.get_word())?;
-    if is_synchronizing(call.function)
-        && state.communicators[handle].entry_barrier_count < ENTRY_BARRIER_COUNT
-    {
-        drop(state);
-        wait_in_entry_barrier(handle)?;
-        state = lock_state();
+    if let Some(class) = arrival::Class::find(call.function) {
+        state = arrival::wait_for_members(state, call, handle, class)?;
     }
-    let (sequence, is_world) =
-        (state.communicators[handle].sequence, state.communicators[handle].is_world);
+    let communicator = &mut state.communicators[handle];
+    let (sequence, is_world) = (communicator.sequence, communicator.is_world);
+    let orders_stdout = *communicator.orders_stdout.get_or_insert_with(is_on_main_thread);
     let mut state = count_collective(state, sequence);
-    let step = is_world.then(enter_world_collective).flatten();
+    let step = is_world.then(|| enter_world_collective(orders_stdout)).flatten();
     let real_call = RealCall::translate(&state, call);
     // SAFETY: the arguments are the application's, with real handles.
     let code = run_blocking_call(

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::abi::{self, Handle, Kind, RealHandle};
+use crate::arrival::{self, Arrivals};
 use crate::call::{Call, Parameter, RealCall};
 use crate::collective::{self, begin_collective, run_blocking_call};
 use crate::function::{Error, Function, Outcome};
@@ -38,9 +39,10 @@ pub struct Communicator {
     /// The messages that this rank has sent, less those that it has taken from the lower half.
     pub(crate) message_balance: i64,
     pub(crate) buffered_messages: VecDeque<BufferedMessage>,
-    /// The request of the nonblocking barrier in which this rank waits before a collective.
-    pub(crate) entry_barrier: Option<RealHandle>,
-    pub(crate) entry_barrier_count: u32,
+    pub(crate) arrivals: Arrivals,
+    /// Whether the main thread has called its first blocking collective. Timing decides how the
+    /// collectives of another thread interleave with the main thread's output.
+    pub(crate) orders_stdout: Option<bool>,
     pub(crate) constructor: Function,
     /// Whether it is a result of `MPI_COMM_TYPE_SHARED`.
     pub(crate) is_shared: bool,
@@ -52,6 +54,7 @@ pub struct Communicator {
 
 /// An `MPI_Comm_idup` that is not complete.
 pub(crate) struct Duplication {
+    parent: Handle,
     handle: Handle,
     /// The lower half writes it.
     real: RealHandle,
@@ -115,8 +118,8 @@ fn insert(
         remote_members,
         message_balance: 0,
         buffered_messages: VecDeque::new(),
-        entry_barrier: None,
-        entry_barrier_count: 0,
+        arrivals: Arrivals::default(),
+        orders_stdout: None,
         constructor,
         is_shared: false,
         has_hints: false,
@@ -263,12 +266,7 @@ fn register(
 fn publish(call: Call, handle: Handle) -> Outcome {
     let result = call.find_argument(Parameter::NewHandle(Kind::Communicator));
     result.inspect(|result| result.write_handle(Kind::Communicator, 0, handle));
-    match is_duplication(call.function) {
-        true => {
-            attribute::copy_attributes(Kind::Communicator, call.arguments[0].get_word(), handle)
-        }
-        false => Ok(()),
-    }
+    if is_duplication(call.function) { attribute::finish_duplicate(call, handle) } else { Ok(()) }
 }
 
 fn run_constructor(mut state: StateGuard, call: Call) -> Outcome {
@@ -293,18 +291,26 @@ fn run_constructor(mut state: StateGuard, call: Call) -> Outcome {
 }
 
 pub fn create(call: Call) -> Outcome {
-    run_constructor(begin_collective(call.arguments[0].get_word())?, call)
+    let (state, parent) = (lock_state(), call.arguments[0].get_word());
+    let handle = resolve(&state, parent)?;
+    drop(arrival::wait_for_members(state, call, handle, arrival::Class::Barrier)?);
+    run_constructor(begin_collective(parent)?, call)
 }
 
 /// The call belongs to no sequence. A cut after it needs the new communicator on all its members.
 pub fn create_for_group(call: Call) -> Outcome {
-    run_constructor(cut::enter_communication(), call)
+    let state = cut::enter_communication();
+    group::create_local_group(
+        state.communicators[resolve(&state, call.arguments[0].get_word())?].real,
+    );
+    run_constructor(state, call)
 }
 
 pub fn start_duplication(call: Call) -> Outcome {
     let mut state = begin_collective(call.arguments[0].get_word())?;
-    let origin = get_origin(&state, resolve(&state, call.arguments[0].get_word())?);
-    let mut duplication = Box::new(Duplication { handle: 0, real: 0 });
+    let parent = resolve(&state, call.arguments[0].get_word())?;
+    let origin = get_origin(&state, parent);
+    let mut duplication = Box::new(Duplication { parent, handle: 0, real: 0 });
     let mut real_call = RealCall::translate(&state, call);
     real_call
         .redirect(Parameter::NewHandle(Kind::Communicator), &raw mut duplication.real as usize);
@@ -314,6 +320,9 @@ pub fn start_duplication(call: Call) -> Outcome {
     };
     let handle = register(&mut state, call, 0, origin, None)?;
     duplication.handle = handle;
+    if abi::is_open_mpi() {
+        state.duplicated_communicators.push(parent);
+    }
     let mut objects = collective::retain_objects(&mut state, call);
     state.retain(Kind::Communicator, handle);
     objects.push((Kind::Communicator, handle));
@@ -327,6 +336,11 @@ pub fn start_duplication(call: Call) -> Outcome {
 
 pub(crate) fn finish_duplication(state: &mut State, duplication: &Duplication) {
     state.communicators[duplication.handle].real = duplication.real;
+    let parents = &mut state.duplicated_communicators;
+    parents
+        .iter()
+        .position(|&parent| parent == duplication.parent)
+        .map(|index| parents.remove(index));
 }
 
 pub fn set_info(call: Call) -> Outcome {

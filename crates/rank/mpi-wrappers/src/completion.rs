@@ -71,14 +71,20 @@ fn is_active(state: &State, handle: Handle) -> bool {
 /// The result of a request. A generalized one gets it from callbacks, which run without the lock.
 #[derive(Clone, Copy)]
 enum Completion {
+    /// Of a request that is null or not started.
+    Empty,
     Known(Status, Outcome),
-    Generalized { callbacks: Callbacks, is_freed: bool },
+    Generalized {
+        callbacks: Callbacks,
+        is_freed: bool,
+    },
 }
 
 impl Completion {
     #[inline(always)]
     fn resolve(self) -> (Status, Outcome) {
         match self {
+            Self::Empty => (Status::create_empty(), Ok(())),
             Self::Known(status, outcome) => (status, outcome),
             Self::Generalized { callbacks, is_freed } => callbacks.finish(is_freed),
         }
@@ -89,12 +95,15 @@ impl Completion {
 #[inline(always)]
 fn take_completion(state: &mut State, handle: Handle, is_query: bool) -> (Completion, bool) {
     let Some(request) = state.requests.table.get_mut(handle) else {
-        let is_null = handle == Kind::Request.get_null();
-        let outcome = if is_null { Ok(()) } else { Err(create_invalid_request_error()) };
-        return (Completion::Known(Status::create_empty(), outcome), false);
+        let invalid =
+            Completion::Known(Status::create_empty(), Err(create_invalid_request_error()));
+        return (
+            if handle == Kind::Request.get_null() { Completion::Empty } else { invalid },
+            false,
+        );
     };
     let Phase::Complete(status, outcome) = request.phase else {
-        return (Completion::Known(Status::create_empty(), Ok(())), false);
+        return (Completion::Empty, false);
     };
     let (completion, is_persistent) = match request.definition.as_deref() {
         Some(&Definition::Generalized(callbacks)) => {
@@ -147,7 +156,7 @@ fn complete_request(
         return Some((true, Ok(())));
     };
     let (status, outcome) = completion.resolve();
-    result.write_status(0, status, None);
+    result.write_status(0, status, matches!(completion, Completion::Empty).then_some(0));
     Some((is_removed, outcome))
 }
 
@@ -247,7 +256,7 @@ impl RequestArray {
             self.handles.write_handle(Kind::Request, index, Kind::Request.get_null());
         }
         match completion {
-            Completion::Known(..) => self.report(status_index, completion),
+            Completion::Empty | Completion::Known(..) => self.report(status_index, completion),
             Completion::Generalized { .. } => self.deferred.push((status_index, completion)),
         }
     }
@@ -304,7 +313,7 @@ pub fn complete_any(call: Call) -> Outcome {
         match index {
             Some(index) => array.take(state, index, 0),
             None if array.find_index(state, 0, Progress::Pending).is_some() => return None,
-            None => array.statuses.write_status(0, Status::create_empty(), None),
+            None => array.statuses.write_status(0, Status::create_empty(), Some(0)),
         }
         Some(index.map_or(UNDEFINED, |index| index as i32))
     });

@@ -152,6 +152,9 @@ pub fn enter_communication() -> StateGuard {
 /// Returns whether the caller, which is about to begin a collective, must wait and ask again.
 #[cold]
 pub(crate) fn serve_cut(state: &mut StateGuard, is_at_collective: bool) -> bool {
+    if !state.duplicated_communicators.is_empty() {
+        return false;
+    }
     let mut backoff = Backoff::default();
     loop {
         match advance_negotiation(state, is_at_collective) {
@@ -250,7 +253,9 @@ impl MpiLayer for Layer {
 
     fn make_progress(&self) {
         let mut state = lock_state();
-        request::test_active_requests(&mut state);
+        if state.duplicated_communicators.is_empty() {
+            request::test_active_requests(&mut state);
+        }
     }
 
     fn serve_requested_cut(&self) {

@@ -71,14 +71,14 @@ pub fn create(call: Call) -> Outcome {
 }
 
 pub fn duplicate(call: Call) -> Outcome {
-    let (mut state, (kind, original)) = (lock_state(), call.get_object());
+    let (mut state, (_, original)) = (lock_state(), call.get_object());
     let handle = insert(&mut state, call)?;
     if state.datatypes.table.get(original).is_none_or(|original| original.is_committed) {
         record_commit(&mut state, handle);
     }
     drop(state);
     write_result(call, handle);
-    attribute::copy_attributes(kind, original, handle)
+    attribute::finish_duplicate(call, handle)
 }
 
 /// Equal arguments give the same handle.

@@ -171,7 +171,7 @@ pub(crate) fn find_lower_functions() {
     for function in Function::ALL {
         // Open MPI 4 has persistent collectives as an extension, and MPICH has some functions only
         // without the profiling prefix.
-        let address = ["PMPI_", "MPI_", "PMPIX_"].iter().find_map(|prefix| {
+        let address = ["PMPI_", "MPI_", "PMPIX_", "MPIX_"].iter().find_map(|prefix| {
             find_lower_symbol(&CString::new([prefix, function.get_name()].concat()).ok()?)
         });
         let address = address.map_or(0, |address| address.as_ptr() as usize);

@@ -17,6 +17,14 @@ fn with_world_group(run: impl FnOnce(RealHandle)) {
     require_real!(Group_free, &mut world);
 }
 
+/// MPICH 4.0 creates a communicator's group at the first `MPI_Comm_group`, and crashes in
+/// `MPI_Comm_create_group` without it. The application may have made that call before a restore.
+pub fn create_local_group(communicator: RealHandle) {
+    let mut group: RealHandle = 0;
+    require_real!(Comm_group, communicator, &mut group);
+    require_real!(Group_free, &mut group);
+}
+
 pub fn list_world_ranks(group: RealHandle) -> Vec<i32> {
     let mut size = 0_i32;
     require_real!(Group_size, group, &mut size);

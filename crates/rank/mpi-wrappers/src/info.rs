@@ -60,6 +60,10 @@ impl Hints {
         Self::read(info.0)
     }
 
+    pub fn find_value(&self, key: &CStr) -> Option<&CStr> {
+        self.0.iter().find(|(other, _)| **other == *key).map(|(_, value)| &**value)
+    }
+
     pub fn create_real(&self) -> RealHandle {
         let mut info: RealHandle = 0;
         require_real!(Info_create, &mut info);

@@ -8,6 +8,7 @@
 #![cfg(target_arch = "x86_64")]
 
 pub mod abi;
+mod arrival;
 pub mod attribute;
 pub mod call;
 mod clock;
@@ -28,6 +29,7 @@ pub mod group;
 pub mod handle_table;
 mod history_probe;
 pub mod info;
+mod initialization_hooks;
 pub mod library;
 mod lifecycle;
 mod lookup;

@@ -13,20 +13,10 @@ use respare_image::{fail_unsupported, patch_function_entries};
 use crate::function::Function;
 
 /// These use no state of the library, and also work before `MPI_Init`.
-const PURE_FUNCTIONS: [&str; 12] = [
-    "Get_version",
-    "Get_library_version",
-    "Abi_get_version",
-    "Aint_add",
-    "Aint_diff",
-    "Session_c2f",
-    "Session_f2c",
-    "Query_cuda_support",
-    "Query_hip_support",
-    "Query_rocm_support",
-    "Query_ze_support",
-    "GPU_query_support",
-];
+const PURE_FUNCTIONS: [&str; 5] =
+    ["Get_version", "Get_library_version", "Abi_get_version", "Session_c2f", "Session_f2c"];
+/// The `MPIX_` functions that have wrappers end with one of these.
+const EXTENSION_SUFFIXES: [&str; 2] = ["_init", "_support"];
 pub(crate) const THUNK_COUNT: usize = 2048;
 const THUNK_SIZE: usize = 16;
 
@@ -167,7 +157,9 @@ impl Library {
                 continue;
             }
             let is_extension = export.name.to_bytes().windows(5).any(|part| part == b"MPIX_");
-            let wrapper = wrappers.get(name).filter(|_| !is_extension || name.ends_with("_init"));
+            let is_known =
+                !is_extension || EXTENSION_SUFFIXES.iter().any(|end| name.ends_with(end));
+            let wrapper = wrappers.get(name).filter(|_| is_known);
             patches.entry(export.address).or_insert_with(|| {
                 wrapper.copied().unwrap_or_else(|| {
                     unsupported_names.push(export.name.clone());

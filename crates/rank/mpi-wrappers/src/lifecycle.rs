@@ -6,8 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use respare_image::{
-    announce_mpi_ready, fail_unsupported, finish_mpi, is_enabled, prepare_mpi_finalization,
-    start_mpi,
+    announce_mpi_ready, fail_unsupported, finish_mpi, prepare_mpi_finalization, start_mpi,
 };
 
 use crate::abi::{self, Kind};
@@ -22,7 +21,6 @@ use crate::request;
 use crate::state::{get_thread_pointer, initialize_state, lock_state};
 use crate::{attribute, call_real, clock, cut, early_calls, history_probe, require_real};
 
-const SINGLE_THREAD_LEVEL: c_int = 0;
 /// `MPI_Alloc_mem` aligns to cache lines unless a hint asks for more.
 const MIN_ALIGNMENT: usize = 64;
 /// At least `MPI_MAX_PROCESSOR_NAME` of every library.
@@ -48,7 +46,7 @@ fn get_initialization() -> &'static Initialization {
 }
 
 /// Returns the provided thread level.
-fn initialize(library: &Library, required_level: c_int) -> c_int {
+pub(crate) fn initialize(library: &Library, required_level: c_int) -> c_int {
     let is_open_mpi = library.find_export(c"ompi_mpi_comm_world").is_some();
     if !is_open_mpi && library.find_export(c"MPIR_Dup_fn").is_none() {
         let path = library.path.display();
@@ -85,96 +83,6 @@ fn initialize(library: &Library, required_level: c_int) -> c_int {
     crate::fortran::install_replacements(library);
     announce_mpi_ready();
     thread_level
-}
-
-/// `provided` is null for `MPI_Init`.
-unsafe fn trigger(
-    name: &CStr,
-    argument_count: usize,
-    arguments: usize,
-    required: c_int,
-    provided: *mut c_int,
-) -> c_int {
-    let library = Library::find_mpi().unwrap_or_else(|| {
-        eprintln!("respare: {name:?} was called, but no shared MPI library is loaded");
-        std::process::exit(2)
-    });
-    if INITIALIZATION.get().is_some() || !is_enabled() {
-        type Initializer = unsafe extern "C" fn(usize, usize, c_int, *mut c_int) -> c_int;
-        let function = library.find_export(name).expect("every MPI library has the function");
-        // SAFETY: `MPI_Init` ignores the last two arguments.
-        return unsafe {
-            std::mem::transmute::<usize, Initializer>(function)(
-                argument_count,
-                arguments,
-                required,
-                provided,
-            )
-        };
-    }
-    let level = initialize(&library, required);
-    // SAFETY: the application passes the address of an integer.
-    unsafe { provided.as_mut() }.into_iter().for_each(|provided| *provided = level);
-    0
-}
-
-/// Calls the next definition of an unprefixed name, which may be a profiling library's. It ends at
-/// the `PMPI_` name, or at the MPI library itself, which the trigger replaces.
-fn find_profiling_function(name: &CStr) -> Option<usize> {
-    // SAFETY: `name` is a C string.
-    let next = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize;
-    Some(next).filter(|&next| {
-        next != 0
-            && Library::find_mpi().is_some_and(|library| library.find_export(name) != Some(next))
-    })
-}
-
-#[unsafe(no_mangle)]
-pub(crate) unsafe extern "C" fn PMPI_Init(argument_count: usize, arguments: usize) -> c_int {
-    // SAFETY: the arguments are the application's.
-    unsafe {
-        trigger(c"PMPI_Init", argument_count, arguments, SINGLE_THREAD_LEVEL, std::ptr::null_mut())
-    }
-}
-
-#[unsafe(no_mangle)]
-pub(crate) unsafe extern "C" fn PMPI_Init_thread(
-    argument_count: usize,
-    arguments: usize,
-    required: c_int,
-    provided: *mut c_int,
-) -> c_int {
-    // SAFETY: the arguments are the application's.
-    unsafe { trigger(c"PMPI_Init_thread", argument_count, arguments, required, provided) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn MPI_Init(argument_count: usize, arguments: usize) -> c_int {
-    type Initializer = unsafe extern "C" fn(usize, usize) -> c_int;
-    let function = find_profiling_function(c"MPI_Init").unwrap_or(PMPI_Init as *const () as usize);
-    // SAFETY: both functions have this type, and the arguments are the application's.
-    unsafe { std::mem::transmute::<usize, Initializer>(function)(argument_count, arguments) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn MPI_Init_thread(
-    argument_count: usize,
-    arguments: usize,
-    required: c_int,
-    provided: *mut c_int,
-) -> c_int {
-    type Initializer = unsafe extern "C" fn(usize, usize, c_int, *mut c_int) -> c_int;
-    let function = find_profiling_function(c"MPI_Init_thread")
-        .unwrap_or(PMPI_Init_thread as *const () as usize);
-    // SAFETY: both functions have this type, and the arguments are the application's.
-    unsafe {
-        std::mem::transmute::<usize, Initializer>(function)(
-            argument_count,
-            arguments,
-            required,
-            provided,
-        )
-    }
 }
 
 pub fn reinitialize(_: Call) -> Outcome {
@@ -232,8 +140,12 @@ pub fn get_thread_level(call: Call) -> Outcome {
     Ok(())
 }
 
+pub(crate) fn is_on_main_thread() -> bool {
+    get_initialization().main_thread == get_thread_pointer()
+}
+
 pub fn is_main_thread(call: Call) -> Outcome {
-    call.arguments[0].write_flag(get_initialization().main_thread == get_thread_pointer());
+    call.arguments[0].write_flag(is_on_main_thread());
     Ok(())
 }
 
@@ -254,11 +166,9 @@ pub fn allocate_memory(call: Call) -> Outcome {
     let state = lock_state();
     let hints = crate::info::Hints::read(state.get_real(Kind::Info, info.get_word()));
     drop(state);
-    let hint = hints.0.iter().find(|(key, _)| **key == *c"mpi_minimum_memory_alignment");
-    let alignment = hint
-        .and_then(|(_, value)| value.to_str().ok()?.parse().ok())
-        .unwrap_or(0)
-        .max(MIN_ALIGNMENT);
+    let hint = hints.find_value(c"mpi_minimum_memory_alignment");
+    let alignment =
+        hint.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(0).max(MIN_ALIGNMENT);
     let mut address = std::ptr::null_mut();
     // SAFETY: the call only writes `address`.
     match unsafe { libc::posix_memalign(&mut address, alignment, size.get_word()) } {

@@ -1,6 +1,6 @@
 //! The name, the error handler and the attributes of an object.
 
-use std::ffi::CString;
+use std::ffi::{CStr, CString};
 
 use crate::abi::{Handle, Kind};
 use crate::attribute::Attribute;
@@ -8,6 +8,9 @@ use crate::call::{Call, RealCall};
 use crate::function::{Function, Outcome};
 use crate::state::{State, lock_state};
 use crate::{error_handler, require_real};
+
+/// At least `MPI_MAX_OBJECT_NAME` of every library.
+const NAME_CAPACITY: usize = 256;
 
 #[derive(Default)]
 pub struct Properties {
@@ -38,6 +41,15 @@ pub fn set_name(call: Call) -> Outcome {
     let name = call.arguments[1].get_string().to_owned();
     state.properties.entry(call.get_object()).or_default().name = Some((call.function, name));
     Ok(())
+}
+
+/// Open MPI's default name has a context id, which a restore changes.
+pub(crate) fn keep_window_name(state: &mut State, handle: Handle) {
+    let mut name = [0_u8; NAME_CAPACITY];
+    require_real!(Win_get_name, state.windows[handle].real, &mut name, &mut 0_i32);
+    let name = CStr::from_bytes_until_nul(&name).unwrap_or_default().to_owned();
+    state.properties.entry((Kind::Window, handle)).or_default().name =
+        Some((Function::Win_set_name, name));
 }
 
 pub(crate) fn remove(state: &mut State, kind: Kind, handle: Handle) {

@@ -56,7 +56,7 @@ pub fn recreate_objects(state: &mut State) {
         .sort_handles(|communicator| Some(sequences.get(communicator.sequence).id))
     {
         let communicator = &mut state.communicators[handle];
-        communicator.entry_barrier = None;
+        communicator.arrivals.request = None;
         if handle > INTERNAL {
             let tag = sequences.get(communicator.sequence).id % TAG_COUNT;
             communicator.real = recreate_communicator(communicator, tag as i32);
@@ -105,7 +105,10 @@ fn recreate_communicator(communicator: &Communicator, tag: i32) -> RealHandle {
             require_real!(Comm_split, base, 0, rank, &mut real)
         }
         (Comm_create, _) => require_real!(Comm_create, base, group, &mut real),
-        (Comm_create_group, _) => require_real!(Comm_create_group, base, group, tag, &mut real),
+        (Comm_create_group, _) => {
+            group::create_local_group(base);
+            require_real!(Comm_create_group, base, group, tag, &mut real)
+        }
         _ if communicator.has_hints => require_real!(Comm_dup_with_info, base, info, &mut real),
         _ => require_real!(Comm_dup, base, &mut real),
     }

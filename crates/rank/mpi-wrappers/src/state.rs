@@ -35,6 +35,10 @@ pub struct State {
     pub communicators: Table<Communicator>,
     /// Those without references, the oldest first.
     pub(crate) retired_communicators: VecDeque<Handle>,
+    /// The parent of each incomplete `MPI_Comm_idup` of Open MPI. That library starts nonblocking
+    /// collectives on the parent whenever it makes progress. Any progress by the runtime could so
+    /// order them before the application's next one on some ranks, and after it on others.
+    pub(crate) duplicated_communicators: Vec<Handle>,
     pub datatypes: Datatypes,
     pub error_handlers: Table<ErrorHandler>,
     pub files: Table<crate::file::File>,

@@ -6,6 +6,7 @@
 //! possible in any epoch.
 
 pub(crate) mod active;
+pub(crate) mod hints;
 pub(crate) mod passive;
 pub(crate) mod restore;
 mod shared_memory;
@@ -21,10 +22,11 @@ use crate::abi::{self, Handle, Kind, RealHandle, select};
 use crate::call::{self, Argument, Call};
 use crate::function::{Error, Function, Outcome};
 use crate::handle_table::Entry;
+use crate::info::Hints;
 use crate::predefined::Predefined;
 use crate::reentry::{call_virtual, create_private_communicator, free_private_communicator};
 use crate::state::{State, StateGuard, lock_state};
-use crate::{attribute, call_real, collective, cut, require_real};
+use crate::{attribute, call_real, collective, cut, properties, require_real};
 
 const RANK_ERROR: i32 = 6;
 
@@ -67,6 +69,7 @@ pub struct Window {
     rank: i32,
     rank_count: i32,
     attributes: Box<Attributes>,
+    hints: Hints,
     memory: Memory,
     has_pending_operations: bool,
     groups: active::Groups,
@@ -124,13 +127,14 @@ fn make_progress() {
 
 /// Lays out a shared window. It is collective.
 fn create_shared_memory(state: &mut StateGuard, window: &Window) -> SharedMemory {
-    let shape = [window.attributes.size, window.attributes.displacement_unit];
-    let mut shapes = vec![[0; 2]; window.rank_count as usize];
+    let is_padded = window.hints.find_value(hints::NONCONTIGUOUS_KEY) == Some(c"true");
+    let shape = [window.attributes.size, window.attributes.displacement_unit, is_padded.into()];
+    let mut shapes = vec![[0; 3]; window.rank_count as usize];
     let (source, target, word) =
         (shape.as_ptr(), shapes.as_mut_ptr(), Predefined::Unsigned64.get_real());
     let communicator = state.get_real(Kind::Communicator, window.communicator);
     collective::run_blocking_call(state, || {
-        require_real!(Allgather, source, 2, word, target, 2, word, communicator)
+        require_real!(Allgather, source, 3, word, target, 3, word, communicator)
     });
     SharedMemory::new(&shapes)
 }
@@ -167,6 +171,7 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
         } else {
             Memory::Private(mapping)
         },
+        hints: hints::read_argument(&lock_state(), call),
         has_pending_operations: false,
         groups: Default::default(),
         locks: Default::default(),
@@ -180,7 +185,10 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
         let real_communicator = state.get_real(Kind::Communicator, communicator);
         let real = collective::run_blocking_call(state, || window.create_real(real_communicator))?;
         let (base, [result]) = (window.attributes.base, call.get_last_arguments());
-        result.write_handle(Kind::Window, 0, state.windows.insert(real, window));
+        window.hints = hints::merge_with_defaults(real, window.hints);
+        let handle = state.windows.insert(real, window);
+        properties::keep_window_name(state, handle);
+        result.write_handle(Kind::Window, 0, handle);
         Ok(base)
     })
 }
@@ -273,11 +281,6 @@ pub(crate) fn query_segment(call: Call) -> Outcome {
         _ => unit_result.write(unit as i32),
     }
     Ok(())
-}
-
-/// The hints describe the application's epochs, which the real window does not have.
-pub(crate) fn ignore_hints(call: Call) -> Outcome {
-    find_window(&mut lock_state(), call.get_handle(Kind::Window)).map(drop)
 }
 
 /// Returns the value of a predefined attribute, as C and as Fortran get it.

@@ -46,11 +46,13 @@ fn require_mapping(result: i64) {
 }
 
 impl SharedMemory {
-    /// `shapes` has the size and the displacement unit of each member.
-    pub fn new(shapes: &[[usize; 2]]) -> Self {
-        let mut end = 0;
-        let segments = shapes.iter().map(|&[size, displacement_unit]| {
-            end += size;
+    /// `shapes` has the size and the displacement unit of each member, and whether it allows
+    /// padding. If all do, each segment begins a page.
+    pub fn new(shapes: &[[usize; 3]]) -> Self {
+        let is_padded = shapes.iter().all(|&[.., is_padded]| is_padded != 0);
+        let (alignment, mut end) = (if is_padded { PAGE_BYTES } else { 1 }, 0_usize);
+        let segments = shapes.iter().map(|&[size, displacement_unit, _]| {
+            end = end.next_multiple_of(alignment) + size;
             Segment { offset: end - size, size, displacement_unit }
         });
         let segments = segments.collect();

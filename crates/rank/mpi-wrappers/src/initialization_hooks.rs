@@ -1,0 +1,98 @@
+//! Takes over `MPI_Init` and `MPI_Init_thread`.
+//!
+//! A profiling library can define the `MPI_` names, the `PMPI_` names or both, and reach the MPI
+//! library by name or through `dlsym`. So the definitions here only redirect the entries of the MPI
+//! library itself, and then continue with the definition that the caller would have reached.
+
+use std::ffi::{CStr, c_int};
+use std::sync::Once;
+
+use respare_image::{fail_unsupported, is_enabled, patch_function_entries};
+
+use crate::library::Library;
+use crate::lifecycle;
+
+/// `MPI_Init` ignores the last two arguments.
+type Initializer = unsafe extern "C" fn(usize, usize, c_int, *mut c_int) -> c_int;
+
+const SINGLE_THREAD_LEVEL: c_int = 0;
+
+fn require_library() -> Library {
+    Library::find_mpi().unwrap_or_else(|| {
+        eprintln!("respare: MPI_Init was called, but no shared MPI library is loaded");
+        std::process::exit(2)
+    })
+}
+
+extern "C" fn replace_init() -> c_int {
+    lifecycle::initialize(&require_library(), SINGLE_THREAD_LEVEL);
+    0
+}
+
+extern "C" fn replace_init_thread(
+    _: usize,
+    _: usize,
+    required_level: c_int,
+    provided_level: Option<&mut c_int>,
+) -> c_int {
+    let level = lifecycle::initialize(&require_library(), required_level);
+    provided_level.into_iter().for_each(|provided_level| *provided_level = level);
+    0
+}
+
+fn redirect_entries(library: &Library) {
+    let (init, init_thread) =
+        (replace_init as *const () as usize, replace_init_thread as *const () as usize);
+    let targets = [
+        (c"MPI_Init", init),
+        (c"PMPI_Init", init),
+        (c"MPI_Init_thread", init_thread),
+        (c"PMPI_Init_thread", init_thread),
+    ];
+    let patches = targets.map(|(name, target)| Some((library.find_export(name)?, target)));
+    // SAFETY: the entries are functions of the library that no thread has called yet.
+    unsafe { patch_function_entries(&Vec::from_iter(patches.into_iter().flatten())) }
+        .unwrap_or_else(|error| {
+            let path = library.path.display();
+            fail_unsupported(&format!("cannot redirect MPI_Init of {path}: {error}"))
+        });
+}
+
+/// Returns the next definition of `name`. A library that `dlopen` has loaded can be out of scope.
+fn prepare_initializer(name: &CStr) -> Initializer {
+    static REDIRECTION: Once = Once::new();
+    let library = require_library();
+    if is_enabled() {
+        REDIRECTION.call_once(|| redirect_entries(&library));
+    }
+    // SAFETY: `name` is a C string.
+    let next = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize;
+    let address = Some(next).filter(|&next| next != 0).or_else(|| library.find_export(name));
+    // SAFETY: every definition of `name` has this type.
+    unsafe {
+        std::mem::transmute::<usize, Initializer>(address.expect("every MPI has the function"))
+    }
+}
+
+macro_rules! define_initializers {
+    ($($name:ident, $symbol:literal;)*) => {$(
+        #[unsafe(no_mangle)]
+        pub(crate) unsafe extern "C" fn $name(
+            argument_count: usize,
+            arguments: usize,
+            required_level: c_int,
+            provided_level: *mut c_int,
+        ) -> c_int {
+            let initializer = prepare_initializer($symbol);
+            // SAFETY: the arguments are the application's.
+            unsafe { initializer(argument_count, arguments, required_level, provided_level) }
+        }
+    )*};
+}
+
+define_initializers! {
+    MPI_Init, c"MPI_Init";
+    PMPI_Init, c"PMPI_Init";
+    MPI_Init_thread, c"MPI_Init_thread";
+    PMPI_Init_thread, c"PMPI_Init_thread";
+}
