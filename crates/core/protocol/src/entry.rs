@@ -46,6 +46,11 @@ pub enum Entry {
         generation: Generation,
         failure: RankFailure,
     },
+    /// The program has ended the job. Its ranks are killed, and a final epoch saves their output.
+    EndProgram {
+        generation: Generation,
+        failure: RankFailure,
+    },
     CompleteRecovery {
         generation: Generation,
     },

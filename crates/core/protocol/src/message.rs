@@ -163,6 +163,7 @@ pub struct RanksReport {
     pub is_computing: bool,
     pub is_finalizing: bool,
     pub has_exited: bool,
+    /// `RankCommand::KillRanks` clears it once the ranks have exited.
     pub failure: Option<RankFailure>,
 }
 

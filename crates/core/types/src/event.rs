@@ -183,7 +183,12 @@ pub enum JobStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Succeeded,
-    /// The program failed, or its output could not be written.
+    /// The program has ended the job with a failure, and all that it wrote is published.
+    Exited {
+        exit_status: u8,
+        reason: String,
+    },
+    /// The program cannot continue, or its output could not be written.
     Failed(String),
     /// The job cannot run as configured, for example for lack of memory.
     Misconfigured(String),
@@ -219,9 +224,15 @@ impl Outcome {
         Self::Unrecoverable(message.to_owned())
     }
 
+    /// Returns whether all that the program wrote is published.
+    pub fn has_complete_output(&self) -> bool {
+        matches!(self, Self::Succeeded | Self::Exited { .. })
+    }
+
     pub fn get_exit_status(&self) -> u8 {
         match self {
             Self::Succeeded => 0,
+            Self::Exited { exit_status, .. } => *exit_status,
             Self::Failed(_) => 1,
             Self::Misconfigured(_) => 2,
             Self::Unrecoverable(_) => 3,
@@ -248,9 +259,9 @@ impl Outcome {
     fn get_status_and_message(&self) -> (JobStatus, String) {
         match self {
             Self::Succeeded => (JobStatus::Succeeded, String::new()),
-            Self::Failed(message) | Self::Misconfigured(message) => {
-                (JobStatus::Failed, message.clone())
-            }
+            Self::Exited { reason: message, .. }
+            | Self::Failed(message)
+            | Self::Misconfigured(message) => (JobStatus::Failed, message.clone()),
             Self::Unrecoverable(message) => (JobStatus::Unrecoverable, message.clone()),
         }
     }

@@ -76,6 +76,11 @@ pub enum RankCommand<S> {
     DiscardSnapshot {
         epoch: Epoch,
     },
+    /// The program has ended the job. Kills the remaining ranks, and then reports `Exited`. With
+    /// `waits_for_finalized`, a rank that has finalized first gets time to exit by itself.
+    KillRanks {
+        waits_for_finalized: bool,
+    },
     /// Publishes the output that the saved `shard` records. Idempotent. A node that takes over
     /// `worker_index` first fences its predecessors.
     Publish {
@@ -169,7 +174,7 @@ pub enum RankEvent<S> {
     Finalizing {
         generation: Generation,
     },
-    /// Every local rank has finalized and exited with status 0.
+    /// Every local rank has finalized and exited with status 0, or has ended after `KillRanks`.
     Exited {
         generation: Generation,
     },
@@ -229,6 +234,27 @@ pub struct RankFailure {
     pub kind: RankFailureKind,
     /// Completes the sentence "rank N ...", for example "exited with status 2".
     pub description: String,
+    /// Present if the failure is the program's own, so that it would also end a plain run.
+    pub ending: Option<ProgramEnding>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramEnding {
+    /// The exit status of `mpiexec`.
+    pub exit_status: u8,
+    /// Whether the rank had finalized, so that no other rank needs it.
+    pub has_finalized: bool,
+}
+
+impl RankFailure {
+    /// Returns the outcome of a job whose program has ended it with this failure.
+    pub fn to_outcome(&self) -> Outcome {
+        let reason = format!("rank {} {}", self.rank, self.description);
+        match self.ending {
+            Some(ProgramEnding { exit_status, .. }) => Outcome::Exited { exit_status, reason },
+            None => Outcome::Failed(reason),
+        }
+    }
 }
 
 /// Ordered by precedence: within a generation, an earlier kind can cause a later one.

@@ -12,7 +12,7 @@ use respare_process_manager::MpiSettings;
 use respare_protocol::{Fingerprint, JobConfig};
 use respare_publisher::StdoutUpdate;
 use respare_supervisor::RankConfigurator;
-use respare_types::event::EventRecord;
+use respare_types::event::{EventRecord, Outcome};
 use respare_types::{JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub trait Reporter: Send + Sync {
     fn report_stdout(&self, update: StdoutUpdate);
     /// The job has claimed the output directory.
     fn report_claim(&self, _job: JobId) {}
+    /// The ranks have ended, and the job has `outcome` once their output is published.
+    fn report_final_outcome(&self, _outcome: &Outcome) {}
 }
 
 /// Asks a scheduler for further nodes.

@@ -12,7 +12,7 @@ use respare_protocol::{
     Action, Input, JobState, Node, NodeConfig, Request, SpeedProbe, Termination,
 };
 use respare_shard::{Shard, run_in_background};
-use respare_types::event::{Event, EventRecord, Outcome};
+use respare_types::event::{Event, EventRecord};
 use respare_types::interval::compute_background_cost;
 use respare_types::ranks::RankEvent;
 use respare_types::{JobId, NodeId};
@@ -271,6 +271,10 @@ impl EventLoop<'_> {
         if !state.is_established() {
             return;
         }
+        // This precedes the command to publish the final epoch.
+        state
+            .get_final_outcome()
+            .inspect(|outcome| self.config.reporter.report_final_outcome(outcome));
         let voter_addresses: Vec<_> = state.get_voter_peers().map(|voter| voter.address).collect();
         if self.node.is_leader()
             && state.phase == Phase::Running
@@ -342,7 +346,7 @@ impl EventLoop<'_> {
             }
             return sleep(FLUSH_DELAY).await;
         };
-        self.components.stop_ranks(*outcome == Outcome::Succeeded);
+        self.components.stop_ranks(outcome.has_complete_output());
         let Some(state) = self.node.get_state().filter(|state| state.is_established()) else {
             return sleep(FLUSH_DELAY).await;
         };

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use respare_net::exchange::{Bytes, Exchange};
-use respare_types::ranks::{RankFailure, RankFailureKind};
+use respare_types::ranks::{ProgramEnding, RankFailure, RankFailureKind};
 use respare_types::{Layout, Rank};
 
 use crate::fence::Fence;
@@ -74,7 +74,8 @@ impl GenerationContext {
     }
 
     pub fn report_error(&self, rank: Rank, description: String) {
-        let failure = RankFailure { rank, kind: RankFailureKind::Errored, description };
+        let failure =
+            RankFailure { ending: None, rank, kind: RankFailureKind::Errored, description };
         (self.on_failure)(ManagerFailure::Rank(failure));
     }
 
@@ -84,12 +85,15 @@ impl GenerationContext {
             "" | "N/A" | "abort" => String::new(),
             message => format!(": {message}"),
         };
-        self.report_error(rank, format!("called MPI_Abort with error code {error_code}{detail}"));
+        let description = format!("called MPI_Abort with error code {error_code}{detail}");
+        let ending = Some(ProgramEnding { exit_status: error_code as u8, has_finalized: false });
+        let failure = RankFailure { rank, kind: RankFailureKind::Errored, description, ending };
+        (self.on_failure)(ManagerFailure::Rank(failure));
     }
 
     pub fn create_crash(&self, description: String) -> RankFailure {
         let rank = Rank(self.get_local_ranks().start);
-        RankFailure { rank, kind: RankFailureKind::Crashed, description }
+        RankFailure { ending: None, rank, kind: RankFailureKind::Crashed, description }
     }
 
     /// Reports a failure of the process manager itself, which a new generation can repair.

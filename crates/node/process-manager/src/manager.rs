@@ -75,7 +75,7 @@ impl ProcessManager {
             let rank = Rank(config.layout.get_worker_ranks(worker_index).start);
             move |error: io::Error| {
                 let description = format!("cannot start under MPI: {error}");
-                ManagerFailure::Rank(RankFailure { rank, kind, description })
+                ManagerFailure::Rank(RankFailure { ending: None, rank, kind, description })
             }
         };
         let create_error = create_failure(RankFailureKind::Errored);
@@ -193,6 +193,7 @@ impl ProcessManager {
         match context.get_local_ranks().find(|rank| !connected_ranks.contains(rank)) {
             None => Ok(()),
             Some(rank) => Err(RankFailure {
+                ending: None,
                 rank: Rank(rank),
                 kind: RankFailureKind::Errored,
                 description: format!(

@@ -23,6 +23,12 @@ use crate::nfs;
 /// The content of the finished marker of a job that succeeded.
 const SUCCEEDED_MARKER: &str = "succeeded\n";
 
+/// How the marker starts if the program has ended the job with a failure.
+const EXITED_PREFIX: &str = "exited with status ";
+
+/// The name in the staging directory through which an earlier job's unpublished output is moved.
+const EARLIER_OUTPUT_NAME: &str = "earlier-job";
+
 struct Claim {
     job_id: JobId,
     token: u64,
@@ -86,11 +92,14 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
 /// too, and each completes what a killed caller has begun.
 ///
 /// After a failure, the staged logs and the files of the last generation move to
-/// `.respare/unpublished`.
+/// `.respare/unpublished`. What an earlier job has left there becomes `unpublished-before-JOB`.
 pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Result<()> {
     let directory = OutputDirectory::new(path, job_id);
     let content = match outcome {
         Outcome::Succeeded => SUCCEEDED_MARKER.to_owned(),
+        Outcome::Exited { exit_status, reason } => {
+            format!("{EXITED_PREFIX}{exit_status}: {reason}\n")
+        }
         Outcome::Failed(reason) | Outcome::Misconfigured(reason) => format!("failed: {reason}\n"),
         Outcome::Unrecoverable(reason) => format!("unrecoverable: {reason}\n"),
     };
@@ -101,15 +110,17 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
     let result = result
         .and_then(|()| nfs::use_current_entry(&marker, || fs::rename(&marker, &finished_path)));
     result.tolerate(ErrorKind::NotFound).context("write", &finished_path)?;
-    let earlier_output = directory.staging.join(generate_unique_name("earlier-job"));
+    let earlier_output = directory.staging.join(EARLIER_OUTPUT_NAME);
     rename_if_present(&directory.get_unpublished_path(), &earlier_output)?;
 
     // The retired directory is complete for as long as it has that name.
     let [staging, retired, discarded] = list_staging_paths(&directory);
     rename_if_present(&staging, &retired)?;
+    let kept_output = directory.get_hidden_path(format!("{UNPUBLISHED_DIRECTORY}-before-{job_id}"));
+    rename_if_present(&retired.join(EARLIER_OUTPUT_NAME), &kept_output)?;
     remove_tombstoned_directories(&directory, &retired)?;
     apply_directory_attributes(&directory, &retired)?;
-    if !has_job_succeeded(path, job_id) {
+    if read_complete_outcome(path, job_id).is_none() {
         keep_unpublished_output(&directory, &retired)?;
     }
     rename_if_present(&retired, &discarded)?;
@@ -147,10 +158,14 @@ pub fn has_job_ended(path: &Path, job_id: JobId) -> bool {
     read_text(&OutputDirectory::new(path, job_id).get_finished_path()).is_ok()
 }
 
-/// Returns whether `path` records that `job_id` has succeeded.
-pub fn has_job_succeeded(path: &Path, job_id: JobId) -> bool {
-    let marker = read_text(&OutputDirectory::new(path, job_id).get_finished_path());
-    marker.is_ok_and(|content| content == SUCCEEDED_MARKER)
+/// Returns the outcome that `path` records for `job_id`, if all of that job's output is published.
+pub fn read_complete_outcome(path: &Path, job_id: JobId) -> Option<Outcome> {
+    let marker = read_text(&OutputDirectory::new(path, job_id).get_finished_path()).ok()?;
+    if marker == SUCCEEDED_MARKER {
+        return Some(Outcome::Succeeded);
+    }
+    let (exit_status, reason) = marker.trim_end().strip_prefix(EXITED_PREFIX)?.split_once(": ")?;
+    Some(Outcome::Exited { exit_status: exit_status.parse().ok()?, reason: reason.into() })
 }
 
 /// Returns where the workers of `job_id` that stop before its end leave their unpublished stdout.
@@ -169,7 +184,7 @@ pub fn save_unpublished_log(directory: &OutputDirectory, name: &str, bytes: &[u8
     let staged = directory.get_staged_logs_path();
     let is_staged =
         write_log(&staged).tolerate(ErrorKind::NotFound).context("write in", &staged)?.is_some();
-    if is_staged || has_job_succeeded(&directory.state_root, directory.job_id) {
+    if is_staged || read_complete_outcome(&directory.state_root, directory.job_id).is_some() {
         return Ok(());
     }
     let unpublished = directory.get_unpublished_path();

@@ -29,7 +29,7 @@ pub mod stdout_publisher;
 
 pub use claim::{
     check_output_directory, claim_output_directory, get_staged_logs_path, has_job_ended,
-    has_job_succeeded, has_staged_output, mark_job_finished,
+    has_staged_output, mark_job_finished, read_complete_outcome,
 };
 pub use error::OutputError;
 pub use last_message::format_last_messages;

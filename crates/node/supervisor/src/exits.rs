@@ -2,6 +2,7 @@
 
 use std::ffi::CStr;
 use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
 
 use respare_rank_ipc::ControlBlock;
 use respare_types::ranks::RankFailureKind;
@@ -81,13 +82,25 @@ impl Worker {
                 (RankFailureKind::Errored, format!("exited with status {}", code.unwrap_or(-1)))
             }
         };
-        self.fail_rank(index, kind, description);
+        self.fail_program(index, kind, get_job_exit_status(Some(status)), description);
     }
 
     fn report_signal_behind_wrapper(&mut self, index: usize) {
         let description = "ended inside its wrapper without calling exit, probably by a signal";
-        self.fail_rank(index, RankFailureKind::Crashed, description.into());
+        let status = self.ranks[index].process.as_ref().and_then(|process| process.exit_status);
+        self.fail_program(
+            index,
+            RankFailureKind::Crashed,
+            get_job_exit_status(status),
+            description.into(),
+        );
     }
+}
+
+/// Returns the exit status of a job whose failed rank has ended with `status`, if that is known.
+fn get_job_exit_status(status: Option<ExitStatus>) -> i32 {
+    let signal_status = status.and_then(|status| Some(128 + status.signal()?));
+    signal_status.or(status.and_then(|status| status.code())).filter(|&code| code != 0).unwrap_or(1)
 }
 
 fn describe_signal(signal: i32) -> String {

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Instant;
 
 use respare_net::exchange::Exchange;
 use respare_process_manager::{ProcessManager, ProcessManagerConfig};
@@ -49,6 +50,8 @@ pub(crate) struct Worker {
     pub has_reported_computing: bool,
     has_reported_finalizing: bool,
     has_reported_exit: bool,
+    /// Set by `RankCommand::KillRanks`: the time until which finalized ranks may still run.
+    pub kill_deadline: Option<Instant>,
 }
 
 impl Worker {
@@ -75,6 +78,7 @@ impl Worker {
             has_reported_computing: false,
             has_reported_finalizing: false,
             has_reported_exit: false,
+            kill_deadline: None,
             context,
             plan,
         };
@@ -173,6 +177,9 @@ impl Worker {
                     self.saved_shard = Some(shard);
                 }
             }
+            RankCommand::KillRanks { waits_for_finalized } => {
+                self.start_killing(waits_for_finalized)
+            }
             RankCommand::HoldRanks { epoch } => self.hold_ranks(epoch),
             RankCommand::TakeSnapshot { epoch, cut } => self.take_snapshot(epoch, cut),
             RankCommand::CommitSnapshot { epoch, stop_requested } => {
@@ -192,6 +199,8 @@ impl Worker {
                 self.can_launch = true;
             }
             TaskResult::NodeFaulty(reason) => self.context.emit_node_fault(reason),
+            TaskResult::Failed(failure)
+                if failure.ending.is_some() && self.kill_deadline.is_some() => {}
             TaskResult::Failed(failure) => {
                 // After `MPI_Abort` a rank can end by a signal, which must not cause a rollback.
                 if failure.kind == RankFailureKind::Errored
@@ -227,7 +236,13 @@ impl Worker {
         let process = self.ranks[index].process.as_mut().expect("the rank has this process");
         let description = match greeting {
             Greeting::Abort { exit_status, message, .. } => {
-                format!("aborted with status {exit_status}: {message}")
+                let description = format!("aborted with status {exit_status}: {message}");
+                return self.fail_program(
+                    index,
+                    RankFailureKind::Errored,
+                    exit_status,
+                    description,
+                );
             }
             Greeting::Unsupported { cause, .. } => {
                 self.ranks[index].stage = Stage::Failed;
@@ -361,7 +376,8 @@ impl Worker {
             self.report_computing();
         }
         self.advance_epoch();
-        if !self.has_reported_exit && self.ranks.iter().all(|rank| rank.stage == Stage::Exited) {
+        self.kill_remaining_ranks();
+        if !self.has_reported_exit && self.have_ranks_exited() {
             self.has_reported_exit = true;
             // Background processes of the ranks could still write output.
             self.replace_all_processes();
@@ -417,7 +433,7 @@ impl Worker {
                 }
             };
             let (kind, description) = (RankFailureKind::Errored, description.into());
-            TaskResult::Failed(RankFailure { rank, kind, description })
+            TaskResult::Failed(RankFailure { ending: None, rank, kind, description })
         });
     }
 
@@ -429,19 +445,25 @@ impl Worker {
     /// Reports the first failure of a rank. A rank that has not rolled back yet fails because of
     /// the previous generation, so it is relaunched instead.
     pub fn fail_rank(&mut self, index: usize, kind: RankFailureKind, description: String) {
+        self.report_failure(
+            index,
+            RankFailure { rank: self.ranks[index].rank, kind, description, ending: None },
+        );
+    }
+
+    pub fn report_failure(&mut self, index: usize, failure: RankFailure) {
         let rank = &mut self.ranks[index];
         match rank.stage {
             Stage::Failed => {}
             Stage::RollingBack => {
-                tracing::debug!("relaunching rank {}, which {description}", rank.rank);
+                tracing::debug!("relaunching rank {}, which {}", rank.rank, failure.description);
                 rank.stage = Stage::Launching;
                 rank.activity = Default::default();
                 self.replaced_processes.extend(rank.process.take());
             }
             _ => {
                 rank.stage = Stage::Failed;
-                let rank = rank.rank;
-                self.emit_failure(RankFailure { rank, kind, description });
+                self.emit_failure(failure);
             }
         }
     }

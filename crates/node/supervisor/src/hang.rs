@@ -127,7 +127,12 @@ impl Worker {
             ),
         };
         if self.plan.worker_index == 0 {
-            self.emit_failure(RankFailure { rank: self.ranks[0].rank, kind, description });
+            self.emit_failure(RankFailure {
+                ending: None,
+                rank: self.ranks[0].rank,
+                kind,
+                description,
+            });
         }
     }
 }

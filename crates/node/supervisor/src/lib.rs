@@ -18,6 +18,7 @@ mod hang;
 mod images;
 mod launch;
 mod output;
+mod program_end;
 mod rank;
 mod restart_files;
 mod restore;

@@ -42,6 +42,7 @@ impl Worker {
             | OutputEvent::RoundFailed { generation, .. }
                 if generation != self.plan.generation => {}
             OutputEvent::RoundFailed { message, .. } => self.emit_failure(RankFailure {
+                ending: None,
                 rank: self.ranks[0].rank,
                 kind: RankFailureKind::Errored,
                 description: format!("cannot have its output saved: {message}"),
@@ -55,7 +56,12 @@ impl Worker {
                         Err(error) => {
                             let description = format!("cannot coordinate its output: {error}");
                             let kind = RankFailureKind::Crashed;
-                            return TaskResult::Failed(RankFailure { rank, kind, description });
+                            return TaskResult::Failed(RankFailure {
+                                ending: None,
+                                rank,
+                                kind,
+                                description,
+                            });
                         }
                     }
                     TaskResult::Finished

@@ -70,6 +70,10 @@ impl Activity {
         self.broken_channel.get_or_insert((description, Duration::ZERO));
     }
 
+    pub fn has_disconnect_timed_out(&self) -> bool {
+        self.exited_time >= DISCONNECT_TIMEOUT
+    }
+
     pub fn sample_call(&mut self, next_call: u64) {
         self.call_samples = [self.call_samples[1], Some((Instant::now(), next_call))];
     }
@@ -137,7 +141,7 @@ impl Worker {
         let (Some(process), activity) = (&mut rank.process, &mut rank.activity) else { return };
         let rollback_timeout =
             (ROLLBACK_TIMEOUT_FACTOR * failure_timeout).min(step_timeout.unwrap_or(Duration::MAX));
-        if activity.exited_time >= DISCONNECT_TIMEOUT {
+        if activity.has_disconnect_timed_out() {
             self.classify_exit(index);
         } else if activity.stopped_time >= failure_timeout {
             process.kill();
@@ -152,7 +156,12 @@ impl Worker {
             // The process is healthy, and can roll back in place.
             let (rank, kind) = (rank.rank, RankFailureKind::Crashed);
             let description = format!("cannot communicate: {reason}");
-            self.emit_failure(respare_types::ranks::RankFailure { rank, kind, description });
+            self.emit_failure(respare_types::ranks::RankFailure {
+                ending: None,
+                rank,
+                kind,
+                description,
+            });
         } else if let Some(timeout) = step_timeout
             && rank.stage == Stage::Computing
             && activity.step_time >= timeout

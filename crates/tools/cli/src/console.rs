@@ -37,7 +37,9 @@ pub fn report_unpublished_output(output_directory: &Path, outcome: &Outcome) {
 pub fn report_outcome(outcome: &Outcome) -> ExitCode {
     match outcome {
         Outcome::Succeeded => {}
-        Outcome::Failed(message) => print_diagnostic(&format!("the job failed: {message}")),
+        Outcome::Exited { reason: message, .. } | Outcome::Failed(message) => {
+            print_diagnostic(&format!("the job failed: {message}"))
+        }
         Outcome::Misconfigured(message) => print_diagnostic(&format!("error: {message}")),
         Outcome::Unrecoverable(message) => print_diagnostic(message),
     }

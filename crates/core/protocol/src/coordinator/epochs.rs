@@ -77,7 +77,12 @@ impl Coordinator {
         }
         let is_computing = state.recovery.is_none();
         if self.get_ranks_reports(state).all(|ranks| ranks.is_some_and(|ranks| ranks.has_exited)) {
-            return is_computing.then_some(EpochPurpose::Final);
+            return (is_computing || state.program_failure.is_some())
+                .then_some(EpochPurpose::Final);
+        }
+        // A worker that still publishes could not take the cut, while the others hold their ranks.
+        if state.program_failure.is_some() || !self.is_saved_epoch_published(state) {
+            return None;
         }
         // A worker can miss an epoch that is aborted at once, and only another one releases its ranks.
         if self.get_ranks_reports(state).flatten().any(|ranks| ranks.is_first_call_held) {

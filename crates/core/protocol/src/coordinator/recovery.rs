@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use respare_types::event::Outcome;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use respare_types::{Generation, TransferId};
 
@@ -26,6 +25,8 @@ const MINIMUM_TRANSFER_RATE: f64 = 10e6;
 pub(super) struct RecoveryTimers {
     repairs: BTreeMap<u32, ChangeTimer<(TransferId, bool)>>,
     rank_failure: ChangeTimer<Generation>,
+    /// The first failure of the most significant kind in its generation. Its status is the job's.
+    first_failure: Option<(Generation, RankFailure)>,
 }
 
 /// Returns the time after which a transfer of `shard_bytes` per node starts again.
@@ -157,13 +158,23 @@ impl Coordinator {
 
     /// Returns the rank failure of the current generation that can have caused the others.
     pub(super) fn find_rank_failure<'a>(&'a self, state: &'a JobState) -> Option<&'a RankFailure> {
-        let failures = self.get_ranks_reports(state).filter_map(|ranks| ranks?.failure.as_ref());
+        // Once the program has ended, only what fails after the exit of its ranks is news.
+        let reports = self.get_ranks_reports(state).flatten();
+        let reports = reports.filter(|ranks| state.program_failure.is_none() || ranks.has_exited);
+        let failures = reports.filter_map(|ranks| ranks.failure.as_ref());
         failures.min_by_key(|failure| failure.kind).filter(|_| !state.is_finished())
     }
 
     pub(super) fn decide_rank_failure(&mut self, View { state, now, .. }: View) -> Option<Entry> {
         let generation = state.generation;
         let failure = self.find_rank_failure(state)?.clone();
+        let first_failure = &mut self.recovery_timers.first_failure;
+        first_failure.take_if(|(first_generation, first)| {
+            *first_generation != generation
+                || first.kind != failure.kind
+                || state.program_failure.is_some()
+        });
+        let failure = first_failure.get_or_insert((generation, failure)).1.clone();
         // The ranks of a faulty worker can have caused the failure, and its fence rolls back.
         if state.get_workers().any(|worker| self.get_fault(worker).is_some()) {
             return None;
@@ -183,20 +194,41 @@ impl Coordinator {
                 return None;
             }
         }
-        let RankFailure { rank, kind, description } = &failure;
-        let (count, limit) = match kind {
+        let (count, limit) = match failure.kind {
             RankFailureKind::Killed => (state.counters.kill_count, MAX_KILL_COUNT),
             RankFailureKind::Crashed => (state.counters.crash_count, MAX_CRASH_COUNT),
-            RankFailureKind::Errored => {
-                return Some(Entry::End(Outcome::Failed(format!("rank {rank} {description}"))));
-            }
+            RankFailureKind::Errored => return self.end_program(state, now, failure),
         };
-        Some(match count < limit {
-            true => Entry::RollBack { generation, failure },
-            false => Entry::End(Outcome::Failed(format!(
-                "rank {rank} {description}, after {count} restarts without a newly saved step"
-            ))),
-        })
+        if count < limit {
+            return Some(Entry::RollBack { generation, failure });
+        }
+        let description =
+            format!("{}, after {count} restarts without a newly saved step", failure.description);
+        self.end_program(state, now, RankFailure { description, ..failure })
+    }
+
+    /// Returns the entry with which `failure` ends the job, which has no rollback left.
+    fn end_program(
+        &mut self,
+        state: &JobState,
+        now: Duration,
+        failure: RankFailure,
+    ) -> Option<Entry> {
+        let generation = state.generation;
+        let has_resumed =
+            |ranks: Option<&RanksReport>| ranks.is_some_and(|ranks| ranks.is_computing);
+        if failure.ending.is_some() && state.program_failure.is_none() {
+            // Until every rank has resumed, the files hold a repeated initialization.
+            if state.saved.is_none() || self.get_ranks_reports(state).all(has_resumed) {
+                return Some(Entry::EndProgram { generation, failure });
+            }
+            let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
+            let elapsed = self.recovery_timers.rank_failure.get_elapsed(generation, now);
+            if elapsed < get_transfer_deadline(state, shard_bytes) {
+                return None;
+            }
+        }
+        Some(Entry::End(RankFailure { ending: None, ..failure }.to_outcome()))
     }
 
     pub(super) fn decide_recovery_completion(&mut self, View { state, .. }: View) -> Option<Entry> {
@@ -209,15 +241,17 @@ impl Coordinator {
         is_complete.then_some(Entry::CompleteRecovery { generation: state.generation })
     }
 
+    pub(super) fn is_saved_epoch_published(&self, state: &JobState) -> bool {
+        let Some(epoch) = state.get_saved_epoch() else { return true };
+        state.get_workers().all(|worker| {
+            self.get_report(worker).is_some_and(|report| report.published == Some(epoch))
+        })
+    }
+
     pub(super) fn decide_success(&mut self, View { state, .. }: View) -> Option<Entry> {
-        let has_published = |worker| {
-            self.get_report(worker)
-                .is_some_and(|report| report.published == state.get_saved_epoch())
-        };
-        (state.phase == Phase::Running
-            && state.is_finished()
-            && state.get_workers().all(has_published))
-        .then_some(Entry::End(Outcome::Succeeded))
+        let outcome = state.get_final_outcome()?;
+        (state.phase == Phase::Running && self.is_saved_epoch_published(state))
+            .then_some(Entry::End(outcome))
     }
 }
 

@@ -6,7 +6,7 @@ use respare_types::TransferId;
 use respare_types::event::Event;
 use respare_types::ranks::RankFailureKind;
 
-use super::{JobState, OpenEpoch, Phase, Recovery};
+use super::{EpochPurpose, JobState, OpenEpoch, Phase, Recovery};
 use crate::entry::{AbortCause, Entry, VoterChange};
 
 impl JobState {
@@ -73,6 +73,14 @@ impl JobState {
                 });
                 self.roll_back(events);
             }
+            Entry::EndProgram { generation, ref failure }
+                if generation == self.generation
+                    && !self.is_finished()
+                    && self.program_failure.is_none() =>
+            {
+                self.abort_epoch("the program has ended", events);
+                self.program_failure = Some(failure.clone());
+            }
             Entry::CompleteRecovery { generation } if generation == self.generation => {
                 self.complete_recovery(events);
             }
@@ -94,7 +102,9 @@ impl JobState {
                 events.push(Event::RedundancyRestored { stripe });
             }
             Entry::OpenEpoch { generation, purpose }
-                if generation == self.generation && self.can_open_epoch() =>
+                if generation == self.generation
+                    && self.can_open_epoch()
+                    && (self.program_failure.is_none() || purpose == EpochPurpose::Final) =>
             {
                 self.open_epoch(purpose, events);
             }
@@ -191,6 +201,7 @@ impl JobState {
         self.abort_epoch("the job rolled back", events);
         self.is_epoch_overdue = false;
         self.generation.0 += 1;
+        self.program_failure = None;
         self.recovery = Some(Recovery::default());
         events.push(Event::RecoveryStarted {
             generation: self.generation,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use respare_types::event::{Outcome, Role};
 use respare_types::interval::CostHistory;
 use respare_types::pacing::EncodingPacer;
-use respare_types::ranks::Cut;
+use respare_types::ranks::{Cut, RankFailure};
 use respare_types::{Epoch, Generation, Incarnation, JobId, NodeId, Peer, Step, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,8 @@ pub struct JobState {
     pub generation: Generation,
     /// Present until every rank of `generation` computes.
     pub recovery: Option<Recovery>,
+    /// The failure with which the program has ended `generation`.
+    pub program_failure: Option<RankFailure>,
     pub saved: Option<SavedEpoch>,
     pub open: Option<OpenEpoch>,
     /// Whether a periodic epoch was aborted since the last commit or rollback.
@@ -169,6 +171,7 @@ impl JobState {
             output_token: None,
             generation: Generation(0),
             recovery: None,
+            program_failure: None,
             saved: None,
             open: None,
             is_epoch_overdue: false,
@@ -192,6 +195,12 @@ impl JobState {
     /// Returns whether the final epoch is saved.
     pub fn is_finished(&self) -> bool {
         self.saved.is_some_and(|saved| saved.is_final)
+    }
+
+    /// Returns the outcome that the job has once its final epoch, which is saved, is published.
+    pub fn get_final_outcome(&self) -> Option<Outcome> {
+        let failure = self.program_failure.as_ref();
+        self.is_finished().then(|| failure.map_or(Outcome::Succeeded, RankFailure::to_outcome))
     }
 
     pub fn get_saved_epoch(&self) -> Option<Epoch> {

@@ -94,6 +94,9 @@ impl Checker<'_> {
         let step = self.shards.check_commit(previous, saved.epoch, &self.reference);
         self.check_steady_state(state, now);
         self.reset_count = 0;
+        if saved.is_final && state.program_failure.is_some() {
+            return;
+        }
         if saved.is_final {
             let last_step = self.stop_step.unwrap_or(self.scenario.program.step_count);
             return assert_eq!(step, last_step, "P2: the ranks finished at a wrong step");

@@ -64,7 +64,9 @@ impl Checker<'_> {
             Some(Outcome::Succeeded) if tolerance.is_exceeded => Mark::SucceededBeyondTolerance,
             Some(Outcome::Succeeded) if self.faulted_at.is_none() => Mark::SucceededWithoutFault,
             Some(Outcome::Succeeded) => Mark::SucceededWithinTolerance,
-            Some(Outcome::Failed(_)) if self.scenario.program.defect.is_some() => {
+            Some(Outcome::Exited { .. } | Outcome::Failed(_))
+                if self.scenario.program.defect.is_some() =>
+            {
                 Mark::ProgramFailed
             }
             Some(Outcome::Unrecoverable(_) | Outcome::Misconfigured(_)) if is_excused => {

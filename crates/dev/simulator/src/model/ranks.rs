@@ -1,7 +1,9 @@
 //! The rank processes of one worker in one generation.
 
 use respare_types::Rank;
-use respare_types::ranks::{GenerationPlan, RankEvent, RankFailure, RankFailureKind};
+use respare_types::ranks::{
+    GenerationPlan, ProgramEnding, RankEvent, RankFailure, RankFailureKind,
+};
 
 use super::program::{Defect, Program};
 use super::shard::{ShardHandle, WorkerContent};
@@ -107,8 +109,16 @@ impl Ranks {
     pub fn fail_process(&mut self, index: usize, kind: RankFailureKind, events: &mut Events) {
         self.processes[index].stage = Stage::Dead;
         let rank = Rank(self.processes[index].rank);
-        let failure = RankFailure { rank, kind, description: format!("was {kind:?}") };
+        let ending = Some(ProgramEnding { exit_status: 42, has_finalized: false });
+        let failure = RankFailure { rank, kind, description: format!("was {kind:?}"), ending };
         events.push(RankEvent::RankFailed { generation: self.plan.generation, failure });
+    }
+
+    pub fn kill_processes(&mut self, events: &mut Events) {
+        if !self.have_exited() {
+            self.processes.iter_mut().for_each(|process| process.stage = Stage::Exited);
+            events.push(RankEvent::Exited { generation: self.plan.generation });
+        }
     }
 
     /// Lets most ranks do one step. No rank passes `held_call`.

@@ -104,6 +104,11 @@ impl Supervisor {
                     }
                 }
             }
+            RankCommand::KillRanks { .. } => {
+                assert!(self.snapshot.is_none(), "contract: KillRanks during an epoch");
+                let ranks = self.ranks.as_mut().expect("contract: KillRanks without ranks");
+                ranks.kill_processes(&mut self.events);
+            }
             RankCommand::HoldRanks { epoch } => {
                 assert!(self.snapshot.is_none(), "contract: HoldRanks during an epoch");
                 let call = self
@@ -162,7 +167,9 @@ impl Supervisor {
             }
             Cut::Final => {
                 assert!(held.is_none() && ranks.have_exited(), "contract: an early final epoch");
-                ranks.processes[0].values.len() as u64 - 1
+                // Killed ranks are at different steps.
+                let lengths = ranks.processes.iter().map(|process| process.values.len() as u64);
+                lengths.min().expect("a worker has a rank").saturating_sub(1)
             }
         };
         self.is_first_call_held = false;

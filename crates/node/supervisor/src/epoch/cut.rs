@@ -140,6 +140,7 @@ impl Worker {
                 }
                 Err(_) if vote == CutVote::NoCut => TaskResult::CutAgreed { epoch, vote },
                 Err(error) => TaskResult::Failed(RankFailure {
+                    ending: None,
                     rank,
                     kind: RankFailureKind::Crashed,
                     description: format!("cannot agree on a checkpoint: {error}"),

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::Context;
 use respare_agent::{AgentExit, addresses};
 use respare_net::Secret;
-use respare_publisher::has_job_succeeded;
+use respare_publisher::read_complete_outcome;
 use respare_slurm::{SlurmStep, launcher, lifetime};
 use respare_types::Rank;
 use respare_types::event::Outcome;
@@ -155,13 +155,13 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             exit_code
         }
         AgentExit::GaveUp(_)
-            if reporter
+            if let Some(outcome) = reporter
                 .job
                 .get()
-                .is_some_and(|&job| has_job_succeeded(&options.output_directory, job)) =>
+                .and_then(|&job| read_complete_outcome(&options.output_directory, job)) =>
         {
-            crate::console::print_diagnostic("the job has succeeded without this node");
-            ExitCode::SUCCESS
+            crate::console::print_diagnostic("the job has ended without this node");
+            crate::console::report_outcome(&outcome)
         }
         AgentExit::GaveUp(outcome) => {
             // Without a coordinator the agent writes to no shared file, the event log included.

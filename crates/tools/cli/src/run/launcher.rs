@@ -65,6 +65,8 @@ pub struct Launcher<'a> {
     job: Option<JobId>,
     /// The coordinator's decision.
     outcome: Option<Outcome>,
+    /// The outcome that the job has if all of its output is published.
+    final_outcome: Option<Outcome>,
     /// The view of the first agent that stopped without a decision.
     fallback_outcome: Option<Outcome>,
     /// Whether a replacement or a fenced agent has stopped because it found no member of the job.
@@ -121,6 +123,7 @@ impl<'a> Launcher<'a> {
             written_sequences: HashSet::new(),
             job: None,
             outcome: None,
+            final_outcome: None,
             fallback_outcome: None,
             is_job_unreachable: false,
             has_agent_failed: false,
@@ -128,8 +131,9 @@ impl<'a> Launcher<'a> {
         })
     }
 
-    /// Runs the job. Returns when no process of it is left, with the job that claimed the output.
-    pub async fn run_cluster(mut self) -> anyhow::Result<(Ending, Option<JobId>)> {
+    /// Runs the job. Returns when no process of it is left, with the job that claimed the output
+    /// and the outcome that its ranks have given it.
+    pub async fn run_cluster(mut self) -> anyhow::Result<(Ending, Option<JobId>, Option<Outcome>)> {
         let interruption = self.supervise_agents().await;
         self.message_sender = None;
         self.kill_processes()?;
@@ -155,7 +159,7 @@ impl<'a> Launcher<'a> {
             (None, Some(signal)) => Ending::Interrupted(signal),
             (None, None) => Ending::Finished(self.fallback_outcome.take().unwrap_or_else(lost)),
         };
-        Ok((ending, self.job))
+        Ok((ending, self.job, self.final_outcome))
     }
 
     /// Returns once the job has ended, with the signal that interrupted it, if any.
@@ -298,6 +302,7 @@ impl<'a> Launcher<'a> {
                 self.events.write_event(&create_job_record(job, &self.arguments.job.command));
                 self.write_join_files()?
             }
+            AgentMessage::FinalOutcome(outcome) => self.final_outcome = Some(outcome),
             AgentMessage::Exit(AgentExit::JobEnded(outcome)) => self.outcome = Some(outcome),
             // An agent outside the job knows neither the lost nodes nor the saved epoch.
             AgentMessage::Exit(AgentExit::GaveUp(outcome))

@@ -13,7 +13,7 @@ use respare_agent::{AgentExit, Reporter};
 use respare_net::frame::{encode_frame, read_frame};
 use respare_publisher::StdoutUpdate;
 use respare_types::JobId;
-use respare_types::event::EventRecord;
+use respare_types::event::{EventRecord, Outcome};
 use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,7 @@ pub enum AgentMessage {
     Event(String),
     Stdout(StdoutUpdate),
     Claimed(JobId),
+    FinalOutcome(Outcome),
     Exit(AgentExit),
 }
 
@@ -52,6 +53,10 @@ impl Reporter for LauncherSocket {
 
     fn report_stdout(&self, update: StdoutUpdate) {
         self.send_message(&AgentMessage::Stdout(update));
+    }
+
+    fn report_final_outcome(&self, outcome: &Outcome) {
+        self.send_message(&AgentMessage::FinalOutcome(outcome.clone()));
     }
 
     fn report_claim(&self, job: JobId) {

@@ -37,7 +37,7 @@ pub fn run_job(mut arguments: RunArguments) -> anyhow::Result<ExitCode> {
     let worker_count = options.get_layout().get_worker_count();
     let printer = std::thread::spawn(move || print_stdout(worker_count, stdout_updates));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (ending, job) = runtime.block_on(async {
+    let (ending, job, final_outcome) = runtime.block_on(async {
         Launcher::new(&arguments, program, &mut events, stdout_sender)?.run_cluster().await
     })?;
 
@@ -52,11 +52,11 @@ pub fn run_job(mut arguments: RunArguments) -> anyhow::Result<ExitCode> {
         && job
             .is_some_and(|job| respare_publisher::has_staged_output(&options.output_directory, job))
     {
-        outcome = Outcome::Succeeded;
+        outcome = final_outcome.unwrap_or(outcome);
     }
     // A spare that starts late reads the end of the job from its directory.
     let is_directory_needed = job.is_some()
-        && (outcome != Outcome::Succeeded || stdout_result.is_err() || spare_commands.is_some());
+        && (!outcome.has_complete_output() || stdout_result.is_err() || spare_commands.is_some());
     if let Some(job) = job {
         respare_publisher::mark_job_finished(&options.output_directory, job, &outcome)
             .unwrap_or_else(|error| tracing::warn!("{error}"));

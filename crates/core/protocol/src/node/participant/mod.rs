@@ -9,7 +9,7 @@ use std::time::Duration;
 use respare_types::event::Outcome;
 use respare_types::ranks::{MessageCount, SnapshotSummary};
 use respare_types::transfer::TransferCommand;
-use respare_types::{Epoch, Incarnation, TransferId};
+use respare_types::{Epoch, Generation, Incarnation, TransferId};
 
 use super::links::Stall;
 use super::{Action, Context};
@@ -62,6 +62,8 @@ pub(super) struct Participant<S> {
     /// The stripe of `shards`. It changes only on a spare.
     stripe_index: Option<usize>,
     ranks: Option<RanksReport>,
+    /// The last generation whose ranks the supervisor was told to kill.
+    killed_generation: Option<Generation>,
     stalled_rank_peers: Option<Vec<u32>>,
     snapshot: Option<Snapshot>,
     last_snapshot_epoch: Epoch,
@@ -86,6 +88,7 @@ impl<S> Default for Participant<S> {
             shards: BTreeMap::new(),
             stripe_index: None,
             ranks: None,
+            killed_generation: None,
             stalled_rank_peers: None,
             snapshot: None,
             last_snapshot_epoch: Epoch(0),

@@ -96,6 +96,16 @@ impl<S: Clone> Participant<S> {
                 shard: shard.clone(),
             }));
         }
+        if let Some(ending) = state.program_failure.as_ref().and_then(|failure| failure.ending)
+            && self
+                .ranks
+                .as_ref()
+                .is_some_and(|ranks| ranks.generation == generation && !ranks.has_exited)
+            && self.killed_generation.replace(generation) != Some(generation)
+        {
+            let waits_for_finalized = ending.has_finalized;
+            context.push_action(Action::Rank(RankCommand::KillRanks { waits_for_finalized }));
+        }
     }
 
     pub(super) fn start_snapshot(
@@ -155,8 +165,11 @@ impl<S: Clone> Participant<S> {
             (RankEvent::Finalizing { generation }, Some(ranks), _) => {
                 ranks.is_finalizing |= current_generation == Some(generation)
             }
-            (RankEvent::Exited { generation }, Some(ranks), _) => {
-                ranks.has_exited |= current_generation == Some(generation)
+            (RankEvent::Exited { generation }, Some(ranks), _)
+                if ranks.generation == generation =>
+            {
+                ranks.has_exited = true;
+                ranks.failure.take_if(|_| self.killed_generation == Some(generation));
             }
             (RankEvent::RankFailed { generation, failure }, Some(ranks), _)
                 if ranks.generation == generation
