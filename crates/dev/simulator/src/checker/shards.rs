@@ -97,6 +97,8 @@ impl ShardChecker {
             let sources = Vec::from_iter(0..stripe.worker_count);
             let source_bytes = Vec::from_iter(sources.iter().copied().map(get_bytes));
             for content in source_bytes.iter().copied().map(WorkerContent::decode_bytes) {
+                // The ranks of a failed program are killed at different steps.
+                common_step.take_if(|_| previous.program_failure.is_some());
                 let step = *common_step.get_or_insert(content.step);
                 let expected = reference[content.first_rank as usize..]
                     .iter()
