@@ -56,6 +56,7 @@ pub(crate) fn configure_libraries(context: &GenerationContext, command: &mut Com
     // Intel's tuner times the algorithms in turn.
     command.env_remove("I_MPI_TUNING_MODE");
     if context.is_oversubscribed {
+        command.env("RESPARE_OVERSUBSCRIBED", "1");
         set_default(command, "OMPI_MCA_mpi_yield_when_idle", "1");
         set_default(command, "MPIR_CVAR_ENABLE_HEAVY_YIELD", "1");
     }

@@ -126,8 +126,7 @@ impl ProcessManager {
             }
             Server::BuiltIn { pmi, pmix }
         };
-        let yield_library = config.is_oversubscribed.then_some(environment::YIELD_LIBRARY);
-        let libraries = [MARKER_LIBRARY].into_iter().chain(yield_library);
+        let libraries = [MARKER_LIBRARY, environment::YIELD_LIBRARY].into_iter();
         let preload_libraries = libraries.map(PreloadLibrary::create).collect::<io::Result<_>>()?;
         Ok(Self {
             context,
