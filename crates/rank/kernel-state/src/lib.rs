@@ -11,6 +11,7 @@ mod error;
 mod libc_hooks;
 mod locations;
 mod ownership;
+mod pending_signals;
 mod proc_file;
 mod process;
 mod script_directories;
@@ -32,17 +33,17 @@ pub use crate::error::{Error, Obstacle};
 pub use crate::libc_hooks::invoke_and_record;
 use crate::locations::Locations;
 use crate::ownership::ExclusiveAccess;
+use crate::pending_signals::SignalSources;
 use crate::proc_file::ProcFile;
 use crate::process::{Confinement, ProcessAttributes};
 use crate::script_directories::ScriptDirectories;
-use crate::timers::Timers;
 
 /// The kernel state of one cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KernelState {
     files: OpenFiles,
     attributes: ProcessAttributes,
-    timers: Timers,
+    signal_sources: SignalSources,
     script_directories: ScriptDirectories,
     first_start_time: SystemTime,
 }
@@ -111,13 +112,13 @@ impl ProcessAudit {
     pub fn capture(&self, files: &FileUses<'_>) -> Result<KernelState, Obstacle> {
         let access = ExclusiveAccess::acquire()?;
         children::check_children()?;
-        let timers = Timers::capture(&self.lock_lower_timer_ids())?;
-        let attributes = ProcessAttributes::capture(&self.confinement, &timers)?;
+        let signal_sources = SignalSources::capture(&self.lock_lower_timer_ids())?;
+        let attributes = ProcessAttributes::capture(&self.confinement)?;
         let files = OpenFiles::capture(files, &self.locations, &access)?;
         Ok(KernelState {
             files,
             attributes,
-            timers,
+            signal_sources,
             script_directories: self.script_directories.clone(),
             first_start_time: self.locations.first_start_time,
         })
@@ -134,7 +135,7 @@ impl ProcessAudit {
         state.files.restore(&self.locations, &access)?;
         ignore_memory_files(true);
         state.attributes.restore()?;
-        state.timers.restore()?;
+        state.signal_sources.restore()?;
         state.files.list_inode_changes().context("inspect the restored descriptors")
     }
 

@@ -4,20 +4,15 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
 use std::{env, io};
 
-use respare_image_abi::signal_action::SUSPENSION_SIGNAL;
 use rustix::fs::Mode;
 use rustix::io::Errno;
-use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Error, Obstacle, check_result};
-use crate::proc_file::{ProcFile, list_thread_ids};
-use crate::timers::Timers;
+use crate::proc_file::ProcFile;
 
 /// The number of resources that Linux limits.
 const RESOURCE_COUNT: u32 = 16;
-/// The bits of the signals that are queued with a value.
-const REAL_TIME_SIGNALS: u64 = !0 << 31;
 /// The lines of `/proc/self/status` that a restore cannot reproduce.
 const CONFINEMENT_KEYS: [&str; 6] =
     ["Uid", "Gid", "Groups", "NoNewPrivs", "Seccomp", "Seccomp_filters"];
@@ -50,14 +45,12 @@ pub struct ProcessAttributes {
     umask: u32,
     /// The soft and the hard limit of each resource.
     limits: Vec<(u64, u64)>,
-    /// One bit per signal that is pending for the process.
-    pending_signals: u64,
     /// The options of `prctl` that set a value, with that value.
     options: Vec<(i32, u64)>,
 }
 
 impl ProcessAttributes {
-    pub fn capture(confinement: &Confinement, timers: &Timers) -> Result<Self, Obstacle> {
+    pub fn capture(confinement: &Confinement) -> Result<Self, Obstacle> {
         let status = ProcFile::read("/proc/self/status").context("read /proc/self/status")?;
         confinement.check_unchanged(&status)?;
         let working_directory = match rustix::process::getcwd(Vec::new()) {
@@ -71,7 +64,6 @@ impl ProcessAttributes {
             working_directory,
             umask: status.get_number("Umask", 8).context("read its umask")? as u32,
             limits: limits.context("read its resource limits")?,
-            pending_signals: capture_pending_signals(&status, timers)?,
             options: capture_options().context("read its prctl options")?,
         })
     }
@@ -96,11 +88,6 @@ impl ProcessAttributes {
             // SAFETY: these options take an integer.
             check_result(unsafe { libc::prctl(option, value, 0u64, 0u64, 0u64) })
                 .context(format_args!("set prctl option {option} to {value}"))?;
-        }
-        let signals = (1..32).filter(|signal| self.pending_signals >> (signal - 1) & 1 != 0);
-        for signal in signals.filter_map(Signal::from_named_raw) {
-            rustix::process::kill_process(rustix::process::getpid(), signal)
-                .context(format_args!("send the pending signal {signal:?}"))?;
         }
         Ok(())
     }
@@ -129,24 +116,4 @@ fn capture_options() -> io::Result<Vec<(i32, u64)>> {
         (libc::PR_SET_THP_DISABLE, (read_option(libc::PR_GET_THP_DISABLE)? != 0).into()),
         (libc::PR_SET_CHILD_SUBREAPER, rustix::process::child_subreaper()?.is_some().into()),
     ])
-}
-
-fn capture_pending_signals(status: &ProcFile, timers: &Timers) -> Result<u64, Obstacle> {
-    let action = "read its pending signals";
-    let pending_signals = status.get_number("ShdPnd", 16).context(action)?;
-    let mut refused_signals = pending_signals & (REAL_TIME_SIGNALS | timers.get_signal_mask());
-    refused_signals |= status.get_number("SigPnd", 16).context(action)?;
-    let process_id = rustix::process::getpid().as_raw_pid();
-    for thread_id in list_thread_ids().context(action)?.into_iter().filter(|&id| id != process_id) {
-        // A thread of MPI can exit at any time.
-        if let Ok(status) = ProcFile::read(format!("/proc/self/task/{thread_id}/status")) {
-            refused_signals |= status.get_number("SigPnd", 16).context(action)?;
-        }
-    }
-    refused_signals &= !(1 << (SUSPENSION_SIGNAL - 1));
-    if refused_signals != 0 {
-        let signal = refused_signals.trailing_zeros() + 1;
-        return Err(Obstacle::transient(format!("has signal {signal} pending")));
-    }
-    Ok(pending_signals)
 }

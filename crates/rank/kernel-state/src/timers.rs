@@ -67,10 +67,42 @@ impl Timers {
         Ok(Self { interval_timers, posix_timers: capture_posix_timers(lower_ids)? })
     }
 
-    /// Returns one bit for each signal that a timer sends with a value.
-    pub fn get_signal_mask(&self) -> u64 {
-        let signals = self.posix_timers.iter().filter_map(|timer| timer.signal);
-        signals.fold(0, |mask, signal| mask | 1 << (signal - 1))
+    /// Reads the schedules again.
+    pub fn update_schedules(&mut self) -> io::Result<()> {
+        for (kind, schedule) in (0..).zip(&mut self.interval_timers) {
+            *schedule = read_interval_timer(kind)?;
+        }
+        for timer in &mut self.posix_timers {
+            timer.schedule = read_posix_schedule(timer.id)?;
+        }
+        Ok(())
+    }
+
+    pub fn count_armed(&self) -> usize {
+        let posix_schedules = self.posix_timers.iter().map(|timer| &timer.schedule);
+        let schedules = self.interval_timers.iter().chain(posix_schedules);
+        schedules.filter(|schedule| !schedule.remaining.is_zero()).count()
+    }
+
+    /// Moves the next expiry of the periodic timer `id` back by `count` periods, so that it signals
+    /// them at once and keeps its phase. Returns `false` if there is no such timer.
+    pub fn repeat_expiries(&self, id: i32, count: u32) -> io::Result<bool> {
+        let Some(timer) = self.posix_timers.iter().find(|timer| timer.id == id) else {
+            return Ok(false);
+        };
+        let Schedule { remaining, interval } = timer.schedule;
+        if remaining.is_zero() || remaining > interval {
+            return Ok(false);
+        }
+        let mut now = Schedule::default().to_specification();
+        // SAFETY: the call writes only to `now`.
+        check_result(unsafe { libc::clock_gettime(timer.clock, &mut now.it_value) })?;
+        let next_expiry = Schedule::from_specification(now).remaining + remaining;
+        // A time of zero would disarm the timer.
+        let expiry =
+            next_expiry.saturating_sub(interval.saturating_mul(count)).max(Duration::from_nanos(1));
+        write_posix_schedule(id, libc::TIMER_ABSTIME, Schedule { remaining: expiry, interval })?;
+        Ok(true)
     }
 
     pub fn restore(&self) -> Result<(), Error> {
@@ -115,6 +147,13 @@ fn read_posix_schedule(id: i32) -> io::Result<Schedule> {
     // SAFETY: the call writes only to `specification`.
     check_result(unsafe { libc::syscall(libc::SYS_timer_gettime, id, &raw mut specification) })?;
     Ok(Schedule::from_specification(specification))
+}
+
+fn write_posix_schedule(id: i32, flags: i32, schedule: Schedule) -> io::Result<()> {
+    let specification = schedule.to_specification();
+    let (new, old) = (&raw const specification, null_mut::<libc::itimerspec>());
+    // SAFETY: the call only reads `specification`.
+    check_result(unsafe { libc::syscall(libc::SYS_timer_settime, id, flags, new, old) }).map(drop)
 }
 
 pub fn list_timer_ids() -> Vec<i32> {
@@ -166,20 +205,18 @@ impl PosixTimer {
         event.sigev_notify = self.signal.map_or(libc::SIGEV_NONE, |_| libc::SIGEV_SIGNAL);
         event.sigev_signo = self.signal.unwrap_or(0);
         event.sigev_value.sival_ptr = self.value as _;
-        let specification = self.schedule.to_specification();
         let mut id = -1;
-        // SAFETY: the calls read `event` and `specification`, and write `id`.
+        // SAFETY: the calls read `event`, and write `id`.
         unsafe {
             while id < self.id {
                 libc::syscall(libc::SYS_timer_delete, id);
                 let number = libc::SYS_timer_create;
                 check_result(libc::syscall(number, self.clock, &raw const event, &raw mut id))?;
             }
-            if id != self.id {
-                return Err(io::Error::other(format!("the next free id is {id}")));
-            }
-            let (new, old) = (&raw const specification, null_mut::<libc::itimerspec>());
-            check_result(libc::syscall(libc::SYS_timer_settime, id, 0, new, old)).map(drop)
         }
+        if id != self.id {
+            return Err(io::Error::other(format!("the next free id is {id}")));
+        }
+        write_posix_schedule(id, 0, self.schedule)
     }
 }
