@@ -5,6 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use respare_rank_ipc::{MonotonicTime, MpiLaunch};
 
+use crate::CpuSet;
 use crate::context::Context;
 
 /// Its address is the only argument of the lower half's program.
@@ -15,6 +16,8 @@ pub struct Handshake<'a> {
     /// The result of [`compute_process_digest`] when the process started.
     pub process_digest: u64,
     pub started_at: std::time::SystemTime,
+    /// The CPUs that the process had at its `exec`.
+    pub initial_cpus: CpuSet,
     /// The value of `LD_PRELOAD` in the upper half.
     pub preload_list: &'a CStr,
 }
@@ -65,6 +68,9 @@ pub trait LowerHalf: Sync {
     /// Returns the current values of the variables that differ between generations, as
     /// `NAME=VALUE`. Needs no thread pointer of the lower half.
     fn get_generation_variables(&self) -> &[CString];
+
+    /// Returns [`Handshake::initial_cpus`]. Needs no thread pointer of the lower half.
+    fn get_initial_cpus(&self) -> CpuSet;
 
     /// Returns the files that the restore has opened. Needs no thread pointer of the lower half.
     fn get_inode_changes(&self) -> &[InodeChange];

@@ -8,6 +8,7 @@
 #![cfg(target_arch = "x86_64")]
 
 pub mod context;
+mod cpu_set;
 mod interface;
 mod layout;
 mod patch;
@@ -16,6 +17,7 @@ pub mod signal_action;
 pub mod system_call;
 pub mod thread_pointer;
 
+pub use cpu_set::CpuSet;
 pub use interface::{
     FileId, Handshake, InodeChange, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess,
     compute_process_digest,

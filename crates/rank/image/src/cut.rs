@@ -12,6 +12,7 @@ use respare_rank_ipc::MonotonicTime;
 use crate::lower::{call_lower, get_control_block, get_lower_half, with_lower_half};
 use crate::signals::SignalActions;
 use crate::suspension::resume_process;
+use crate::tile_registers::RegisterArea;
 use crate::{checkpoint_calls, environment, interpose, process};
 
 /// A program that links the C API gets this long to reach its first checkpoint call. After that,
@@ -197,6 +198,7 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     let mpi_obstacle = layer.and_then(|layer| layer.save_state().err());
     let actions = SignalActions::read();
     let libc_obstacle = interpose::prepare_cut();
+    let tiles = crate::tile_registers::capture_tiles();
     let process = SuspendedProcess { step, held_since, resume: resume_process };
     let is_restored = suspension.run_as_suspended(|_, thread_obstacle| {
         let transient_obstacle = suspension.obstacle.as_deref().or(mpi_obstacle.as_deref());
@@ -222,6 +224,7 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     });
     if is_restored {
         adopt_new_process(&actions);
+        tiles.inspect(RegisterArea::load_registers);
     }
     interpose::resume(is_restored);
     checkpoint_calls::record_cut(is_restored, get_lower_half().is_stop_requested());

@@ -14,11 +14,13 @@ mod loader;
 mod loader_mappings;
 mod lower;
 mod process;
+mod scheduling;
 mod signals;
 mod staging;
 mod suspension;
 mod thread_state;
 mod thread_storage;
+mod tile_registers;
 
 pub use cut::{
     MpiLayer, announce_mpi_ready, call_lower_in_step, decline_requested_cut,

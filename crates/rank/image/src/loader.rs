@@ -42,6 +42,7 @@ impl PreparedLowerHalf {
             lower_half: None,
             process_digest,
             started_at,
+            initial_cpus: crate::scheduling::get_initial_cpus(),
             preload_list,
         });
         for stack in [START_STACK, IMAGE_STACK] {

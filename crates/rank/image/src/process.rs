@@ -18,7 +18,7 @@ use respare_rank_ipc::{AgentAddress, Greeting, MpiLaunch};
 use crate::loader::PreparedLowerHalf;
 use crate::lower::{find_lower_half, get_control_block, set_lower_half, with_lower_half};
 use crate::signals::SignalActions;
-use crate::suspension::{Suspension, record_process_cpus};
+use crate::suspension::Suspension;
 use crate::thread_storage::get_thread_storage;
 use crate::{MpiLayer, checkpoint_calls, cut, environment, libraries, signals, thread_state};
 
@@ -48,7 +48,6 @@ unsafe extern "C" {
 /// image the job resumes from, it does not return.
 pub fn initialize_process<'a>(arguments: impl Iterator<Item = &'a CStr>) {
     environment::record_initial_variables();
-    record_process_cpus();
     let executable = std::fs::read_link("/proc/self/exe").unwrap_or_default();
     let digest = compute_process_digest(executable.as_os_str().as_bytes(), arguments);
     PROCESS_START.get_or_init(|| (digest, SystemTime::now()));

@@ -5,8 +5,8 @@ use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use respare_image_abi::signal_action::{SIGNALS, SignalAction};
-use respare_image_abi::system_call::{get_process_id, invoke};
+use respare_image_abi::signal_action::{SIGNALS, SignalAction, replace_signal_mask};
+use respare_image_abi::system_call::{get_process_id, get_thread_id, invoke};
 use respare_image_abi::{WINDOW, patch_function_entries, thread_pointer};
 
 use crate::lower::{call_with_pointer, find_upper_pointer};
@@ -163,11 +163,21 @@ extern "C-unwind" fn dispatch_signal(
 fn redirect_signal(signal: c_int, information: &libc::siginfo_t, context: &mut libc::ucontext_t) {
     let faults = [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL];
     let is_fault = faults.contains(&signal) && information.si_code > 0;
-    // SAFETY: a `sigset_t` starts with the kernel's mask, and `kill` accesses no memory.
+    // SAFETY: a `sigset_t` starts with the kernel's mask, and the kernel only reads `information`.
     unsafe {
         *(&raw mut context.uc_sigmask).cast::<u64>() |= 1 << (signal - 1);
-        if !is_fault && !GLIBC_SIGNALS.contains(&signal) {
+        if is_fault || GLIBC_SIGNALS.contains(&signal) {
+            return;
+        }
+        // The kernel fills `information` only for a handler that asks for it.
+        if SignalAction::read(signal).flags & libc::SA_SIGINFO as u64 == 0 {
             invoke(libc::SYS_kill, [get_process_id() as usize, signal as usize]);
+        } else {
+            // The signal goes to the process. Only with its own id may a thread name any sender.
+            replace_signal_mask(u64::MAX);
+            let information = std::ptr::from_ref(information) as usize;
+            let arguments = [get_thread_id() as usize, signal as usize, information];
+            invoke(libc::SYS_rt_sigqueueinfo, arguments);
         }
     }
 }

@@ -4,7 +4,6 @@
 //! libc. Threads are found in `/proc`, so a race with `pthread_create` only takes another pass.
 
 use std::arch::naked_asm;
-use std::cell::UnsafeCell;
 use std::ffi::{c_int, c_void};
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
@@ -24,7 +23,7 @@ use rustix::fs::{Mode, OFlags, RawDir};
 
 use crate::lower::set_lower_half;
 use crate::signals::SA_RESTORER;
-use crate::thread_state::{CpuSet, RESTORED, ThreadState};
+use crate::thread_state::{RESTORED, ThreadState};
 use crate::thread_storage::get_thread_storage;
 
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,20 +37,6 @@ static SUSPENDED_THREADS: AtomicPtr<ThreadState> = AtomicPtr::new(null_mut());
 static SUSPENDED_COUNT: AtomicU32 = AtomicU32::new(0);
 static MUST_EXIT: AtomicBool = AtomicBool::new(false);
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
-static PROCESS_CPUS: ProcessCpus = ProcessCpus(UnsafeCell::new([None; 2]));
-
-/// The CPUs with which the previous and the current process started.
-struct ProcessCpus(UnsafeCell<[Option<CpuSet>; 2]>);
-
-// SAFETY: it is written only while the process has one thread of the upper half that reads it.
-unsafe impl Sync for ProcessCpus {}
-
-/// Records the CPUs with which the process has started. No suspension may be in progress.
-pub(crate) fn record_process_cpus() {
-    // SAFETY: only restored threads read the value, and none runs yet.
-    let cpus = unsafe { &mut *PROCESS_CPUS.0.get() };
-    *cpus = [cpus[1], Some(CpuSet::read(get_process_id()))];
-}
 
 /// Keeps the calling thread from being suspended. Sections nest.
 pub struct CriticalSection(PhantomData<*const ()>);
@@ -159,11 +144,10 @@ fn run_suspended(sequence: u32, mut operation: impl FnMut(&ThreadState)) -> bool
     };
     // SAFETY: the closure runs on the current stack.
     let is_restored = unsafe { call_with_context(None, list_thread) } == RESTORED;
-    // SAFETY: the value was written before this thread was recreated.
-    if is_restored && let [Some(old_cpus), Some(new_cpus)] = unsafe { &*PROCESS_CPUS.0.get() } {
+    if is_restored {
         // The image includes the critical sections that `operation` had open.
         get_thread_storage().critical_depth.store(critical_depth, Relaxed);
-        state.restore(old_cpus, new_cpus);
+        state.restore();
     }
     state.resume();
     is_restored
@@ -302,7 +286,11 @@ fn suspend_threads(sequence: u32) -> Result<(), String> {
 /// The upper half has just been restored from an image.
 pub(crate) unsafe fn resume_process(lower_half: &'static &'static dyn LowerHalf) -> ! {
     set_lower_half(lower_half);
-    record_process_cpus();
+    // SAFETY: no thread has been recreated.
+    unsafe { crate::scheduling::set_initial_cpus(lower_half.get_initial_cpus()) };
+    if crate::tile_registers::restore_permission().is_err() {
+        lower_half.fail_restore("it uses Intel AMX, which this host's kernel denies");
+    }
     // The thread that took the cut comes first in the list. It can end the suspension as soon as
     // it runs, so all others must exist by then.
     let mut threads = iterate_suspended_threads();

@@ -10,6 +10,7 @@ use respare_image_abi::context::{Context, resume_context};
 use respare_image_abi::system_call::{get_process_id, get_thread_id, invoke};
 use respare_image_abi::thread_pointer;
 
+use crate::scheduling::SchedulingState;
 use crate::thread_storage::get_thread_storage;
 
 /// The value of a context's call in a restored thread.
@@ -20,45 +21,11 @@ const ROBUST_LIST_HEAD_BYTES: usize = 24;
 const RSEQ_SIGNATURE: usize = 0x5305_3053;
 const RSEQ_UNREGISTER: usize = 1;
 const MIN_RSEQ_BYTES: usize = 32;
-const PRIO_PROCESS: usize = libc::PRIO_PROCESS as usize;
-/// The system call `getpriority` returns this minus the nice value.
-const NICE_BIAS: isize = 20;
 const ARCH_SET_GS: usize = 0x1001;
 const ARCH_GET_GS: usize = 0x1004;
 
 /// The offset and the length of glibc's rseq area, which exists from version 2.35 on.
 static RSEQ_AREA: OnceLock<(isize, usize)> = OnceLock::new();
-
-/// Allows 4,096 CPUs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct CpuSet([u64; 64]);
-
-impl CpuSet {
-    pub fn read(thread_id: i32) -> Self {
-        let mut set = Self([0; 64]);
-        let arguments = [thread_id as usize, size_of::<Self>(), &raw mut set as usize];
-        // SAFETY: the kernel writes only to `set`.
-        unsafe { invoke(libc::SYS_sched_getaffinity, arguments) };
-        set
-    }
-
-    fn contains(&self, cpu: usize) -> bool {
-        self.0[cpu / 64] >> (cpu % 64) & 1 == 1
-    }
-
-    fn iterate_cpus(&self) -> impl Iterator<Item = usize> + Clone {
-        (0..64 * self.0.len()).filter(|&cpu| self.contains(cpu))
-    }
-
-    /// Returns the CPUs that have the same positions in `new` as those of `self` have in `old`.
-    fn translate(&self, old: &Self, new: &Self) -> Self {
-        let mut set = Self([0; 64]);
-        for (old_cpu, new_cpu) in old.iterate_cpus().zip(new.iterate_cpus().cycle()) {
-            set.0[new_cpu / 64] |= u64::from(self.contains(old_cpu)) << (new_cpu % 64);
-        }
-        if self == old || set.iterate_cpus().next().is_none() { *new } else { set }
-    }
-}
 
 /// Looks up what [`ThreadState`] needs from libc.
 pub(crate) fn find_libc_layout() {
@@ -86,9 +53,7 @@ pub(crate) struct ThreadState {
     robust_list: usize,
     alternate_stack: libc::stack_t,
     name: [u8; 16],
-    affinity: CpuSet,
-    nice_value: isize,
-    timer_slack_nanoseconds: usize,
+    scheduling: SchedulingState,
     x87_environment: [u8; 28],
     mxcsr: u32,
 }
@@ -103,10 +68,7 @@ impl ThreadState {
             state.thread_id = get_thread_id();
             state.is_main_thread = state.thread_id == get_process_id();
             state.pointer = thread_pointer::get();
-            state.affinity = CpuSet::read(0);
-            state.nice_value = NICE_BIAS - invoke(libc::SYS_getpriority, [PRIO_PROCESS, 0]);
-            state.timer_slack_nanoseconds =
-                invoke(SYS_prctl, [libc::PR_GET_TIMERSLACK as usize]) as usize;
+            state.scheduling = SchedulingState::capture();
             let mut length = 0usize;
             let robust_list = &raw mut state.robust_list as usize;
             invoke(libc::SYS_get_robust_list, [0, robust_list, &raw mut length as usize]);
@@ -154,12 +116,12 @@ impl ThreadState {
         }
     }
 
-    /// Gives a recreated thread its state. The CPU sets are those with which the agents started the
-    /// old and the new process.
-    pub fn restore(&self, old_cpus: &CpuSet, new_cpus: &CpuSet) {
+    /// Gives a recreated thread its state.
+    pub fn restore(&self) {
         get_thread_storage().lower_pointer.store(0, Relaxed);
         crate::interpose::restore_thread();
-        let affinity = self.affinity.translate(old_cpus, new_cpus);
+        self.scheduling.restore();
+        crate::tile_registers::enable_tiles();
         let ss_flags = self.alternate_stack.ss_flags & !libc::SS_ONSTACK;
         let alternate_stack = libc::stack_t { ss_flags, ..self.alternate_stack };
         // SAFETY: the values are those that the thread had, and the memory is restored.
@@ -168,10 +130,6 @@ impl ThreadState {
             invoke(libc::SYS_sigaltstack, [&raw const alternate_stack as usize, 0]);
             invoke(SYS_prctl, [libc::PR_SET_NAME as usize, &raw const self.name as usize]);
             invoke(libc::SYS_arch_prctl, [ARCH_SET_GS, self.gs_base]);
-            invoke(libc::SYS_setpriority, [PRIO_PROCESS, 0, self.nice_value as usize]);
-            invoke(SYS_prctl, [libc::PR_SET_TIMERSLACK as usize, self.timer_slack_nanoseconds]);
-            let set = &raw const affinity as usize;
-            invoke(libc::SYS_sched_setaffinity, [0, size_of::<CpuSet>(), set]);
             asm!(
                 "fldenv [{0}]", "ldmxcsr [{1}]",
                 in(reg) &raw const self.x87_environment, in(reg) &raw const self.mxcsr,
@@ -255,22 +213,4 @@ fn has_foreign_rseq_area() -> bool {
     let result = call_rseq(0);
     call_rseq(RSEQ_UNREGISTER);
     result == -libc::EINVAL as isize
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn binding_keeps_its_position_among_the_cpus_of_the_process() {
-        let create_set =
-            |bits| CpuSet(std::array::from_fn(|index| if index == 0 { bits } else { 0 }));
-        let translate = |thread, old, new| {
-            create_set(thread).translate(&create_set(old), &create_set(new)).0[0]
-        };
-        assert_eq!(translate(0b0010, 0b0011, 0b1100), 0b1000);
-        assert_eq!(translate(0b0011, 0b0011, 0b1110), 0b1110);
-        assert_eq!(translate(0b0100, 0b0111, 0b1000), 0b1000);
-        assert_eq!(translate(0b1000, 0b0011, 0b0110), 0b0110);
-    }
 }

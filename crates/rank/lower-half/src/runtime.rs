@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use respare_image_abi::context::resume_context;
 use respare_image_abi::{
-    Handshake, InodeChange, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess,
+    CpuSet, Handshake, InodeChange, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess,
     thread_pointer,
 };
 use respare_kernel_state::ProcessAudit;
@@ -42,6 +42,7 @@ struct Runtime {
     output_path: Mutex<Vec<u8>>,
     main_thread_pointer: usize,
     generation_variables: Vec<CString>,
+    initial_cpus: CpuSet,
     inode_changes: OnceLock<Vec<InodeChange>>,
     is_resuming: bool,
     is_stop_requested: AtomicBool,
@@ -81,6 +82,7 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
         output_path: Mutex::default(),
         main_thread_pointer: thread_pointer::get(),
         generation_variables,
+        initial_cpus: handshake.initial_cpus,
         inode_changes: OnceLock::new(),
         is_resuming: resume.is_some(),
         is_stop_requested: resume.is_some_and(|resume| resume.is_stop_requested).into(),
@@ -123,6 +125,10 @@ impl LowerHalf for Runtime {
 
     fn get_generation_variables(&self) -> &[CString] {
         &self.generation_variables
+    }
+
+    fn get_initial_cpus(&self) -> CpuSet {
+        self.initial_cpus
     }
 
     fn get_inode_changes(&self) -> &[InodeChange] {

@@ -1,0 +1,45 @@
+# Binding, tile registers and pending signals
+
+## Binding
+With `OMP_PROC_BIND`, all threads shared one CPU after a restore. A restore translates each thread's CPUs
+by their index among those with which the process started, and that set was read in respare's constructor.
+libgomp's constructor runs earlier and binds the main thread, so the set had one CPU. Any other thread
+was then outside of it, and fell back to that CPU.
+
+| Source of the initial CPUs | Verdict |
+|---|---|
+| The constructor | Too late. |
+| `-z initfirst` | The loader honours it for one library, and libpthread has it before glibc 2.34. |
+| A variable from the agent | Misses what `numactl` or `taskset` in a wrapper script chooses on the new host. |
+| The resolver of an indirect function | Chosen. It runs during relocation, and makes one system call. |
+
+CPUs outside the initial set now keep their numbers. CPU numbers that the program has stored are not
+translated, which matters only if a spare gives the rank other CPUs and the program binds again.
+
+## AMX
+Read in Linux's `fpu/signal.c`, `fpu/xstate.c` and `selftests/x86/amx.c`; no processor with AMX was available,
+and QEMU does not emulate it.
+
+| Option | Verdict |
+|---|---|
+| Refuse a process that has the permission | BLAS libraries can request it without being asked to, so ordinary programs could be refused. |
+| Request the permission at the restore | Not enough. The kernel enlarges a thread's buffer only at its first use of the tiles, and `sigreturn` from a larger frame silently clears the upper halves of the vector registers. |
+| Also load zeros into the tiles on each thread | Chosen. `xrstor` raises the same fault as a tile instruction; the kernel's own test relies on that. |
+
+The thread that takes the cut has no signal frame. The ABI lets a call clobber the tiles, but a library
+can keep its tile configuration across calls, so that thread saves both with `xsave`. A unit test runs this
+code with the AVX-512 mask registers. The test `threads_keep_their_vector_and_tile_registers` checks the
+tiles only on a processor that has them.
+
+## Periodic timers
+A cut blocks all signals, so a timer of 1 ms was pending at every cut, and `/proc` shows neither the
+sender nor the value of a pending signal. That refused every cut.
+
+| Option | Verdict |
+|---|---|
+| Stop the timers before the cut | Leaves a program that blocks the signal and polls for it without epochs. |
+| Dequeue, and queue again with `rt_sigqueueinfo` | Exact for other senders. A periodic timer then believes that its signal was delivered, so a blocked one would gain a signal at every cut. |
+| Move the timer's expiry back by the missed periods | Chosen for periodic timers. It signals at once, with the same overrun count and phase. |
+
+The timers were also read before the pending signals, so a single expiry between the two reads was saved
+twice. The reads now repeat until no timer has expired during them.
