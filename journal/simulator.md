@@ -215,3 +215,30 @@ A third range, from 80,000,000, ran with that fix and gave two violations. Both 
 |---|---|---|
 | 80799933 | The job runs a second time. There is no shared file system. A seed is cut off before it learns that its group is complete; the others finish the job within 4 s; two late agents then give the seed enough nodes for another one. | Real. Letting a member of a complete group wait for `--unrecoverable-timeout` did not fix it, and gave 15 violations in 15,000 schedules that focus on the start. With a shared file system, the claim of the output directory refuses the second job. |
 | 80747838 | An aborted epoch is retried 1.68 s after the network has healed; the limit is 1.5 s. The leader is a slow node, and three nodes are lost. | Not analysed further. |
+
+## The two open seeds
+
+**80747838 was the checker's error.** Raft's messages, added to the trace, showed that the leader had lost
+its quorum on the unreliable network. Heartbeats that it had sent earlier arrived up to two timeouts late and
+renewed the followers' leases, so no election succeeded for 1.7 s. Then the same host won. The deadline
+of a retry restarts at an election, but the checker inferred one from a change of the committing host. It now
+reads the election from the actions of the same poll, and that inference is gone.
+
+**80799933 needs two groups that never meet to agree.** Only a quorum over a set that both know can do that.
+
+| Option | Verdict |
+|---|---|
+| A majority of the node count that the options imply | Does not fix the seed. That count is 3; the first job ran on 2 hosts, and the second on the third and two late ones. Later spares are a feature, so no count is an upper bound. |
+| The start needs the claims of all required nodes | Fixes the seed, but twice as many hosts still run the job twice. The assumption would stay. |
+| An option for the number of hosts | The default would be wrong. |
+| **Without a shared directory, the start needs the claims of a quorum of the seeds** | Chosen. The seed list is the one finite set that every agent knows, and a seed claims for one job only. Half of an even number counts if it includes the first, so two seeds tolerate the loss of the second. |
+
+Only the last was built. The scenarios no longer force a shared file system when there are hosts for two
+groups, and `--focus second-group` doubles the hosts. The price is availability at the start: in 67 of 19,000
+schedules that aim faults at the start with one or two seeds, the first seed was lost for good in the round trip
+of the claim, and a job that would have run is refused. The checker accepts that only if the available seeds are
+no quorum. Groups that share a directory are unaffected, since its claim is exclusive.
+
+A job also ended as unrecoverable if more than m workers of a stripe died after they had published the final
+epoch, while another stripe was still publishing. That was found by reading. The leader now fences nobody while every worker that
+has yet to publish is alive and has its shard.

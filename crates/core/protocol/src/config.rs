@@ -8,6 +8,7 @@ use respare_types::{JobId, Layout, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Fingerprint;
+use crate::seeds::BOOTSTRAP_SEED_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CheckpointInterval {
@@ -86,4 +87,10 @@ pub struct NodeConfig {
     pub spare_timeout: Option<Duration>,
     /// The run time that the program loses per second of this node's data-plane CPU time.
     pub cpu_cost_factor: f64,
+}
+
+impl NodeConfig {
+    pub(crate) fn get_bootstrap_seeds(&self) -> &[SocketAddr] {
+        &self.seeds[..self.seeds.len().min(BOOTSTRAP_SEED_COUNT)]
+    }
 }

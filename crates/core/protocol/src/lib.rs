@@ -18,6 +18,7 @@ mod message;
 mod node;
 pub mod placement;
 mod prober;
+mod seeds;
 pub mod state;
 
 pub use config::{CheckpointInterval, JobConfig, NodeConfig};
@@ -25,4 +26,5 @@ pub use entry::Entry;
 pub use fingerprint::Fingerprint;
 pub use message::{MemberMessage, Message, Report, Speed};
 pub use node::{Action, AddressFailure, Input, Node, Request, SpeedProbe, Termination};
+pub use seeds::SeedSet;
 pub use state::JobState;

@@ -10,7 +10,7 @@ use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, TransferId};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Candidate, Entry};
-use crate::{Fingerprint, JobState};
+use crate::{Fingerprint, JobState, SeedSet};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -131,6 +131,8 @@ pub struct Report {
     /// Whether this node knows that the Raft group is complete, before the job is established.
     pub is_ready_to_claim: bool,
     pub output_token: Option<u64>,
+    /// The entries of the seed list that lead to this node.
+    pub seeds: SeedSet,
     pub probe: Option<(u64, Generation)>,
     pub ranks: Option<RanksReport>,
     pub epoch: Option<(Epoch, EpochProgress)>,

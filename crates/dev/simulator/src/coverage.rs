@@ -75,6 +75,7 @@ pub enum Mark {
     EndLearnedFromDismissal,
     RebuiltShardReportedLost,
     VoterAddedAfterCompaction,
+    StartRefusedWithoutSeeds,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -33,6 +33,8 @@ pub enum Focus {
     Everything,
     Start,
     End,
+    /// Starts without a shared directory, with enough late agents for a second group.
+    SecondGroup,
     /// Long jobs, whose voters compact their logs.
     Compaction,
 }
@@ -121,9 +123,7 @@ impl Scenario {
             seed_count: choose_value(random, &[1, 2, 3, node_count]).min(node_count),
             domain_count: (random.u32(..4) == 0).then(|| random.usize(1..=node_count)),
             has_node_numbers: random.bool(),
-            // Without a shared directory, nothing keeps two complete groups from both running.
-            has_shared_file_system: random.u32(..4) != 0
-                || host_count >= 2 * job.get_required_node_count() as usize,
+            has_shared_file_system: random.u32(..4) != 0,
             serializes_messages: node_count < 32 && random.u32(..32) == 0,
             start_spread: choose_time(random, 3 * TIMEOUT),
             max_clock_skew: choose_value(random, &[0.0, 0.001, 0.1]),
@@ -147,7 +147,9 @@ impl Scenario {
         use Mark::*;
         self.triggers = match focus {
             Focus::Everything | Focus::Compaction => return self,
-            Focus::Start => vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished],
+            Focus::Start | Focus::SecondGroup => {
+                vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished]
+            }
             Focus::End => vec![RanksFinished, JobEnded],
         };
         self.profile = Profile::WithinTolerance;
@@ -155,7 +157,14 @@ impl Scenario {
         self.fault_count = random.u32(1..=6);
         self.mean_fault_interval = self.fault_deadline * 16;
         self.program.step_count = self.program.step_count.min(3);
-        self.seed_count = self.seed_count.min(random.usize(1..=2));
+        if focus == Focus::SecondGroup {
+            self.profile = Profile::Unrestricted;
+            self.host_count *= 2;
+            self.fault_deadline = self.fault_deadline.min(40 * TIMEOUT);
+            (self.has_shared_file_system, self.has_spare_command) = (false, false);
+        } else {
+            self.seed_count = self.seed_count.min(random.usize(1..=2));
+        }
         self
     }
 }

@@ -177,6 +177,15 @@ const BUGS: &[PlantedBug] = &[
     },
 ];
 
+/// Bugs that only `--focus second-group` reaches often enough.
+const SECOND_GROUP_BUGS: &[PlantedBug] = &[PlantedBug {
+    name: "a minority of the seeds starts the job without a shared directory",
+    file: "coordinator/startup.rs",
+    original: "seeds.is_quorum(bootstrap_seeds.len())",
+    replacement: "ORIGINAL || PLANTED",
+    violation: "runs beside job",
+}];
+
 fn copy_directory(source: &Path, destination: &Path) {
     fs::create_dir_all(destination).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
@@ -199,7 +208,7 @@ fn plant_bug(source_directory: &Path, bug: &PlantedBug) {
     fs::write(path, source.replace(bug.original, &replacement)).unwrap();
 }
 
-/// Returns the path of a simulator whose protocol contains all of `BUGS`.
+/// Returns the path of a simulator whose protocol contains all bugs.
 fn build_mutated_simulator() -> PathBuf {
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
     let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("planted-bugs");
@@ -213,7 +222,7 @@ fn build_mutated_simulator() -> PathBuf {
         fs::copy(repository.join(name), root.join(name)).unwrap();
     }
     let source_directory = root.join("crates/core/protocol/src");
-    BUGS.iter().for_each(|bug| plant_bug(&source_directory, bug));
+    BUGS.iter().chain(SECOND_GROUP_BUGS).for_each(|bug| plant_bug(&source_directory, bug));
     let library = fs::read_to_string(source_directory.join("lib.rs")).unwrap()
         + "static PLANTED_BUG: std::sync::LazyLock<String> = \
            std::sync::LazyLock::new(|| std::env::var(\"PLANTED_BUG\").unwrap());";
@@ -231,9 +240,9 @@ fn build_mutated_simulator() -> PathBuf {
 }
 
 /// Returns the violations of the 100 schedules from `first_seed`, with the bug `name`.
-fn collect_violations(simulator: &Path, name: &str, first_seed: u32) -> Vec<String> {
+fn collect_violations(simulator: &Path, name: &str, focus: &str, first_seed: u32) -> Vec<String> {
     let output = Command::new(simulator)
-        .args(["--first-seed", &first_seed.to_string(), "--count", "100"])
+        .args(["--first-seed", &first_seed.to_string(), "--count", "100", "--focus", focus])
         .env("PLANTED_BUG", name)
         .output()
         .unwrap();
@@ -245,15 +254,18 @@ fn collect_violations(simulator: &Path, name: &str, first_seed: u32) -> Vec<Stri
 #[test]
 fn every_planted_bug_is_caught() {
     let simulator = build_mutated_simulator();
-    assert_eq!(collect_violations(&simulator, "none", 1), [""; 0]);
-    let is_missed = |bug: &&PlantedBug| {
+    assert_eq!(collect_violations(&simulator, "none", "everything", 1), [""; 0]);
+    let is_missed = |bug: &PlantedBug, focus| {
         let first_seeds = (1..SCHEDULE_COUNT).step_by(100);
         let mut violations =
-            first_seeds.flat_map(|seed| collect_violations(&simulator, bug.name, seed));
+            first_seeds.flat_map(|seed| collect_violations(&simulator, bug.name, focus, seed));
         let violation = violations.find(|violation| violation.contains(bug.violation));
         println!("{}: {violation:?}", bug.name);
         violation.is_none()
     };
-    let missed = Vec::from_iter(BUGS.iter().filter(is_missed).map(|bug| bug.name));
+    let missed = BUGS.iter().filter(|bug| is_missed(bug, "everything"));
+    let missed =
+        missed.chain(SECOND_GROUP_BUGS.iter().filter(|bug| is_missed(bug, "second-group")));
+    let missed = Vec::from_iter(missed.map(|bug| bug.name));
     assert_eq!(missed, [""; 0]);
 }

@@ -57,3 +57,8 @@ fn no_epoch_supersedes_one_whose_publication_has_failed() {
         check_scenario(summary, Mark::ShardLostOnLiveNode);
     }
 }
+
+#[test]
+fn a_group_without_a_quorum_of_the_seeds_does_not_run_the_job_again() {
+    check_scenario(run_schedules(1..1500, Focus::SecondGroup), Mark::StartRefusedWithoutSeeds);
+}

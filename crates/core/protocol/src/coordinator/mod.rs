@@ -14,6 +14,7 @@ mod speculation;
 mod startup;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use respare_types::Incarnation;
@@ -38,6 +39,7 @@ pub(crate) struct View<'a> {
     pub consensus: &'a Consensus,
     pub prober: &'a Prober,
     pub leader: Incarnation,
+    pub bootstrap_seeds: &'a [SocketAddr],
     /// The time without this node's own stalls, for timeouts.
     pub now: Duration,
     /// The unadjusted time, for measurements.
@@ -78,6 +80,8 @@ pub(crate) struct Coordinator {
     /// A node that keeps joining and failing must not prolong the wait for further nodes.
     max_member_count: usize,
     member_count_timer: ChangeTimer<usize>,
+    /// The time for which the start has waited for a quorum of the seeds.
+    seed_timer: ChangeTimer<()>,
     epoch_timers: EpochTimers,
     recovery_timers: RecoveryTimers,
     request_timers: RequestTimers,
@@ -146,7 +150,8 @@ impl Coordinator {
     }
 
     fn decide_fence(&mut self, view: View) -> Option<Entry> {
-        self.detector.decide_fence(view, &self.reports)
+        let entry = self.detector.decide_fence(view, &self.reports)?;
+        (!self.can_publish_without_suspects(view.state)).then_some(entry)
     }
 
     fn decide_fatal_error(&mut self, view: View) -> Option<Entry> {

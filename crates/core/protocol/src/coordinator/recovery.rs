@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use respare_types::ranks::{RankFailure, RankFailureKind};
-use respare_types::{Generation, TransferId};
+use respare_types::{Generation, Incarnation, TransferId};
 
 use super::{ChangeTimer, Coordinator, View};
 use crate::entry::{AbortCause, Entry};
@@ -242,16 +242,34 @@ impl Coordinator {
     }
 
     pub(super) fn is_saved_epoch_published(&self, state: &JobState) -> bool {
-        let Some(epoch) = state.get_saved_epoch() else { return true };
-        state.get_workers().all(|worker| {
-            self.get_report(worker).is_some_and(|report| report.published == Some(epoch))
-        })
+        state.saved.is_none() || state.get_workers().all(|worker| self.has_published(state, worker))
     }
 
     pub(super) fn decide_success(&mut self, View { state, .. }: View) -> Option<Entry> {
         let outcome = state.get_final_outcome()?;
         (state.phase == Phase::Running && self.is_saved_epoch_published(state))
             .then_some(Entry::End(outcome))
+    }
+
+    fn has_published(&self, state: &JobState, worker: Incarnation) -> bool {
+        self.get_report(worker).is_some_and(|report| report.published == state.get_saved_epoch())
+    }
+
+    /// Returns whether the final epoch is saved, and every worker that has yet to publish it is alive
+    /// and has its shard. The job then succeeds however many other nodes are lost.
+    pub(super) fn can_publish_without_suspects(&self, state: &JobState) -> bool {
+        let mut slots = state.stripes.iter().flat_map(Stripe::get_worker_slots);
+        let is_publishing = |worker| {
+            !self.detector.get_suspects().contains(&worker)
+                && self.get_report(worker).is_some_and(|it| it.missing_shard_indexes.is_empty())
+        };
+        state.is_finished()
+            && slots.all(|slot| {
+                slot.holder.is_some_and(|worker| {
+                    self.has_published(state, worker)
+                        || slot.intact_since.is_some() && is_publishing(worker)
+                })
+            })
     }
 }
 

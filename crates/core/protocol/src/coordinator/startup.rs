@@ -8,6 +8,7 @@ use respare_types::event::Outcome;
 use super::{Coordinator, View};
 use crate::entry::{Entry, VoterChange};
 use crate::placement::{get_max_domain_size, place_nodes};
+use crate::seeds::{BOOTSTRAP_SEED_COUNT, SeedSet};
 use crate::state::Phase;
 
 impl Coordinator {
@@ -68,16 +69,36 @@ impl Coordinator {
                 (state.is_ready_to_claim() && state.members.keys().all(is_ready))
                     .then_some(Entry::ClaimOutput)
             }
-            Phase::Claiming => {
-                let tokens =
-                    state.members.keys().map(|&member| self.get_report(member)?.output_token);
-                let tokens: BTreeSet<u64> = tokens.collect::<Option<_>>()?;
-                Some(Entry::Start {
-                    output_token: tokens.first().copied().filter(|_| tokens.len() == 1),
-                })
-            }
+            Phase::Claiming => self.decide_start(view),
             Phase::Running | Phase::Ended(_) => None,
         }
+    }
+
+    /// Starts the job once no other group can: by the claim of a shared directory, or else by the
+    /// claims of a quorum of the seeds.
+    fn decide_start(&mut self, View { state, bootstrap_seeds, now, .. }: View) -> Option<Entry> {
+        let (mut tokens, mut seeds) = (BTreeSet::new(), SeedSet::default());
+        for &member in state.members.keys() {
+            let report = self.get_report(member)?;
+            tokens.insert(report.output_token?);
+            seeds = seeds.merge_with(report.seeds);
+        }
+        let output_token = tokens.first().copied().filter(|_| tokens.len() == 1);
+        let is_shared = output_token.is_some() && state.members.len() > 1;
+        if is_shared || seeds.is_quorum(bootstrap_seeds.len()) {
+            return Some(Entry::Start { output_token });
+        }
+        (self.seed_timer.get_elapsed((), now) >= state.config.unrecoverable_timeout).then(|| {
+            let absent = bootstrap_seeds.iter().enumerate();
+            let absent = absent.filter(|&(index, _)| !seeds.contains_index(index));
+            Entry::End(Outcome::Misconfigured(format!(
+                "the seeds {:?} did not join within --unrecoverable-timeout, and may belong to \
+                 another run of this job; without a shared output directory, the start requires \
+                 more than half of the first {BOOTSTRAP_SEED_COUNT} --seeds, or half of them \
+                 including the first",
+                Vec::from_iter(absent.map(|(_, address)| address)),
+            )))
+        })
     }
 
     fn decide_placement(&mut self, View { state, leader, now, .. }: View) -> Option<Entry> {

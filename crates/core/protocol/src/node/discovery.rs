@@ -15,9 +15,7 @@ use super::{Action, AddressFailure, Context, Input, PeriodicTimer, Termination};
 use crate::JobState;
 use crate::entry::Candidate;
 use crate::message::{JoinRequest, Leader, MemberMessage, Message, Update};
-
-/// Only the first seeds can bootstrap a job, so a list of all hosts causes no all-to-all traffic.
-pub(super) const BOOTSTRAP_SEED_COUNT: usize = 8;
+use crate::seeds::BOOTSTRAP_SEED_COUNT;
 
 #[derive(Default)]
 pub(super) struct Discovery {
@@ -125,7 +123,8 @@ impl Discovery {
         if let Some((leader, _)) = self.leader {
             return context.send_message(leader, self.create_join(context, None));
         }
-        let (first, rest) = context.config.seeds.split_at(get_bootstrap_seeds(context).len());
+        let (first, rest) =
+            context.config.seeds.split_at(context.config.get_bootstrap_seeds().len());
         let mut targets: Vec<_> =
             first.iter().zip(0..).map(|(&seed, index)| (seed, Some(index))).collect();
         targets.extend(context.config.known_addresses.iter().map(|&address| (address, None)));
@@ -153,9 +152,10 @@ impl Discovery {
         let (config, now) = (&context.config, context.clock.now);
         let timeout = config.job.failure_timeout;
         let is_idle = |index| self.idle_seeds.get(&index).is_some_and(|&time| now - time < timeout);
-        let have_all_answered = (0..).zip(get_bootstrap_seeds(context)).all(|(index, seed)| {
-            index == own_index || is_idle(index) || self.failures.contains_key(seed)
-        });
+        let have_all_answered =
+            (0..).zip(context.config.get_bootstrap_seeds()).all(|(index, seed)| {
+                index == own_index || is_idle(index) || self.failures.contains_key(seed)
+            });
         let is_first = own_index == 0 && have_all_answered && config.known_addresses.is_empty();
         config.previous_job.is_none()
             && config.bootstrap_error.is_none()
@@ -173,7 +173,7 @@ impl Discovery {
         let silence = now - self.job_heard_at.unwrap_or_default();
         let has_timed_out = silence >= config.job.unrecoverable_timeout.max(timeout * 12);
         let own_seed = self.seed_index.map(|index| config.seeds[index as usize]);
-        let addresses = get_bootstrap_seeds(context).iter().chain(&config.known_addresses);
+        let addresses = context.config.get_bootstrap_seeds().iter().chain(&config.known_addresses);
         let mut addresses = addresses
             .filter(|&&address| Some(address) != own_seed && address != config.peer.address);
         let rejection = self.failures.iter().find_map(|(address, (failure, _))| match failure {
@@ -196,16 +196,12 @@ impl Discovery {
             _ if has_timed_out => format!(
                 "no job answered at the seeds {:?} within --unrecoverable-timeout; at least one of the first \
                  {BOOTSTRAP_SEED_COUNT} seeds must be the --listen address of a running agent",
-                get_bootstrap_seeds(context),
+                context.config.get_bootstrap_seeds(),
             ),
             _ => return None,
         };
         Some(Outcome::Misconfigured(message))
     }
-}
-
-pub(super) fn get_bootstrap_seeds<S>(context: &Context<S>) -> &[SocketAddr] {
-    &context.config.seeds[..context.config.seeds.len().min(BOOTSTRAP_SEED_COUNT)]
 }
 
 fn create_candidate<S>(Context { config, .. }: &Context<S>) -> Candidate {

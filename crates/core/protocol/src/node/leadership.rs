@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use respare_types::{Incarnation, Peer};
 
-use super::discovery::get_bootstrap_seeds;
 use super::replica::Replica;
 use super::{Action, Context, PeriodicTimer};
 use crate::JobState;
@@ -118,7 +117,7 @@ impl Leadership {
             return;
         }
         let message = Message::Announce(create_announcement(state, Some(context.config.peer)));
-        for address in get_bootstrap_seeds(context).to_vec() {
+        for address in context.config.get_bootstrap_seeds().to_vec() {
             if state.members.values().all(|member| member.peer.address != address) {
                 context.push_action(Action::SendToAddress { address, message: message.clone() });
             }

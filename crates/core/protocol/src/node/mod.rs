@@ -20,7 +20,7 @@ use respare_types::transfer::{TransferCommand, TransferEnded};
 use respare_types::{Epoch, Incarnation, JobId, Peer};
 
 use crate::message::{Announcement, MemberMessage, Message, Speed};
-use crate::{JobState, NodeConfig};
+use crate::{JobState, NodeConfig, SeedSet};
 use discovery::Discovery;
 use membership::Membership;
 
@@ -146,6 +146,8 @@ struct Context<S> {
     is_terminated: bool,
     /// The first `RankEvent::NodeFault`, or a failed allocation of the data plane.
     fault: Option<String>,
+    /// The entries of the seed list that lead to this node.
+    own_seeds: SeedSet,
 }
 
 impl<S> Context<S> {
@@ -196,6 +198,7 @@ impl<S: Clone> Node<S> {
     pub fn new(config: NodeConfig) -> Self {
         let poll_interval = config.job.get_tick_interval();
         let context = Context {
+            own_seeds: SeedSet::find_address(config.get_bootstrap_seeds(), config.peer.address),
             config,
             clock: Clock::default(),
             actions: Vec::new(),
@@ -214,6 +217,13 @@ impl<S: Clone> Node<S> {
             }
             self.context.fault.get_or_insert(fault);
             return;
+        }
+        // A seed's address can differ from the one that its agent advertises.
+        if let Input::Message { sender, message: Message::Join(request) } = &input
+            && *sender == self.context.config.peer
+        {
+            let dialed = SeedSet::from_iter(request.seed_index);
+            self.context.own_seeds = self.context.own_seeds.merge_with(dialed);
         }
         match &mut self.stage {
             _ if self.context.is_terminated => {}

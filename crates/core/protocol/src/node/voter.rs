@@ -182,7 +182,10 @@ impl Voter {
         let decision_interval = self.get_poll_interval(state, true);
         let Some(leadership) = &mut self.leadership else { return false };
         let leader = context.get_incarnation();
+        // A copy, because the probes below borrow the context mutably.
+        let seeds = context.config.get_bootstrap_seeds().to_vec();
         let view = View {
+            bootstrap_seeds: &seeds,
             state,
             consensus: &self.consensus,
             prober,

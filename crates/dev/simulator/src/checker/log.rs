@@ -29,10 +29,6 @@ impl Checker<'_> {
         if context.is_traced {
             context.print_trace(host, format_args!("LOG {}", describe_state(state)));
         }
-        // A new leader commits the entries of its predecessor before it reports its election.
-        if self.leader_host.replace(host) != Some(host) {
-            self.elected_at = context.now;
-        }
         let previous = self.committed.take().filter(|previous| previous.job == state.job);
         match &previous {
             Some(previous) => {
@@ -42,6 +38,7 @@ impl Checker<'_> {
                 self.check_fencing(hosts, previous, state);
                 self.check_saved_epoch(previous, state, context.now);
                 self.check_services(hosts, previous, state, context.now);
+                self.check_refused_start(context, hosts, host, previous, state);
                 find_marks(previous, state).for_each(|mark| context.record_mark(mark, host));
             }
             None => context.record_mark(Mark::JobFounded, host),
@@ -167,10 +164,7 @@ impl Checker<'_> {
             assert_eq!(*first, event, "P4: two events have the number {sequence}");
         }
         let mark = match event {
-            Event::CoordinatorElected { .. } => {
-                self.elected_at = context.now;
-                Mark::LeaderElected
-            }
+            Event::CoordinatorElected { .. } => Mark::LeaderElected,
             Event::EpochAborted { .. } => Mark::EpochAborted,
             Event::NodeFenced { reason, .. } if reason.starts_with("broken link") => {
                 Mark::BrokenLinkFenced

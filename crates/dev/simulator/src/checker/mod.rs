@@ -3,6 +3,7 @@
 
 mod log;
 mod result;
+mod seeds;
 mod services;
 mod shards;
 mod tolerance;
@@ -50,8 +51,6 @@ pub struct Checker<'a> {
     /// Since when an aborted epoch could have been opened again.
     retry_due_at: Option<Time>,
     elected_at: Time,
-    /// The host that has committed the latest entry.
-    leader_host: Option<HostIndex>,
     terminations: Vec<(Incarnation, Termination)>,
     /// The time at which the last fault that is not permanent ends.
     healed_at: Time,
@@ -79,7 +78,6 @@ impl<'a> Checker<'a> {
             spare_commands: BTreeSet::new(),
             retry_due_at: None,
             elected_at: 0,
-            leader_host: None,
             terminations: Vec::new(),
             healed_at: 0,
             faulted_at: None,
@@ -132,8 +130,21 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// Checks the node on `host` after it has processed an event.
-    pub fn check_node(&mut self, context: &mut Context, hosts: &[Host], host: HostIndex) {
+    /// Checks the node on `host` after a poll that has returned `actions`.
+    pub fn check_node(
+        &mut self,
+        context: &mut Context,
+        hosts: &[Host],
+        host: HostIndex,
+        actions: &[Action<ShardHandle>],
+    ) {
+        // A leader commits the entries of earlier terms in the poll in which it is elected.
+        let is_election = |action| {
+            matches!(action, &Action::Emit { event: Event::CoordinatorElected { .. }, .. })
+        };
+        if actions.iter().any(is_election) {
+            self.elected_at = context.now;
+        }
         let agent = hosts[host].agent.as_ref().expect("the host runs an agent");
         let Some(state) = agent.node.get_state() else { return };
         let has_changed =

@@ -48,8 +48,14 @@ fn get_positions(state: &JobState, stripe: usize) -> impl Iterator<Item = Option
 impl Tolerance {
     /// Returns whether a fault can have made `incarnation` look failed.
     pub fn was_impaired(&self, incarnation: Incarnation) -> bool {
+        self.was_impaired_since(incarnation, 0)
+    }
+
+    /// Returns whether such a fault has lasted until `time` or longer.
+    pub fn was_impaired_since(&self, incarnation: Incarnation, time: Time) -> bool {
         let host = get_host_index(incarnation);
-        self.impairments.iter().any(|(impairment, _)| match impairment {
+        let mut impairments = self.impairments.iter().filter(|&&(_, ends_at)| ends_at >= time);
+        impairments.any(|(impairment, _)| match impairment {
             Impairment::Crash(node) | Impairment::NodeFault(node) => *node == incarnation,
             Impairment::Hosts(hosts) => hosts.contains(&host),
             Impairment::Link(first, second) => [first, second].contains(&&host),

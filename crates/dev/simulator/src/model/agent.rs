@@ -43,7 +43,7 @@ pub struct Agent {
     /// The time of the next periodic poll.
     pub poll_at: Time,
     config: NodeConfig,
-    started_at: Time,
+    pub started_at: Time,
 }
 
 impl Host {
@@ -200,7 +200,7 @@ impl Simulation<'_> {
         let actions = node.poll_actions(time);
         let interval = node.get_poll_interval().as_micros() as f64 / self.hosts[host].clock_rate;
         self.schedule_poll(host, self.context.now + 1 + interval as Time);
-        self.checker.check_node(&mut self.context, &self.hosts, host);
+        self.checker.check_node(&mut self.context, &self.hosts, host, &actions);
         // A node that terminates has ignored its last inputs, which can include a shard.
         if !matches!(actions.last(), Some(Action::Terminate(_))) {
             self.checker.check_retention(&self.hosts, host);

@@ -34,6 +34,7 @@ impl<S: Clone> Membership<S> {
         let report = Report {
             is_ready_to_claim: state.is_ready_to_claim(),
             output_token: self.output_token,
+            seeds: context.own_seeds,
             probe: self.queries.probe,
             unreachable: self.links.find_unreachable(state, own, stall, &mut self.prober, now),
             has_verified_links: verify_links(state, own, &mut self.prober, now),
