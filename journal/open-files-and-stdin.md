@@ -67,3 +67,10 @@ silently not killed; `pidfd_getfd` (5.6), for the MPI socket filter; and `MADV_P
 The write goes to a working copy, so the mapping kept the old content, with exit status 0 and no failure. A process that
 opens a file for writing while it maps the original now ends the job with status 2. Replacing the mapping would be exact,
 and was not tried. The check sees only the writer's own mappings.
+
+## An open pipe that ends empty
+
+If the pipe of rank 0's agent ended without a byte after the comparison, rank 0 read EOF, although another agent's
+pipe could have data. A read of EOF leaves no trace in a pipe, so the feeder now writes one 0 byte in its place, and the
+read of that byte is refused as any other. A timer alone noticed the read, so a rank that failed on the byte at once
+could end the job with its own status; the supervisor now also checks when the rank exits.

@@ -5,7 +5,6 @@ use std::io;
 use std::process::Command;
 
 use respare_rank_ipc::{RankIdentity, environment};
-use respare_types::event::Outcome;
 use respare_types::ranks::RankEvent;
 use rustix::process::{Resource, Rlimit, getrlimit};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
@@ -17,6 +16,7 @@ use crate::descendants::compute_tag;
 use crate::event_loop::{Context, Input, ProcessInput};
 use crate::generation::Worker;
 use crate::rank::{RankProcess, Stage};
+use crate::refusal::{RefusalCheck, wait_for_exit};
 use crate::spawn::{Child, ChildCommand};
 
 /// A longer line of stderr is split.
@@ -52,9 +52,15 @@ impl Worker {
                 let stderr_inode = rustix::fs::fstat(&stderr)?.st_ino;
                 command.env(environment::STDERR_INODE, stderr_inode.to_string());
                 child.stderr = Some(stderr_writer.into_blocking_fd()?);
-                let child = child.spawn()?;
-                let mut process =
-                    watch_process(context, identity, child, stderr, &mut self.stderr_tasks);
+                let (refusal, child) = (child.refusal.take(), child.spawn()?);
+                let mut process = watch_process(
+                    context,
+                    identity,
+                    child,
+                    refusal,
+                    stderr,
+                    &mut self.stderr_tasks,
+                );
                 let pid = process.pid;
                 process.process_manager = self
                     .process_manager
@@ -94,15 +100,6 @@ fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildC
     if let Some(configure_rank) = &config.configure_rank {
         configure_rank(identity.rank, &mut child);
     }
-    if let Some(refusal) = child.refusal.take() {
-        let emit_event = context.on_event.clone();
-        tokio::spawn(async move {
-            if let Ok(cause) = refusal.await {
-                let problem = format!("rank {} {cause}", identity.rank);
-                emit_event(RankEvent::Fatal(Outcome::Misconfigured(problem)));
-            }
-        });
-    }
     Ok(child)
 }
 
@@ -111,6 +108,7 @@ fn watch_process(
     context: &Context,
     identity: RankIdentity,
     child: Child,
+    refusal: Option<RefusalCheck>,
     stderr: pipe::Receiver,
     stderr_tasks: &mut JoinSet<()>,
 ) -> RankProcess {
@@ -121,9 +119,10 @@ fn watch_process(
     stderr_tasks.spawn(read_lines(stderr, move |line| {
         sink(format!("[rank {}, generation {}] {line}", identity.rank, generation.get()));
     }));
-    let inputs = context.inputs.clone();
+    let (inputs, emit_event) = (context.inputs.clone(), context.on_event.clone());
     tokio::spawn(async move {
-        let status = child.wait(kill_receiver).await;
+        let report = |outcome| emit_event(RankEvent::Fatal(outcome));
+        let status = wait_for_exit(child.wait(kill_receiver), identity.rank, refusal, report).await;
         inputs.send(Input::Process(identity, ProcessInput::Exited(status)));
     });
     process

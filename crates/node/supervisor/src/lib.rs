@@ -20,6 +20,7 @@ mod launch;
 mod output;
 mod program_end;
 mod rank;
+mod refusal;
 mod restart_files;
 mod restore;
 mod spawn;

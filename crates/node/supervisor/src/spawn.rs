@@ -18,7 +18,6 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
 use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
 
 /// Without the copy of the arguments that `execvpe` makes for a script.
 const STACK_BYTES: usize = 64 << 10;
@@ -38,8 +37,7 @@ pub struct ChildCommand {
     pub limits: Vec<(Resource, Rlimit)>,
     pub cpus: Option<CpuSet>,
     pub ignored_signal: Option<c_int>,
-    /// A text that arrives here ends the job with status 2. It completes "rank N ...".
-    pub refusal: Option<oneshot::Receiver<String>>,
+    pub refusal: Option<crate::refusal::RefusalCheck>,
 }
 
 /// What the child reads and writes in the agent's memory.

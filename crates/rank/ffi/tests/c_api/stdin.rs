@@ -104,13 +104,22 @@ fn agents_refuse_a_stdin_that_may_differ_between_nodes() -> Result<()> {
         use_agents(&workspace, command.clone(), r#"echo $$ | "$RESPARE" "$@""#)?.run(TIMEOUT)?;
     check_failure(&result, 2, "-bytes-with-digest-")?;
 
-    // An endless pipe, and one that has no byte when the agents compare theirs.
-    for producer in ["yes", "{ sleep 3; echo $$; }"] {
+    // An endless pipe, one that has no byte when the agents compare theirs, and one that then ends
+    // empty, of which no agent knows whether the others have data.
+    for producer in ["yes", "{ sleep 3; echo $$; }", "sleep 3"] {
         let script = format!(r#"{producer} | "$RESPARE" "$@""#);
         let result = use_agents(&workspace, command.clone(), &script)?.run(TIMEOUT)?;
         check_failure(&result, 2, "rank 0 reads a stdin that had not ended")?;
     }
     Ok(())
+}
+
+#[test]
+fn a_rank_that_exits_right_after_its_read_is_refused_too() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let command = workspace.create_job(workspace.compile_program("cc", "stdin_byte.c")?, 2)?;
+    let result = use_agents(&workspace, command, r#"sleep 3 | "$RESPARE" "$@""#)?.run(TIMEOUT)?;
+    check_failure(&result, 2, "rank 0 reads a stdin that had not ended")
 }
 
 #[test]

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use respare_output_client::stdin::{PipeReply, PipeRequest};
 use rustix::io::ioctl_fionread;
-use tokio::sync::oneshot;
 
 use super::spool::Spool;
 
@@ -28,8 +27,6 @@ struct Pipe {
     writer: Option<File>,
     /// The position in stdin of the next byte to write.
     write_position: u64,
-    /// Ends the job.
-    refusal: Option<oneshot::Sender<String>>,
 }
 
 pub struct Feeder {
@@ -72,14 +69,9 @@ impl Feeder {
     }
 
     /// Returns the read end of a new pipe that starts at the first byte.
-    pub fn create_pipe(self: &Arc<Self>, refusal: oneshot::Sender<String>) -> io::Result<OwnedFd> {
+    pub fn create_pipe(self: &Arc<Self>) -> io::Result<OwnedFd> {
         let (reader, _) = io::pipe()?;
-        let mut pipe = Pipe {
-            reader: reader.try_clone()?,
-            writer: None,
-            write_position: 0,
-            refusal: Some(refusal),
-        };
+        let mut pipe = Pipe { reader: reader.try_clone()?, writer: None, write_position: 0 };
         pipe.restart_at(0)?;
         if self.lock_pipe().replace(pipe).is_none() {
             let feeder = self.clone();
@@ -87,6 +79,12 @@ impl Feeder {
             thread::Builder::new().name("stdin-feeder".into()).spawn(feed)?;
         }
         Ok(reader.into())
+    }
+
+    /// Returns why the job must end, once rank 0 has read from a stdin that may differ between nodes.
+    pub fn find_refusal(&self) -> Option<String> {
+        let position = self.lock_pipe().as_ref()?.get_read_position();
+        (!matches!(position, Ok(0))).then(|| UNEQUAL_STDIN_CAUSE.into())
     }
 
     fn feed_pipes(&self) -> io::Result<()> {
@@ -105,23 +103,23 @@ impl Feeder {
     fn write_chunk(&self) -> io::Result<usize> {
         let mut pipe = self.lock_pipe();
         let Some(pipe) = pipe.as_mut() else { return Ok(0) };
-        // Bytes that may differ between nodes are withheld. The first one shows whether rank 0 reads.
-        let chunk_bytes = if self.spool.is_equal_on_all_nodes { PIPE_BYTES } else { 1 };
-        if !self.spool.is_equal_on_all_nodes && pipe.write_position > 0 {
-            if pipe.get_read_position()? > 0
-                && let Some(refusal) = pipe.refusal.take()
-            {
-                let _ = refusal.send(UNEQUAL_STDIN_CAUSE.into());
-            }
-            return Ok(0);
-        }
         let Some(writer) = &mut pipe.writer else { return Ok(0) };
-        let (is_complete, mut chunk) = (self.spool.is_complete(), [0; PIPE_BYTES]);
-        let length = self.data.read_at(&mut chunk[..chunk_bytes], pipe.write_position)?;
-        if length == 0 && is_complete {
-            pipe.writer = None;
+        // Bytes that may differ between nodes are withheld. The first one shows whether rank 0 reads.
+        let is_withheld = !self.spool.is_equal_on_all_nodes;
+        if is_withheld && pipe.write_position > 0 {
             return Ok(0);
         }
+        let (is_complete, mut chunk) = (self.spool.is_complete(), [0; PIPE_BYTES]);
+        let chunk_bytes = if is_withheld { 1 } else { PIPE_BYTES };
+        let length = match self.data.read_at(&mut chunk[..chunk_bytes], pipe.write_position)? {
+            // Other nodes may have data, and a read of EOF leaves no trace, so a 0 stands in for it.
+            0 if is_complete && is_withheld => 1,
+            0 if is_complete => {
+                pipe.writer = None;
+                return Ok(0);
+            }
+            length => length,
+        };
         let written_bytes = match writer.write(&chunk[..length]) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             result => result?,

@@ -24,9 +24,11 @@ pub fn create_configurator(spool: Spool, ram_directory: &Path) -> io::Result<Ran
         let descriptor = match feeder.as_ref().filter(|_| !spool.is_final()) {
             Some(feeder) => {
                 child.command.env(SOCKET_VARIABLE, &feeder.socket_path);
-                let (sender, receiver) = tokio::sync::oneshot::channel();
-                child.refusal = Some(receiver);
-                feeder.create_pipe(sender)?
+                if !spool.is_equal_on_all_nodes {
+                    let feeder = feeder.clone();
+                    child.refusal = Some(Box::new(move || feeder.find_refusal()));
+                }
+                feeder.create_pipe()?
             }
             None if spool.get_length()? == 0 => return Ok(()),
             None => File::open(spool.get_data_path())?.into(),
