@@ -65,3 +65,19 @@ with 4 and 198 with 16, so the bound is now 80, plus 8 per rank and 1 per node.
 | fb3b735 | 19 min 43 s | 451 passed; [a busy port](mpi-fence.md#a-busy-port-in-the-test) failed one. With that test corrected, the 79 tests of `c_api` passed. |
 
 The times exclude the build.
+
+## A quorum that is lost during the final publication
+
+`respare agent` exited with status 3 although every file was published, because only the log could say
+"succeeded". `respare run` already knew better from the workers' stdout.
+
+| Option | Verdict |
+|---|---|
+| Survivors ask each other | A lost quorum nearly always includes a worker, which can no longer say that it had published. |
+| A log entry per worker | The entries of the last workers are the ones that cannot be committed. |
+| **A marker per worker in the staging directory** | Chosen. It is written before the worker reports, so it never races with the removal of that directory. |
+
+An agent that gives up with a final epoch open or saved closes its listener, and waits for the first missing
+marker for as long as that worker still listens. That is one connection per agent, not one per pair. The first version
+wrote no `job_finished`, which the history checker rejected; now the agent that creates one more marker writes it.
+Without a shared file system, only a job of one worker benefits.

@@ -172,7 +172,12 @@ impl<'a> Components<'a> {
         };
         let (inbox, pool, dialer) = (self.inbox.clone(), self.pool.clone(), self.dialer.clone());
         let event_inbox = inbox.clone();
-        let on_event = move |event| event_inbox.deliver_input(Received::Input(Input::Rank(event)));
+        let on_event = move |event| {
+            event_inbox.deliver_input(match event {
+                respare_types::ranks::RankEvent::Published { epoch } => Received::Published(epoch),
+                event => Received::Input(Input::Rank(event)),
+            })
+        };
         run_with_niceness(get_background_niceness(&config.resources), move || {
             inbox.deliver_input(Received::Supervisor(Supervisor::spawn(
                 supervisor_config,

@@ -2,10 +2,14 @@
 
 use std::time::{Duration, Instant};
 
+use respare_publisher::completion::claim_final_report;
+use respare_publisher::directory::OutputDirectory;
 use respare_publisher::{has_staged_output, mark_job_finished};
 use respare_types::JobId;
-use respare_types::event::Outcome;
+use respare_types::event::{EventRecord, Outcome};
 
+use crate::AgentExit;
+use crate::completion::FinalPublication;
 use crate::config::AgentConfig;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -25,4 +29,21 @@ pub(crate) fn finish_output_after_leader(config: &AgentConfig, job: JobId, outco
         }
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Finishes the output if it becomes complete. Otherwise this agent gives up with `own_view`.
+pub(crate) fn finish_without_quorum(
+    config: &AgentConfig,
+    publication: FinalPublication,
+    own_view: Outcome,
+) -> AgentExit {
+    if !publication.wait_until_complete(config) {
+        return AgentExit::GaveUp(own_view);
+    }
+    if claim_final_report(&OutputDirectory::new(&config.output_directory, publication.job)) {
+        config.reporter.report_event(EventRecord::create_now(publication.outcome.to_event(), None));
+    }
+    // A quorum may exist out of this node's reach, and the other agents still read the markers.
+    finish_output_after_leader(config, publication.job, &publication.outcome);
+    AgentExit::JobEnded(publication.outcome)
 }

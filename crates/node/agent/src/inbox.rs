@@ -15,6 +15,8 @@ pub(crate) enum Received {
     Input(Input<Arc<Shard>>),
     Connection(Accepted),
     Supervisor(io::Result<Supervisor>),
+    /// `RankEvent::Published`, before it is recorded in the output directory.
+    Published(respare_types::Epoch),
     DamagedShard(Arc<Shard>),
     Admin(AdminRequest, oneshot::Sender<AdminResponse>),
     Interrupt(i32),

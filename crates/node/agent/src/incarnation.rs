@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::addresses::write_addresses;
 use crate::admin::{AdminRequest, AdminResponse};
+use crate::completion::{FinalPublication, record_final_publication};
 use crate::components::Components;
 use crate::config::AgentConfig;
 use crate::control::{ControlNetwork, Destination};
@@ -49,6 +50,7 @@ pub(crate) struct History {
     pub known_addresses: Vec<SocketAddr>,
     /// An ended job whose output directory this voter must finish if the leader does not.
     pub supervised_job: Option<JobId>,
+    pub final_publication: Option<FinalPublication>,
 }
 
 impl History {
@@ -58,6 +60,7 @@ impl History {
             job: None,
             known_addresses: config.known_addresses.clone(),
             supervised_job: None,
+            final_publication: None,
         }
     }
 }
@@ -195,6 +198,17 @@ impl EventLoop<'_> {
             Received::Supervisor(Err(error)) => {
                 let fault = format!("cannot start the supervisor of the ranks: {error}");
                 input = Some(Input::Rank(RankEvent::NodeFault(fault)));
+            }
+            Received::Published(epoch) => {
+                let own = self.dialer.get_local_peer().incarnation;
+                let state = self.node.get_state().filter(|state| state.is_finished());
+                let state = state.filter(|state| state.get_saved_epoch() == Some(epoch));
+                match state.and_then(|state| Some((state.job, state.get_worker_index(own)?))) {
+                    Some((job, index)) => {
+                        record_final_publication(self.config, self.inbox.clone(), job, index, epoch)
+                    }
+                    None => input = Some(Input::Rank(RankEvent::Published { epoch })),
+                }
             }
             Received::DamagedShard(damaged) => {
                 let held =
@@ -341,6 +355,7 @@ impl EventLoop<'_> {
 
     async fn leave_job(&mut self, termination: &Termination) {
         let &Termination::Ended { ref outcome, is_leader } = termination else {
+            self.history.final_publication = self.node.get_state().and_then(FinalPublication::find);
             if *termination == Termination::Fenced {
                 tracing::warn!("this node was fenced; it rejoins as a spare");
             }

@@ -3,6 +3,7 @@
 
 pub mod addresses;
 pub mod admin;
+mod completion;
 mod components;
 mod config;
 mod control;
@@ -74,7 +75,13 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
                 }
                 AgentExit::JobEnded(outcome)
             }
-            Exit::Terminated(Termination::GaveUp(outcome)) => AgentExit::GaveUp(outcome),
+            Exit::Terminated(Termination::GaveUp(outcome)) => match history.final_publication {
+                Some(publication) => {
+                    rustix::net::shutdown(listener, rustix::net::Shutdown::Read)?;
+                    ending::finish_without_quorum(config, publication, outcome)
+                }
+                None => AgentExit::GaveUp(outcome),
+            },
             Exit::Terminated(Termination::Drained) => AgentExit::Drained,
             Exit::Terminated(Termination::Faulty(fault)) => AgentExit::Faulty(fault),
             Exit::Interrupted(signal) => AgentExit::Interrupted(signal),

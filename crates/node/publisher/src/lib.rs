@@ -3,7 +3,7 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | A job takes and releases the directory | `claim`, `file_system`, `last_message` |
+//! | A job takes and releases the directory | `claim`, `completion`, `file_system`, `last_message` |
 //! | Files are published | `record`, `publisher`, `publishing_lock` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
 //! | File operations that all hosts see alike | `directory`, `attributes`, `nfs`, `change_time` |
@@ -11,6 +11,7 @@
 pub mod attributes;
 pub mod change_time;
 pub mod claim;
+pub mod completion;
 pub mod directory;
 pub mod error;
 #[cfg(feature = "fault-injection")]

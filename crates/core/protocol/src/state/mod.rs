@@ -199,8 +199,12 @@ impl JobState {
 
     /// Returns the outcome that the job has once its final epoch, which is saved, is published.
     pub fn get_final_outcome(&self) -> Option<Outcome> {
-        let failure = self.program_failure.as_ref();
-        self.is_finished().then(|| failure.map_or(Outcome::Succeeded, RankFailure::to_outcome))
+        self.is_finished().then(|| self.get_program_outcome())
+    }
+
+    /// Returns how the program has ended, once the final epoch is open.
+    pub fn get_program_outcome(&self) -> Outcome {
+        self.program_failure.as_ref().map_or(Outcome::Succeeded, RankFailure::to_outcome)
     }
 
     pub fn get_saved_epoch(&self) -> Option<Epoch> {

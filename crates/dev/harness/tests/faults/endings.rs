@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use respare_driver::{JobStatus, NodeId, Signal};
+use respare_driver::{JobResult, JobStatus, NodeId, Signal};
 use respare_harness::history::FaultKind;
 use respare_harness::{Scenario, Setup};
 
@@ -127,7 +127,19 @@ fn job_without_spares_starts_although_a_node_is_killed_before_the_start() -> Res
 /// No quorum is left to commit the success, but the only worker survives and publishes.
 #[test]
 fn job_that_loses_its_quorum_after_publishing_everything_succeeds() -> Result<()> {
-    let setup = create_setup().with_option("--ranks", 1);
+    kill_voters_during_final_publication(create_setup()).map(drop)
+}
+
+#[test]
+fn every_agent_succeeds_if_the_quorum_is_lost_during_the_final_publication() -> Result<()> {
+    let setup = create_setup().with_agents(&["--node-count", "7"]);
+    let result = kill_voters_during_final_publication(setup)?;
+    assert!(!result.stderr.contains("cannot recover"), "{}", result.stderr);
+    Ok(())
+}
+
+fn kill_voters_during_final_publication(setup: Setup) -> Result<JobResult> {
+    let setup = setup.with_option("--ranks", 1);
     let (mut scenario, cluster) =
         setup.with_arguments(&["--final-files", "2000"]).start_and_save()?;
     let directory = scenario.get_job().get_output_directory().join("final-0");
@@ -137,5 +149,5 @@ fn job_that_loses_its_quorum_after_publishing_everything_succeeds() -> Result<()
     scenario.wait_until("publishing has begun", |_| Ok(directory.exists().then_some(())))?;
     // The job may have ended already.
     let _ = scenario.kill_nodes(&voters);
-    scenario.wait_for_exit(&[0]).map(drop)
+    scenario.wait_for_exit(&[0])
 }

@@ -1,0 +1,33 @@
+//! Records which workers have published the final epoch, so that agents without a coordinator can
+//! tell that the output is complete.
+
+use std::fs::File;
+use std::path::PathBuf;
+
+use respare_types::Epoch;
+
+use crate::directory::{OutputDirectory, is_present};
+use crate::error::{IoContext, Result};
+
+fn get_marker_path(directory: &OutputDirectory, epoch: Epoch, worker_index: u32) -> PathBuf {
+    directory.staging.join(format!("complete-{epoch}-{worker_index}"))
+}
+
+pub fn mark_worker_complete(
+    directory: &OutputDirectory,
+    epoch: Epoch,
+    worker_index: u32,
+) -> Result<()> {
+    let path = get_marker_path(directory, epoch, worker_index);
+    File::create(&path).map(drop).context("create", &path)
+}
+
+/// Returns false for every worker once the end of the job is recorded.
+pub fn is_worker_complete(directory: &OutputDirectory, epoch: Epoch, worker_index: u32) -> bool {
+    is_present(&get_marker_path(directory, epoch, worker_index))
+}
+
+/// Returns true for the first caller, which reports the end of the job.
+pub fn claim_final_report(directory: &OutputDirectory) -> bool {
+    File::create_new(directory.staging.join("complete")).is_ok()
+}
