@@ -122,7 +122,8 @@ pub(crate) fn use_fortran_callbacks(keyval: Handle) {
         let (address, state) = (keyval.extra_state, Parameter::Word.decode(keyval.extra_state));
         let is_at_page_end = (address + size_of::<i32>()).is_multiple_of(4096);
         keyval.extra_state =
-            if is_at_page_end { state.read::<i32>() as usize } else { state.read() };
+            // SAFETY: `state` points to a value of this type.
+            unsafe { if is_at_page_end { state.read::<i32>() as usize } else { state.read() } };
         keyval.language = Language::Fortran;
     }
 }
@@ -242,7 +243,8 @@ pub(crate) fn finish_duplicate(call: Call, duplicate: Handle) -> Outcome {
         _ = delete_attributes(kind, duplicate);
         lock_state().release(kind, duplicate);
         let result = call.find_argument(Parameter::NewHandle(kind));
-        result.inspect(|result| result.write_handle(kind, 0, kind.get_null()));
+        // SAFETY: `result` receives a handle of this kind.
+        result.inspect(|result| unsafe { result.write_handle(kind, 0, kind.get_null()) });
     })
 }
 
@@ -278,23 +280,28 @@ fn copy_attributes(kind: Kind, original: Handle, duplicate: Handle) -> Outcome {
 
 pub fn handle_create_keyval(call: Call) -> Outcome {
     let [copy_function, delete_function, result, extra_state] = call.get_arguments();
-    result.write(create_keyval(
-        copy_function.get_word(),
-        delete_function.get_word(),
-        extra_state.get_word(),
-        Language::C,
-    ));
+    // SAFETY: `result` is an output argument of this type.
+    unsafe {
+        result.write(create_keyval(
+            copy_function.get_word(),
+            delete_function.get_word(),
+            extra_state.get_word(),
+            Language::C,
+        ))
+    };
     Ok(())
 }
 
 pub fn free_keyval(call: Call) -> Outcome {
     let mut state = lock_state();
-    let (keyval, _) = resolve_keyval(&state, call.arguments[0].read())?;
+    // SAFETY: argument 0 points to a value of this type.
+    let (keyval, _) = resolve_keyval(&state, unsafe { call.arguments[0].read() })?;
     // A delete callback may free its keyval once for each attribute.
     if !std::mem::replace(&mut state.keyvals[keyval].is_freed, true) {
         state.keyvals.release(keyval);
     }
-    call.arguments[0].write(abi::get_invalid_keyval());
+    // SAFETY: argument 0 is an output argument of this type.
+    unsafe { call.arguments[0].write(abi::get_invalid_keyval()) };
     Ok(())
 }
 
@@ -306,7 +313,8 @@ pub fn handle_set(call: Call) -> Outcome {
 pub fn handle_get(call: Call) -> Outcome {
     let ((kind, handle), [_, keyval, result, flag]) = (call.get_object(), call.get_arguments());
     let value = get_attribute(kind, handle, keyval.get_integer(), Language::C)?;
-    flag.write_flag(value.inspect(|&value| result.write(value)).is_some());
+    // SAFETY: `flag` is an output flag.
+    unsafe { flag.write_flag(value.inspect(|&value| result.write(value)).is_some()) };
     Ok(())
 }
 

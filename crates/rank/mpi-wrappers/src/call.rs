@@ -42,8 +42,11 @@ impl Parameter {
     }
 }
 
-/// An argument that the application has passed. MPI's rules for the function make the accesses
-/// through it valid: a handler uses each argument only as the standard declares it.
+/// An argument that the application has passed.
+///
+/// # Safety
+/// The unsafe methods dereference it. The MPI standard must declare the argument as a pointer to the
+/// accessed type, with room for the accessed elements.
 #[derive(Clone, Copy, Debug)]
 pub struct Argument(usize);
 
@@ -73,54 +76,56 @@ impl Argument {
         self.get_count().max(0) as usize
     }
 
-    pub(crate) fn get_string<'a>(self) -> &'a CStr {
-        // SAFETY: see the type's documentation.
+    pub(crate) unsafe fn get_string<'a>(self) -> &'a CStr {
+        // SAFETY: the caller's obligation is the same.
         unsafe { CStr::from_ptr(self.0 as *const _) }
     }
 
-    pub(crate) fn get_slice<'a, T>(self, length: usize) -> &'a [T] {
-        // SAFETY: see the type's documentation.
+    pub(crate) unsafe fn get_slice<'a, T>(self, length: usize) -> &'a [T] {
+        // SAFETY: the caller's obligation is the same.
         if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(self.0 as _, length) } }
     }
 
     #[inline(always)]
-    pub(crate) fn read<T>(self) -> T {
-        // SAFETY: see the type's documentation.
+    pub(crate) unsafe fn read<T>(self) -> T {
+        // SAFETY: the caller's obligation is the same.
         unsafe { (self.0 as *const T).read_unaligned() }
     }
 
     #[inline(always)]
-    pub(crate) fn write<T>(self, value: T) {
-        self.write_element(0, value);
+    pub(crate) unsafe fn write<T>(self, value: T) {
+        // SAFETY: the caller's obligation is the same.
+        unsafe { self.write_element(0, value) };
     }
 
     #[inline(always)]
-    pub(crate) fn write_element<T>(self, index: usize, value: T) {
-        // SAFETY: see the type's documentation.
+    pub(crate) unsafe fn write_element<T>(self, index: usize, value: T) {
+        // SAFETY: the caller's obligation is the same.
         unsafe { (self.0 as *mut T).add(index).write_unaligned(value) }
     }
 
     #[inline(always)]
-    pub fn write_flag(self, value: bool) {
-        self.write(i32::from(value));
+    pub(crate) unsafe fn write_flag(self, value: bool) {
+        // SAFETY: the caller's obligation is the same.
+        unsafe { self.write(i32::from(value)) };
     }
 
     #[inline(always)]
-    pub fn read_handle(self, kind: Kind, index: usize) -> Handle {
-        // SAFETY: see the type's documentation.
+    pub(crate) unsafe fn read_handle(self, kind: Kind, index: usize) -> Handle {
+        // SAFETY: the caller's obligation is the same.
         unsafe { kind.read(self.0, index) }
     }
 
     #[inline(always)]
-    pub fn write_handle(self, kind: Kind, index: usize, handle: Handle) {
-        // SAFETY: see the type's documentation.
+    pub(crate) unsafe fn write_handle(self, kind: Kind, index: usize, handle: Handle) {
+        // SAFETY: the caller's obligation is the same.
         unsafe { kind.write(self.0, index, handle) }
     }
 
     /// See [`Status::write`].
     #[inline(always)]
-    pub fn write_status(self, index: usize, status: Status, error: Option<i32>) {
-        // SAFETY: see the type's documentation.
+    pub(crate) unsafe fn write_status(self, index: usize, status: Status, error: Option<i32>) {
+        // SAFETY: the caller's obligation is the same.
         unsafe { status.write(self.0, index, error) }
     }
 }
@@ -166,7 +171,8 @@ impl Call<'_> {
         match self.list_parameters().next() {
             Some((Parameter::Handle(kind), argument)) => (kind, argument.0),
             Some((Parameter::HandleReference(kind), argument)) => {
-                (kind, argument.read_handle(kind, 0))
+                // SAFETY: `argument` points to handles of this kind.
+                (kind, unsafe { argument.read_handle(kind, 0) })
             }
             _ => unreachable!("{:?} does not begin with a handle", self.function),
         }
@@ -180,7 +186,8 @@ impl Call<'_> {
             Length::Destinations if self.arguments[0].0 == abi::get_in_place() => 0,
             _ => topology::count_peers(state, self, length),
         };
-        (0..length).map(|index| array.read_handle(Kind::Datatype, index)).collect()
+        // SAFETY: `array` points to handles of this kind.
+        (0..length).map(|index| unsafe { array.read_handle(Kind::Datatype, index) }).collect()
     }
 }
 
@@ -311,7 +318,8 @@ impl RecordedCall {
             }
             Parameter::Array { element_size, length_index } => {
                 let size = element_size * call.arguments[length_index].get_length();
-                RecordedArgument::Array(argument.get_slice(size).into())
+                // SAFETY: `argument` is an input array of this length.
+                RecordedArgument::Array(unsafe { argument.get_slice(size) }.into())
             }
             Parameter::Datatypes(length) => {
                 let handles = call.list_datatypes(state, length, argument).into_iter();
@@ -377,7 +385,8 @@ pub fn forward(call: Call) -> Outcome {
     match (call.function.get_parameters().last(), call.arguments.last()) {
         (Some(&Parameter::NewHandle(kind)), Some(result)) => {
             let real = real_call.create(kind)?;
-            result.write_handle(kind, 0, state.adopt(kind, real));
+            // SAFETY: `result` receives a handle of this kind.
+            unsafe { result.write_handle(kind, 0, state.adopt(kind, real)) };
             Ok(())
         }
         _ => real_call.run(),
@@ -397,6 +406,7 @@ pub fn free_object(call: Call) -> Outcome {
         return Err(Error::new(abi::get_argument_error()));
     }
     state.release(kind, handle);
-    call.arguments[0].write_handle(kind, 0, kind.get_null());
+    // SAFETY: argument 0 receives a handle of this kind.
+    unsafe { call.arguments[0].write_handle(kind, 0, kind.get_null()) };
     Ok(())
 }

@@ -118,7 +118,8 @@ pub fn start_nonblocking(call: Call) -> Outcome {
     let real = real_call.create(Kind::Request)?;
     let objects = retain_objects(&mut state, call);
     let operation = Operation::Collective { objects, _arrays: real_call.arrays, duplication: None };
-    result.write_handle(Kind::Request, 0, insert_request(&mut state, real, operation));
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe { result.write_handle(Kind::Request, 0, insert_request(&mut state, real, operation)) };
     Ok(())
 }
 
@@ -144,7 +145,8 @@ pub fn create_persistent(call: Call) -> Outcome {
         arrays: real_call.arrays,
     };
     let request = state.requests.table.insert(real, Request::define(definition, Phase::Inactive));
-    result.write_handle(Kind::Request, 0, request);
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe { result.write_handle(Kind::Request, 0, request) };
     Ok(())
 }
 

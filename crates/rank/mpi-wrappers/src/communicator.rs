@@ -265,7 +265,8 @@ fn register(
 /// Gives the application its new communicator.
 fn publish(call: Call, handle: Handle) -> Outcome {
     let result = call.find_argument(Parameter::NewHandle(Kind::Communicator));
-    result.inspect(|result| result.write_handle(Kind::Communicator, 0, handle));
+    // SAFETY: `result` receives a handle of this kind.
+    result.inspect(|result| unsafe { result.write_handle(Kind::Communicator, 0, handle) });
     if is_duplication(call.function) { attribute::finish_duplicate(call, handle) } else { Ok(()) }
 }
 
@@ -329,7 +330,14 @@ pub fn start_duplication(call: Call) -> Outcome {
     let operation =
         Operation::Collective { objects, _arrays: Vec::new(), duplication: Some(duplication) };
     let [result] = call.get_last_arguments();
-    result.write_handle(Kind::Request, 0, collective::insert_request(&mut state, real, operation));
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe {
+        result.write_handle(
+            Kind::Request,
+            0,
+            collective::insert_request(&mut state, real, operation),
+        )
+    };
     drop(state);
     publish(call, handle)
 }
@@ -360,14 +368,18 @@ pub fn free(call: Call) -> Outcome {
     }
     attribute::delete_attributes(kind, handle)?;
     lock_state().release(kind, handle);
-    call.arguments[0].write_handle(kind, 0, kind.get_null());
+    // SAFETY: argument 0 receives a handle of this kind.
+    unsafe { call.arguments[0].write_handle(kind, 0, kind.get_null()) };
     Ok(())
 }
 
 #[inline(always)]
 fn query(call: Call, get_value: impl FnOnce(&Communicator) -> i32) -> Outcome {
     let (state, [communicator, result]) = (lock_state(), call.get_arguments());
-    result.write(get_value(&state.communicators[resolve(&state, communicator.get_word())?]));
+    // SAFETY: `result` is an output argument of this type.
+    unsafe {
+        result.write(get_value(&state.communicators[resolve(&state, communicator.get_word())?]))
+    };
     Ok(())
 }
 
@@ -383,6 +395,7 @@ pub fn get_size(call: Call) -> Outcome {
 
 /// The ranks of a job are not spawned by other ranks.
 pub fn get_parent(call: Call) -> Outcome {
-    call.arguments[0].write_handle(Kind::Communicator, 0, Kind::Communicator.get_null());
+    // SAFETY: argument 0 receives a handle of this kind.
+    unsafe { call.arguments[0].write_handle(Kind::Communicator, 0, Kind::Communicator.get_null()) };
     Ok(())
 }

@@ -152,11 +152,13 @@ fn complete_request(
         },
     )?;
     let Some((completion, is_removed)) = general_result else {
-        result.write_status(0, status, None);
+        // SAFETY: `result` receives statuses, or is `MPI_STATUS_IGNORE`.
+        unsafe { result.write_status(0, status, None) };
         return Some((true, Ok(())));
     };
     let (status, outcome) = completion.resolve();
-    result.write_status(0, status, matches!(completion, Completion::Empty).then_some(0));
+    // SAFETY: `result` receives statuses, or is `MPI_STATUS_IGNORE`.
+    unsafe { result.write_status(0, status, matches!(completion, Completion::Empty).then_some(0)) };
     Some((is_removed, outcome))
 }
 
@@ -169,12 +171,19 @@ pub(crate) fn wait_for_request(handle: Handle, result: Argument) -> Outcome {
 fn complete_one(call: Call, flag: Option<Argument>) -> Outcome {
     let ([request], [status]) = (call.get_arguments(), call.get_last_arguments());
     let is_query = call.function == Function::Request_get_status;
-    let handle = if is_query { request.get_word() } else { request.read_handle(Kind::Request, 0) };
+    let handle = if is_query {
+        request.get_word()
+    } else {
+        // SAFETY: `request` points to handles of this kind.
+        unsafe { request.read_handle(Kind::Request, 0) }
+    };
     let result = complete_request(handle, flag.is_none(), is_query, status);
-    flag.inspect(|flag| flag.write_flag(result.is_some()));
+    // SAFETY: `flag` is an output flag.
+    flag.inspect(|flag| unsafe { flag.write_flag(result.is_some()) });
     let Some((is_removed, outcome)) = result else { return Ok(()) };
     if is_removed {
-        request.write_handle(Kind::Request, 0, Kind::Request.get_null());
+        // SAFETY: `request` receives a handle of this kind.
+        unsafe { request.write_handle(Kind::Request, 0, Kind::Request.get_null()) };
     }
     outcome
 }
@@ -225,7 +234,8 @@ impl RequestArray {
 
     #[inline(always)]
     fn get_handle(&self, index: usize) -> Handle {
-        self.handles.read_handle(Kind::Request, index)
+        // SAFETY: `self.handles` points to handles of this kind.
+        unsafe { self.handles.read_handle(Kind::Request, index) }
     }
 
     #[inline(always)]
@@ -253,7 +263,8 @@ impl RequestArray {
         let (completion, is_removed) =
             take_completion(state, self.get_handle(index), self.is_query);
         if is_removed {
-            self.handles.write_handle(Kind::Request, index, Kind::Request.get_null());
+            // SAFETY: `self.handles` receives a handle of this kind.
+            unsafe { self.handles.write_handle(Kind::Request, index, Kind::Request.get_null()) };
         }
         match completion {
             Completion::Empty | Completion::Known(..) => self.report(status_index, completion),
@@ -265,7 +276,8 @@ impl RequestArray {
     fn report(&mut self, status_index: usize, completion: Completion) {
         let (status, outcome) = completion.resolve();
         let code = self.has_many_statuses.then(|| outcome.err().map_or(0, |error| error.code));
-        self.statuses.write_status(status_index, status, code);
+        // SAFETY: `self.statuses` receives statuses, or is `MPI_STATUS_IGNORE`.
+        unsafe { self.statuses.write_status(status_index, status, code) };
         self.outcome = self.outcome.and(outcome);
     }
 
@@ -298,7 +310,8 @@ pub fn complete_all(call: Call) -> Outcome {
         Some(())
     });
     if !array.is_blocking {
-        call.arguments[2].write_flag(result.is_some());
+        // SAFETY: argument 2 is an output flag.
+        unsafe { call.arguments[2].write_flag(result.is_some()) };
     }
     array.finish()
 }
@@ -313,13 +326,16 @@ pub fn complete_any(call: Call) -> Outcome {
         match index {
             Some(index) => array.take(state, index, 0),
             None if array.find_index(state, 0, Progress::Pending).is_some() => return None,
-            None => array.statuses.write_status(0, Status::create_empty(), Some(0)),
+            // SAFETY: `array.statuses` receives statuses, or is `MPI_STATUS_IGNORE`.
+            None => unsafe { array.statuses.write_status(0, Status::create_empty(), Some(0)) },
         }
         Some(index.map_or(UNDEFINED, |index| index as i32))
     });
-    call.arguments[2].write(result.unwrap_or(UNDEFINED));
+    // SAFETY: argument 2 is an output argument of this type.
+    unsafe { call.arguments[2].write(result.unwrap_or(UNDEFINED)) };
     if !array.is_blocking {
-        call.arguments[3].write_flag(result.is_some());
+        // SAFETY: argument 3 is an output flag.
+        unsafe { call.arguments[3].write_flag(result.is_some()) };
     }
     array.finish()
 }
@@ -332,7 +348,8 @@ pub fn complete_some(call: Call) -> Outcome {
         let (mut count, mut next_index) = (0, 0);
         while let Some(index) = array.find_index(state, next_index, Progress::Complete) {
             array.take(state, index, count);
-            indices.write_element(count, index as i32);
+            // SAFETY: `indices` is an output array with this element.
+            unsafe { indices.write_element(count, index as i32) };
             (count, next_index) = (count + 1, index + 1);
         }
         match count {
@@ -340,31 +357,35 @@ pub fn complete_some(call: Call) -> Outcome {
             _ => Some(count as i32),
         }
     });
-    result_count.write(result.unwrap_or(0));
+    // SAFETY: `result_count` is an output argument of this type.
+    unsafe { result_count.write(result.unwrap_or(0)) };
     array.finish()
 }
 
 pub fn start(call: Call) -> Outcome {
     let [handles] = call.get_last_arguments();
     let count = if call.function == Function::Start { 1 } else { call.arguments[0].get_length() };
-    (0..count).map(|index| handles.read_handle(Kind::Request, index)).try_for_each(|handle| {
-        let mut state = enter_communication();
-        let request = state
-            .requests
-            .table
-            .get(handle)
-            .filter(|request| matches!(request.phase, Phase::Inactive));
-        match request.and_then(|request| request.definition.as_deref()) {
-            Some(&Definition::Transfer(mode, transfer)) => {
-                point_to_point::restart(&mut state, handle, mode, transfer)
+    // SAFETY: `handles` points to handles of this kind.
+    (0..count).map(|index| unsafe { handles.read_handle(Kind::Request, index) }).try_for_each(
+        |handle| {
+            let mut state = enter_communication();
+            let request = state
+                .requests
+                .table
+                .get(handle)
+                .filter(|request| matches!(request.phase, Phase::Inactive));
+            match request.and_then(|request| request.definition.as_deref()) {
+                Some(&Definition::Transfer(mode, transfer)) => {
+                    point_to_point::restart(&mut state, handle, mode, transfer)
+                }
+                Some(&Definition::Collective { sequence, .. }) => {
+                    drop(state);
+                    collective::start_persistent(handle, sequence)
+                }
+                _ => Err(create_invalid_request_error()),
             }
-            Some(&Definition::Collective { sequence, .. }) => {
-                drop(state);
-                collective::start_persistent(handle, sequence)
-            }
-            _ => Err(create_invalid_request_error()),
-        }
-    })
+        },
+    )
 }
 
 pub fn cancel(call: Call) -> Outcome {
@@ -386,7 +407,8 @@ pub fn cancel(call: Call) -> Outcome {
 pub fn free(call: Call) -> Outcome {
     let (mut state, (kind, handle)) = (lock_state(), call.get_object());
     state.requests.table.get(handle).ok_or_else(create_invalid_request_error)?;
-    call.arguments[0].write_handle(kind, 0, kind.get_null());
+    // SAFETY: argument 0 receives a handle of this kind.
+    unsafe { call.arguments[0].write_handle(kind, 0, kind.get_null()) };
     let callbacks = generalized::find_completed(&state, handle);
     request::detach(&mut state, handle);
     drop(state);

@@ -94,7 +94,9 @@ pub fn convert_handle(call: Call) -> usize {
 #[inline(always)]
 pub fn convert_status(call: Call) -> Outcome {
     let [source, target] = call.get_arguments();
-    let fields = source.get_slice::<i32>(abi::get_status_size() / size_of::<i32>());
-    (0..fields.len()).for_each(|index| target.write_element(index, fields[index]));
+    // SAFETY: `source` is an input array of this length.
+    let fields = unsafe { source.get_slice::<i32>(abi::get_status_size() / size_of::<i32>()) };
+    // SAFETY: `target` is an output array with this element.
+    (0..fields.len()).for_each(|index| unsafe { target.write_element(index, fields[index]) });
     Ok(())
 }

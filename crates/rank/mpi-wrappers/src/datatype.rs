@@ -63,7 +63,8 @@ fn record_commit(state: &mut State, handle: Handle) {
 
 fn write_result(call: Call, handle: Handle) {
     let [result] = call.get_last_arguments();
-    result.write_handle(Kind::Datatype, 0, handle);
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe { result.write_handle(Kind::Datatype, 0, handle) };
 }
 
 pub fn create(call: Call) -> Outcome {
@@ -130,7 +131,8 @@ pub fn free(call: Call) -> Outcome {
     }
     state.datatypes.table[handle].handle_count -= 1;
     release(&mut state, handle);
-    call.arguments[0].write_handle(kind, 0, kind.get_null());
+    // SAFETY: argument 0 receives a handle of this kind.
+    unsafe { call.arguments[0].write_handle(kind, 0, kind.get_null()) };
     Ok(())
 }
 
@@ -166,11 +168,13 @@ pub fn get_contents(call: Call) -> Outcome {
     };
     let parents: Vec<_> = datatype.constructor.list_objects().map(|(_, parent)| parent).collect();
     for (index, parent) in parents.into_iter().enumerate() {
-        let mut real = results.read_handle(kind, index);
+        // SAFETY: `results` points to handles of this kind.
+        let mut real = unsafe { results.read_handle(kind, index) };
         if state.datatypes.table.get(parent).is_some_and(|parent| !parent.is_permanent) {
             require_real!(Type_free, &mut real);
         }
-        results.write_handle(kind, index, share(&mut state, parent));
+        // SAFETY: `results` receives a handle of this kind.
+        unsafe { results.write_handle(kind, index, share(&mut state, parent)) };
     }
     Ok(())
 }

@@ -60,7 +60,10 @@ pub fn inherit_handler(state: &mut State, parent: (Kind, Handle), child: (Kind, 
 
 pub fn handle_create(call: Call) -> Outcome {
     let [function, result] = call.get_arguments();
-    result.write_handle(Kind::ErrorHandler, 0, create_handler(function.get_word(), Language::C));
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe {
+        result.write_handle(Kind::ErrorHandler, 0, create_handler(function.get_word(), Language::C))
+    };
     Ok(())
 }
 
@@ -80,7 +83,8 @@ pub fn handle_get(call: Call) -> Outcome {
             state.adopt(Kind::ErrorHandler, real)
         }
     };
-    call.arguments[1].write_handle(Kind::ErrorHandler, 0, handler);
+    // SAFETY: argument 1 receives a handle of this kind.
+    unsafe { call.arguments[1].write_handle(Kind::ErrorHandler, 0, handler) };
     Ok(())
 }
 
@@ -128,7 +132,8 @@ pub(crate) fn report_call_error(call: Call, error: Error) -> i32 {
     let state = lock_state();
     let arguments = call.list_parameters().filter_map(|(parameter, argument)| match parameter {
         Parameter::Handle(kind) => Some((kind, argument.get_word())),
-        Parameter::HandleReference(kind) => Some((kind, argument.read_handle(kind, 0))),
+        // SAFETY: `argument` points to handles of this kind.
+        Parameter::HandleReference(kind) => Some((kind, unsafe { argument.read_handle(kind, 0) })),
         _ => None,
     });
     let named = error.object.map(|(kind, handle)| (kind, handle as Handle));
@@ -163,13 +168,16 @@ impl CodeChange {
 
 pub fn change_codes(call: Call) -> Outcome {
     let (mut state, [last]) = (lock_state(), call.get_last_arguments());
-    let text = (call.function == Function::Add_error_string).then(|| last.get_string().to_owned());
+    // SAFETY: `last` is a C string.
+    let text = (call.function == Function::Add_error_string)
+        .then(|| unsafe { last.get_string() }.to_owned());
     let input = call.arguments[0].get_integer();
     let mut change =
         CodeChange { function: call.function, input, text: text.unwrap_or_default(), result: 0 };
     change.result = change.apply()?;
     if matches!(call.function, Function::Add_error_class | Function::Add_error_code) {
-        last.write(change.result);
+        // SAFETY: `last` is an output argument of this type.
+        unsafe { last.write(change.result) };
     }
     state.code_changes.push(change);
     Ok(())

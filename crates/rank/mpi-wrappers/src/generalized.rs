@@ -63,7 +63,10 @@ pub fn start(call: Call) -> Outcome {
     let callbacks =
         Callbacks { query, free, cancel, extra_state: extra_state.get_word(), is_fortran: false };
     let request = Request::define(Definition::Generalized(callbacks), Phase::Suspended);
-    result.write_handle(Kind::Request, 0, lock_state().requests.table.insert(0, request));
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe {
+        result.write_handle(Kind::Request, 0, lock_state().requests.table.insert(0, request))
+    };
     Ok(())
 }
 

@@ -126,17 +126,20 @@ pub fn finalize(_: Call) -> Outcome {
 }
 
 pub fn is_initialized(call: Call) -> Outcome {
-    call.arguments[0].write_flag(true);
+    // SAFETY: argument 0 is an output flag.
+    unsafe { call.arguments[0].write_flag(true) };
     Ok(())
 }
 
 pub fn is_finalized(call: Call) -> Outcome {
-    call.arguments[0].write_flag(IS_FINALIZED.load(Relaxed));
+    // SAFETY: argument 0 is an output flag.
+    unsafe { call.arguments[0].write_flag(IS_FINALIZED.load(Relaxed)) };
     Ok(())
 }
 
 pub fn get_thread_level(call: Call) -> Outcome {
-    call.arguments[0].write(get_initialization().thread_level);
+    // SAFETY: argument 0 is an output argument of this type.
+    unsafe { call.arguments[0].write(get_initialization().thread_level) };
     Ok(())
 }
 
@@ -145,7 +148,8 @@ pub(crate) fn is_on_main_thread() -> bool {
 }
 
 pub fn is_main_thread(call: Call) -> Outcome {
-    call.arguments[0].write_flag(is_on_main_thread());
+    // SAFETY: argument 0 is an output flag.
+    unsafe { call.arguments[0].write_flag(is_on_main_thread()) };
     Ok(())
 }
 
@@ -155,8 +159,10 @@ pub fn get_processor_name(call: Call) -> Outcome {
     name.to_bytes_with_nul()
         .iter()
         .enumerate()
-        .for_each(|(index, &byte)| text.write_element(index, byte));
-    length.write(name.count_bytes() as i32);
+        // SAFETY: `text` is an output array with this element.
+        .for_each(|(index, &byte)| unsafe { text.write_element(index, byte) });
+    // SAFETY: `length` is an output argument of this type.
+    unsafe { length.write(name.count_bytes() as i32) };
     Ok(())
 }
 
@@ -172,7 +178,8 @@ pub fn allocate_memory(call: Call) -> Outcome {
     let mut address = std::ptr::null_mut();
     // SAFETY: the call only writes `address`.
     match unsafe { libc::posix_memalign(&mut address, alignment, size.get_word()) } {
-        0 => result.write(address),
+        // SAFETY: `result` is an output argument of this type.
+        0 => unsafe { result.write(address) },
         _ => return Err(Error::new(abi::get_memory_error())),
     }
     Ok(())

@@ -85,7 +85,8 @@ pub fn create(call: Call) -> Outcome {
         is_commutative.get_integer() != 0,
         Language::C,
     )
-    .map(|handle| result.write_handle(Kind::Operation, 0, handle))
+    // SAFETY: `result` receives a handle of this kind.
+    .map(|handle| unsafe { result.write_handle(Kind::Operation, 0, handle) })
 }
 
 pub(crate) fn recreate_all(state: &mut State) {

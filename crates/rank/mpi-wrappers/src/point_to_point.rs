@@ -141,7 +141,8 @@ impl Started {
     #[inline(always)]
     fn wait(self, mut state: StateGuard, result: Argument) -> Outcome {
         if let Self::Complete(status, outcome) = self {
-            result.write_status(0, status, None);
+            // SAFETY: `result` receives statuses, or is `MPI_STATUS_IGNORE`.
+            unsafe { result.write_status(0, status, None) };
             return outcome;
         }
         let handle = self.insert(&mut state);
@@ -389,7 +390,8 @@ pub fn handle_start(call: Call) -> Outcome {
     let mode = Mode::find(call.function);
     let is_tested = mode == Mode::Standard && transfer.count <= MAX_TESTED_COUNT;
     let handle = start_transfer(&mut state, mode, &transfer, is_tested)?.insert(&mut state);
-    call.arguments[6].write_handle(Kind::Request, 0, handle);
+    // SAFETY: argument 6 receives a handle of this kind.
+    unsafe { call.arguments[6].write_handle(Kind::Request, 0, handle) };
     Ok(())
 }
 
@@ -400,7 +402,10 @@ pub fn create_persistent(call: Call) -> Outcome {
     transfer.retain(&mut state);
     let request =
         Request::define(Definition::Transfer(Mode::find(call.function), transfer), Phase::Inactive);
-    call.arguments[6].write_handle(Kind::Request, 0, state.requests.table.insert(0, request));
+    // SAFETY: argument 6 receives a handle of this kind.
+    unsafe {
+        call.arguments[6].write_handle(Kind::Request, 0, state.requests.table.insert(0, request))
+    };
     Ok(())
 }
 
@@ -459,7 +464,10 @@ pub fn exchange(call: Call) -> Outcome {
         _ => {
             send.inspect(|&send| request::detach(&mut state, send));
             return receive
-                .map(|started| result.write_handle(Kind::Request, 0, started.insert(&mut state)));
+                // SAFETY: `result` receives a handle of this kind.
+                .map(|started| unsafe {
+                    result.write_handle(Kind::Request, 0, started.insert(&mut state))
+                });
         }
     };
     outcome.and(send.map_or(Ok(()), |send| wait_for_request(send, Argument::NULL)))
@@ -485,10 +493,15 @@ pub fn detach_buffer(call: Call) -> Outcome {
     flush_buffer(call)?;
     let [address_result, size_result] = call.get_arguments();
     let (address, size) = std::mem::take(&mut lock_state().traffic.attached_buffer);
-    address_result.write(address);
+    // SAFETY: `address_result` is an output argument of this type.
+    unsafe { address_result.write(address) };
     match call.function {
-        Function::Buffer_detach => size_result.write(i32::try_from(size).unwrap_or(abi::UNDEFINED)),
-        _ => size_result.write(size),
+        // SAFETY: `size_result` is an output argument of this type.
+        Function::Buffer_detach => unsafe {
+            size_result.write(i32::try_from(size).unwrap_or(abi::UNDEFINED))
+        },
+        // SAFETY: `size_result` is an output argument of this type.
+        _ => unsafe { size_result.write(size) },
     }
     Ok(())
 }

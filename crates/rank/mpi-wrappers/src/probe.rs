@@ -230,23 +230,30 @@ pub fn probe(call: Call) -> Outcome {
     );
     let result = result.transpose()?;
     if !is_blocking {
-        call.arguments[3].write_flag(result.is_some());
+        // SAFETY: argument 3 is an output flag.
+        unsafe { call.arguments[3].write_flag(result.is_some()) };
     }
     if let Some(message_result) = message_result {
-        message_result.write_handle(
-            Kind::Message,
-            0,
-            result.map_or(Kind::Message.get_null(), |(_, message)| message),
-        );
+        // SAFETY: `message_result` receives a handle of this kind.
+        unsafe {
+            message_result.write_handle(
+                Kind::Message,
+                0,
+                result.map_or(Kind::Message.get_null(), |(_, message)| message),
+            )
+        };
     }
     let [status_result] = call.get_last_arguments();
-    result.inspect(|(status, _)| status_result.write_status(0, *status, None));
+    // SAFETY: `status_result` receives statuses, or is `MPI_STATUS_IGNORE`.
+    result.inspect(|(status, _)| unsafe { status_result.write_status(0, *status, None) });
     Ok(())
 }
 
 pub fn receive_matched(call: Call) -> Outcome {
     let [buffer, count, datatype, message, result] = call.get_arguments();
-    let (mut state, handle) = (enter_communication(), message.read_handle(Kind::Message, 0));
+    // SAFETY: `message` points to handles of this kind.
+    let (mut state, handle) =
+        (enter_communication(), unsafe { message.read_handle(Kind::Message, 0) });
     let complete =
         |(status, outcome)| Request::new(Operation::None, Phase::Complete(status, outcome));
     let mut real: RealHandle = 0;
@@ -273,11 +280,13 @@ pub fn receive_matched(call: Call) -> Outcome {
         }
         None => return Err(Error::new(abi::get_argument_error())),
     };
-    message.write_handle(Kind::Message, 0, Kind::Message.get_null());
+    // SAFETY: `message` receives a handle of this kind.
+    unsafe { message.write_handle(Kind::Message, 0, Kind::Message.get_null()) };
     let request = state.requests.table.insert(real, request);
     drop(state);
     if matches!(call.function, Function::Imrecv | Function::Imrecv_c) {
-        result.write_handle(Kind::Request, 0, request);
+        // SAFETY: `result` receives a handle of this kind.
+        unsafe { result.write_handle(Kind::Request, 0, request) };
         return Ok(());
     }
     wait_for_request(request, result)

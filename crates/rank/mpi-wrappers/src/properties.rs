@@ -38,7 +38,8 @@ pub(crate) fn find_function(kind: Kind, suffix: &str) -> Function {
 pub fn set_name(call: Call) -> Outcome {
     let mut state = lock_state();
     RealCall::translate(&state, call).run()?;
-    let name = call.arguments[1].get_string().to_owned();
+    // SAFETY: argument 1 is a C string.
+    let name = unsafe { call.arguments[1].get_string() }.to_owned();
     state.properties.entry(call.get_object()).or_default().name = Some((call.function, name));
     Ok(())
 }

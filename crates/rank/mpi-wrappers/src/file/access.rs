@@ -78,7 +78,8 @@ pub(crate) fn run_nonblocking(call: Call) -> Outcome {
     record_access(&mut state, call)?;
     translate_to_blocking(&state, call, &raw mut status).run()?;
     let [result] = call.get_last_arguments();
-    result.write_handle(Kind::Request, 0, request::insert_complete(&mut state, status));
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe { result.write_handle(Kind::Request, 0, request::insert_complete(&mut state, status)) };
     Ok(())
 }
 
@@ -115,6 +116,7 @@ pub(crate) fn begin_split_collective(call: Call) -> Outcome {
 pub(crate) fn end_split_collective(call: Call) -> Outcome {
     let [handle, _, result] = call.get_arguments();
     let status = find_file(&mut lock_state(), handle.get_word())?.split_status.take();
-    result.write_status(0, status.ok_or(Error::new(get_other_error()))?, None);
+    // SAFETY: `result` receives statuses, or is `MPI_STATUS_IGNORE`.
+    unsafe { result.write_status(0, status.ok_or(Error::new(get_other_error()))?, None) };
     Ok(())
 }

@@ -73,7 +73,8 @@ pub(crate) fn open(call: Call) -> Outcome {
             "opens a file with MPI_MODE_SEQUENTIAL, which process images do not support",
         );
     }
-    result.write_handle(Kind::File, 0, Kind::File.get_null());
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe { result.write_handle(Kind::File, 0, Kind::File.get_null()) };
     let directory = std::env::current_dir().ok();
     let communicator = create_private_communicator(parent.get_word())?;
     let outcome = collective::run_collective(communicator, |state| {
@@ -82,7 +83,8 @@ pub(crate) fn open(call: Call) -> Outcome {
         let real = run_file_call(state, || real_call.create(Kind::File))?;
         let file = File {
             communicator,
-            location: Location::new(name.get_string(), directory),
+            // SAFETY: `name` is a C string.
+            location: Location::new(unsafe { name.get_string() }, directory),
             mode,
             hints: Hints::read(state.get_real(Kind::Info, info.get_word())),
             view: None,
@@ -97,7 +99,8 @@ pub(crate) fn open(call: Call) -> Outcome {
             (Kind::File, Kind::File.get_null()),
             (Kind::File, handle),
         );
-        result.write_handle(Kind::File, 0, handle);
+        // SAFETY: `result` receives a handle of this kind.
+        unsafe { result.write_handle(Kind::File, 0, handle) };
         Ok(())
     });
     if outcome.is_err() {
@@ -117,7 +120,8 @@ pub(crate) fn close(call: Call) -> Outcome {
         state.remove_properties(Kind::File, handle);
         Ok(())
     })?;
-    call.arguments[0].write_handle(Kind::File, 0, Kind::File.get_null());
+    // SAFETY: argument 0 receives a handle of this kind.
+    unsafe { call.arguments[0].write_handle(Kind::File, 0, Kind::File.get_null()) };
     free_private_communicator(communicator)
 }
 
@@ -139,7 +143,8 @@ pub(crate) fn set_view(call: Call) -> Outcome {
             displacement: displacement.get_count(),
             datatypes: [elementary_type, file_type]
                 .map(|datatype| state.retain_or_null(Kind::Datatype, datatype.get_word())),
-            representation: representation.get_string().into(),
+            // SAFETY: `representation` is a C string.
+            representation: unsafe { representation.get_string() }.into(),
         };
         let previous_view = state.files[handle.get_word()].view.replace(view);
         release_view(state, previous_view);
@@ -154,18 +159,22 @@ pub(crate) fn get_view(call: Call) -> Outcome {
         Some(view) => (view.displacement, view.datatypes, view.representation.as_c_str()),
         None => (0, [crate::predefined::Predefined::Byte.get_handle(); 2], c"native"),
     };
-    displacement.write(offset);
+    // SAFETY: `displacement` is an output argument of this type.
+    unsafe { displacement.write(offset) };
     for (index, &byte) in name.to_bytes_with_nul().iter().enumerate() {
-        representation.write_element(index, byte);
+        // SAFETY: `representation` is an output array with this element.
+        unsafe { representation.write_element(index, byte) };
     }
     for (result, datatype) in [elementary_type, file_type].into_iter().zip(datatypes) {
-        result.write_handle(Kind::Datatype, 0, datatype::share(&mut state, datatype));
+        // SAFETY: `result` receives a handle of this kind.
+        unsafe { result.write_handle(Kind::Datatype, 0, datatype::share(&mut state, datatype)) };
     }
     Ok(())
 }
 
 pub(crate) fn get_mode(call: Call) -> Outcome {
     let [handle, result] = call.get_arguments();
-    result.write(find_file(&mut lock_state(), handle.get_word())?.mode);
+    // SAFETY: `result` is an output argument of this type.
+    unsafe { result.write(find_file(&mut lock_state(), handle.get_word())?.mode) };
     Ok(())
 }

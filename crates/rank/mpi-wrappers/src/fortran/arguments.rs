@@ -36,13 +36,18 @@ fn translate_pointer(pointer: Argument) -> usize {
 }
 
 fn convert_array(kind: Kind, array: Argument, length: usize) -> Vec<Handle> {
-    array.get_slice(length).iter().map(|&handle| convert_from_fortran(kind, handle)).collect()
+    // SAFETY: `array` is an input array of this length.
+    unsafe { array.get_slice(length) }
+        .iter()
+        .map(|&handle| convert_from_fortran(kind, handle))
+        .collect()
 }
 
 /// `mpi_f08` can omit the argument for the error code.
 pub(super) fn write_error_code(result: Argument, code: i32) {
     if result.get_word() != 0 {
-        result.write(code);
+        // SAFETY: `result` is an output argument of this type.
+        unsafe { result.write(code) };
     }
 }
 
@@ -50,12 +55,19 @@ pub(super) fn write_error_code(result: Argument, code: i32) {
 fn convert_indices(function: Function, arguments: &[Argument]) {
     let (indices, count) = match function {
         Waitany | Testany => (arguments[2], 1),
-        Waitsome | Testsome => (arguments[3], arguments[2].read::<i32>().max(0) as usize),
+        Waitsome | Testsome => {
+            // SAFETY: argument 2 points to a value of this type.
+            (arguments[3], unsafe { arguments[2].read::<i32>() }.max(0) as usize)
+        }
         _ => return,
     };
     for position in 0..count {
-        let index = indices.get_slice::<i32>(count)[position];
-        indices.write_element(position, if index == UNDEFINED { index } else { index + 1 });
+        // SAFETY: `indices` is an input array of this length.
+        let index = unsafe { indices.get_slice::<i32>(count) }[position];
+        // SAFETY: `indices` is an output array with this element.
+        unsafe {
+            indices.write_element(position, if index == UNDEFINED { index } else { index + 1 })
+        };
     }
 }
 
@@ -67,11 +79,14 @@ pub(super) fn forward_call(function: Function, arguments: &[Argument]) {
     let (mut words, mut handles) = ([0; MAX_ARGUMENT_COUNT], [0; MAX_ARGUMENT_COUNT]);
     for (index, (&parameter, argument)) in parameters.iter().zip(arguments).enumerate() {
         if let Parameter::HandleReference(kind) = parameter {
-            handles[index] = convert_from_fortran(kind, argument.read());
+            // SAFETY: `argument` points to a value of this type.
+            handles[index] = convert_from_fortran(kind, unsafe { argument.read() });
         }
         words[index] = match parameter {
-            Parameter::Integer => argument.read::<i32>() as usize,
-            Parameter::Handle(kind) => convert_from_fortran(kind, argument.read()),
+            // SAFETY: `argument` points to a value of this type.
+            Parameter::Integer => unsafe { argument.read::<i32>() as usize },
+            // SAFETY: `argument` points to a value of this type.
+            Parameter::Handle(kind) => convert_from_fortran(kind, unsafe { argument.read() }),
             Parameter::NewHandle(_) | Parameter::HandleReference(_) => {
                 &raw mut handles[index] as usize
             }
@@ -100,13 +115,15 @@ pub(super) fn forward_call(function: Function, arguments: &[Argument]) {
     let code = call_wrapper(function, &words) as i32;
 
     for (index, &request) in requests.iter().enumerate() {
-        arguments[1].write_element(index, convert_to_fortran(Kind::Request, request));
+        // SAFETY: argument 1 is an output array with this element.
+        unsafe { arguments[1].write_element(index, convert_to_fortran(Kind::Request, request)) };
     }
     for ((parameter, argument), handle) in parameters.iter().zip(arguments).zip(handles) {
         if let Parameter::NewHandle(kind) | Parameter::HandleReference(kind) = *parameter
             && handle != 0
         {
-            argument.write(convert_to_fortran(kind, handle));
+            // SAFETY: `argument` is an output argument of this type.
+            unsafe { argument.write(convert_to_fortran(kind, handle)) };
         }
     }
     if code == 0 || code == crate::abi::get_in_status_error() {

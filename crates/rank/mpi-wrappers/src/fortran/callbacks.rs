@@ -38,22 +38,28 @@ pub(super) fn get_attribute(
     report_outcome(
         kind,
         handle,
-        value.map(|value| flag.write_flag(value.map(write_value).is_some())),
+        // SAFETY: `flag` is an output flag.
+        value.map(|value| unsafe { flag.write_flag(value.map(write_value).is_some()) }),
     )
 }
 
 /// A new handle is virtual, and therefore the same in Fortran.
 pub(super) fn create_operation(language: Language, arguments: &[Argument]) {
     let &[function, flag, result, code, ..] = arguments else { unreachable!() };
-    let (function, is_commutative) = (function.get_word(), flag.read::<i32>() != 0);
+    // SAFETY: `flag` points to a value of this type.
+    let (function, is_commutative) = (function.get_word(), unsafe { flag.read::<i32>() } != 0);
     let handle =
         operation::create_operation(Function::Op_create, function, is_commutative, language);
-    let outcome = handle.map(|handle| result.write(handle as i32));
+    // SAFETY: `result` is an output argument of this type.
+    let outcome = handle.map(|handle| unsafe { result.write(handle as i32) });
     write_error_code(code, report_outcome(Kind::Operation, 0, outcome));
 }
 
 pub(super) fn create_error_handler(arguments: &[Argument]) {
     let &[function, result, code, ..] = arguments else { unreachable!() };
-    result.write(error_handler::create_handler(function.get_word(), Language::Fortran) as i32);
+    // SAFETY: `result` is an output argument of this type.
+    unsafe {
+        result.write(error_handler::create_handler(function.get_word(), Language::Fortran) as i32)
+    };
     write_error_code(code, 0);
 }

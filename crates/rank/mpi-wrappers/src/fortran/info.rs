@@ -18,7 +18,8 @@ type TextBuffer = [u8; MAX_TEXT_LENGTH + 1];
 fn write_text(result: Argument, capacity: Argument, buffer: &TextBuffer) -> usize {
     let text = CStr::from_bytes_until_nul(buffer).unwrap_or_default().to_bytes();
     for index in 0..capacity.get_integer().max(0) as usize {
-        result.write_element(index, text.get(index).copied().unwrap_or(b' '));
+        // SAFETY: `result` is an output array with this element.
+        unsafe { result.write_element(index, text.get(index).copied().unwrap_or(b' ')) };
     }
     text.len()
 }
@@ -26,10 +27,13 @@ fn write_text(result: Argument, capacity: Argument, buffer: &TextBuffer) -> usiz
 /// Returns the value of the key in the arguments of `MPI_Info_get` or `MPI_Info_get_string`.
 fn find_value(arguments: &[Argument]) -> Option<TextBuffer> {
     let &[info, key, _, _, flag, code, key_length, ..] = arguments else { unreachable!() };
-    let key = key.get_slice::<u8>(key_length.get_integer().max(0) as usize).trim_ascii();
+    // SAFETY: `key` is an input array of this length.
+    let key = unsafe { key.get_slice::<u8>(key_length.get_integer().max(0) as usize) }.trim_ascii();
     let (key, mut buffer) = (CString::new(key).unwrap_or_default(), [0; MAX_TEXT_LENGTH + 1]);
-    let info = convert_from_fortran(Kind::Info, info.read());
-    flag.write_flag(false);
+    // SAFETY: `info` points to a value of this type.
+    let info = convert_from_fortran(Kind::Info, unsafe { info.read() });
+    // SAFETY: `flag` is an output flag.
+    unsafe { flag.write_flag(false) };
     let words = [
         info,
         key.as_ptr() as usize,
@@ -38,7 +42,8 @@ fn find_value(arguments: &[Argument]) -> Option<TextBuffer> {
         flag.get_word(),
     ];
     write_error_code(code, call_wrapper(Function::Info_get, &words) as i32);
-    (flag.read::<i32>() != 0).then_some(buffer)
+    // SAFETY: `flag` points to a value of this type.
+    (unsafe { flag.read::<i32>() } != 0).then_some(buffer)
 }
 
 pub(super) fn get_value(arguments: &[Argument]) {
@@ -49,16 +54,21 @@ pub(super) fn get_value(arguments: &[Argument]) {
 
 pub(super) fn get_value_and_length(arguments: &[Argument]) {
     if let Some(value) = find_value(arguments) {
-        let capacity = if arguments[2].read::<i32>() == 0 { Argument::NULL } else { arguments[7] };
-        arguments[2].write(write_text(arguments[3], capacity, &value) as i32);
+        // SAFETY: argument 2 points to a value of this type.
+        let capacity =
+            if unsafe { arguments[2].read::<i32>() } == 0 { Argument::NULL } else { arguments[7] };
+        // SAFETY: argument 2 is an output argument of this type.
+        unsafe { arguments[2].write(write_text(arguments[3], capacity, &value) as i32) };
     }
 }
 
 pub(super) fn get_key(arguments: &[Argument]) {
     let &[info, index, key, code, key_length, ..] = arguments else { unreachable!() };
     let (info, mut buffer) =
-        (convert_from_fortran(Kind::Info, info.read()), [0; MAX_TEXT_LENGTH + 1]);
-    let words = [info, index.read::<i32>() as usize, buffer.as_mut_ptr() as usize];
+        // SAFETY: `info` points to a value of this type.
+        (convert_from_fortran(Kind::Info, unsafe { info.read() }), [0; MAX_TEXT_LENGTH + 1]);
+    // SAFETY: `index` points to a value of this type.
+    let words = [info, unsafe { index.read::<i32>() as usize }, buffer.as_mut_ptr() as usize];
     write_error_code(code, call_wrapper(Function::Info_get_nthkey, &words) as i32);
     write_text(key, key_length, &buffer);
 }

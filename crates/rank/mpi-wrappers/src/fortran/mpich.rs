@@ -52,7 +52,8 @@ fn get_attribute(kind: Kind, arguments: &[Argument]) -> i32 {
     let &[handle, keyval, result, flag, attribute_type, ..] = arguments else { unreachable!() };
     let (object, language) = ((kind, get_handle(handle)), get_language(attribute_type));
     callbacks::get_attribute(object, keyval.get_integer(), language, flag, |value| {
-        result.write(value)
+        // SAFETY: `result` is an output argument of this type.
+        unsafe { result.write(value) }
     })
 }
 

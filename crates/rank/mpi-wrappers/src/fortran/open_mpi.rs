@@ -13,43 +13,60 @@ use crate::function::Function::*;
 use crate::{attribute, generalized};
 
 fn read_value(argument: Argument, language: Language) -> usize {
-    if language == LegacyFortran { argument.read::<i32>() as usize } else { argument.read() }
+    // SAFETY: `argument` points to a value of this type.
+    unsafe {
+        if language == LegacyFortran { argument.read::<i32>() as usize } else { argument.read() }
+    }
 }
 
 fn create_keyval(language: Language, arguments: &[Argument]) {
     let &[copy, delete, result, extra_state, code, ..] = arguments else { unreachable!() };
     let extra_state = read_value(extra_state, language);
-    result.write(attribute::create_keyval(
-        copy.get_word(),
-        delete.get_word(),
-        extra_state,
-        language,
-    ));
+    // SAFETY: `result` is an output argument of this type.
+    unsafe {
+        result.write(attribute::create_keyval(
+            copy.get_word(),
+            delete.get_word(),
+            extra_state,
+            language,
+        ))
+    };
     write_error_code(code, 0);
 }
 
 fn set_attribute(kind: Kind, language: Language, arguments: &[Argument]) {
     let &[handle, keyval, value, code, ..] = arguments else { unreachable!() };
-    let (handle, value) = (convert_from_fortran(kind, handle.read()), read_value(value, language));
-    write_error_code(code, callbacks::set_attribute(kind, handle, keyval.read(), value, language));
+    // SAFETY: `handle` points to a value of this type.
+    let (handle, value) =
+        (convert_from_fortran(kind, unsafe { handle.read() }), read_value(value, language));
+    // SAFETY: `keyval` points to a value of this type.
+    write_error_code(
+        code,
+        callbacks::set_attribute(kind, handle, unsafe { keyval.read() }, value, language),
+    );
 }
 
 fn get_attribute(kind: Kind, language: Language, arguments: &[Argument]) {
     let &[handle, keyval, result, flag, code, ..] = arguments else { unreachable!() };
-    let object = (kind, convert_from_fortran(kind, handle.read()));
+    // SAFETY: `handle` points to a value of this type.
+    let object = (kind, convert_from_fortran(kind, unsafe { handle.read() }));
     let write_value = |value| match language {
-        LegacyFortran => result.write(value as i32),
-        _ => result.write(value),
+        // SAFETY: `result` is an output argument of this type.
+        LegacyFortran => unsafe { result.write(value as i32) },
+        // SAFETY: `result` is an output argument of this type.
+        _ => unsafe { result.write(value) },
     };
     write_error_code(
         code,
-        callbacks::get_attribute(object, keyval.read(), language, flag, write_value),
+        // SAFETY: `keyval` points to a value of this type.
+        callbacks::get_attribute(object, unsafe { keyval.read() }, language, flag, write_value),
     );
 }
 
 fn start_generalized_request(arguments: &[Argument]) {
     forward_call(Grequest_start, arguments);
-    generalized::use_fortran_callbacks(arguments[4].read::<u32>() as usize);
+    // SAFETY: argument 4 points to a value of this type.
+    generalized::use_fortran_callbacks(unsafe { arguments[4].read::<u32>() as usize });
 }
 
 pub(super) fn list_replacements() -> Replacements {

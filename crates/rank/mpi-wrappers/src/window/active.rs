@@ -140,6 +140,7 @@ pub(crate) fn wait(call: Call) -> Outcome {
 
 pub(crate) fn test(call: Call) -> Outcome {
     let [handle, flag] = call.get_arguments();
-    flag.write_flag(finish_exposure(handle.get_word(), false)?);
+    // SAFETY: `flag` is an output flag.
+    unsafe { flag.write_flag(finish_exposure(handle.get_word(), false)?) };
     Ok(())
 }

@@ -54,6 +54,7 @@ pub(crate) fn set_info(call: Call) -> Outcome {
 pub(crate) fn get_info(call: Call) -> Outcome {
     let (mut state, [handle, result]) = (lock_state(), call.get_arguments());
     let real = find_window(&mut state, handle.get_word())?.hints.create_real();
-    result.write_handle(Kind::Info, 0, state.adopt(Kind::Info, real));
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe { result.write_handle(Kind::Info, 0, state.adopt(Kind::Info, real)) };
     Ok(())
 }

@@ -188,7 +188,8 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
         window.hints = hints::merge_with_defaults(real, window.hints);
         let handle = state.windows.insert(real, window);
         properties::keep_window_name(state, handle);
-        result.write_handle(Kind::Window, 0, handle);
+        // SAFETY: `result` receives a handle of this kind.
+        unsafe { result.write_handle(Kind::Window, 0, handle) };
         Ok(base)
     })
 }
@@ -204,7 +205,8 @@ pub(crate) fn allocate(call: Call) -> Outcome {
     let is_shared =
         matches!(call.function, Function::Win_allocate_shared | Function::Win_allocate_shared_c);
     let flavor = if is_shared { Flavor::Shared } else { Flavor::Allocated };
-    base.write(insert_window(call, flavor, 0, size.get_count(), unit.get_count())?);
+    // SAFETY: `base` is an output argument of this type.
+    unsafe { base.write(insert_window(call, flavor, 0, size.get_count(), unit.get_count())?) };
     Ok(())
 }
 
@@ -232,7 +234,8 @@ pub(crate) fn free(call: Call) -> Outcome {
         });
         Ok(())
     })?;
-    call.arguments[0].write_handle(Kind::Window, 0, Kind::Window.get_null());
+    // SAFETY: argument 0 receives a handle of this kind.
+    unsafe { call.arguments[0].write_handle(Kind::Window, 0, Kind::Window.get_null()) };
     free_private_communicator(communicator)
 }
 
@@ -274,11 +277,15 @@ pub(crate) fn query_segment(call: Call) -> Outcome {
         _ if is_any_rank || rank == window.rank => (base, size, displacement_unit),
         _ => (0, 0, displacement_unit),
     };
-    base_result.write(base);
-    size_result.write(size);
+    // SAFETY: `base_result` is an output argument of this type.
+    unsafe { base_result.write(base) };
+    // SAFETY: `size_result` is an output argument of this type.
+    unsafe { size_result.write(size) };
     match call.function {
-        Function::Win_shared_query_c => unit_result.write(unit),
-        _ => unit_result.write(unit as i32),
+        // SAFETY: `unit_result` is an output argument of this type.
+        Function::Win_shared_query_c => unsafe { unit_result.write(unit) },
+        // SAFETY: `unit_result` is an output argument of this type.
+        _ => unsafe { unit_result.write(unit as i32) },
     }
     Ok(())
 }

@@ -47,7 +47,8 @@ pub(crate) fn start(call: Call) -> Outcome {
     let mut real_request = real_call.create(Kind::Request)?;
     call_real!(Wait, &mut real_request, &mut Status::default())?;
     let request = request::insert_complete(&mut state, Status::create_empty());
-    result.write_handle(Kind::Request, 0, request);
+    // SAFETY: `result` receives a handle of this kind.
+    unsafe { result.write_handle(Kind::Request, 0, request) };
     Ok(())
 }
 
