@@ -56,11 +56,14 @@ static void check_failed_duplication(void) {
 #endif
 }
 
+/* Open MPI 4 does not set the error field. */
 static void check_null_request(void) {
+#ifdef MPICH
     int flag;
     MPI_Status status = {.MPI_ERROR = 77};
     MPI_Request_get_status(MPI_REQUEST_NULL, &flag, &status);
     CHECK(flag && status.MPI_ERROR == MPI_SUCCESS);
+#endif
 }
 
 static void run_queries(void) {
