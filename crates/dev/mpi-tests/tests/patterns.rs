@@ -65,6 +65,10 @@ test_every_mpi!(kernel_state, |mpi| {
     compile_patterns(mpi, "kernel_state.c", &["-fopenmp"])?.check_restores()
 });
 
+test_every_mpi!(state_that_ranks_share, |mpi| {
+    compile_patterns(mpi, "shared_state.c", &[])?.check_restores()
+});
+
 /// Each generation sees the clocks of a host with another uptime.
 #[test]
 fn clocks_continue_on_another_host() -> Result<()> {
@@ -110,7 +114,6 @@ fn check_closed_files(parent: &str, is_cache: bool) -> Result<()> {
     program.variables.push(("FILE_DIRECTORY", directory.path().into()));
     if is_cache {
         program.variables.push(("XDG_CACHE_HOME", directory.path().into()));
-        program.arguments = ["counter", "appended"].map(Into::into).into();
     }
     program.run_under_kills()?;
     let file_count = directory.path().read_dir()?.count();
@@ -198,8 +201,8 @@ fn each_obstacle_refuses_every_cut_by_name() -> Result<()> {
         ("stale_epoll_target", "watches a closed descriptor"),
         ("unread_datagram", "a socket with a shutdown, packets or ancillary data"),
         ("kernel_aio", "[aio]"),
-        ("closed_mapping", "shared mapping of /memfd:mapping"),
-        ("shared_scratch_file", "that another process also writes"),
+        ("foreign_mapping", "shared mapping of /memfd:mapping"),
+        ("shared_hard_link", "with several names that ranks share"),
         ("timer_thread", "SIGEV_THREAD"),
         ("thread_signal", "signal 10 pending"),
         ("robust_mutex", "robust"),

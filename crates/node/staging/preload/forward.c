@@ -322,20 +322,34 @@ static void log_unstaged_write(int directory, const char *path) {
     errno = saved_errno;
 }
 
-/* Replaces /proc/ID by /proc/self for the result of getpid, which a restored rank keeps although
- * the kernel has given it another id. */
-static bool redirect_own_process(struct message *message, const char **path) {
-    if (strncmp(*path, "/proc/", 6) != 0 || (*path)[6] < '1' || (*path)[6] > '9') return false;
-    char *rest;
-    if (strtol(*path + 6, &rest, 10) != getpid() || (*rest && *rest != '/')) return false;
-    snprintf((char *)message->bytes, sizeof message->bytes, "/proc/self/.%s", rest);
+/* The library for process images defines it. */
+__attribute__((weak)) pid_t respare_convert_process_id(pid_t id);
+
+/* Replaces the ids in /proc/ID and /proc/ID/task/ID, which a restored rank keeps although the
+ * kernel has assigned others. */
+static bool redirect_process(struct message *message, const char **path) {
+    if (!respare_convert_process_id || strncmp(*path, "/proc/", 6) != 0) return false;
+    char *result = (char *)message->bytes, *rest = (char *)*path;
+    int length = 0, is_changed = false;
+    for (int level = 0; level < 2 && strncmp(rest, level ? "/task/" : "/proc/", 6) == 0; level++) {
+        char *end = strchrnul(rest + 6, '/'), *digits_end;
+        long id = strtol(rest + 6, &digits_end, 10);
+        if (end - rest > 16) return false;
+        pid_t kernel_id = digits_end == end ? respare_convert_process_id(id) : id;
+        is_changed |= kernel_id != id;
+        length += kernel_id != id ? sprintf(result + length, "%.6s%d", rest, kernel_id)
+                                  : sprintf(result + length, "%.*s", (int)(end - rest), rest);
+        rest = end;
+    }
+    if (!is_changed) return false;
+    snprintf(result + length, sizeof message->bytes - length, "%s", rest);
     *path = (const char *)message->bytes;
     return true;
 }
 
 static enum forward_result resolve_call(struct message *message, const char **path, enum call_kind kind,
                                  int directory, int flags) {
-    if (*path && kind != CALL_RESOLVE && redirect_own_process(message, path)) return FORWARD_PROCEED;
+    if (*path && kind != CALL_RESOLVE && redirect_process(message, path)) return FORWARD_PROCEED;
     if (!*path || **path == 0 || !start_request(message, kind)) return FORWARD_PROCEED;
     bool is_change = kind == CALL_REMOVE_FILE || kind == CALL_CHANGE_ATTRIBUTES ||
                      kind == CALL_RUN_STATIC || kind == CALL_CHANGE_INPUT ||

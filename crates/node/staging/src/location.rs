@@ -18,8 +18,7 @@ const SYSTEM_DIRECTORIES: [&str; 3] = ["/dev", "/proc", "/sys"];
 const MEMORY_DIRECTORIES: [&str; 3] = ["/dev/shm", "/run", "/run/lock"];
 const TEMPORARY_DIRECTORIES: [&str; 2] = ["/tmp", "/var/tmp"];
 /// The caches of libraries and of GPU drivers, relative to `$HOME`.
-const CACHE_DIRECTORY: &str = ".cache";
-const DRIVER_CACHE_DIRECTORY: &str = ".nv";
+const CACHE_DIRECTORIES: [&str; 2] = [".cache", ".nv"];
 const PYTHON_CACHE_DIRECTORY: &str = "__pycache__";
 /// How the names start that MPI libraries and their launchers create in a temporary directory.
 const MPI_SESSION_PREFIXES: [&str; 6] = ["ompi.", "openmpi-", "pmix", "prte", "spmix_", "mpich_"];
@@ -37,14 +36,6 @@ pub enum Policy {
     /// It may write scratch files, but no results.
     Temporary,
     ReadOnly,
-}
-
-/// Which of the unprotected files in a directory an image saves nevertheless.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SavedFiles {
-    Changed,
-    /// A file that is written once is a cache entry, and one that is written again carries state.
-    Rewritten,
 }
 
 pub enum Location {
@@ -83,14 +74,13 @@ impl UnstagedDirectories {
     /// Adds the directories of the system and of the environment to `unprotected`.
     pub fn new(unprotected: &[PathBuf]) -> Self {
         let home = env::var_os("HOME").map(PathBuf::from);
-        let caches = (home.iter().map(|home| home.join(CACHE_DIRECTORY)))
+        let caches = (home.iter().flat_map(|home| CACHE_DIRECTORIES.map(|name| home.join(name))))
             .chain(env::var_os("XDG_CACHE_HOME").map(PathBuf::from));
         let user_directory = format!("/run/user/{}", rustix::process::geteuid().as_raw());
         let memory = MEMORY_DIRECTORIES.map(PathBuf::from).into_iter();
         let memory = resolve_all(memory.chain([user_directory.into()]));
-        let unprotected = (unprotected.iter().cloned())
-            .chain(SYSTEM_DIRECTORIES.map(PathBuf::from))
-            .chain(home.iter().map(|home| home.join(DRIVER_CACHE_DIRECTORY)));
+        let unprotected =
+            (unprotected.iter().cloned()).chain(SYSTEM_DIRECTORIES.map(PathBuf::from));
         let temporary = TEMPORARY_DIRECTORIES.map(PathBuf::from).into_iter();
         let temporary = temporary.chain([env::temp_dir()]);
         let (unprotected, temporary) = (resolve_all(unprotected), resolve_all(temporary));
@@ -103,23 +93,19 @@ impl UnstagedDirectories {
     }
 
     /// Returns the path of `location` if images save files there.
-    pub fn find_saved_path<'a>(&self, location: &'a Location) -> Option<(&'a Path, SavedFiles)> {
+    pub fn find_saved_path<'a>(&self, location: &'a Location) -> Option<&'a Path> {
         let path = match location {
-            Location::Unstaged(path, Policy::Temporary) => {
-                return Some((path, SavedFiles::Changed));
-            }
+            Location::Unstaged(path, Policy::Temporary) => return Some(path),
             Location::Unstaged(path, Policy::Unprotected) => path,
             _ => return None,
         };
         // `/dev` contains `/dev/shm`, but is no exemption.
         let is_exempt = |directory: &PathBuf| directory != "/dev" && path.starts_with(directory);
-        if self.unprotected.iter().any(is_exempt) || self.is_library_file(path) {
-            None
-        } else if find_longest_match(&self.memory, path).is_some() {
-            Some((path, SavedFiles::Changed))
-        } else {
-            find_longest_match(&self.caches, path).map(|_| (path.as_path(), SavedFiles::Rewritten))
-        }
+        let is_saved = find_longest_match(&self.memory, path)
+            .or(find_longest_match(&self.caches, path))
+            .is_some();
+        (is_saved && !self.unprotected.iter().any(is_exempt) && !self.is_library_file(path))
+            .then_some(path)
     }
 
     fn is_mpi_session(&self, path: &Path) -> bool {

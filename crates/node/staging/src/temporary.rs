@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use respare_output_client::protocol::{PathCall, RESTORED_FILE_PREFIX, TEMPORARY_LIST_BYTES};
 use respare_publisher::error::Result;
 
-use crate::location::{LocatedCall, Location, Policy, SavedFiles, UnstagedDirectories};
+use crate::location::{LocatedCall, Location, Policy, UnstagedDirectories};
 use crate::path_calls::is_write_open;
 use crate::undo_log::UndoLog;
 
@@ -60,17 +60,8 @@ impl TemporaryPaths {
         LocatedCall { source, target }: &LocatedCall,
         directories: &UnstagedDirectories,
     ) -> Result<()> {
-        let is_replaced = matches!(call, PathCall::Open { .. } | PathCall::Rename { .. });
-        let find_path = |location, is_replaced: bool| {
-            let (path, saved_files) = directories.find_saved_path(location)?;
-            let has_content = || path.metadata().is_ok_and(|file| file.is_file() && file.len() > 0);
-            (saved_files == SavedFiles::Changed
-                || self.changes.contains_key(path)
-                || is_replaced && has_content())
-            .then_some(path)
-        };
-        let source = source.as_ref().and_then(|end| find_path(&end.location, false));
-        let target = find_path(&target.location, is_replaced);
+        let source = source.as_ref().and_then(|end| directories.find_saved_path(&end.location));
+        let target = directories.find_saved_path(&target.location);
         let is_change = match call {
             PathCall::Open { flags, .. } => {
                 let is_file = |path: &Path| path.metadata().map_or(true, |entry| entry.is_file());

@@ -49,6 +49,21 @@ pub struct InodeChange {
     pub new: FileId,
 }
 
+/// The id that a process had in the first generation, and that of its successor.
+#[derive(Clone, Copy, Debug)]
+pub struct ProcessIdChange {
+    pub old: i32,
+    pub new: i32,
+}
+
+/// The numbers that a restore has changed.
+#[derive(Debug, Default)]
+pub struct IdChanges {
+    pub inodes: Vec<InodeChange>,
+    /// The first is the rank's own. Of several with one `old` id, the first applies.
+    pub process_ids: Vec<ProcessIdChange>,
+}
+
 pub struct OutputPathRequest<'a> {
     pub name: &'a str,
     /// The discriminant of an `OutputMode`.
@@ -72,8 +87,8 @@ pub trait LowerHalf: Sync {
     /// Returns [`Handshake::initial_cpus`]. Needs no thread pointer of the lower half.
     fn get_initial_cpus(&self) -> CpuSet;
 
-    /// Returns the files that the restore has opened. Needs no thread pointer of the lower half.
-    fn get_inode_changes(&self) -> &[InodeChange];
+    /// Returns the result of the restore. Needs no thread pointer of the lower half.
+    fn get_id_changes(&self) -> &IdChanges;
 
     /// Returns whether the job resumes from an image. Needs no thread pointer of the lower half.
     fn is_resuming(&self) -> bool;
@@ -111,6 +126,9 @@ pub trait LowerHalf: Sync {
 
     /// Takes this rank's part in a cut, and returns when it may continue. It runs on `IMAGE_STACK`.
     fn save_image(&self, process: SuspendedProcess);
+
+    /// Takes the part in other ranks' [`Self::save_image`] of a rank that does not call it.
+    fn skip_image(&self);
 
     /// Answers a cut without an image. An `obstacle` completes "rank N ...". `is_transient` says
     /// that it usually passes.

@@ -13,14 +13,16 @@ mod interface;
 mod layout;
 mod patch;
 pub mod placeholders;
+mod readable_pages;
 pub mod signal_action;
 pub mod system_call;
 pub mod thread_pointer;
 
 pub use cpu_set::CpuSet;
 pub use interface::{
-    FileId, Handshake, InodeChange, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess,
-    compute_process_digest,
+    FileId, Handshake, IdChanges, InodeChange, Instruction, LowerHalf, OutputPathRequest,
+    ProcessIdChange, SuspendedProcess, compute_process_digest,
 };
 pub use layout::*;
 pub use patch::patch_function_entries;
+pub use readable_pages::find_readable_prefix;

@@ -208,6 +208,9 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
             None => (thread_obstacle, transient_obstacle),
         };
         let is_finalized = IS_FINALIZED.load(Relaxed);
+        if is_finalized || thread_obstacle.or(transient_obstacle).is_some() {
+            with_lower_half(|lower_half| lower_half.skip_image());
+        }
         with_lower_half(|lower_half| match (thread_obstacle, transient_obstacle) {
             _ if is_finalized => {}
             (Some(obstacle), _) => lower_half.refuse_cut(obstacle, false),

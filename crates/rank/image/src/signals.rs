@@ -153,6 +153,7 @@ extern "C-unwind" fn dispatch_signal(
     if !WINDOW.contains(&thread_pointer::get()) {
         crate::interpose::record_signal_handler();
     }
+    let information = &crate::interpose::translate_sender(*information);
     // SAFETY: the application has installed the handler.
     unsafe { call_handler(handler, signal, information, context) }
 }

@@ -14,6 +14,8 @@ mod ownership;
 mod pending_signals;
 mod proc_file;
 mod process;
+mod process_ids;
+mod ranks;
 mod script_directories;
 mod timers;
 
@@ -23,7 +25,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 use std::time::SystemTime;
 
-use respare_image_abi::InodeChange;
+use respare_image_abi::IdChanges;
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::OpenFiles;
@@ -32,10 +34,12 @@ use crate::error::Context;
 pub use crate::error::{Error, Obstacle};
 pub use crate::libc_hooks::invoke_and_record;
 use crate::locations::Locations;
-use crate::ownership::ExclusiveAccess;
 use crate::pending_signals::SignalSources;
 use crate::proc_file::ProcFile;
 use crate::process::{Confinement, ProcessAttributes};
+use crate::process_ids::ProcessIds;
+use crate::ranks::RankGroup;
+pub use crate::ranks::Ranks;
 use crate::script_directories::ScriptDirectories;
 
 /// The kernel state of one cut.
@@ -46,6 +50,7 @@ pub struct KernelState {
     signal_sources: SignalSources,
     script_directories: ScriptDirectories,
     first_start_time: SystemTime,
+    first_process_ids: ProcessIds,
 }
 
 /// The files that a rank depends on without a descriptor.
@@ -64,6 +69,7 @@ pub struct ProcessAudit {
     confinement: Confinement,
     script_directories: ScriptDirectories,
     lower_timer_ids: Mutex<Vec<i32>>,
+    first_process_ids: ProcessIds,
 }
 
 /// Sets whether the agent misses this half's calls in `/dev/shm` and `/run`, which are MPI's.
@@ -74,6 +80,19 @@ fn ignore_memory_files(is_ignored: bool) {
         libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).cast::<AtomicBool>().as_ref()
     };
     flag.inspect(|flag| flag.store(is_ignored, Relaxed));
+}
+
+/// Runs `change`, whose calls in `/dev/shm` and `/run` are the application's.
+fn run_with_listed_memory_files<R>(change: impl FnOnce() -> R) -> R {
+    ignore_memory_files(false);
+    let result = change();
+    ignore_memory_files(true);
+    result
+}
+
+/// Takes the part in [`ProcessAudit::capture`] of a rank that saves no image.
+pub fn skip_capture(ranks: Option<&dyn Ranks>) {
+    OpenFiles::skip_capture(RankGroup(ranks));
 }
 
 impl ProcessAudit {
@@ -91,6 +110,7 @@ impl ProcessAudit {
             locations: Locations::from_environment(start_time),
             confinement: Confinement::parse(&status),
             lower_timer_ids: Default::default(),
+            first_process_ids: ProcessIds::read(),
         })
     }
 
@@ -109,34 +129,44 @@ impl ProcessAudit {
         result.context("reserve descriptor numbers for MPI")
     }
 
-    pub fn capture(&self, files: &FileUses<'_>) -> Result<KernelState, Obstacle> {
-        let access = ExclusiveAccess::acquire()?;
+    /// All `ranks` call it or [`skip_capture`] at each cut. They are `None` unless MPI is initialized.
+    pub fn capture(
+        &self,
+        files: &FileUses<'_>,
+        ranks: Option<&dyn Ranks>,
+    ) -> Result<KernelState, Obstacle> {
+        // Once all ranks have captured their files, one can continue and send a signal.
+        let signal_sources = SignalSources::capture(&self.lock_lower_timer_ids());
+        let files = OpenFiles::capture(files, &self.locations, RankGroup(ranks));
         children::check_children()?;
-        let signal_sources = SignalSources::capture(&self.lock_lower_timer_ids())?;
         let attributes = ProcessAttributes::capture(&self.confinement)?;
-        let files = OpenFiles::capture(files, &self.locations, &access)?;
         Ok(KernelState {
-            files,
+            files: files?,
             attributes,
-            signal_sources,
+            signal_sources: signal_sources?,
             script_directories: self.script_directories.clone(),
             first_start_time: self.locations.first_start_time,
+            first_process_ids: self.first_process_ids,
         })
     }
 
     /// Replaces the application's kernel state by `state`. Memory and staged files must have their
     /// saved content, and all signals must be blocked in the calling thread.
-    pub fn restore(&mut self, state: &KernelState) -> Result<Vec<InodeChange>, Error> {
-        let access = ExclusiveAccess::acquire().map_err(std::io::Error::other);
-        let access = access.context("restore the descriptors")?;
+    pub fn restore(
+        &mut self,
+        state: &KernelState,
+        ranks: Option<&dyn Ranks>,
+    ) -> Result<IdChanges, Error> {
         self.locations.first_start_time = state.first_start_time;
-        ignore_memory_files(false);
-        state.script_directories.link_to(&self.script_directories)?;
-        state.files.restore(&self.locations, &access)?;
-        ignore_memory_files(true);
+        self.first_process_ids = state.first_process_ids;
+        run_with_listed_memory_files(|| {
+            state.script_directories.link_to(&self.script_directories)
+        })?;
+        let inodes = state.files.restore(&self.locations, RankGroup(ranks))?;
+        let process_ids = self.first_process_ids.exchange_changes(RankGroup(ranks));
         state.attributes.restore()?;
         state.signal_sources.restore()?;
-        state.files.list_inode_changes().context("inspect the restored descriptors")
+        Ok(IdChanges { inodes, process_ids })
     }
 
     fn lock_lower_timer_ids(&self) -> MutexGuard<'_, Vec<i32>> {

@@ -71,9 +71,10 @@ impl AgentLink {
 
     /// Shows the agent that the rank waits for other ranks while `wait` runs.
     pub fn report_waiting<R>(&self, wait: impl FnOnce() -> R) -> R {
+        let was_waiting = self.connection.control.is_waiting();
         self.connection.control.set_waiting(true);
         let result = wait();
-        self.connection.control.set_waiting(false);
+        self.connection.control.set_waiting(was_waiting);
         result
     }
 

@@ -5,8 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use respare_coding::{SegmentHasher, gather_into_slots, update_placement};
-use respare_image_abi::{InodeChange, SuspendedProcess};
-use respare_kernel_state::{FileUses, KernelState, ProcessAudit};
+use respare_image_abi::{IdChanges, SuspendedProcess};
+use respare_kernel_state::{FileUses, KernelState, ProcessAudit, Ranks, skip_capture};
 use respare_output_client::OutputClient;
 use respare_rank_ipc::{
     ImageTrailer, LaunchRecord, LiveSnapshot, MappingCache, MonotonicTime, RankMessage,
@@ -16,6 +16,7 @@ use respare_types::Step;
 use serde::{Deserialize, Serialize};
 
 use crate::agent_link::{AgentLink, Received, fail_restore, fail_unsupported, require_success};
+use crate::collectives::Collectives;
 use crate::memory::{
     AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, PageReserve, capture_memory,
 };
@@ -109,6 +110,15 @@ impl Imager {
         is_stop_requested
     }
 
+    /// Takes the part in a cut of a rank that saves no image.
+    pub fn skip_image(&self) {
+        skip_capture(self.find_ranks().as_deref());
+    }
+
+    fn find_ranks(&self) -> Option<Box<dyn Ranks>> {
+        Some(Box::new(Collectives { communicator: self.mpi?.communicator, link: self.link }))
+    }
+
     /// Returns the memory and the trailer of the image, or the message that refuses the cut.
     fn capture_process(
         &mut self,
@@ -117,6 +127,7 @@ impl Imager {
     ) -> Result<(CapturedMemory, Vec<u8>), RankMessage> {
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings())
+            .inspect_err(|_| self.skip_image())
             .map_err(|obstacle| RankMessage::CutRefused { obstacle, is_transient: false })?;
         let files = FileUses {
             mappings: &memory.shared_mappings,
@@ -124,9 +135,11 @@ impl Imager {
             temporary_paths,
         };
         let kernel_state =
-            self.audit.capture(&files).map_err(|obstacle| RankMessage::CutRefused {
-                obstacle: obstacle.to_string(),
-                is_transient: obstacle.is_transient,
+            self.audit.capture(&files, self.find_ranks().as_deref()).map_err(|obstacle| {
+                RankMessage::CutRefused {
+                    obstacle: obstacle.to_string(),
+                    is_transient: obstacle.is_transient,
+                }
             })?;
         self.placement = update_placement(&self.placement, &memory.space.extents);
         memory.space.extents.clone_from(&self.placement);
@@ -148,11 +161,11 @@ impl Imager {
     }
 
     /// Starts MPI and replaces the upper half. Returns the address of its `resume` function, and
-    /// the new inodes of its files.
+    /// its new ids.
     ///
     /// # Safety
     /// No thread uses the upper half any more.
-    pub unsafe fn restore_image(&mut self, output: &mut OutputClient) -> (usize, Vec<InodeChange>) {
+    pub unsafe fn restore_image(&mut self, output: &mut OutputClient) -> (usize, IdChanges) {
         let (SupervisorMessage::Relaunch(launch), _) = self.link.receive() else {
             unreachable!("a resumed generation starts with the launch record");
         };
@@ -179,12 +192,13 @@ impl Imager {
         });
         let description = description.unwrap_or_else(|error| fail_restore(&error.to_string()));
         restorer.finish(&description.space).unwrap_or_else(|cause| fail_restore(&cause));
-        let result = self.audit.restore(&description.kernel_state);
-        let inode_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        let ranks = self.find_ranks();
+        let result = self.audit.restore(&description.kernel_state, ranks.as_deref());
+        let id_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
         // No rank may use a lock or a temporary file that another has yet to restore.
         self.mpi.inspect(MpiLibrary::wait_for_ranks);
         self.placement = description.space.extents;
-        (description.resume_address, inode_changes)
+        (description.resume_address, id_changes)
     }
 }
 

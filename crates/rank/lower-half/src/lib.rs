@@ -4,6 +4,7 @@
 #![cfg(target_arch = "x86_64")]
 
 mod agent_link;
+mod collectives;
 mod confinement;
 mod finalization;
 mod image;

@@ -4,6 +4,8 @@ use std::ffi::{CStr, c_int, c_void};
 
 use respare_rank_ipc::MpiLaunch;
 
+use crate::collectives::Communicator;
+
 /// `MPI_COMM_WORLD` in the ABI that MPICH and its derivatives share.
 const MPICH_COMM_WORLD: usize = 0x4400_0000;
 
@@ -17,6 +19,7 @@ pub(crate) struct MpiLibrary {
     probe: ProbeFunction,
     barrier: BarrierFunction,
     world: usize,
+    pub communicator: Communicator,
     pub thread_level: c_int,
 }
 
@@ -72,7 +75,13 @@ impl MpiLibrary {
                 0 => MPICH_COMM_WORLD,
                 address => address,
             };
-            Ok(Self { probe, barrier, world, thread_level })
+            Ok(Self {
+                probe,
+                barrier,
+                world,
+                communicator: Communicator::duplicate(world),
+                thread_level,
+            })
         }
     }
 

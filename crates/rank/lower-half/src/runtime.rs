@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use respare_image_abi::context::resume_context;
 use respare_image_abi::{
-    CpuSet, Handshake, InodeChange, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess,
+    CpuSet, Handshake, IdChanges, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess,
     thread_pointer,
 };
 use respare_kernel_state::ProcessAudit;
@@ -43,7 +43,7 @@ struct Runtime {
     main_thread_pointer: usize,
     generation_variables: Vec<CString>,
     initial_cpus: CpuSet,
-    inode_changes: OnceLock<Vec<InodeChange>>,
+    id_changes: OnceLock<IdChanges>,
     is_resuming: bool,
     is_stop_requested: AtomicBool,
 }
@@ -83,7 +83,7 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
         main_thread_pointer: thread_pointer::get(),
         generation_variables,
         initial_cpus: handshake.initial_cpus,
-        inode_changes: OnceLock::new(),
+        id_changes: OnceLock::new(),
         is_resuming: resume.is_some(),
         is_stop_requested: resume.is_some_and(|resume| resume.is_stop_requested).into(),
     }));
@@ -131,8 +131,8 @@ impl LowerHalf for Runtime {
         self.initial_cpus
     }
 
-    fn get_inode_changes(&self) -> &[InodeChange] {
-        self.inode_changes.get().map_or(&[], Vec::as_slice)
+    fn get_id_changes(&self) -> &IdChanges {
+        self.id_changes.get().expect("the process is restored")
     }
 
     fn is_resuming(&self) -> bool {
@@ -162,9 +162,9 @@ impl LowerHalf for Runtime {
         type ResumeFunction = unsafe fn(&'static &'static dyn LowerHalf) -> !;
         // SAFETY: the caller has ended the upper half. The address is `SuspendedProcess::resume`.
         unsafe {
-            let (address, inode_changes) =
+            let (address, id_changes) =
                 lock_state(&self.imager).restore_image(&mut lock_state(&self.output));
-            self.inode_changes.get_or_init(|| inode_changes);
+            self.id_changes.get_or_init(|| id_changes);
             let resume = std::mem::transmute::<usize, ResumeFunction>(address);
             resume(INTERFACE.get().expect("the runtime has started"))
         }
@@ -216,6 +216,10 @@ impl LowerHalf for Runtime {
         self.is_stop_requested.fetch_or(must_stop, Relaxed);
     }
 
+    fn skip_image(&self) {
+        lock_state(&self.imager).skip_image();
+    }
+
     fn refuse_cut(&self, obstacle: &str, is_transient: bool) {
         self.link.send(&RankMessage::CutRefused { obstacle: obstacle.into(), is_transient });
     }
@@ -244,6 +248,7 @@ impl LowerHalf for Runtime {
 
     fn prepare_mpi_finalization(&self) {
         let library = lock_state(&self.imager).mpi;
+        library.inspect(|library| library.communicator.free());
         // An error means that the generation has ended, which `MPI_Finalize` finds out too.
         let _ = library.as_ref().map(crate::finalization::stop_progress_together);
     }

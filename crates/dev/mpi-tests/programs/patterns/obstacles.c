@@ -54,14 +54,16 @@ static void create_kernel_aio(void) {
     CHECK(!syscall(SYS_io_setup, 1, &context));
 }
 
-static void create_closed_mapping(void) {
+static void create_foreign_mapping(void) {
     int file = memfd_create("mapping", 0);
-    CHECK(!ftruncate(file, 4096) && mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, file, 0) != MAP_FAILED);
+    CHECK(!ftruncate(file, 4096) && mmap(NULL, 4096, PROT_READ, MAP_SHARED, file, 0) != MAP_FAILED);
     close(file);
 }
 
-static void create_shared_scratch_file(void) {
-    open_file(format_text("%s/shared", getenv("SCRATCH_DIRECTORY")), O_RDWR | O_CREAT);
+static void create_shared_hard_link(void) {
+    const char *path = format_text("%s/shared", getenv("SCRATCH_DIRECTORY"));
+    open_file(path, O_RDWR | O_CREAT);
+    CHECK(!link(path, get_temporary_path("")));
 }
 
 static void ignore_timer(union sigval value) {}
@@ -91,8 +93,8 @@ static const struct { const char *name; void (*create)(void); } obstacles[] = {
     OBSTACLE(terminal), OBSTACLE(reserved_number), OBSTACLE(input_lock), OBSTACLE(foreign_proc_file),
     OBSTACLE(directory_position), OBSTACLE(no_new_privileges), OBSTACLE(semaphore),
     OBSTACLE(named_pipe), OBSTACLE(partial_listing), OBSTACLE(stale_epoll_target),
-    OBSTACLE(unread_datagram), OBSTACLE(kernel_aio), OBSTACLE(closed_mapping),
-    OBSTACLE(shared_scratch_file), OBSTACLE(timer_thread), OBSTACLE(thread_signal),
+    OBSTACLE(unread_datagram), OBSTACLE(kernel_aio), OBSTACLE(foreign_mapping),
+    OBSTACLE(shared_hard_link), OBSTACLE(timer_thread), OBSTACLE(thread_signal),
     OBSTACLE(robust_mutex), OBSTACLE(reserved_path),
 };
 

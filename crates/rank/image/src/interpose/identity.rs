@@ -1,12 +1,14 @@
 //! Process and thread ids. The application keeps those of its first generation, because it may have
-//! stored them or put them in file names. Calls that take an id get the kernel's.
+//! stored them, sent them to other ranks or put them in file names. Calls that take an id get the
+//! kernel's.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_long, c_void};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI32, AtomicUsize};
+use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicUsize};
 
 use libc::pid_t;
+use respare_image_abi::ProcessIdChange;
 use respare_image_abi::system_call::{get_process_id, get_thread_id, invoke};
 
 use super::{get_record, get_restore_count};
@@ -18,10 +20,9 @@ const GENERATION_ID_STEP: pid_t = 1 << 22;
 const MAX_GENERATION_COUNT: u32 = (pid_t::MAX / GENERATION_ID_STEP) as u32;
 const MAX_THREAD_COUNT: usize = 1 << 14;
 
-/// The application's process id, and the kernel's id of the process that has it. The second is 0
-/// before the first restore.
-static PROCESS_IDS: [AtomicI32; 2] = [const { AtomicI32::new(0) }; _];
-/// The same for each thread that the last restore has recreated.
+/// Null before the first restore. Each restore leaks a small table, so that readers need no lock.
+static PROCESS_IDS: AtomicPtr<Vec<ProcessIdChange>> = AtomicPtr::new(std::ptr::null_mut());
+/// The application's and the kernel's id of each thread that the last restore has recreated.
 static THREAD_IDS: [[AtomicI32; 2]; MAX_THREAD_COUNT] =
     [const { [const { AtomicI32::new(0) }; _] }; _];
 /// How many threads all restores have recreated. `THREAD_IDS` is a ring that ends at this index.
@@ -66,9 +67,15 @@ impl ThreadIdentity {
     }
 }
 
+/// The first entry is the rank's own.
+fn get_process_id_changes() -> &'static [ProcessIdChange] {
+    // SAFETY: a table is never changed or freed.
+    unsafe { PROCESS_IDS.load(Relaxed).as_ref() }.map_or(&[], Vec::as_slice)
+}
+
 /// It is `false` in a child, also in one of `vfork`.
 fn is_restored_process() -> bool {
-    get_restore_count() > 0 && PROCESS_IDS[1].load(Relaxed) == get_process_id()
+    get_restore_count() > 0 && get_process_id_changes()[0].new == get_process_id()
 }
 
 fn get_application_process_id() -> pid_t {
@@ -77,21 +84,33 @@ fn get_application_process_id() -> pid_t {
 }
 
 fn convert_to_application(process_id: pid_t) -> pid_t {
-    let [application_id, kernel_id] = PROCESS_IDS.each_ref().map(|id| id.load(Relaxed));
-    if process_id == kernel_id && kernel_id != 0 { application_id } else { process_id }
+    let change = get_process_id_changes().iter().find(|change| change.new == process_id);
+    change.map_or(process_id, |change| change.old)
 }
 
-pub fn save_process_id() {
-    PROCESS_IDS[0].store(get_application_process_id(), Relaxed);
+/// Returns `information` with the id that the application knows for the sender of a signal. It
+/// uses no thread-local storage.
+pub fn translate_sender(mut information: libc::siginfo_t) -> libc::siginfo_t {
+    /// The index of `si_pid` among the integers of the structure.
+    const SENDER_INDEX: usize = 4;
+    if matches!(information.si_code, libc::SI_USER | libc::SI_QUEUE | libc::SI_TKILL) {
+        // SAFETY: with these codes the field exists.
+        let sender = unsafe { &mut *(&raw mut information).cast::<pid_t>().add(SENDER_INDEX) };
+        *sender = convert_to_application(*sender);
+    }
+    information
+}
+
+pub fn save_thread_count() {
     SAVED_COUNT.store(RECREATED_COUNT.load(Relaxed), Relaxed);
 }
 
-pub fn restore_process_id() {
-    PROCESS_IDS[1].store(get_process_id(), Relaxed);
+pub fn restore_process_ids(changes: &[ProcessIdChange]) {
+    PROCESS_IDS.store(Box::into_raw(Box::new(changes.to_vec())), Relaxed);
     RESTORED_COUNT.store(SAVED_COUNT.load(Relaxed), Relaxed);
 }
 
-/// A new child can get the id that the application has for itself.
+/// A new child can get the id that the application has for a rank.
 fn is_child(process_id: pid_t) -> bool {
     let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
     let arguments = [libc::P_PID as usize, process_id as usize, 0, options as usize, 0];
@@ -99,21 +118,32 @@ fn is_child(process_id: pid_t) -> bool {
     unsafe { invoke(libc::SYS_waitid, arguments) == 0 }
 }
 
-/// Translates the id of the rank's process, and passes on any other.
+/// Translates the id of a rank or of its parent, and passes on any other.
 fn convert_process_id(id: pid_t) -> pid_t {
-    let [application_id, kernel_id] = PROCESS_IDS.each_ref().map(|id| id.load(Relaxed));
-    if id == application_id && kernel_id != 0 && !is_child(id) { kernel_id } else { id }
+    let change = get_process_id_changes().iter().find(|change| change.old == id);
+    let is_own_id = || !is_restored_process() && id == get_process_id();
+    change.filter(|_| !is_own_id() && !is_child(id)).map_or(id, |change| change.new)
 }
 
-/// Translates the id of one of the rank's threads, and passes on any other.
+/// The library that stages files calls it for the paths in `/proc`.
+#[unsafe(no_mangle)]
+extern "C" fn respare_convert_process_id(id: pid_t) -> pid_t {
+    convert_thread_id(id)
+}
+
+/// Also translates the id of one of the rank's threads. That of a main thread is its process's.
 fn convert_thread_id(id: pid_t) -> pid_t {
     if id <= 0 || !is_restored_process() {
-        return id;
+        return convert_process_id(id);
     }
     let indices = RESTORED_COUNT.load(Relaxed)..RECREATED_COUNT.load(Relaxed);
     let mut entries = indices.map(|index| &THREAD_IDS[index % MAX_THREAD_COUNT]);
     let entry = entries.find(|[application_id, _]| application_id.load(Relaxed) == id);
-    entry.map_or(id % GENERATION_ID_STEP, |[_, kernel_id]| kernel_id.load(Relaxed))
+    match entry {
+        Some([_, kernel_id]) => kernel_id.load(Relaxed),
+        None if id >= GENERATION_ID_STEP => id % GENERATION_ID_STEP,
+        None => convert_process_id(id),
+    }
 }
 
 /// Makes the call `number` of `syscall` with the kernel's ids.
@@ -125,7 +155,14 @@ pub fn call_with_kernel_ids(
     let converters: &[fn(pid_t) -> pid_t] = match number {
         libc::SYS_getpid => return get_application_process_id().into(),
         libc::SYS_gettid => return get_record().identity.get_application_id().into(),
-        libc::SYS_kill | libc::SYS_prlimit64 | libc::SYS_move_pages => &[convert_process_id],
+        libc::SYS_getppid => return convert_to_application(call(arguments) as pid_t).into(),
+        libc::SYS_kill
+        | libc::SYS_prlimit64
+        | libc::SYS_move_pages
+        | libc::SYS_migrate_pages
+        | libc::SYS_pidfd_open
+        | libc::SYS_process_vm_readv
+        | libc::SYS_process_vm_writev => &[convert_process_id],
         libc::SYS_tgkill => &[convert_process_id, convert_thread_id],
         libc::SYS_tkill | libc::SYS_sched_setaffinity | libc::SYS_sched_getaffinity => {
             &[convert_thread_id]
@@ -154,6 +191,15 @@ interpose! {
         = |next| next(convert_process_id(id), signal, value);
     fn tgkill(process: pid_t, thread: pid_t, signal: c_int) -> c_int
         = |next| next(convert_process_id(process), convert_thread_id(thread), signal);
+
+    fn pidfd_open(id: pid_t, flags: c_int) -> c_int = |next| next(convert_process_id(id), flags);
+
+    fn process_vm_readv(
+        id: pid_t, local: Pointer, local_count: usize, remote: Pointer, remote_count: usize, flags: usize,
+    ) -> isize = |next| next(convert_process_id(id), local, local_count, remote, remote_count, flags);
+    fn process_vm_writev(
+        id: pid_t, local: Pointer, local_count: usize, remote: Pointer, remote_count: usize, flags: usize,
+    ) -> isize = |next| next(convert_process_id(id), local, local_count, remote, remote_count, flags);
 
     fn getpgid(id: pid_t) -> pid_t = |next| next(convert_process_id(id));
     fn getsid(id: pid_t) -> pid_t = |next| next(convert_process_id(id));

@@ -41,6 +41,7 @@ mod deadlines;
 mod identity;
 mod inodes;
 mod lock_owners;
+mod shared_memory;
 mod sockets;
 mod unsupported;
 mod waits;
@@ -50,6 +51,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicUsize, compiler_fence};
 
 pub(crate) use self::clocks::read_host_time;
+pub(crate) use self::identity::translate_sender;
 pub(crate) use self::lock_owners::is_in_locale_call;
 use crate::thread_storage::get_thread_storage;
 
@@ -164,7 +166,7 @@ pub(crate) fn restore_thread() {
 /// cut, which completes "rank N ...", and whether that is transient.
 pub(crate) fn prepare_cut() -> Option<(&'static str, bool)> {
     clocks::save_process_clocks();
-    identity::save_process_id();
+    identity::save_thread_count();
     let permanent_obstacle = unsupported::find_obstacle().map(|obstacle| (obstacle, false));
     permanent_obstacle.or_else(|| lock_owners::find_obstacle().map(|obstacle| (obstacle, true)))
 }
@@ -173,8 +175,9 @@ pub(crate) fn prepare_cut() -> Option<(&'static str, bool)> {
 pub(crate) fn resume(is_restored: bool) {
     if is_restored {
         clocks::restore_process_clocks();
-        identity::restore_process_id();
-        inodes::apply_changes(crate::lower::get_lower_half().get_inode_changes());
+        let changes = crate::lower::get_lower_half().get_id_changes();
+        identity::restore_process_ids(&changes.process_ids);
+        inodes::apply_changes(&changes.inodes);
         RESTORE_COUNT.fetch_add(1, Relaxed);
     }
 }

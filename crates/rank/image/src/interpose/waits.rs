@@ -14,6 +14,7 @@ use super::{get_errno, get_record, identity};
 use crate::get_suspension_count;
 
 type Pointer = *mut c_void;
+type Information = *mut libc::siginfo_t;
 
 const NANOSECONDS_PER_MILLISECOND: i64 = 1_000_000;
 
@@ -106,6 +107,15 @@ unsafe fn call_futex(arguments: [usize; 6], call: impl Fn([usize; 6]) -> c_long)
     }
 }
 
+/// Returns `result`. `information` is null, or valid and filled if that is a signal.
+unsafe fn finish_signal_wait(result: c_int, information: Information) -> c_int {
+    // SAFETY: the caller vouches for the pointer.
+    if let Some(information) = unsafe { information.as_mut() }.filter(|_| result > 0) {
+        *information = identity::translate_sender(*information);
+    }
+    result
+}
+
 interpose! {
     fn nanosleep(duration: *const timespec, rest: *mut timespec) -> c_int
         = |next| retry_plain_with_timeout(duration, |duration| next(duration, rest));
@@ -135,11 +145,13 @@ interpose! {
 
     fn sigsuspend(mask: Pointer) -> c_int = |next| retry_plain(|| next(mask));
 
-    fn sigwaitinfo(set: Pointer, information: Pointer) -> c_int
-        = |next| retry_plain(|| next(set, information));
+    fn sigwaitinfo(set: Pointer, information: Information) -> c_int
+        = |next| finish_signal_wait(retry_plain(|| next(set, information)), information);
 
-    fn sigtimedwait(set: Pointer, information: Pointer, timeout: *const timespec) -> c_int
-        = |next| retry_plain_with_timeout(timeout, |timeout| next(set, information, timeout));
+    fn sigtimedwait(set: Pointer, information: Information, timeout: *const timespec) -> c_int = |next| {
+        let result = retry_plain_with_timeout(timeout, |timeout| next(set, information, timeout));
+        finish_signal_wait(result, information)
+    };
 
     fn poll(requests: Pointer, count: usize, timeout: c_int) -> c_int
         = |next| retry_with_milliseconds(timeout, |timeout| next(requests, count, timeout));

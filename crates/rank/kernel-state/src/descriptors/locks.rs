@@ -77,7 +77,7 @@ pub fn restore_locks(descriptor: BorrowedFd<'_>, locks: &[Lock]) -> io::Result<(
     })
 }
 
-/// Returns whether another rank also saves the content of this file. Each rank locks the marker
+/// Returns whether another rank holds this file too, and this `descriptor` can write it. Each rank locks the marker
 /// before it tests it, so at least one of two notices the other. The lock lasts until the close.
 pub fn has_other_holder(descriptor: &OpenDescriptor, locks: &[&Lock]) -> bool {
     let create_marker = |is_exclusive| Lock {
@@ -93,7 +93,8 @@ pub fn has_other_holder(descriptor: &OpenDescriptor, locks: &[&Lock]) -> bool {
     let conflict = create_marker(true).run_command(descriptor, libc::F_GETLK);
     // The process id is -1 for the lock of a description, which can be the program's own.
     conflict.is_ok_and(|conflict| {
-        conflict.l_type != libc::F_UNLCK as i16
+        descriptor.is_writable()
+            && conflict.l_type != libc::F_UNLCK as i16
             && conflict.l_pid != -1
             && conflict.l_pid != rustix::process::getpid().as_raw_pid()
     })

@@ -3,16 +3,17 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use respare_image_abi::system_call::{check_result, invoke};
 use rustix::fs::{FileType, OFlags};
 use serde::{Deserialize, Serialize};
 
-use super::file::{NamedFile, SavedPath, is_path_linked};
-use super::{OpenDescriptor, reopen_descriptor};
+use super::file::{NamedFile, is_path_linked};
+use super::scratch::{RestoredFiles, ScratchTable, parse_memory_file_name};
+use super::{CaptureContext, OpenDescriptor, reopen_descriptor};
 use crate::error::{Context, Error, Obstacle};
-use crate::locations::{Location, Locations};
+use crate::locations::Location;
 use crate::ownership::borrow_descriptor;
 
 /// A line of `/proc/self/maps`.
@@ -33,9 +34,13 @@ pub struct PrivateMapping {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Source {
-    Descriptor { number: RawFd, is_writable: bool },
+    Descriptor {
+        number: RawFd,
+        is_writable: bool,
+    },
     Output(NamedFile),
-    Temporary(SavedPath),
+    /// The index among the scratch files.
+    Scratch(usize),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,58 +53,89 @@ pub struct SavedMapping {
     private_pages: Option<Vec<Range<usize>>>,
 }
 
-impl SavedMapping {
-    pub fn capture(
-        mapping: &SharedMapping,
-        descriptors: &[OpenDescriptor],
-        locations: &Locations,
-    ) -> Result<Self, Obstacle> {
-        let SharedMapping { ref range, protection, offset, inode, ref path } = *mapping;
-        let is_working_copy = is_path_linked(path, inode)
-            && locations.classify_path(path) == Location::Output { is_published: false };
-        let candidates = descriptors.iter().filter(|descriptor| {
-            descriptor.status.st_ino == inode
-                && descriptor.path == *path
+pub fn refuse_mapping(path: &Path) -> Obstacle {
+    Obstacle::transient(format!(
+        "has a shared mapping of {}, which can change outside its image; keep the file open, or \
+         create it in the launch directory",
+        path.display()
+    ))
+}
+
+impl CaptureContext<'_> {
+    fn is_working_copy(&self, mapping: &SharedMapping) -> bool {
+        is_path_linked(&mapping.path, mapping.inode)
+            && self.locations.classify_path(&mapping.path)
+                == Location::Output { is_published: false }
+    }
+
+    fn find_descriptor(&self, mapping: &SharedMapping) -> Option<&OpenDescriptor> {
+        let candidates = self.descriptors.iter().filter(|descriptor| {
+            descriptor.status.st_ino == mapping.inode
+                && descriptor.path == mapping.path
                 && descriptor.get_type() == FileType::RegularFile
-                && (descriptor.is_writable() || protection & libc::PROT_WRITE == 0)
         });
-        let source = match candidates.max_by_key(|descriptor| descriptor.is_writable()) {
-            _ if is_working_copy => Source::Output(NamedFile::from_output_path(path)),
+        candidates.max_by_key(|descriptor| descriptor.is_writable())
+    }
+
+    /// Returns whether the file can be the job's own scratch file, and not a daemon's or the kernel's.
+    fn is_scratch_file(&self, mapping: &SharedMapping) -> bool {
+        let path = &mapping.path;
+        let location = self.locations.classify_path(path);
+        if is_path_linked(path, mapping.inode) {
+            let user_id = rustix::process::geteuid().as_raw();
+            self.temporary_paths.contains(path)
+                || location == Location::NodeLocal
+                    && rustix::fs::stat(path).is_ok_and(|status| status.st_uid == user_id)
+        } else {
+            matches!(location, Location::NodeLocal | Location::Output { .. })
+                || parse_memory_file_name(path).is_some()
+        }
+    }
+}
+
+impl SavedMapping {
+    pub(super) fn capture(
+        mapping: &SharedMapping,
+        context: &CaptureContext<'_>,
+        scratch_table: &mut ScratchTable<'_>,
+    ) -> Result<Self, Obstacle> {
+        let SharedMapping { ref range, protection, offset, ref path, .. } = *mapping;
+        let descriptor = context.find_descriptor(mapping);
+        let descriptor =
+            descriptor.filter(|file| file.is_writable() || protection & libc::PROT_WRITE == 0);
+        let source = match descriptor {
+            _ if context.is_working_copy(mapping) => {
+                Source::Output(NamedFile::from_output_path(path))
+            }
             Some(file) => {
                 Source::Descriptor { number: file.number, is_writable: file.is_writable() }
             }
-            // Without a descriptor, nothing shows whether another rank maps the file too.
-            None => {
-                return Err(Obstacle::transient(format!(
-                    "has a shared mapping of {}, which can change outside its image; keep the \
-                     file open, or create it in the launch directory",
-                    path.display()
-                )));
+            // Without MPI, nothing shows whether another rank maps the file too.
+            None if scratch_table.is_connected() && context.is_scratch_file(mapping) => {
+                Source::Scratch(scratch_table.add_mapping(mapping, true))
             }
+            None => return Err(refuse_mapping(path)),
         };
         Ok(Self { range: range.clone(), protection, offset, source, private_pages: None })
     }
 
     /// Returns `None` unless the job can still write the file, and a restore rolls it back. The
     /// image's copy of the pages then remains.
-    pub fn capture_private(
+    pub(super) fn capture_private(
         mapping: &PrivateMapping,
-        descriptors: &[OpenDescriptor],
-        temporary_paths: &[PathBuf],
-        locations: &Locations,
+        context: &CaptureContext<'_>,
+        scratch_table: &mut ScratchTable<'_>,
     ) -> Option<Self> {
-        let SharedMapping { ref range, protection, offset, inode, ref path } = mapping.line;
-        let source = match locations.classify_path(path) {
-            _ if !is_path_linked(path, inode) => {
-                let file = descriptors.iter().find(|descriptor| {
-                    descriptor.status.st_ino == inode && descriptor.path == *path
-                })?;
+        let line = &mapping.line;
+        let SharedMapping { ref range, protection, offset, inode, ref path } = *line;
+        let source = match context.find_descriptor(line) {
+            Some(file) if !is_path_linked(path, inode) => {
                 Source::Descriptor { number: file.number, is_writable: false }
             }
-            Location::Output { is_published: false } => {
-                Source::Output(NamedFile::from_output_path(path))
+            _ if context.is_working_copy(line) => Source::Output(NamedFile::from_output_path(path)),
+            _ if context.is_scratch_file(line) => {
+                Source::Scratch(scratch_table.add_mapping(line, false))
             }
-            _ if temporary_paths.contains(path) => Source::Temporary(SavedPath::new(path)),
             _ => return None,
         };
         let private_pages = Some(mapping.private_pages.clone());
@@ -132,7 +168,7 @@ impl SavedMapping {
     }
 
     /// Replaces the memory that reserves the addresses.
-    pub fn restore(&self) -> Result<(), Error> {
+    pub fn restore(&self, scratch_files: &RestoredFiles<'_>) -> Result<(), Error> {
         let map_file = |file: OwnedFd| {
             if let Some(private_pages) = &self.private_pages {
                 return self.map_privately(&file, private_pages);
@@ -146,19 +182,23 @@ impl SavedMapping {
             check_result(unsafe { invoke(libc::SYS_mmap, arguments) }).map(drop)
         };
         let action = format_args!("restore the file mapping at {:#x}", self.range.start);
-        self.open_source().and_then(map_file).context(action)
+        let file = self.open_source(scratch_files).context(action)?;
+        file.map_or(Ok(()), map_file).context(action)
     }
 
-    fn open_source(&self) -> io::Result<OwnedFd> {
+    fn open_source(&self, scratch_files: &RestoredFiles<'_>) -> io::Result<Option<OwnedFd>> {
+        let is_private = self.private_pages.is_some();
         match self.source {
             Source::Descriptor { number, is_writable } => {
                 let flags = if is_writable { OFlags::RDWR } else { OFlags::RDONLY };
-                reopen_descriptor(borrow_descriptor(number), flags)
+                reopen_descriptor(borrow_descriptor(number), flags).map(Some)
             }
-            Source::Temporary(ref path) => path.open_directly(OFlags::RDONLY),
-            Source::Output(ref file) if self.private_pages.is_some() => file.open(OFlags::RDONLY),
+            Source::Scratch(index) if is_private => scratch_files.open_file(index, OFlags::RDONLY),
+            // `mprotect` can make a shared mapping writable.
+            Source::Scratch(index) => scratch_files.open_file(index, OFlags::RDWR),
+            Source::Output(ref file) if is_private => file.open(OFlags::RDONLY).map(Some),
             // Staging seals a mapped file at every cut, whatever its protection.
-            Source::Output(ref file) => file.open(OFlags::RDWR),
+            Source::Output(ref file) => file.open(OFlags::RDWR).map(Some),
         }
     }
 }

@@ -6,7 +6,7 @@ mod file;
 mod locks;
 mod mappings;
 mod pipe;
-mod scratch_file;
+mod scratch;
 mod socket;
 mod stdin;
 mod temporary;
@@ -33,17 +33,18 @@ use self::locks::Lock;
 use self::mappings::SavedMapping;
 pub use self::mappings::{PrivateMapping, SharedMapping};
 use self::pipe::Pipe;
-use self::scratch_file::ScratchFile;
+use self::scratch::{RestoredFiles, ScratchFile, ScratchTable};
 use self::socket::SocketPair;
 use self::stdin::Stdin;
 use self::temporary::TemporaryEntry;
-use crate::FileUses;
 use crate::error::{Context, Error, Obstacle};
 use crate::locations::Locations;
 use crate::ownership::{
     ExclusiveAccess, borrow_descriptor, close_descriptor, install_descriptor, open_directly,
 };
 use crate::proc_file::ProcFile;
+use crate::ranks::RankGroup;
+use crate::{FileUses, run_with_listed_memory_files};
 
 /// The flags of a description that `open` takes and that last.
 const LASTING_FLAGS: OFlags = OFlags::ACCMODE
@@ -119,6 +120,13 @@ impl AsFd for OpenDescriptor {
     }
 }
 
+/// What decides how a descriptor or a mapping is saved.
+struct CaptureContext<'a> {
+    descriptors: &'a [OpenDescriptor],
+    temporary_paths: &'a [PathBuf],
+    locations: &'a Locations,
+}
+
 /// Opens a new description of the object of `descriptor`.
 fn reopen_descriptor(descriptor: impl AsFd, flags: OFlags) -> io::Result<OwnedFd> {
     let path = format!("/proc/self/fd/{}", descriptor.as_fd().as_raw_fd());
@@ -131,7 +139,8 @@ enum Object {
     Stream(usize),
     Stdin(Stdin),
     File(NamedFile),
-    ScratchFile(ScratchFile),
+    /// The index among the scratch files.
+    ScratchFile(usize),
     Directory(Directory),
     Pipe(Pipe),
     SocketPair(SocketPair),
@@ -184,14 +193,54 @@ pub struct OpenFiles {
     objects: Vec<(Object, Vec<Description>)>,
     mappings: Vec<SavedMapping>,
     temporary_entries: Vec<TemporaryEntry>,
+    scratch_files: Vec<ScratchFile>,
+    /// Whether any rank has scratch files, so that all restore them together.
+    is_collective: bool,
 }
 
 impl OpenFiles {
+    /// All ranks call it or [`Self::skip_capture`] at each cut.
     pub fn capture(
         files: &FileUses<'_>,
         locations: &Locations,
-        access: &ExclusiveAccess,
+        ranks: RankGroup<'_>,
     ) -> Result<Self, Obstacle> {
+        let mut listing = Self::list_files(files, locations, ranks);
+        let has_scratch_files = listing.as_ref().is_ok_and(|(open_files, table)| {
+            !table.is_empty() || !open_files.temporary_entries.is_empty()
+        });
+        if !ranks.is_any_set(has_scratch_files) {
+            return listing.map(|(open_files, _)| open_files);
+        }
+        // Until now, a thread of another rank could change these files.
+        if has_scratch_files && ranks.is_connected() {
+            listing = Self::list_files(files, locations, ranks);
+        }
+        let listing = listing.inspect_err(|_| scratch::exchange_nothing(ranks));
+        let result = listing.and_then(|(open_files, table)| {
+            Ok(Self { scratch_files: table.read_files(ranks)?, is_collective: true, ..open_files })
+        });
+        // No rank may continue while another still reads a file.
+        ranks.wait_for_ranks();
+        result
+    }
+
+    /// Takes the part in [`Self::capture`] of a rank that saves no image.
+    pub fn skip_capture(ranks: RankGroup<'_>) {
+        if ranks.is_any_set(false) {
+            scratch::exchange_nothing(ranks);
+            ranks.wait_for_ranks();
+        }
+    }
+
+    /// Returns all but the content of the scratch files.
+    fn list_files<'a>(
+        files: &FileUses<'_>,
+        locations: &'a Locations,
+        ranks: RankGroup<'_>,
+    ) -> Result<(Self, ScratchTable<'a>), Obstacle> {
+        let access = ExclusiveAccess::acquire()?;
+        let mut table = ScratchTable::new(locations, ranks);
         let mut descriptors = Vec::new();
         for (number, status) in access.list_application_descriptors().context("list descriptors")? {
             let descriptor = OpenDescriptor::inspect(number, status);
@@ -205,32 +254,53 @@ impl OpenFiles {
             }
             descriptors.push(descriptor);
         }
+        let temporary_paths = files.temporary_paths;
+        let context = CaptureContext { descriptors: &descriptors, temporary_paths, locations };
         let mut objects = Vec::new();
         for group in group_by_object(&descriptors)? {
             let descriptions = capture_descriptions(&group)?;
-            let object = capture_object(&group, &descriptions, &descriptors, files, locations)?;
+            let object = capture_object(&group, &descriptions, &context, &mut table)?;
             objects.push((object, descriptions));
         }
-        let capture_mapping = |mapping| SavedMapping::capture(mapping, &descriptors, locations);
+        let capture_mapping = |mapping| SavedMapping::capture(mapping, &context, &mut table);
         let mut mappings: Vec<_> =
             files.mappings.iter().map(capture_mapping).collect::<Result<_, _>>()?;
-        mappings.extend(files.private_mappings.iter().filter_map(|mapping| {
-            SavedMapping::capture_private(mapping, &descriptors, files.temporary_paths, locations)
-        }));
-        let temporary_entries =
-            temporary::capture_entries(files.temporary_paths, &descriptors, locations)?;
-        Ok(Self { objects, mappings, temporary_entries })
+        let capture_private =
+            |mapping| SavedMapping::capture_private(mapping, &context, &mut table);
+        mappings.extend(files.private_mappings.iter().filter_map(capture_private));
+        let temporary_entries = temporary::capture_entries(temporary_paths, &mut table)?;
+        let scratch_files = Vec::new();
+        Ok((
+            Self { objects, mappings, temporary_entries, scratch_files, is_collective: false },
+            table,
+        ))
     }
 
-    pub fn restore(&self, locations: &Locations, access: &ExclusiveAccess) -> Result<(), Error> {
-        let inherited = self.occupy_numbers(access).context("restore the descriptor numbers")?;
-        temporary::restore_entries(&self.temporary_entries)?;
+    /// Returns the new inodes of the files.
+    pub fn restore(
+        &self,
+        locations: &Locations,
+        ranks: RankGroup<'_>,
+    ) -> Result<Vec<InodeChange>, Error> {
+        let ranks = RankGroup(ranks.0.filter(|_| self.is_collective));
+        let inherited = self.occupy_numbers().context("restore the descriptor numbers")?;
+        let mut scratch_files = run_with_listed_memory_files(|| {
+            temporary::restore_entries(&self.temporary_entries)?;
+            RestoredFiles::create(&self.scratch_files)
+        })?;
+        ranks.wait_for_ranks();
+        run_with_listed_memory_files(|| temporary::announce_files(&self.temporary_entries));
+        scratch_files.open_held_files(ranks)?;
         for (object, descriptions) in &self.objects {
             let number = descriptions[0].numbers[0].0;
-            restore_object(object, descriptions, &inherited, locations)
+            restore_object(object, descriptions, &inherited, &scratch_files, locations)
                 .context(format_args!("restore descriptor {number}"))?;
         }
-        self.mappings.iter().try_for_each(SavedMapping::restore)?;
+        self.mappings.iter().try_for_each(|mapping| mapping.restore(&scratch_files))?;
+        ranks.wait_for_ranks();
+        let mut inode_changes = scratch_files.finish()?;
+        inode_changes
+            .extend(self.list_inode_changes().context("inspect the restored descriptors")?);
         // Closing any descriptor of a file releases the POSIX locks on it.
         drop(inherited);
         for (object, descriptions) in &self.objects {
@@ -245,11 +315,10 @@ impl OpenFiles {
                     .context(format_args!("restore a lock of descriptor {number}"))?;
             }
         }
-        Ok(())
+        Ok(inode_changes)
     }
 
-    /// Must follow [`Self::restore`].
-    pub fn list_inode_changes(&self) -> io::Result<Vec<InodeChange>> {
+    fn list_inode_changes(&self) -> io::Result<Vec<InodeChange>> {
         let descriptions = self.objects.iter().flat_map(|(_, descriptions)| descriptions);
         let find_change = |description: &Description| {
             let status = rustix::fs::fstat(description.get_descriptor())?;
@@ -259,7 +328,8 @@ impl OpenFiles {
     }
 
     /// Opens all saved numbers, so that no temporary descriptor takes one, and closes the others.
-    fn occupy_numbers(&self, access: &ExclusiveAccess) -> io::Result<InheritedDescriptors> {
+    fn occupy_numbers(&self) -> io::Result<InheritedDescriptors> {
+        let access = ExclusiveAccess::acquire().map_err(io::Error::other)?;
         let descriptions = self.objects.iter().flat_map(|(_, descriptions)| descriptions);
         let numbers = descriptions.flat_map(|description| &description.numbers);
         let numbers: std::collections::BTreeSet<_> = numbers.map(|&(number, _)| number).collect();
@@ -336,24 +406,23 @@ fn capture_descriptions(group: &[&OpenDescriptor]) -> Result<Vec<Description>, O
 fn capture_object(
     group: &[&OpenDescriptor],
     descriptions: &[Description],
-    all_descriptors: &[OpenDescriptor],
-    files: &FileUses<'_>,
-    locations: &Locations,
+    context: &CaptureContext<'_>,
+    scratch_table: &mut ScratchTable<'_>,
 ) -> Result<Object, Obstacle> {
-    let first = group[0];
+    let (first, locations) = (group[0], context.locations);
     let locks: Vec<_> = descriptions.iter().flat_map(|description| &description.locks).collect();
     if events::is_event_object(first) {
-        return EventObject::capture(first, all_descriptors).map(Object::Event);
+        return EventObject::capture(first, context.descriptors).map(Object::Event);
     }
     match first.get_type() {
         _ if is_job_stdin(first) => Stdin::capture(first).map(Object::Stdin),
-        FileType::RegularFile if files.temporary_paths.contains(&first.path) => {
-            ScratchFile::capture(group, &locks, locations).map(Object::ScratchFile)
+        FileType::RegularFile if context.temporary_paths.contains(&first.path) => {
+            scratch_table.add_descriptors(group, &locks).map(Object::ScratchFile)
         }
         FileType::RegularFile | FileType::CharacterDevice => {
             match NamedFile::capture(group, &locks, locations)? {
                 Some(file) => Ok(Object::File(file)),
-                None => ScratchFile::capture(group, &locks, locations).map(Object::ScratchFile),
+                None => scratch_table.add_descriptors(group, &locks).map(Object::ScratchFile),
             }
         }
         FileType::Directory => Directory::capture(group, &locks, locations).map(Object::Directory),
@@ -374,6 +443,7 @@ fn restore_object(
     object: &Object,
     descriptions: &[Description],
     inherited: &InheritedDescriptors,
+    scratch_files: &RestoredFiles<'_>,
     locations: &Locations,
 ) -> io::Result<()> {
     match object {
@@ -382,7 +452,10 @@ fn restore_object(
         }
         Object::Stdin(stdin) => stdin.restore(descriptions, inherited),
         Object::File(file) => file.restore(descriptions, inherited),
-        Object::ScratchFile(file) => file.restore(descriptions),
+        Object::ScratchFile(index) => descriptions.iter().try_for_each(|description| {
+            let file = scratch_files.open_file(*index, description.get_flags())?;
+            description.install_at_offset(file.expect("an image holds each open scratch file"))
+        }),
         Object::Directory(directory) => directory.restore(descriptions),
         Object::Pipe(pipe) => pipe.restore(descriptions),
         Object::SocketPair(pair) => pair.restore(descriptions),

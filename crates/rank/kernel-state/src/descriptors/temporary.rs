@@ -2,19 +2,16 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FileType, OFlags};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::OpenDescriptor;
 use super::file::SavedPath;
-use super::scratch_file::ScratchFile;
+use super::scratch::ScratchTable;
 use crate::error::{Context, Error, Obstacle};
-use crate::locations::Locations;
-use crate::ownership::open_directly;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Content {
@@ -24,9 +21,8 @@ enum Content {
         mode: u32,
     },
     SymbolicLink(SavedPath),
-    File(ScratchFile),
-    /// A file that is saved with its descriptors.
-    Open,
+    /// It is among the scratch files.
+    File,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,22 +34,16 @@ pub struct TemporaryEntry {
 /// In `paths`, a directory precedes its entries.
 pub fn capture_entries(
     paths: &[PathBuf],
-    descriptors: &[OpenDescriptor],
-    locations: &Locations,
+    scratch_table: &mut ScratchTable<'_>,
 ) -> Result<Vec<TemporaryEntry>, Obstacle> {
-    let is_open_file = |path: &PathBuf| {
-        descriptors
-            .iter()
-            .any(|open| open.path == *path && open.get_type() == FileType::RegularFile)
-    };
     let capture_entry = |path: &PathBuf| {
-        let content =
-            if is_open_file(path) { Content::Open } else { capture_content(path, locations)? };
+        let content = capture_content(path, scratch_table)?;
         Ok(TemporaryEntry { path: SavedPath::new(path), content })
     };
     paths.iter().map(capture_entry).collect()
 }
 
+/// Restores all but the regular files.
 pub fn restore_entries(entries: &[TemporaryEntry]) -> Result<(), Error> {
     let is_absent = |entry: &&TemporaryEntry| matches!(entry.content, Content::Absent);
     let absent_entries = entries.iter().rev().filter(is_absent);
@@ -62,25 +52,29 @@ pub fn restore_entries(entries: &[TemporaryEntry]) -> Result<(), Error> {
         .try_for_each(TemporaryEntry::restore)
 }
 
-fn capture_content(path: &Path, locations: &Locations) -> Result<Content, Obstacle> {
+/// Makes the agent list the regular files again, since a restore can leave an equal one as it is.
+pub fn announce_files(entries: &[TemporaryEntry]) {
+    for entry in entries.iter().filter(|entry| matches!(entry.content, Content::File)) {
+        let _ = entry.path.open_staged(OFlags::WRONLY);
+    }
+}
+
+fn capture_content(path: &Path, scratch_table: &mut ScratchTable<'_>) -> Result<Content, Obstacle> {
     let action = format_args!("save the temporary file {}", path.display());
-    let metadata = match path.symlink_metadata() {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-            return Ok(Content::Absent);
-        }
+    let status = match rustix::fs::lstat(path) {
+        Err(Errno::NOENT | Errno::NOTDIR) => return Ok(Content::Absent),
         result => result.context(action)?,
     };
-    if metadata.is_dir() {
-        Ok(Content::Directory { mode: metadata.permissions().mode() })
-    } else if metadata.is_symlink() {
-        Ok(Content::SymbolicLink(SavedPath::new(&path.read_link().context(action)?)))
-    } else if metadata.is_file() {
-        let file = open_directly(path, OFlags::RDONLY).context(action)?;
-        let status = rustix::fs::fstat(&file).context(action)?;
-        let descriptor = OpenDescriptor::inspect(file.as_raw_fd(), status).context(action)?;
-        ScratchFile::capture(&[&descriptor], &[], locations).map(Content::File)
-    } else {
-        Err(Obstacle::transient(format!("has created the special file {}", path.display())))
+    match FileType::from_raw_mode(status.st_mode) {
+        FileType::Directory => Ok(Content::Directory { mode: status.st_mode }),
+        FileType::Symlink => {
+            Ok(Content::SymbolicLink(SavedPath::new(&path.read_link().context(action)?)))
+        }
+        FileType::RegularFile => {
+            scratch_table.add_name(path, &status);
+            Ok(Content::File)
+        }
+        _ => Err(Obstacle::transient(format!("has created the special file {}", path.display()))),
     }
 }
 
@@ -94,6 +88,14 @@ fn remove_entry(path: &Path) -> io::Result<()> {
     result.or_else(|error| if tolerated.contains(&error.kind()) { Ok(()) } else { Err(error) })
 }
 
+/// Another rank can do the same meanwhile.
+pub fn replace_with_link(path: &Path, target: &Path) -> io::Result<()> {
+    match remove_entry(path).and_then(|()| symlink(target, path)) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists && path.is_symlink() => Ok(()),
+        result => result,
+    }
+}
+
 impl TemporaryEntry {
     /// It makes each call through libc, so that the agent lists the path again.
     fn restore(&self) -> Result<(), Error> {
@@ -102,16 +104,9 @@ impl TemporaryEntry {
             Content::Absent => remove_entry(path),
             Content::Directory { mode } => fs::create_dir_all(path)
                 .and_then(|()| fs::set_permissions(path, Permissions::from_mode(*mode))),
-            Content::SymbolicLink(target) => {
-                remove_entry(path).and_then(|()| symlink(target.as_path(), path))
-            }
-            Content::File(file) => file.restore(&[]),
-            Content::Open => Ok(()),
+            Content::SymbolicLink(target) => replace_with_link(path, target.as_path()),
+            Content::File => Ok(()),
         };
-        if matches!(self.content, Content::File(_) | Content::Open) {
-            // A restore can leave an equal file as it is.
-            let _ = self.path.open_staged(OFlags::WRONLY);
-        }
         result.context(format_args!("restore the temporary file {}", path.display()))
     }
 }

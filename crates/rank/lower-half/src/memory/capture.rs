@@ -2,14 +2,13 @@
 //! half's, or to be in a file that other hosts have.
 
 use std::collections::HashMap;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 
 use respare_image_abi::system_call::invoke;
-use respare_image_abi::{PAGE_BYTES, WINDOW};
+use respare_image_abi::{WINDOW, find_readable_prefix};
 use respare_kernel_state::{PrivateMapping, SharedMapping};
 
 use super::maps::{MapsEntry, PageMap, iterate_entries, list_untouched_mappings, read_proc_file};
@@ -80,12 +79,17 @@ pub(crate) fn capture_memory(
         shared_mappings: Vec::new(),
     };
     let mut private_mappings = Vec::new();
+    // The kernel lets nobody write it.
+    let executable = std::env::current_exe().ok();
     for entry in iterate_entries(&maps).filter(|entry| !entry.is_kernel_mapping()) {
         for range in subtract_ranges(entry.range.clone(), &lower_ranges) {
             let offset = entry.offset + (range.start - entry.range.start) as u64;
             let entry = MapsEntry { range, offset, ..entry };
             let backing = scan.find_backing(&entry)?;
-            if backing.is_none() && !entry.is_shared && !has_executable_mapping(&maps, &entry) {
+            if backing.is_none()
+                && !entry.is_shared
+                && Some(entry.get_path()) != executable.as_deref()
+            {
                 let pages = scan.page_map.list_private_pages(entry.range.clone());
                 let private_pages = pages.map_err(describe_error)?;
                 private_mappings
@@ -98,14 +102,6 @@ pub(crate) fn capture_memory(
     let memory = CapturedMemory { space, shared_mappings, private_mappings };
     memory.protect_unreadable_mappings(libc::PROT_READ);
     Ok(memory)
-}
-
-/// Returns whether the file of `entry` is a loaded library or executable.
-fn has_executable_mapping(maps: &[u8], entry: &MapsEntry<'_>) -> bool {
-    iterate_entries(maps).any(|other| {
-        (other.inode, other.name) == (entry.inode, entry.name)
-            && other.protection & libc::PROT_EXEC != 0
-    })
 }
 
 fn convert_entry(entry: &MapsEntry<'_>) -> SharedMapping {
@@ -144,7 +140,10 @@ impl<'a> Scan<'a> {
             return Err(format!("has mapped {}, which an image cannot hold", path.display()));
         }
         let index = *self.file_indexes.entry((entry.inode, entry.name)).or_insert_with(|| {
-            if self.temporary_paths.iter().any(|temporary_path| temporary_path == path) {
+            // Another rank can change shared memory without changing the file's times.
+            if self.temporary_paths.iter().any(|temporary_path| temporary_path == path)
+                || entry.is_shared && path.starts_with("/dev/shm")
+            {
                 return None;
             }
             self.space.files.push(self.catalog.identify_file(entry)?);
@@ -185,18 +184,4 @@ impl<'a> Scan<'a> {
         }
         Ok(self.untouched_ranges.iter().flatten().any(|untouched| untouched == range))
     }
-}
-
-/// Returns the pages of a mapping up to the end of its file. An access to a later one is a SIGBUS.
-fn find_readable_prefix(range: &Range<usize>) -> io::Result<Range<usize>> {
-    let memory = File::open("/proc/self/mem")?;
-    let (mut readable_count, mut page_count) = (0, range.len() / PAGE_BYTES);
-    while readable_count < page_count {
-        let index = (readable_count + page_count) / 2;
-        match memory.read_at(&mut [0], (range.start + index * PAGE_BYTES) as u64) {
-            Ok(1) => readable_count = index + 1,
-            _ => page_count = index,
-        }
-    }
-    Ok(range.start..range.start + readable_count * PAGE_BYTES)
 }

@@ -1,0 +1,237 @@
+//! Recreates the scratch files of all ranks, so that ranks which shared an inode do so again.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::path::Path;
+
+use respare_image_abi::{FileId, InodeChange};
+use respare_output_client::protocol::RESTORED_FILE_PREFIX;
+use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, Timespec, Timestamps};
+use serde::{Deserialize, Serialize};
+
+use super::content::read_bytes;
+use super::{Content, InodeKey, Placement, ScratchFile};
+use crate::descriptors::file::{FileVersion, SavedPath};
+use crate::descriptors::reopen_descriptor;
+use crate::error::{Context, Error};
+use crate::ownership::open_directly;
+use crate::ranks::{RankGroup, get_host_id};
+
+/// The permissions that a file has while a restore opens it. A descriptor keeps its access after
+/// the file's mode has stopped granting it.
+const OWNER_ACCESS: u32 = 0o600;
+
+/// Where the other ranks find the files that one has restored for them.
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    host_id: u64,
+    process_id: i32,
+    files: Vec<(InodeKey, RawFd, FileId)>,
+}
+
+/// The scratch files of a rank during its restore.
+pub struct RestoredFiles<'a> {
+    files: &'a [ScratchFile],
+    /// For each held file a descriptor with `O_PATH`, which any process of the user can reopen.
+    handles: Vec<Option<OwnedFd>>,
+}
+
+fn read_file_id(file: &OwnedFd) -> io::Result<FileId> {
+    Ok(rustix::fs::fstat(file).map(|status| (status.st_dev, status.st_ino))?)
+}
+
+fn change_mode(handle: &OwnedFd, mode: u32) -> io::Result<()> {
+    if rustix::fs::fstat(handle)?.st_mode & 0o7777 != mode {
+        let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
+        rustix::fs::chmod(path, Mode::from_raw_mode(mode))?;
+    }
+    Ok(())
+}
+
+impl<'a> RestoredFiles<'a> {
+    /// Creates the files whose content this rank has saved. It makes its calls on names through
+    /// libc, so that the agent lists them again.
+    pub fn create(files: &'a [ScratchFile]) -> Result<Self, Error> {
+        let create_file = |file: &ScratchFile| file.create().context(file.describe_action());
+        let handles = files.iter().map(create_file).collect::<Result<_, _>>()?;
+        Ok(Self { files, handles })
+    }
+
+    /// Opens the held files. All ranks must have created theirs.
+    pub fn open_held_files(&mut self, ranks: RankGroup<'_>) -> Result<(), Error> {
+        let process_id = rustix::process::getpid().as_raw_pid();
+        let mut offer = Offer { host_id: get_host_id(), process_id, files: Vec::new() };
+        for (file, handle) in self.files.iter().zip(&mut self.handles) {
+            let mut open_own_file = || {
+                if let (Content::Bytes(_), Some(name)) = (&file.content, file.names.first())
+                    && (file.is_held || file.has_dependents)
+                {
+                    *handle = Some(name.open_directly(OFlags::PATH)?);
+                }
+                if let Some(handle) = handle.as_ref().filter(|_| file.has_dependents) {
+                    offer.files.push((file.key, handle.as_raw_fd(), read_file_id(handle)?));
+                }
+                io::Result::Ok(())
+            };
+            open_own_file().context(file.describe_action())?;
+        }
+        let offers = ranks.gather_values(offer);
+        for (file, handle) in self.files.iter().zip(&mut self.handles) {
+            if let Content::OtherRank(index) = file.content {
+                *handle =
+                    Some(file.accept_offer(&offers[index], index).context(file.describe_action())?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens a new description of the file at `index`. Returns `None` if no image holds its content.
+    pub fn open_file(&self, index: usize, flags: OFlags) -> io::Result<Option<OwnedFd>> {
+        let Some(handle) = &self.handles[index] else { return Ok(None) };
+        match reopen_descriptor(handle, flags) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                change_mode(handle, self.files[index].mode | OWNER_ACCESS)?;
+                reopen_descriptor(handle, flags).map(Some)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Sets the modes and seals, and returns the new inodes. All ranks must have opened and mapped
+    /// their files.
+    pub fn finish(self) -> Result<Vec<InodeChange>, Error> {
+        let mut changes = Vec::new();
+        for (file, handle) in self.files.iter().zip(self.handles) {
+            changes.extend(file.finish(handle).context(file.describe_action())?);
+        }
+        Ok(changes)
+    }
+}
+
+impl ScratchFile {
+    fn describe_action(&self) -> String {
+        match self.names.first() {
+            Some(name) => format!("restore the scratch file {}", name.as_path().display()),
+            None => "restore a scratch file without a name".into(),
+        }
+    }
+
+    /// Returns the handle of a file without a name.
+    fn create(&self) -> io::Result<Option<OwnedFd>> {
+        let Content::Bytes(bytes) = &self.content else { return Ok(None) };
+        let mut file = match (&self.names[..], &self.placement) {
+            ([first, others @ ..], _) => {
+                self.create_named(first, bytes)?;
+                others.iter().try_for_each(|name| create_link(first, name))?;
+                return Ok(None);
+            }
+            ([], Placement::Memory { name, .. }) => {
+                let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+                rustix::fs::memfd_create(name.as_path(), flags)?.into()
+            }
+            ([], Placement::Directory(directory)) => {
+                let directory = directory.as_ref().map(SavedPath::as_path);
+                directory
+                    .filter(|path| path.is_dir())
+                    .map_or_else(tempfile::tempfile, tempfile::tempfile_in)?
+            }
+        };
+        self.fill_file(&mut file, bytes)?;
+        // The kernel refuses this seal once a mapping exists, and the others would prevent one.
+        self.add_seals(&file, SealFlags::WRITE)?;
+        reopen_descriptor(file, OFlags::PATH).map(Some)
+    }
+
+    /// Adds those of its seals that are in `mask`.
+    fn add_seals(&self, file: impl AsFd, mask: SealFlags) -> io::Result<()> {
+        if let Placement::Memory { seals, .. } = self.placement
+            && let seals = SealFlags::from_bits_retain(seals) & mask
+            && !seals.is_empty()
+        {
+            rustix::fs::fcntl_add_seals(reopen_descriptor(file, OFlags::RDWR)?, seals)?;
+        }
+        Ok(())
+    }
+
+    fn fill_file(&self, file: &mut File, bytes: &[u8]) -> io::Result<()> {
+        file.write_all(bytes)?;
+        let (tv_sec, tv_nsec) = self.version.modification_time;
+        let time = Timespec { tv_sec, tv_nsec };
+        rustix::fs::futimens(&file, &Timestamps { last_access: time, last_modification: time })?;
+        Ok(rustix::fs::fchmod(file, Mode::from_raw_mode(self.mode))?)
+    }
+
+    /// Other ranks can do the same for `path` meanwhile, with equal `bytes`.
+    fn create_named(&self, path: &SavedPath, bytes: &[u8]) -> io::Result<()> {
+        let is_equal = |file: OwnedFd| {
+            let status = rustix::fs::fstat(&file).ok()?;
+            let has_attributes =
+                FileVersion::new(&status) == self.version && status.st_mode & 0o7777 == self.mode;
+            Some(has_attributes && read_bytes(file, bytes.len()).ok()? == bytes)
+        };
+        let has_equal_file = || {
+            !self.needs_new_inode
+                && path.open_directly(OFlags::RDONLY).ok().and_then(is_equal) == Some(true)
+        };
+        if has_equal_file() {
+            return Ok(());
+        }
+        let mut file =
+            tempfile::NamedTempFile::with_prefix_in(RESTORED_FILE_PREFIX, create_parent(path)?)?;
+        self.fill_file(file.as_file_mut(), bytes)?;
+        match file.persist_noclobber(path.as_path()) {
+            Err(error) if !has_equal_file() => Ok(error.file.persist(path.as_path()).map(drop)?),
+            _ => Ok(()),
+        }
+    }
+
+    /// `offer` is that of the rank with `rank_index`, which has saved the file.
+    fn accept_offer(&self, offer: &Offer, rank_index: usize) -> io::Result<OwnedFd> {
+        let offered = offer.files.iter().find(|(key, ..)| *key == self.key);
+        let handle =
+            offered.filter(|_| offer.host_id == get_host_id()).and_then(|&(_, number, id)| {
+                let link = format!("/proc/{}/fd/{number}", offer.process_id);
+                let paths = self.names.iter().map(SavedPath::as_path).chain([link.as_ref()]);
+                let mut handles = paths.flat_map(|path| open_directly(path, OFlags::PATH));
+                handles.find(|handle| read_file_id(handle).is_ok_and(|other_id| other_id == id))
+            });
+        handle.ok_or_else(|| {
+            io::Error::other(format!(
+                "it is shared with rank {rank_index}, which is now on another host or in another \
+                 container"
+            ))
+        })
+    }
+
+    fn finish(&self, handle: Option<OwnedFd>) -> io::Result<Option<InodeChange>> {
+        let status = match (&handle, self.names.first()) {
+            (Some(handle), _) => rustix::fs::fstat(handle)?,
+            (None, Some(name)) => rustix::fs::stat(name.as_path())?,
+            (None, None) => return Ok(None),
+        };
+        if let (Some(handle), Content::Bytes(_)) = (&handle, &self.content) {
+            self.add_seals(handle, SealFlags::all())?;
+            change_mode(handle, self.mode)?;
+        }
+        let new = (status.st_dev, status.st_ino);
+        Ok(self.device.map(|device| InodeChange { old: (device, self.key.1), new }))
+    }
+}
+
+fn create_parent(path: &SavedPath) -> io::Result<&Path> {
+    let directory = path.as_path().parent().unwrap_or(Path::new("/"));
+    fs::create_dir_all(directory).map(|()| directory)
+}
+
+fn create_link(source: &SavedPath, name: &SavedPath) -> io::Result<()> {
+    let read_inode = |path: &SavedPath| rustix::fs::lstat(path.as_path()).map(|file| file.st_ino);
+    if read_inode(source) != read_inode(name) {
+        let mut builder = tempfile::Builder::new();
+        let link = builder
+            .prefix(RESTORED_FILE_PREFIX)
+            .make_in(create_parent(name)?, |path| fs::hard_link(source.as_path(), path))?;
+        link.persist(name.as_path())?;
+    }
+    Ok(())
+}
