@@ -35,6 +35,22 @@ Two plain `mpiexec` runs of each program of [real-models.md](real-models.md), wi
 | ROMS | The order in which `mpiexec` interleaves the ranks' lines, which respare's logs per rank do not have |
 | GROMACS | `DD step 79 load imb.: force 17.9% pme mesh/force 0.457`; it needs `--ignore-lines` |
 
+## A table without a heading
+
+MOM6 was rejected. Its stdout has a heading above its timers, but `logfile.000000.out` has only the word `time`,
+which can be the model's time, then `Total runtime 4.503943` and 68 rows such as `Ocean dynamics 3.550508`. A varying line could not be a
+heading, because `wall time 0.5` would then excuse an `energy` on the next line.
+
+| Option | Result |
+|---|---|
+| Any varying line with a resource word starts a table | Hides that `energy`. Not built. |
+| `time` is a heading | Hides every varying column of a time series. Not built. |
+| Recognize the file's name | Fits one framework only. Not built. |
+| **A breakdown** | Chosen. At least 4 lines directly follow a varying resource figure. Each ends with a fixed-point number in the total's column and format, between zero and the total, and nothing else in it varies. |
+
+A result that varies between plain runs, and directly continues such a table in all these respects, is listed as a timing.
+MOM6's `benchmark` case on 4 ranks then passed 3 of 3 times, with no pattern.
+
 ## What can still pass
 
 A wrong value is accepted, and listed, if its own label names CPU time, wall time, memory or a process

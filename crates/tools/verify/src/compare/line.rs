@@ -97,6 +97,24 @@ impl<'a> Line<'a> {
         self.mentions_resources() || TIME_WORD.is_match(self.text)
     }
 
+    /// Returns the columns of the decimal point and of the end, and the value, of a fixed-point
+    /// number that ends the line.
+    fn parse_last_number(&self) -> Option<((usize, usize), f64)> {
+        let range = self.fields.last().filter(|range| self.text[range.end..].trim().is_empty())?;
+        let field = &self.text[range.clone()];
+        let point_offset = field.find('.').filter(|_| !field.contains(char::is_alphabetic))?;
+        Some(((range.start + point_offset, range.end), field.parse().ok()?))
+    }
+
+    /// Returns whether both lines end with a number in the same column and format, and this
+    /// line's number lies between zero and that of `total`.
+    pub fn can_be_part_of(&self, total: &Line) -> bool {
+        let numbers = self.parse_last_number().zip(total.parse_last_number());
+        numbers.is_some_and(|((columns, value), (total_columns, total_value))| {
+            columns == total_columns && (0.0..=total_value).contains(&value)
+        })
+    }
+
     /// Returns whether field `index` is zero or a fraction with few significant digits.
     pub fn is_coarse_fraction(&self, index: usize) -> bool {
         let field = self.get_field(index);

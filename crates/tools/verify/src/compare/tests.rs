@@ -67,6 +67,37 @@ fn timing_on_which_plain_runs_agree_by_chance_is_listed_and_accepted() {
 }
 
 #[test]
+fn breakdown_of_a_total_time_needs_no_heading() {
+    let format_log = |total_label: &str, digit: u32, mixing: &str, last_line: &str| {
+        format!(
+            "{total_label:14}  14.50394{digit}\nStart-up         0.25876{digit}\nDynamics         3.55050{digit}\n\
+             (CO2 tracer)     0.49503{digit}\nMixing           {mixing}\n{last_line}"
+        )
+    };
+    let compare = |total_label, last_lines: [&str; 3]| {
+        let runs = [(1, "0.000001"), (2, "0.000004"), (3, "0.000001")].into_iter().zip(last_lines);
+        compare_logs(&Vec::from_iter(
+            runs.map(|((digit, mixing), line)| format_log(total_label, digit, mixing, line)),
+        ))
+    };
+    check_accepted(&compare("Total runtime", [""; 3]));
+    assert!(compare("Total mass", [""; 3]).nondeterministic.concat().contains("Total mass"));
+    for format_result in [
+        |digit| format!("Energy          15.00000{digit}\n"),
+        |digit| format!("Energy          -1.00000{digit}\n"),
+        |digit| format!("Energy          1.000000{digit}\n"),
+        |digit| format!("Energy 1.{digit}       1.000000\n"),
+        |digit| format!("\nEnergy           1.00000{digit}\n"),
+    ] {
+        let lines = [1, 2, 3].map(format_result);
+        let comparison = compare("Total runtime", lines.each_ref().map(String::as_str));
+        assert!(comparison.nondeterministic.concat().contains("Energy"), "{comparison:?}");
+    }
+    let [expected, wrong] = ["Energy           1.234567\n", "Energy           1.234568\n"];
+    assert_eq!(compare("Total runtime", [expected, wrong, expected]).differences.len(), 1);
+}
+
+#[test]
 fn dates_and_resource_usage_are_accepted() {
     for contents in [
         [

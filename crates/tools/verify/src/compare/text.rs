@@ -11,6 +11,8 @@ use super::result::Comparison;
 
 /// A timing table ends after this many lines that do not vary.
 const MAX_TABLE_GAP: usize = 8;
+/// A timing table without a heading has at least this many rows below its total.
+const MIN_BREAKDOWN_ROW_COUNT: usize = 4;
 const MAX_QUOTED_CHARACTERS: usize = 160;
 /// After this time the alignment is coarser, which can only add differences.
 const ALIGNMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -64,7 +66,8 @@ struct Variation<'a> {
     insertions: Vec<(usize, &'a Line<'a>)>,
     /// Each varying field by the pattern of its line, if that has a label.
     labelled_fields: HashSet<(&'a str, usize)>,
-    /// Whether each line lies under a heading that mentions resources, with varying lines between.
+    /// Whether each line lies under a heading that mentions resources, with varying lines between,
+    /// or in the breakdown of a total time.
     is_in_table: Vec<bool>,
 }
 
@@ -98,7 +101,29 @@ impl<'a> Variation<'a> {
             }
         }
         variation.is_in_table.push(expected.len() < table_end);
+        for &index in variation.lines.keys() {
+            let row_count = variation.count_breakdown_rows(expected, index);
+            if row_count >= MIN_BREAKDOWN_ROW_COUNT {
+                variation.is_in_table[index..=index + row_count].fill(true);
+            }
+        }
         variation
+    }
+
+    /// Counts the lines directly below line `total_index` that can be parts of the time that it
+    /// reports, and in which nothing else varies.
+    fn count_breakdown_rows(&self, expected: &[Line], total_index: usize) -> usize {
+        let total = &expected[total_index];
+        if !total.fields.len().checked_sub(1).is_some_and(|last| total.is_resource_field(last)) {
+            return 0;
+        }
+        let rows = expected.iter().enumerate().skip(total_index + 1);
+        let rows = rows.take_while(|&(index, line)| {
+            line.can_be_part_of(total)
+                && (0..line.fields.len() - 1).all(|field| !self.is_varying_field(index, field))
+                && self.lines.get(&index) != Some(&None)
+        });
+        rows.count()
     }
 
     /// Returns each varying line, and whether it is recognized as a timing or a date.
