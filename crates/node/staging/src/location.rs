@@ -79,8 +79,9 @@ impl UnstagedDirectories {
         let user_directory = format!("/run/user/{}", rustix::process::geteuid().as_raw());
         let memory = MEMORY_DIRECTORIES.map(PathBuf::from).into_iter();
         let memory = resolve_all(memory.chain([user_directory.into()]));
-        let unprotected =
-            (unprotected.iter().cloned()).chain(SYSTEM_DIRECTORIES.map(PathBuf::from));
+        let unprotected = (unprotected.iter().cloned())
+            .chain(SYSTEM_DIRECTORIES.map(PathBuf::from))
+            .chain(list_huge_page_mounts());
         let temporary = TEMPORARY_DIRECTORIES.map(PathBuf::from).into_iter();
         let temporary = temporary.chain([env::temp_dir()]);
         let (unprotected, temporary) = (resolve_all(unprotected), resolve_all(temporary));
@@ -121,6 +122,12 @@ impl UnstagedDirectories {
         self.is_mpi_session(path)
             || path.iter().any(|name| name == PYTHON_CACHE_DIRECTORY || name == HIDDEN_DIRECTORY)
     }
+}
+
+/// An allocator creates and unlinks a file there to get huge pages. An image holds its mappings.
+fn list_huge_page_mounts() -> impl Iterator<Item = PathBuf> {
+    let mounts = procfs::mounts().unwrap_or_default().into_iter();
+    mounts.filter(|mount| mount.fs_vfstype == "hugetlbfs").map(|mount| mount.fs_file.into())
 }
 
 fn resolve_all(paths: impl Iterator<Item = PathBuf>) -> Vec<PathBuf> {

@@ -29,7 +29,7 @@ use respare_image_abi::IdChanges;
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::OpenFiles;
-pub use crate::descriptors::{PrivateMapping, SharedMapping};
+pub use crate::descriptors::{PrivateMapping, SSSD_CACHE_DIRECTORY, SharedMapping};
 use crate::error::Context;
 pub use crate::error::{Error, Obstacle};
 pub use crate::libc_hooks::invoke_and_record;

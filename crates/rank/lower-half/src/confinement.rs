@@ -31,10 +31,11 @@ pub extern "C" fn redirect_heap() {
 }
 
 pub(crate) fn confine_libc() -> io::Result<()> {
-    let replacements: [(&CStr, *const ()); 5] = [
+    let replacements: [(&CStr, *const ()); 6] = [
         (c"mmap", map_memory as _),
         (c"mremap", remap_memory as _),
         (c"shmat", attach_segment as _),
+        (c"ioctl", control_device as _),
         (c"syscall", make_system_call as _),
         (c"sigaction", ignore_signal_action as _),
     ];
@@ -101,12 +102,27 @@ fn map_in_window(length: usize, mut map_at: impl FnMut(usize) -> isize) -> isize
     NO_MEMORY
 }
 
-/// Reserves `length` bytes of the window, which `replace_at` must then replace.
-fn replace_in_window(length: usize, replace_at: impl FnOnce(usize) -> isize) -> isize {
-    let start = map_in_window(length, |start| match map_unused_range(start, length, 0) {
+fn reserve_range(length: usize) -> isize {
+    map_in_window(length, |start| match map_unused_range(start, length, 0) {
         Ok(()) => start as isize,
         Err(error) => -error.raw_os_error().unwrap_or(libc::ENOMEM) as isize,
-    });
+    })
+}
+
+/// Returns the start of an unmapped range, which other calls get only after all other addresses of
+/// the region, or a negated error number.
+pub(crate) fn find_unused_range(length: usize) -> isize {
+    let start = reserve_range(length);
+    if start >= 0 {
+        // SAFETY: the range is the reservation.
+        unsafe { invoke(libc::SYS_munmap, [start as usize, length]) };
+    }
+    start
+}
+
+/// Reserves `length` bytes of the window, which `replace_at` must then replace.
+fn replace_in_window(length: usize, replace_at: impl FnOnce(usize) -> isize) -> isize {
+    let start = reserve_range(length);
     if start < 0 {
         return start;
     }
@@ -180,6 +196,11 @@ unsafe extern "C" fn attach_segment(identifier: c_int, address: usize, flags: c_
     }
 }
 
+unsafe extern "C" fn control_device(descriptor: c_int, command: usize, argument: usize) -> isize {
+    // SAFETY: the caller vouches for the arguments.
+    store_error(unsafe { crate::xpmem::control_device(descriptor, command, argument) })
+}
+
 /// Replaces `syscall`, through which UCX and Open MPI map memory.
 unsafe extern "C" fn make_system_call(
     number: c_long,
@@ -196,6 +217,7 @@ unsafe extern "C" fn make_system_call(
             libc::SYS_mmap => map_memory(first, second, third as _, fourth as _, fifth as _, sixth),
             libc::SYS_mremap => remap_memory(first, second, third, fourth as _, fifth),
             libc::SYS_shmat => attach_segment(first as _, second, third as _),
+            libc::SYS_ioctl => control_device(first as _, second, third),
             libc::SYS_brk => HEAP_END.load(Relaxed) as isize,
             _ => store_error(respare_kernel_state::invoke_and_record(
                 number,

@@ -3,6 +3,7 @@
 mod agent;
 mod client;
 mod flush;
+pub mod maps;
 pub mod name;
 pub mod open_files;
 pub mod page;

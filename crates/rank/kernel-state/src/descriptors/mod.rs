@@ -3,8 +3,10 @@
 mod directory;
 mod events;
 mod file;
+mod huge_page_file;
 mod locks;
 mod mappings;
+mod name_service;
 mod pipe;
 mod scratch;
 mod socket;
@@ -29,9 +31,12 @@ use self::directory::Directory;
 use self::events::EventObject;
 use self::file::NamedFile;
 pub use self::file::SavedPath;
+use self::huge_page_file::HugePageFile;
 use self::locks::Lock;
 use self::mappings::SavedMapping;
 pub use self::mappings::{PrivateMapping, SharedMapping};
+use self::name_service::NameServiceLink;
+pub use self::name_service::SSSD_CACHE_DIRECTORY;
 use self::pipe::Pipe;
 use self::scratch::{RestoredFiles, ScratchFile, ScratchTable};
 use self::socket::SocketPair;
@@ -145,6 +150,8 @@ enum Object {
     Pipe(Pipe),
     SocketPair(SocketPair),
     Event(EventObject),
+    HugePageFile(HugePageFile),
+    NameService(NameServiceLink),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -364,7 +371,9 @@ fn group_by_object(descriptors: &[OpenDescriptor]) -> Result<Vec<Vec<&OpenDescri
     let mut group_indices = HashMap::new();
     for descriptor in descriptors {
         let (device, mut inode) = descriptor.get_inode();
-        if descriptor.get_type() == FileType::Socket {
+        if descriptor.get_type() == FileType::Socket
+            && NameServiceLink::recognize(descriptor).is_none()
+        {
             inode = inode.min(socket::find_peer_inode(descriptor)?);
         } else if events::is_event_object(descriptor) {
             // All of these share one inode.
@@ -413,6 +422,10 @@ fn capture_object(
     let locks: Vec<_> = descriptions.iter().flat_map(|description| &description.locks).collect();
     if events::is_event_object(first) {
         return EventObject::capture(first, context.descriptors).map(Object::Event);
+    } else if let Some(link) = NameServiceLink::recognize(first) {
+        return Ok(Object::NameService(link));
+    } else if let Some(file) = HugePageFile::capture(first, !locks.is_empty())? {
+        return Ok(Object::HugePageFile(file));
     }
     match first.get_type() {
         _ if is_job_stdin(first) => Stdin::capture(first).map(Object::Stdin),
@@ -459,6 +472,10 @@ fn restore_object(
         Object::Directory(directory) => directory.restore(descriptions),
         Object::Pipe(pipe) => pipe.restore(descriptions),
         Object::SocketPair(pair) => pair.restore(descriptions),
+        Object::HugePageFile(file) => file.restore(descriptions),
+        Object::NameService(link) => {
+            descriptions.iter().try_for_each(|description| description.install(link.create()?))
+        }
         Object::Event(event) => descriptions[0].install(event.create()?),
     }
 }

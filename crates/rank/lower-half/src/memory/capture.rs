@@ -8,16 +8,21 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 
 use respare_image_abi::system_call::invoke;
-use respare_image_abi::{WINDOW, find_readable_prefix};
+use respare_image_abi::{PAGE_BYTES, WINDOW, find_readable_prefix};
 use respare_kernel_state::{PrivateMapping, SharedMapping};
 
-use super::maps::{MapsEntry, PageMap, iterate_entries, list_untouched_mappings, read_proc_file};
+use super::maps::{
+    MappingStatistics, MapsEntry, PageMap, iterate_entries, list_resident_pages, read_proc_file,
+};
 use super::process_layout::ProcessLayout;
-use super::{AddressSpace, Backing, FileCatalog, SavedMapping, subtract_ranges};
+use super::{AddressSpace, Backing, FileCatalog, SavedMapping, name_service, subtract_ranges};
 
 /// The page map of a larger mapping is read only if `smaps` shows a private page in it.
 const MAX_SCANNED_BYTES: usize = 16 << 30;
 const SHARED_ZEROS_NAME: &[u8] = b"/dev/zero (deleted)";
+const HUGE_ZEROS_NAME: &[u8] = b"/anon_hugepage (deleted)";
+/// A smaller shared anonymous mapping is saved whole.
+const MIN_SPARSE_BYTES: usize = 1 << 20;
 
 /// The upper half at a cut. While it exists, all saved pages are readable.
 pub(crate) struct CapturedMemory {
@@ -59,7 +64,6 @@ pub(crate) fn capture_memory(
     temporary_paths: &[PathBuf],
     runtime_ranges: impl Iterator<Item = Range<usize>>,
 ) -> Result<CapturedMemory, String> {
-    let describe_error = |error: io::Error| format!("cannot have its memory saved: {error}");
     let mut lower_ranges: Vec<_> = runtime_ranges.chain([WINDOW]).collect();
     lower_ranges.sort_by_key(|range| range.start);
     let maps = read_proc_file("maps").map_err(describe_error)?;
@@ -75,7 +79,7 @@ pub(crate) fn capture_memory(
         temporary_paths,
         file_indexes: HashMap::new(),
         page_map: PageMap::open().map_err(describe_error)?,
-        untouched_ranges: None,
+        statistics: None,
         shared_mappings: Vec::new(),
     };
     let mut private_mappings = Vec::new();
@@ -85,6 +89,7 @@ pub(crate) fn capture_memory(
         for range in subtract_ranges(entry.range.clone(), &lower_ranges) {
             let offset = entry.offset + (range.start - entry.range.start) as u64;
             let entry = MapsEntry { range, offset, ..entry };
+            check_aliases(&maps, &entry)?;
             let backing = scan.find_backing(&entry)?;
             if backing.is_none()
                 && !entry.is_shared
@@ -104,6 +109,29 @@ pub(crate) fn capture_memory(
     Ok(memory)
 }
 
+fn describe_error(error: io::Error) -> String {
+    format!("cannot have its memory saved: {error}")
+}
+
+fn is_shared_zeros(entry: &MapsEntry<'_>) -> bool {
+    entry.is_shared && [SHARED_ZEROS_NAME, HUGE_ZEROS_NAME].contains(&entry.name)
+}
+
+/// Refuses anonymous pages that `mremap` has given a second address. A restore would copy them.
+fn check_aliases(maps: &[u8], entry: &MapsEntry<'_>) -> Result<(), String> {
+    let get_end = |entry: &MapsEntry<'_>| entry.offset + entry.range.len() as u64;
+    let is_alias = |other: MapsEntry<'_>| {
+        (other.device, other.inode) == (entry.device, entry.inode)
+            && !other.range.contains(&entry.range.start)
+            && other.offset < get_end(entry)
+            && entry.offset < get_end(&other)
+    };
+    match is_shared_zeros(entry) && iterate_entries(maps).any(is_alias) {
+        true => Err("has mapped the same anonymous pages at two addresses".into()),
+        false => Ok(()),
+    }
+}
+
 fn convert_entry(entry: &MapsEntry<'_>) -> SharedMapping {
     let MapsEntry { protection, offset, inode, .. } = *entry;
     let (range, path) = (entry.range.clone(), entry.get_path().into());
@@ -118,7 +146,7 @@ struct Scan<'a> {
     /// By inode and name.
     file_indexes: HashMap<(u64, &'a [u8]), Option<usize>>,
     page_map: PageMap,
-    untouched_ranges: Option<Vec<Range<usize>>>,
+    statistics: Option<MappingStatistics>,
     shared_mappings: Vec<SharedMapping>,
 }
 
@@ -131,6 +159,7 @@ impl<'a> Scan<'a> {
             name if name.starts_with(b"[anon:") => return Ok(Some(Backing::Zeros)),
             // Only a child process could share it, and a child refuses the cut.
             SHARED_ZEROS_NAME => return Ok(None),
+            _ if name_service::is_cache(entry) => return Ok(Some(Backing::InvalidCache)),
             _ => {}
         }
         let path = entry.get_path();
@@ -149,6 +178,12 @@ impl<'a> Scan<'a> {
             self.space.files.push(self.catalog.identify_file(entry)?);
             Some(self.space.files.len() - 1)
         });
+        if index.is_none() && (!entry.is_shared || is_shared_zeros(entry)) {
+            let page_bytes = self.catalog.find_page_bytes(entry).map_err(describe_error)?;
+            if page_bytes > PAGE_BYTES {
+                return Ok(Some(Backing::HugePages { page_bytes }));
+            }
+        }
         if entry.is_shared && (index.is_none() || entry.protection & libc::PROT_WRITE != 0) {
             self.shared_mappings.push(convert_entry(entry));
             // The kernel state replaces these zeros with the file.
@@ -160,7 +195,14 @@ impl<'a> Scan<'a> {
     fn add_mapping(&mut self, entry: &MapsEntry<'_>, backing: Option<Backing>) -> io::Result<()> {
         let range = entry.range.clone();
         let extents = match backing {
-            None => vec![find_readable_prefix(&range)?],
+            None if is_shared_zeros(entry) => list_shared_pages(&range)?,
+            // The page map of an older kernel omits a huge page that is being migrated.
+            Some(Backing::HugePages { .. })
+                if entry.name == HUGE_ZEROS_NAME && !entry.is_shared =>
+            {
+                list_resident_pages(range.clone())?
+            }
+            None | Some(Backing::HugePages { .. }) => vec![find_readable_prefix(&range)?],
             Some(_) if entry.is_shared || self.is_large_and_untouched(&range)? => Vec::new(),
             Some(_) => self.page_map.list_private_pages(range.clone())?,
         };
@@ -179,9 +221,26 @@ impl<'a> Scan<'a> {
         if range.len() <= MAX_SCANNED_BYTES {
             return Ok(false);
         }
-        if self.untouched_ranges.is_none() {
-            self.untouched_ranges = Some(list_untouched_mappings()?);
-        }
-        Ok(self.untouched_ranges.iter().flatten().any(|untouched| untouched == range))
+        let statistics = match &mut self.statistics {
+            Some(statistics) => statistics,
+            unread => unread.insert(MappingStatistics::read()?),
+        };
+        let get_bytes = |key| statistics.get_bytes(range.start, key);
+        Ok(get_bytes("Anonymous:")? + get_bytes("Swap:")? == 0)
     }
+}
+
+/// Returns the pages of a shared anonymous mapping that may hold data.
+fn list_shared_pages(range: &Range<usize>) -> io::Result<Vec<Range<usize>>> {
+    if range.len() >= MIN_SPARSE_BYTES {
+        let pages = list_resident_pages(range.clone())?;
+        // No process uses the mapping now, so a page that has left the memory is still in swap.
+        let is_complete = rustix::system::sysinfo().totalswap == 0
+            || pages == [range.clone()]
+            || MappingStatistics::read()?.get_bytes(range.start, "Swap:")? == 0;
+        if is_complete {
+            return Ok(pages);
+        }
+    }
+    Ok(vec![find_readable_prefix(range)?])
 }

@@ -1,6 +1,7 @@
 //! The files that an image refers to instead of holding their bytes: executables, libraries, inputs.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::ffi::{CString, OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
@@ -20,7 +21,7 @@ use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::{check_result, invoke};
 use serde::{Deserialize, Serialize};
 
-use super::maps::MapsEntry;
+use super::maps::{MappingStatistics, MapsEntry};
 
 /// A larger file without a build id must have the same modification time on every host.
 const MAX_CHECKSUMMED_BYTES: u64 = 64 << 20;
@@ -49,6 +50,8 @@ pub(crate) struct FileCatalog {
     started_at: SystemTime,
     /// By inode and time of change.
     digests: HashMap<(u64, SystemTime), Digest>,
+    /// The page size of each file system, by its device numbers.
+    page_sizes: HashMap<(u32, u32), usize>,
 }
 
 impl FileCatalog {
@@ -56,7 +59,19 @@ impl FileCatalog {
         let paths = preload_list.split(|byte| b" :".contains(byte));
         let paths = paths.filter(|path| path.starts_with(b"/proc/"));
         let preload_paths = paths.map(|path| OsStr::from_bytes(path).into()).collect();
-        Self { preload_paths, started_at, digests: HashMap::new() }
+        Self { preload_paths, started_at, digests: HashMap::new(), page_sizes: HashMap::new() }
+    }
+
+    pub(super) fn find_page_bytes(&mut self, entry: &MapsEntry<'_>) -> io::Result<usize> {
+        match self.page_sizes.entry(entry.device) {
+            Entry::Occupied(known) => Ok(*known.get()),
+            // hugetlbfs has no block device.
+            Entry::Vacant(_) if entry.device.0 != 0 => Ok(PAGE_BYTES),
+            Entry::Vacant(unknown) => {
+                let statistics = MappingStatistics::read()?;
+                Ok(*unknown.insert(statistics.get_bytes(entry.range.start, "KernelPageSize:")?))
+            }
+        }
     }
 
     /// Returns `None` unless other hosts can be expected to have the file of `entry`.

@@ -3,6 +3,7 @@
 mod capture;
 mod mapped_file;
 mod maps;
+mod name_service;
 mod page_reserve;
 mod process_layout;
 mod restore;
@@ -43,6 +44,12 @@ enum Backing {
     Zeros,
     /// Zeros, in a mapping that grows downwards.
     Stack,
+    /// Zeros, in pages of hugetlbfs where the host has enough of them.
+    HugePages {
+        page_bytes: usize,
+    },
+    /// See [`name_service`].
+    InvalidCache,
     File {
         index: usize,
         offset: u64,

@@ -11,6 +11,7 @@ use respare_image_abi::WINDOW;
 use respare_image_abi::system_call::{check_result, invoke};
 
 use super::maps::read_proc_file;
+use super::name_service::INVALID_HEADER;
 use super::process_layout::KernelMappings;
 use super::{AddressSpace, Backing, FileCatalog, PageReserve, SavedMapping, subtract_ranges};
 
@@ -116,13 +117,30 @@ impl MemoryRestorer {
 
 impl SavedMapping {
     fn get_initial_protection(&self) -> i32 {
-        if self.saved_bytes > 0 { PROT_READ | PROT_WRITE } else { self.protection }
+        let is_written = self.saved_bytes > 0 || self.backing == Backing::InvalidCache;
+        if is_written { PROT_READ | PROT_WRITE } else { self.protection }
     }
 
     fn create(&self, source: Option<(&File, u64)>) -> io::Result<()> {
         let sharing = if self.is_shared { libc::MAP_SHARED } else { MAP_PRIVATE };
-        let growth = if self.backing == Backing::Stack { libc::MAP_GROWSDOWN } else { 0 };
-        map_range(&self.range, self.get_initial_protection(), sharing | growth, source)
+        let map_with = |flags| map_range(&self.range, self.get_initial_protection(), flags, source);
+        match self.backing {
+            Backing::Zeros | Backing::File { .. } => map_with(sharing | MAP_NORESERVE),
+            Backing::Stack => map_with(sharing | MAP_NORESERVE | libc::MAP_GROWSDOWN),
+            Backing::HugePages { page_bytes } => {
+                // The call reserves the pages, so that it fails if the host has too few.
+                let size = (page_bytes.ilog2() as i32) << libc::MAP_HUGE_SHIFT;
+                map_with(sharing | libc::MAP_HUGETLB | size).or_else(|_| {
+                    map_with(sharing | MAP_NORESERVE)?;
+                    advise_range(&self.range, libc::MADV_HUGEPAGE);
+                    Ok(())
+                })
+            }
+            Backing::InvalidCache => map_with(MAP_PRIVATE).map(|()| {
+                // SAFETY: the new mapping is writable, and has at least one page.
+                unsafe { (self.range.start as *mut [i32; _]).write(INVALID_HEADER) }
+            }),
+        }
     }
 
     /// Returns whether the mapping is worth huge pages, which are several times faster to allocate.
@@ -154,10 +172,7 @@ fn map_range(
     source: Option<(&File, u64)>,
 ) -> io::Result<()> {
     let (descriptor, offset) = source.map_or((-1, 0), |(file, offset)| (file.as_raw_fd(), offset));
-    let flags = flags
-        | MAP_FIXED_NOREPLACE
-        | MAP_NORESERVE
-        | if source.is_none() { MAP_ANONYMOUS } else { 0 };
+    let flags = flags | MAP_FIXED_NOREPLACE | if source.is_none() { MAP_ANONYMOUS } else { 0 };
     let (protection, flags) = (protection as usize, flags as usize);
     let arguments =
         [range.start, range.len(), protection, flags, descriptor as usize, offset as usize];

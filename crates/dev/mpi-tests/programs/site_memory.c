@@ -1,0 +1,120 @@
+/* Mappings that a site's configuration brings into a program, and shared anonymous memory. */
+#include "common.h"
+#include <fcntl.h>
+#include <netdb.h>
+#include <poll.h>
+#include <pwd.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+
+enum { PAGE_BYTES = 4096, HUGE_PAGE_BYTES = 2 << 20, WRITABLE = PROT_READ | PROT_WRITE };
+
+static void synchronize_ranks(void) {
+    delay_rank();
+    MPI_Barrier(MPI_COMM_WORLD);
+}
+
+static int count_mappings(const char *text) {
+    char line[4096];
+    int count = 0;
+    FILE *maps = fopen("/proc/self/maps", "r");
+    /* The mappings of respare's own half start at 8 TiB. */
+    while (fgets(line, sizeof line, maps)) count += strstr(line, text) && strtoul(line, NULL, 16) >> 43 != 1;
+    fclose(maps);
+    return count;
+}
+
+static void run_nscd(void) {
+    FOR_EACH_STEP {
+        const char *user = getpwuid(step % 2)->pw_name;
+        record_bytes(user, strlen(user));
+        CHECK(gethostbyname("localhost"));
+        CHECK(count_mappings("/nscd/") == 2);
+        synchronize_ranks();
+    }
+}
+
+/* Acts as the client library of sssd does. It keeps a cache file open and mapped while the barrier
+ * in its header is valid, and a connection until the daemon closes it. */
+static void run_sssd(void) {
+    struct sockaddr_un address = {AF_UNIX, "/var/lib/sss/pipes/nss"};
+    struct pollfd connection = {.fd = -1};
+    volatile uint32_t *cache = NULL;
+    int file = -1;
+    FOR_EACH_STEP {
+        if (cache && cache[0] >> 24 != 0xf0) {
+            CHECK(!munmap((void *)cache, PAGE_BYTES) && !close(file));
+            cache = NULL;
+        }
+        if (!cache) {
+            file = open("/var/lib/sss/mc/passwd", O_RDONLY | O_CLOEXEC);
+            CHECK((cache = mmap(NULL, PAGE_BYTES, PROT_READ, MAP_SHARED, file, 0)) != MAP_FAILED);
+        }
+        if (connection.fd < 0 || poll(&connection, 1, 0) == 1) {
+            CHECK(connection.fd < 0 || (connection.revents == POLLHUP && !close(connection.fd)));
+            connection.fd = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+            CHECK(!connect(connection.fd, &address, sizeof address));
+        }
+        /* The daemon answers with a number that it has stored in the cache. */
+        uint32_t answer;
+        CHECK(write(connection.fd, "?", 1) == 1 && read(connection.fd, &answer, sizeof answer) == sizeof answer);
+        CHECK(cache[1] >= answer);
+        /* Some cuts save the stale state that a restore has left. */
+        for (int count = 0; count < 4 && step + 1 < STEP_COUNT; count++, step++) synchronize_ranks();
+    }
+}
+
+/* A child writes one page of a gigabyte, and the rank writes others, some of which it then drops from its page table. */
+static void run_sparse_shared_memory(void) {
+    size_t length = 1 << 30, stride = length / STEP_COUNT / PAGE_BYTES * PAGE_BYTES;
+    char *bytes = mmap(NULL, length, WRITABLE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    CHECK(bytes != MAP_FAILED);
+    pid_t child = fork();
+    if (!child) bytes[length - 1] = 7, _exit(0);
+    CHECK(waitpid(child, NULL, 0) == child);
+    FOR_EACH_STEP {
+        bytes[step * stride] = step + 1;
+        if (step % 2) CHECK(!madvise(bytes + step * stride, PAGE_BYTES, MADV_DONTNEED));
+        synchronize_ranks();
+    }
+    for (int index = 0; index < STEP_COUNT; index++) CHECK(bytes[index * stride] == index + 1);
+    CHECK(bytes[length - 1] == 7);
+}
+
+static void run_aliased_memory(void) {
+    char *bytes = mmap(NULL, PAGE_BYTES, WRITABLE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    CHECK(mremap(bytes, 0, PAGE_BYTES, MREMAP_MAYMOVE) != MAP_FAILED);
+    FOR_EACH_STEP synchronize_ranks();
+}
+
+/* Grows a heap as libhugetlbfs does, by private mappings of an unlinked file in $HUGE_PAGE_DIRECTORY. */
+static void run_huge_pages(void) {
+    enum { STEPS_PER_PAGE = STEP_COUNT / 4 };
+    char path[4096], *heap[4];
+    snprintf(path, sizeof path, "%s/heap.XXXXXX", getenv("HUGE_PAGE_DIRECTORY"));
+    int file = mkstemp(path), flags = MAP_ANONYMOUS | MAP_HUGETLB;
+    CHECK(file >= 0 && !unlink(path));
+    char *private = mmap(NULL, 4 * HUGE_PAGE_BYTES, WRITABLE, MAP_PRIVATE | flags, -1, 0);
+    char *shared = mmap(NULL, HUGE_PAGE_BYTES, WRITABLE, MAP_SHARED | flags, -1, 0);
+    CHECK(private != MAP_FAILED && shared != MAP_FAILED);
+    FOR_EACH_STEP {
+        int index = step / STEPS_PER_PAGE;
+        if (step % STEPS_PER_PAGE == 0) {
+            heap[index] = mmap(NULL, HUGE_PAGE_BYTES, WRITABLE, MAP_PRIVATE, file, index * HUGE_PAGE_BYTES);
+            CHECK(heap[index] != MAP_FAILED);
+        }
+        heap[index][step] = private[index * HUGE_PAGE_BYTES + step] = shared[step] = step + 1;
+        synchronize_ranks();
+    }
+    for (int offset = 0; offset < STEP_COUNT; offset++) {
+        int index = offset / STEPS_PER_PAGE, expected = offset + 1;
+        CHECK(heap[index][offset] == expected && private[index * HUGE_PAGE_BYTES + offset] == expected);
+        CHECK(shared[offset] == expected);
+    }
+    CHECK(count_mappings("anon_hugepage") >= 2);
+}
+
+MAIN(VARIANT(nscd), VARIANT(sssd), VARIANT(sparse_shared_memory), VARIANT(aliased_memory), VARIANT(huge_pages))
