@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use respare_types::event::{Outcome, join_nodes};
 use respare_types::ranks::{CheckpointMode, Cut, RankFailure};
+use respare_types::signal::JobSignal;
 use respare_types::{Epoch, Generation, Incarnation, NodeId, Peer, Step, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +102,8 @@ pub enum Entry {
         reason: String,
     },
     RequestStop,
+    /// Aborts the open epoch, so that each saved epoch is before or after the signal on all ranks.
+    Signal(JobSignal),
     End(Outcome),
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use respare_types::event::Outcome;
 use respare_types::ranks::{MessageCount, RankFailure, SnapshotSummary};
+use respare_types::signal::JobSignal;
 use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -146,6 +147,10 @@ pub struct Report {
     /// Whether this spare has reached all nodes in its entry of `JobState::broken_links`.
     pub has_verified_links: bool,
     pub stop_requested: bool,
+    /// The first signal that this node has received and that the log lacks.
+    pub signal: Option<JobSignal>,
+    /// Whether the agent has received SIGTERM.
+    pub is_terminating: bool,
     pub drain_requests: Vec<Incarnation>,
     pub speed: Option<((u64, u32), Speed)>,
     /// `NodeConfig::spare_timeout`.

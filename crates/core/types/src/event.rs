@@ -69,6 +69,10 @@ pub enum Event {
     },
     /// Every rank of the first generation computes.
     JobStarted,
+    /// The ranks get the signal with this number.
+    SignalForwarded {
+        signal: i32,
+    },
     EpochStarted {
         epoch: Epoch,
     },

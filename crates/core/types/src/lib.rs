@@ -6,6 +6,7 @@ pub mod interval;
 mod layout;
 pub mod pacing;
 pub mod ranks;
+pub mod signal;
 pub mod transfer;
 
 pub use identifiers::{

@@ -81,6 +81,12 @@ pub enum RankCommand<S> {
     KillRanks {
         waits_for_finalized: bool,
     },
+    /// Sends signal `number` to the ranks of the current generation, before their next cut. A rank
+    /// gets `handler_timeout`, from the time at which it began to compute, to install a handler.
+    SendSignal {
+        number: i32,
+        handler_timeout: Duration,
+    },
     /// Publishes the output that the saved `shard` records. Idempotent. A node that takes over
     /// `worker_index` first fences its predecessors.
     Publish {
@@ -262,6 +268,9 @@ impl RankFailure {
 pub enum RankFailureKind {
     /// SIGKILL, or stopped for the failure timeout. The job rolls back at once.
     Killed,
+    /// A signal with this number, which the job may have forwarded. If it has, this counts as
+    /// `Errored`, and otherwise as `Crashed`.
+    Signaled(i32),
     /// Another signal, the step timeout or a broken channel. The job rolls back once every worker
     /// has answered a probe.
     Crashed,

@@ -1,7 +1,10 @@
 //! Chooses and injects faults, at random times and right after the scenario's trigger marks.
 
+use std::time::Duration;
+
 use respare_protocol::{Input, Request};
 use respare_types::ranks::{RankEvent, RankFailureKind};
+use respare_types::signal::JobSignal;
 use strum::EnumIter;
 
 use crate::checker::Impairment;
@@ -42,6 +45,7 @@ pub enum FaultKind {
     /// The host's probes show a slow processor or link from now on.
     SlowNode,
     Drain,
+    /// A request to stop, a signal for the ranks, or both.
     Stop,
 }
 
@@ -226,7 +230,10 @@ impl Simulation<'_> {
                 is_injected
             }
             FaultKind::Drain | FaultKind::Stop => {
-                let request = if kind == FaultKind::Stop {
+                let request = if kind == FaultKind::Stop && !now.is_multiple_of(3) {
+                    let signal = JobSignal::create_shared(10, now % 3 == 1);
+                    Request::Signal(JobSignal { received_at: Duration::from_micros(now), ..signal })
+                } else if kind == FaultKind::Stop {
                     Request::Stop
                 } else {
                     Request::Drain(incarnation)

@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{ConnectError, Dialer, Secret, Service};
 use respare_protocol::JobState;
+use respare_types::signal::JobSignal;
 use respare_types::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,19 @@ use serde::{Deserialize, Serialize};
 pub enum AdminRequest {
     Status,
     Stop,
+    Signal(JobSignal),
     Drain(NodeId),
+}
+
+impl AdminRequest {
+    /// Returns whether `state` shows the stop or the signal that this requests.
+    pub fn is_logged(&self, state: &JobState) -> bool {
+        match self {
+            Self::Stop => state.stop_requested,
+            Self::Signal(signal) => state.has_signal(signal),
+            Self::Status | Self::Drain(_) => false,
+        }
+    }
 }
 
 /// The answering node's view when the request arrived.

@@ -19,7 +19,10 @@ pub(crate) enum Received {
     Published(respare_types::Epoch),
     DamagedShard(Arc<Shard>),
     Admin(AdminRequest, oneshot::Sender<AdminResponse>),
-    Interrupt(i32),
+    /// This process has received the signal with this number.
+    Signal(i32),
+    /// The agent has received SIGTERM a failure timeout ago.
+    TerminationTimeout,
 }
 
 /// The event loop's queue. Its producers are bounded: each runs on the loop's thread, or answers

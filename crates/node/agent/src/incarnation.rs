@@ -15,6 +15,7 @@ use respare_shard::{Shard, run_in_background};
 use respare_types::event::{Event, EventRecord};
 use respare_types::interval::compute_background_cost;
 use respare_types::ranks::RankEvent;
+use respare_types::signal::{JobSignal, SIGTERM};
 use respare_types::{JobId, NodeId};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
@@ -30,7 +31,7 @@ use crate::ending::finish_output;
 use crate::event_queue::EventQueue;
 use crate::inbox::{Inbox, Received};
 use crate::scrub::Scrubber;
-use crate::signals::{list_termination_signals, watch_signals};
+use crate::signals::{USER_SIGNALS, create_job_signal, list_termination_signals, watch_signals};
 use crate::speed_probe::{SpeedProber, serve_exchange};
 
 /// The inputs handled between two polls of the state machine.
@@ -51,6 +52,10 @@ pub(crate) struct History {
     /// An ended job whose output directory this voter must finish if the leader does not.
     pub supervised_job: Option<JobId>,
     pub final_publication: Option<FinalPublication>,
+    /// The signals that this agent has received and the log lacks.
+    signals: Vec<JobSignal>,
+    /// Whether the agent has received SIGTERM.
+    is_terminating: bool,
 }
 
 impl History {
@@ -61,6 +66,8 @@ impl History {
             known_addresses: config.known_addresses.clone(),
             supervised_job: None,
             final_publication: None,
+            signals: Vec::new(),
+            is_terminating: false,
         }
     }
 }
@@ -93,7 +100,10 @@ pub(crate) async fn run_incarnation(
         endpoint
             .serve(move |accepted| connection_inbox.deliver_input(Received::Connection(accepted))),
     );
-    forward_signals(inbox.clone())?;
+    let signal_inbox = inbox.clone();
+    watch_signals(list_termination_signals().chain(USER_SIGNALS), move |number| {
+        signal_inbox.deliver_input(Received::Signal(number))
+    })?;
 
     let directory_check = respare_publisher::check_output_directory(
         &config.output_directory,
@@ -131,6 +141,9 @@ pub(crate) async fn run_incarnation(
         dialer,
         inbox,
     };
+    if event_loop.history.is_terminating {
+        return Ok(Exit::Interrupted(SIGTERM));
+    }
     let mut batch = Vec::new();
     loop {
         let termination = event_loop.execute_actions()?;
@@ -152,16 +165,6 @@ pub(crate) async fn run_incarnation(
             }
         }
     }
-}
-
-/// SIGUSR1 asks the program to stop; the termination signals end this agent.
-fn forward_signals(inbox: Inbox) -> io::Result<()> {
-    watch_signals(list_termination_signals().chain([libc::SIGUSR1]), move |number| {
-        inbox.deliver_input(match number {
-            libc::SIGUSR1 => Received::Input(Input::Request(Request::Stop)),
-            _ => Received::Interrupt(number),
-        })
-    })
 }
 
 async fn serve_admin(stream: std::net::TcpStream, inbox: Inbox) -> io::Result<()> {
@@ -221,6 +224,7 @@ impl EventLoop<'_> {
                 input = match request {
                     AdminRequest::Status => None,
                     AdminRequest::Stop => Some(Input::Request(Request::Stop)),
+                    AdminRequest::Signal(signal) => Some(Input::Request(Request::Signal(signal))),
                     AdminRequest::Drain(node) => {
                         let member = state.and_then(|state| state.find_node(node));
                         member.map(|member| Input::Request(Request::Drain(member.peer.incarnation)))
@@ -230,7 +234,25 @@ impl EventLoop<'_> {
                 let _ = responder
                     .send(AdminResponse { state: state.cloned(), leader: self.node.get_leader() });
             }
-            Received::Interrupt(signal) => return Ok(Some(Exit::Interrupted(signal))),
+            Received::Signal(number) if USER_SIGNALS.contains(&number) => {
+                self.history.signals.push(create_job_signal(number))
+            }
+            Received::Signal(SIGTERM) if self.is_running() && !self.history.is_terminating => {
+                self.history.is_terminating = true;
+                input = Some(Input::Request(Request::Terminate));
+                let (inbox, delay) = (self.inbox.clone(), self.config.job.failure_timeout);
+                tokio::spawn(async move {
+                    sleep(delay).await;
+                    inbox.deliver_input(Received::TerminationTimeout);
+                });
+            }
+            Received::Signal(number) => return Ok(Some(Exit::Interrupted(number))),
+            // Unless the whole job has got the signal, it is this node that shuts down.
+            Received::TerminationTimeout => {
+                if !self.node.get_state().is_some_and(|state| state.has_signal_number(SIGTERM)) {
+                    return Ok(Some(Exit::Interrupted(SIGTERM)));
+                }
+            }
         }
         input
             .into_iter()
@@ -238,7 +260,22 @@ impl EventLoop<'_> {
         Ok(None)
     }
 
+    fn is_running(&self) -> bool {
+        self.node.get_state().is_some_and(|state| state.phase == Phase::Running)
+    }
+
+    /// Repeats the request for each signal until the log has it. Only a member relays requests.
+    fn relay_signals(&mut self) {
+        let state = self.node.get_state();
+        self.history.signals.retain(|signal| state.is_none_or(|state| !state.has_signal(signal)));
+        for &signal in &self.history.signals {
+            let input = Input::Request(Request::Signal(signal));
+            self.node.handle_input(self.started_at.elapsed(), input);
+        }
+    }
+
     fn execute_actions(&mut self) -> io::Result<Option<Termination>> {
+        self.relay_signals();
         let actions = self.node.poll_actions(self.started_at.elapsed());
         self.observe_state();
         for action in actions {

@@ -1,14 +1,28 @@
-//! The signals that end a job or an agent in an orderly way.
+//! The signals that are forwarded to the ranks, or that end a job or an agent in an orderly way.
 
 use std::io;
+use std::sync::LazyLock;
+use std::time::UNIX_EPOCH;
 
-use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR2, SIGXCPU};
+use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
+use respare_types::signal::JobSignal;
 use tokio::signal::unix::{SignalKind, signal};
+
+/// The signals that are only forwarded.
+pub const USER_SIGNALS: [i32; 2] = [SIGUSR1, SIGUSR2];
+
+/// Returns the signal for the ranks, for one that this process has just received. SIGUSR1 also sets
+/// the stop flag.
+pub fn create_job_signal(number: i32) -> JobSignal {
+    static RECEIVER: LazyLock<u64> = LazyLock::new(rand::random);
+    let received_at = UNIX_EPOCH.elapsed().unwrap_or_default();
+    JobSignal { number, receiver: *RECEIVER, received_at, requests_stop: number == SIGUSR1 }
+}
 
 /// Returns the signals with which terminals and batch systems end a process. Apart from SIGINT and
 /// SIGTERM, it omits those that this process ignores, as it does SIGHUP under `nohup`.
 pub fn list_termination_signals() -> impl Iterator<Item = i32> {
-    let optional_signals = [SIGHUP, SIGQUIT, SIGUSR2, SIGXCPU].into_iter();
+    let optional_signals = [SIGHUP, SIGQUIT, SIGXCPU].into_iter();
     optional_signals.filter(|&number| !is_ignored(number)).chain([SIGINT, SIGTERM])
 }
 

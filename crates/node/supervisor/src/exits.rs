@@ -15,6 +15,8 @@ use crate::rank::Stage;
 const SHELL_STATUS_AFTER_SIGKILL: i32 = 128 + libc::SIGKILL;
 /// A shell or the dynamic loader exits with these if it cannot execute the program.
 const LAUNCH_FAILURE_STATUSES: [i32; 2] = [126, 127];
+/// A scheduler can send these to a rank before its agent has forwarded them.
+const FORWARDED_SIGNALS: [i32; 3] = [libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2];
 
 impl Worker {
     pub(crate) fn handle_process_end(&mut self, index: usize, input: &ProcessInput) {
@@ -45,6 +47,12 @@ impl Worker {
         let (kind, description) = match (status.code(), status.signal()) {
             _ if rank.stage == Stage::Exited => return,
             (_, Some(libc::SIGKILL)) => (RankFailureKind::Killed, "was killed by SIGKILL".into()),
+            (_, Some(signal))
+                if FORWARDED_SIGNALS.contains(&signal)
+                    || rank.signals.fatal_signal == Some(signal) =>
+            {
+                (RankFailureKind::Signaled(signal), describe_signal(signal))
+            }
             (_, Some(signal)) => (RankFailureKind::Crashed, describe_signal(signal)),
             (Some(SHELL_STATUS_AFTER_SIGKILL), _) if !is_exiting => {
                 (RankFailureKind::Killed, "was killed by SIGKILL inside its wrapper".into())
@@ -86,6 +94,14 @@ impl Worker {
     }
 
     fn report_signal_behind_wrapper(&mut self, index: usize) {
+        if let Some(signal) = self.ranks[index].signals.fatal_signal {
+            return self.fail_program(
+                index,
+                RankFailureKind::Signaled(signal),
+                128 + signal,
+                describe_signal(signal),
+            );
+        }
         let description = "ended inside its wrapper without calling exit, probably by a signal";
         let status = self.ranks[index].process.as_ref().and_then(|process| process.exit_status);
         self.fail_program(

@@ -180,6 +180,9 @@ impl Worker {
             RankCommand::KillRanks { waits_for_finalized } => {
                 self.start_killing(waits_for_finalized)
             }
+            RankCommand::SendSignal { number, handler_timeout } => {
+                self.queue_signal(number, handler_timeout)
+            }
             RankCommand::HoldRanks { epoch } => self.hold_ranks(epoch),
             RankCommand::TakeSnapshot { epoch, cut } => self.take_snapshot(epoch, cut),
             RankCommand::CommitSnapshot { epoch, stop_requested } => {
@@ -375,6 +378,7 @@ impl Worker {
         if !self.has_reported_computing && self.ranks.iter().all(LocalRank::is_initialized) {
             self.report_computing();
         }
+        self.send_waiting_signals();
         self.advance_epoch();
         self.kill_remaining_ranks();
         if !self.has_reported_exit && self.have_ranks_exited() {

@@ -23,6 +23,7 @@ mod rank;
 mod refusal;
 mod restart_files;
 mod restore;
+mod signals;
 mod spawn;
 mod watchdog;
 

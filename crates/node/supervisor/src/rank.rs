@@ -22,6 +22,7 @@ use crate::buffers::NextBuffer;
 use crate::connection::{MessageSender, NewConnection};
 use crate::event_loop::{Context, ProcessInput};
 use crate::restore::RestoreProgress;
+use crate::signals::RankSignals;
 use crate::watchdog::Activity;
 
 /// The life of a rank within one generation.
@@ -64,6 +65,7 @@ pub(crate) struct LocalRank {
     /// The channels that arrived before the rank started the generation.
     pub pending_channels: Vec<(SupervisorMessage, OwnedFd)>,
     pub activity: Activity,
+    pub signals: RankSignals,
 }
 
 impl LocalRank {
@@ -84,6 +86,7 @@ impl LocalRank {
             restore: RestoreProgress::Waiting,
             pending_channels: Vec::new(),
             activity: Activity::default(),
+            signals: RankSignals::default(),
         }
     }
 

@@ -75,6 +75,9 @@ pub fn announce_mpi_ready() {
 
 fn announce_computing() {
     if !IS_COMPUTING.swap(true, Relaxed) {
+        if checkpoint_calls::is_initialized() {
+            get_control_block().record_stop_flag();
+        }
         with_lower_half(|lower_half| lower_half.announce_computing());
     }
 }

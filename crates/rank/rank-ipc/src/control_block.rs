@@ -34,6 +34,8 @@ pub struct ControlBlock {
     is_cut_requested: AtomicBool,
     /// Images: whether the rank waits in an MPI call.
     is_waiting: AtomicBool,
+    /// Images: whether the program uses the C API, and can therefore test the stop flag.
+    has_stop_flag: AtomicBool,
     /// Images: grows whenever the rank completes a wait in MPI or enters a step.
     progress_count: AtomicU64,
     /// Images: the sends and collectives that the rank has begun.
@@ -111,6 +113,14 @@ impl ControlBlock {
     /// how long it has waited: its checkpoint calls, sends and collectives.
     pub fn get_work_count(&self) -> u64 {
         self.get_next_call() + self.operation_count.load(Relaxed)
+    }
+
+    pub fn record_stop_flag(&self) {
+        self.has_stop_flag.store(true, Release);
+    }
+
+    pub fn has_stop_flag(&self) -> bool {
+        self.has_stop_flag.load(Acquire) || self.get_next_call() > 0
     }
 
     pub fn record_exit(&self) {

@@ -112,6 +112,9 @@ pub fn describe_event(event: &Event) -> Option<String> {
                 ByteSize(*state_bytes)
             )
         }
+        Event::SignalForwarded { signal } => {
+            format!("sending {} to the ranks", crate::signals::format_signal(*signal))
+        }
         Event::CoordinatorElected { node } => {
             format!("node {node} is the coordinator")
         }

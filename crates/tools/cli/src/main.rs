@@ -53,7 +53,7 @@ enum Command {
     /// Move a node's work to a spare, with no lost work, so that the node can be serviced.
     Drain(monitor::DrainArguments),
     /// Ask the program of a running job to write its own restart and stop.
-    Stop(monitor::JobLocation),
+    Stop(monitor::StopArguments),
     /// Turn an event log into one HTML page.
     Report(report::ReportArguments),
     /// Print the completion script for a shell.
@@ -86,7 +86,7 @@ fn main() -> ExitCode {
         .log_internal_errors(false)
         .init();
     if matches!(command, Command::Cleanup { .. } | Command::PmixServer | Command::MpiProxy { .. }) {
-        signals::ignore_stop_signal();
+        signals::ignore_forwarded_signals();
     }
     let result = match command {
         Command::Demo(arguments) => Ok(demo::run_demo(&arguments)),
@@ -100,7 +100,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => monitor::print_status(&arguments),
         Command::Metrics(arguments) => monitor::serve_metrics(&arguments),
         Command::Drain(arguments) => monitor::drain_node(&arguments),
-        Command::Stop(location) => monitor::request_stop(&location),
+        Command::Stop(arguments) => monitor::request_stop(&arguments),
         Command::Report(arguments) => report::write_report(&arguments),
         Command::Completions { shell } => {
             clap_complete::generate(

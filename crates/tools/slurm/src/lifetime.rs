@@ -10,6 +10,7 @@ use respare_net::Secret;
 use respare_publisher::OutputError;
 use respare_types::JobId;
 use respare_types::event::{Outcome, Role};
+use respare_types::signal::JobSignal;
 
 use crate::SlurmStep;
 use crate::command::{describe_batch_job, find_field, query_job, run_slurm_command};
@@ -26,6 +27,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 pub struct TimeLimitWatcher {
     pub slurm_job_id: u32,
     pub margin: Option<Duration>,
+    /// The signal that the ranks get, besides the stop flag.
+    pub signal: Option<i32>,
     /// Whether the node leaves the job instead, if it is a spare by then.
     pub leaves_if_spare: bool,
     pub secret: Secret,
@@ -39,22 +42,26 @@ impl TimeLimitWatcher {
         self.wait_for_margin();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let mut request = AdminRequest::Status;
+        let signal = self.signal.map(|number| JobSignal::create_shared(number, true));
+        let stop_request = signal.map_or(AdminRequest::Stop, AdminRequest::Signal);
         loop {
             let response = runtime.block_on(send_request(&self.secret, self.address, request));
             let state = response.ok().and_then(|response| response.state);
             let members = state.iter().flat_map(|state| state.members.values());
             let member = members.into_iter().find(|member| member.peer.address == self.address);
             let next_request = match member {
-                _ if state.as_ref().is_some_and(|state| state.stop_requested) => return Ok(()),
+                _ if state.as_ref().is_some_and(|state| stop_request.is_logged(state)) => {
+                    return Ok(());
+                }
                 Some(member) if self.leaves_if_spare && member.role == Role::Spare => {
                     AdminRequest::Drain(member.node)
                 }
-                Some(_) => AdminRequest::Stop,
+                Some(_) => stop_request,
                 None => AdminRequest::Status,
             };
             if next_request == request {
                 std::thread::sleep(REQUEST_INTERVAL);
-            } else if next_request == AdminRequest::Stop {
+            } else if next_request == stop_request {
                 (self.print_diagnostic)(&format!(
                     "Slurm job {} is near its time limit; asking the program to stop",
                     self.slurm_job_id

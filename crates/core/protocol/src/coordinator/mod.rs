@@ -8,6 +8,7 @@ mod epochs;
 mod faults;
 mod overload;
 mod recovery;
+mod signals;
 mod slow_nodes;
 mod spares;
 mod speculation;
@@ -134,6 +135,7 @@ impl Coordinator {
             Self::decide_node_fault,
             Self::decide_lost_shard,
             Self::decide_repair,
+            Self::decide_signal,
             Self::decide_rank_failure,
             Self::decide_recovery_completion,
             Self::decide_speculation,

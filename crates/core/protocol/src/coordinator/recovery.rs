@@ -6,6 +6,7 @@ use std::time::Duration;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use respare_types::{Generation, Incarnation, TransferId};
 
+use super::signals::resolve_signaled_failure;
 use super::{ChangeTimer, Coordinator, View};
 use crate::entry::{AbortCause, Entry};
 use crate::message::RanksReport;
@@ -175,6 +176,7 @@ impl Coordinator {
                 || state.program_failure.is_some()
         });
         let failure = first_failure.get_or_insert((generation, failure)).1.clone();
+        let failure = resolve_signaled_failure(state, failure);
         // The ranks of a faulty worker can have caused the failure, and its fence rolls back.
         if state.get_workers().any(|worker| self.get_fault(worker).is_some()) {
             return None;
@@ -196,7 +198,9 @@ impl Coordinator {
         }
         let (count, limit) = match failure.kind {
             RankFailureKind::Killed => (state.counters.kill_count, MAX_KILL_COUNT),
-            RankFailureKind::Crashed => (state.counters.crash_count, MAX_CRASH_COUNT),
+            RankFailureKind::Signaled(_) | RankFailureKind::Crashed => {
+                (state.counters.crash_count, MAX_CRASH_COUNT)
+            }
             RankFailureKind::Errored => return self.end_program(state, now, failure),
         };
         if count < limit {

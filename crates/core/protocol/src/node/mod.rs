@@ -79,6 +79,9 @@ pub enum AddressFailure {
 pub enum Request {
     /// Tells the program, at a common step, that it should stop.
     Stop,
+    Signal(respare_types::signal::JobSignal),
+    /// The agent has received SIGTERM, which is meant for the job if most shard holders have.
+    Terminate,
     Drain(Incarnation),
 }
 

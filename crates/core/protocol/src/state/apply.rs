@@ -162,6 +162,7 @@ impl JobState {
                 events.push(Event::SpareRequestFailed { request, reason: reason.clone() });
             }
             Entry::RequestStop => self.stop_requested = true,
+            Entry::Signal(signal) => self.record_signal(signal, events),
             Entry::End(ref outcome) => {
                 self.open = None;
                 self.phase = Phase::Ended(outcome.clone());

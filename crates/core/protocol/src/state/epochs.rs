@@ -69,7 +69,9 @@ impl JobState {
         let is_final = purpose == EpochPurpose::Final;
         let stop_requested =
             purpose == EpochPurpose::Stop || self.saved.is_some_and(|saved| saved.stop_requested);
-        self.saved = Some(SavedEpoch { epoch, step, is_final, stop_requested, statistics });
+        let signal_count = self.signals.len();
+        self.saved =
+            Some(SavedEpoch { epoch, step, is_final, stop_requested, signal_count, statistics });
         if is_final {
             events.push(Event::RanksFinished);
             return;

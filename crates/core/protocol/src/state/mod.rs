@@ -3,6 +3,7 @@
 mod apply;
 mod epochs;
 mod membership;
+mod signals;
 mod speculation;
 mod stripe;
 
@@ -13,6 +14,7 @@ use respare_types::event::{Outcome, Role};
 use respare_types::interval::CostHistory;
 use respare_types::pacing::EncodingPacer;
 use respare_types::ranks::{Cut, RankFailure};
+use respare_types::signal::JobSignal;
 use respare_types::{Epoch, Generation, Incarnation, JobId, NodeId, Peer, Step, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +56,8 @@ pub struct JobState {
     /// Whether a periodic epoch was aborted since the last commit or rollback.
     pub is_epoch_overdue: bool,
     pub stop_requested: bool,
+    /// Every signal for the ranks, with the generation in which it arrived.
+    pub signals: Vec<(JobSignal, Generation)>,
     /// The requests for spares that no node has answered yet, with the nodes that make them.
     pub spare_requests: BTreeMap<u32, Incarnation>,
     /// The slots, by stripe and shard index, from which a slow node was drained. If its successor is
@@ -102,6 +106,8 @@ pub struct SavedEpoch {
     /// Whether the ranks have finished, and only their output remains to be published.
     pub is_final: bool,
     pub stop_requested: bool,
+    /// The ranks had received this many of `JobState::signals` at the cut.
+    pub signal_count: usize,
     pub statistics: EpochStatistics,
 }
 
@@ -176,6 +182,7 @@ impl JobState {
             open: None,
             is_epoch_overdue: false,
             stop_requested: false,
+            signals: Vec::new(),
             spare_requests: BTreeMap::new(),
             slow_slots: BTreeSet::new(),
             counters: Counters::default(),

@@ -40,8 +40,7 @@ pub fn finish_without_stopped_agents(mut scenario: Scenario, agent_count: usize)
 
 #[test]
 fn signals_that_end_the_launcher_finish_the_job() -> Result<()> {
-    for signal in [Signal::HUP, Signal::INT, Signal::QUIT, Signal::TERM, Signal::USR2, Signal::XCPU]
-    {
+    for signal in [Signal::HUP, Signal::INT, Signal::QUIT, Signal::TERM, Signal::XCPU] {
         let mut setup = create_setup();
         setup.command.launcher.splice(0..0, ["env".into(), "--default-signal".into()]);
         let (mut scenario, _) = setup.start_and_save()?;

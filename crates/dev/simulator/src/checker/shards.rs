@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use respare_protocol::JobState;
+use respare_types::ranks::Cut;
 use respare_types::{Epoch, Incarnation};
 
 use crate::model::data_plane::compute_shards;
@@ -99,6 +100,15 @@ impl ShardChecker {
             for content in source_bytes.iter().copied().map(WorkerContent::decode_bytes) {
                 // The ranks of a failed program are killed at different steps.
                 common_step.take_if(|_| previous.program_failure.is_some());
+                // Signals that follow the exit of the ranks reach nobody.
+                assert!(
+                    content.signal_count == previous.signals.len()
+                        || previous.open.is_some_and(|open| open.cut == Some(Cut::Final)),
+                    "epoch {epoch} saves rank {} after {} of {} signals",
+                    content.first_rank,
+                    content.signal_count,
+                    previous.signals.len()
+                );
                 let step = *common_step.get_or_insert(content.step);
                 let expected = reference[content.first_rank as usize..]
                     .iter()

@@ -45,6 +45,8 @@ pub struct Ranks {
     pub first_step: u64,
     /// The call at which the program learns that it should stop.
     pub stop_call: Option<u64>,
+    /// The signals that these ranks have received in this timeline.
+    pub signal_count: usize,
     has_reported_computing: bool,
     progressed_at: Time,
     is_stalled: bool,
@@ -66,6 +68,7 @@ impl Ranks {
             processes: ranks.map(create_process).collect(),
             first_step: plan.resume.map_or(0, |resume| resume.step.0),
             stop_call: plan.resume.filter(|resume| resume.stop_requested).map(|_| 0),
+            signal_count: 0,
             has_reported_computing: false,
             progressed_at: now,
             is_stalled: false,
@@ -76,6 +79,9 @@ impl Ranks {
     pub fn restore_state(&mut self, content: &WorkerContent) {
         let expected = (self.processes[0].rank, self.first_step);
         assert_eq!((content.first_rank, content.step), expected, "P2: Restore has a wrong shard");
+        if self.is_any_in(&[Stage::Restoring]) {
+            self.signal_count += content.signal_count;
+        }
         for (process, &value) in self.processes.iter_mut().zip(&content.values) {
             if process.stage == Stage::Restoring {
                 (process.stage, process.values) = (Stage::Initializing, vec![value]);
@@ -237,6 +243,7 @@ impl Ranks {
             first_rank: self.processes[0].rank,
             step: self.first_step + call,
             values: self.processes.iter().map(|process| process.values[call as usize]).collect(),
+            signal_count: self.signal_count,
             first_output_step: self.first_step + first_output_call,
             output: self
                 .processes

@@ -29,6 +29,8 @@ pub struct WorkerContent {
     pub step: u64,
     /// The state of each local rank.
     pub values: Vec<u64>,
+    /// The signals that the ranks have received in this timeline.
+    pub signal_count: usize,
     /// The step of each rank's first line in `output`.
     pub first_output_step: u64,
     /// For each local rank, one line per step.

@@ -109,6 +109,9 @@ impl Supervisor {
                 let ranks = self.ranks.as_mut().expect("contract: KillRanks without ranks");
                 ranks.kill_processes(&mut self.events);
             }
+            RankCommand::SendSignal { .. } => {
+                self.ranks.as_mut().expect("contract: SendSignal without ranks").signal_count += 1;
+            }
             RankCommand::HoldRanks { epoch } => {
                 assert!(self.snapshot.is_none(), "contract: HoldRanks during an epoch");
                 let call = self

@@ -191,6 +191,10 @@ impl Worker {
         }
     }
 
+    pub(crate) fn is_in_epoch(&self) -> bool {
+        self.checkpoints.open.is_some()
+    }
+
     pub(crate) fn is_committing(&self) -> bool {
         matches!(self.checkpoints.open, Some(OpenEpoch { phase: Phase::Committing { .. }, .. }))
     }

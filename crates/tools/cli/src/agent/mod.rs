@@ -73,6 +73,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         let watcher = lifetime::TimeLimitWatcher {
             slurm_job_id: step.job_id,
             margin: arguments.stop_margin,
+            signal: arguments.stop_signal,
             leaves_if_spare: arguments.join,
             secret: Secret::from_bytes(&secret),
             address,
@@ -197,5 +198,6 @@ fn configure_rank(rank: Rank, rank_cpus: &[CpuSet], child: &mut respare_agent::C
         child.command.env_remove(name);
     }
     child.cpus = (rank.0 as usize).checked_rem(rank_cpus.len()).map(|index| rank_cpus[index]);
-    child.ignored_signal = Some(libc::SIGUSR1);
+    // Slurm can signal every process of a step, which must not end a program that tests the flag.
+    child.ignored_signal = std::env::var_os("SLURM_STEP_ID").map(|_| libc::SIGUSR1);
 }

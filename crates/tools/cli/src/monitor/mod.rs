@@ -11,8 +11,11 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use respare_agent::admin::AdminRequest;
+use respare_agent::signals::create_job_signal;
 use respare_types::NodeId;
+use respare_types::signal::JobSignal;
 
+use crate::signals::{format_signal, parse_signal};
 pub use connection::JobLocation;
 use connection::JobView;
 use metrics::format_metrics;
@@ -49,6 +52,15 @@ pub struct DrainArguments {
     node: String,
     #[command(flatten)]
     location: JobLocation,
+}
+
+#[derive(clap::Args)]
+pub struct StopArguments {
+    #[command(flatten)]
+    location: JobLocation,
+    /// Also send this signal to the ranks, such as `USR1` or `TERM`.
+    #[arg(long, value_name = "SIGNAL", value_parser = parse_signal)]
+    signal: Option<i32>,
 }
 
 fn fetch_status(location: &JobLocation) -> anyhow::Result<Status> {
@@ -119,13 +131,20 @@ fn repeat_request(
     Ok(())
 }
 
-pub fn request_stop(location: &JobLocation) -> anyhow::Result<ExitCode> {
+pub fn request_stop(
+    StopArguments { location, signal }: &StopArguments,
+) -> anyhow::Result<ExitCode> {
+    let request = signal.map_or(AdminRequest::Stop, |number| {
+        AdminRequest::Signal(JobSignal { requests_stop: true, ..create_job_signal(number) })
+    });
     // An agent's answer precedes the request, and the job can end right after it.
-    let view = location.send_request(AdminRequest::Stop)?;
-    if !view.state.stop_requested {
-        let _ = repeat_request(location, AdminRequest::Stop, |view| view.state.stop_requested);
+    if !request.is_logged(&location.send_request(request)?.state) {
+        let _ = repeat_request(location, request, |view| request.is_logged(&view.state));
     }
-    crate::console::print_result("The program is asked to stop at one of its next steps.")
+    crate::console::print_result(&match signal {
+        Some(number) => format!("The ranks are sent {}.", format_signal(*number)),
+        None => "The program is asked to stop at one of its next steps.".into(),
+    })
 }
 
 pub fn drain_node(arguments: &DrainArguments) -> anyhow::Result<ExitCode> {

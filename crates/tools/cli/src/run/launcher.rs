@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use respare_agent::AgentExit;
-use respare_agent::signals::{list_termination_signals, watch_signals};
 use respare_job_control::Cluster;
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{Secret, bind_listener};
@@ -27,6 +26,7 @@ use tokio::time::{Instant, sleep_until};
 use super::arguments::RunArguments;
 use super::cleanup::Cleanup;
 use super::local_agent::{AgentMessage, Assignment, LOCAL_AGENT_SUBCOMMAND};
+use super::signal_relay::{JobContact, SignalRelay};
 use crate::events::{EventWriter, create_job_record};
 use crate::host::{HostLoad, divide_host};
 use crate::options::{NodeSettings, Program};
@@ -75,6 +75,7 @@ pub struct Launcher<'a> {
     has_agent_failed: bool,
     /// For the report if no agent survives.
     cluster: Cluster,
+    signal_relay: SignalRelay,
 }
 
 impl<'a> Launcher<'a> {
@@ -128,6 +129,7 @@ impl<'a> Launcher<'a> {
             is_job_unreachable: false,
             has_agent_failed: false,
             cluster: Cluster::default(),
+            signal_relay: SignalRelay::start(arguments.job.failure_timeout)?,
         })
     }
 
@@ -165,19 +167,13 @@ impl<'a> Launcher<'a> {
     /// Returns once the job has ended, with the signal that interrupted it, if any.
     async fn supervise_agents(&mut self) -> anyhow::Result<Option<i32>> {
         let mut child_signals = signal(SignalKind::child())?;
-        let mut stop_signals = signal(SignalKind::user_defined1())?;
-        let (termination_sender, mut terminations) = mpsc::unbounded_channel();
-        watch_signals(list_termination_signals(), move |number| {
-            _ = termination_sender.send(number)
-        })?;
         self.start_agents().await?;
         let mut exit_deadline = None;
         loop {
             tokio::select! {
                 Some(message) = self.messages.recv() => self.handle_message(message)?,
                 _ = child_signals.recv() => self.reap_children().await?,
-                _ = stop_signals.recv() => self.agents.keys().try_for_each(|&agent| process::kill_process(agent, Signal::USR1))?,
-                Some(number) = terminations.recv() => return Ok(Some(number)),
+                number = self.signal_relay.wait_for_interruption() => return Ok(Some(number)),
                 () = sleep_until(exit_deadline.unwrap_or_else(Instant::now)), if exit_deadline.is_some() => return Ok(None),
             }
             // A suspended job waits, unless its running agents have all given up.
@@ -294,6 +290,13 @@ impl<'a> Launcher<'a> {
                 if is_new && !matches!(record.event, Event::JobFinished { .. }) {
                     self.cluster.apply_event(&record.event);
                     self.events.write_event(&record);
+                    if let Event::VotersChanged { nodes } = &record.event {
+                        let voters = nodes.iter().filter_map(|node| self.cluster.nodes.get(node));
+                        self.signal_relay.set_contact(JobContact {
+                            secret: Secret::from_bytes(&self.settings.secret),
+                            addresses: voters.filter_map(|voter| voter.address).collect(),
+                        });
+                    }
                 }
             }
             // The printer stops early if stdout is closed.

@@ -4,6 +4,7 @@ mod arguments;
 mod cleanup;
 mod launcher;
 mod local_agent;
+mod signal_relay;
 
 use std::process::ExitCode;
 use std::sync::mpsc;

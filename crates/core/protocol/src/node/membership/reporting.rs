@@ -22,6 +22,8 @@ impl<S: Clone> Membership<S> {
         }
         self.requests.retain(|request| match request {
             Request::Stop => !state.stop_requested,
+            Request::Signal(signal) => !state.has_signal(signal),
+            Request::Terminate => true,
             Request::Drain(node) => {
                 state.members.get(node).is_some_and(|member| !member.is_draining)
             }
@@ -29,7 +31,7 @@ impl<S: Clone> Membership<S> {
         let stall = self.participant.get_stall(state, now);
         let get_drained = |request: &Request| match *request {
             Request::Drain(node) => Some(node),
-            Request::Stop => None,
+            _ => None,
         };
         let report = Report {
             is_ready_to_claim: state.is_ready_to_claim(),
@@ -39,6 +41,11 @@ impl<S: Clone> Membership<S> {
             unreachable: self.links.find_unreachable(state, own, stall, &mut self.prober, now),
             has_verified_links: verify_links(state, own, &mut self.prober, now),
             stop_requested: self.requests.contains(&Request::Stop),
+            signal: self.requests.iter().find_map(|request| match *request {
+                Request::Signal(signal) => Some(signal),
+                _ => None,
+            }),
+            is_terminating: self.requests.contains(&Request::Terminate),
             drain_requests: self.requests.iter().filter_map(get_drained).collect(),
             speed: self.services.speed,
             spare_timeout: context.config.spare_timeout,

@@ -77,6 +77,8 @@ pub(super) struct Participant<S> {
     /// The epoch of a corrupt shard that the supervisor may still hold, and has yet to report.
     dropped_epoch: Option<Epoch>,
     resumed_epoch: Option<Epoch>,
+    /// The ranks have been sent, or have restored, this many of `JobState::signals`.
+    signal_count: usize,
     requested_publication: Option<Epoch>,
     published: Option<Epoch>,
 }
@@ -100,6 +102,7 @@ impl<S> Default for Participant<S> {
             awaited_restore: None,
             dropped_epoch: None,
             resumed_epoch: None,
+            signal_count: 0,
             requested_publication: None,
             published: None,
         }

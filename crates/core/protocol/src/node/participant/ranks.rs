@@ -72,6 +72,7 @@ impl<S: Clone> Participant<S> {
             });
             self.resumed_epoch = state.get_saved_epoch();
             self.awaited_restore = self.resumed_epoch;
+            self.signal_count = state.saved.map_or(0, |saved| saved.signal_count);
             context.push_action(Action::Rank(RankCommand::StartGeneration(GenerationPlan {
                 generation,
                 worker_index,
@@ -105,6 +106,10 @@ impl<S: Clone> Participant<S> {
         {
             let waits_for_finalized = ending.has_finalized;
             context.push_action(Action::Rank(RankCommand::KillRanks { waits_for_finalized }));
+        }
+        while !state.is_finished() && self.signal_count < state.signals.len() {
+            context.push_action(Action::Rank(state.create_signal_command(self.signal_count)));
+            self.signal_count += 1;
         }
     }
 

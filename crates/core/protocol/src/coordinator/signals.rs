@@ -1,0 +1,37 @@
+//! Decisions about the signals that members have received, and the ranks that they have ended.
+
+use respare_types::ranks::{RankFailure, RankFailureKind};
+use respare_types::signal::{JobSignal, SIGTERM};
+
+use super::{Coordinator, View};
+use crate::JobState;
+use crate::entry::Entry;
+use crate::state::{Phase, Stripe};
+
+impl Coordinator {
+    pub(super) fn decide_signal(&mut self, View { state, .. }: View) -> Option<Entry> {
+        if state.phase != Phase::Running {
+            return None;
+        }
+        // SIGTERM also means that one node, or one rack, is shutting down.
+        let holders = || state.stripes.iter().flat_map(Stripe::get_holders);
+        let reports = holders().filter_map(|holder| self.get_report(holder));
+        let terminating_count = reports.filter(|report| report.is_terminating).count();
+        let termination = (2 * terminating_count > holders().count())
+            .then(|| JobSignal::create_shared(SIGTERM, false));
+        let signals = self.reports.values().filter_map(|received| received.report.signal);
+        signals.chain(termination).find(|signal| !state.has_signal(signal)).map(Entry::Signal)
+    }
+}
+
+/// Replaces `Signaled` by the kind that it counts as.
+pub(super) fn resolve_signaled_failure(state: &JobState, failure: RankFailure) -> RankFailure {
+    let kind = match failure.kind {
+        RankFailureKind::Signaled(number) if state.has_signal_number(number) => {
+            RankFailureKind::Errored
+        }
+        RankFailureKind::Signaled(_) => RankFailureKind::Crashed,
+        kind => kind,
+    };
+    RankFailure { kind, ..failure }
+}

@@ -1,0 +1,47 @@
+//! The signals for the ranks. A generation gets those that its saved epoch has not seen.
+
+use std::time::Duration;
+
+use respare_types::event::Event;
+use respare_types::ranks::RankCommand;
+use respare_types::signal::JobSignal;
+
+use super::JobState;
+use crate::entry::EpochPurpose;
+
+/// Stands for the checkpoint interval of a job without checkpoints.
+const UNPROTECTED_INTERVAL: Duration = Duration::from_secs(30 * 60);
+
+impl JobState {
+    pub fn has_signal(&self, signal: &JobSignal) -> bool {
+        self.signals.iter().any(|(other, _)| other.is_same(signal))
+    }
+
+    pub fn has_signal_number(&self, number: i32) -> bool {
+        self.signals.iter().any(|(signal, _)| signal.number == number)
+    }
+
+    pub(super) fn record_signal(&mut self, signal: JobSignal, events: &mut Vec<Event>) {
+        if self.has_signal(&signal) {
+            return;
+        }
+        self.signals.push((signal, self.generation));
+        self.stop_requested |= signal.requests_stop;
+        events.push(Event::SignalForwarded { signal: signal.number });
+        if self.open.is_some_and(|open| open.purpose != EpochPurpose::Final) {
+            self.abort_epoch("the ranks received a signal", events);
+        }
+    }
+
+    /// Returns the command that sends the signal with `index` to the current generation.
+    pub(crate) fn create_signal_command<S>(&self, index: usize) -> RankCommand<S> {
+        let (signal, generation) = self.signals[index];
+        // The program may have installed its handler in the work that the rollback has undone.
+        let repeated_time = match generation < self.generation {
+            true => 2 * self.get_checkpoint_interval(self.run_time).unwrap_or(UNPROTECTED_INTERVAL),
+            false => Duration::ZERO,
+        };
+        let handler_timeout = self.config.failure_timeout + repeated_time;
+        RankCommand::SendSignal { number: signal.number, handler_timeout }
+    }
+}

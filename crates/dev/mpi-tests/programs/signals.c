@@ -1,0 +1,33 @@
+/* Counts SIGUSR1 and SIGUSR2 until SIGTERM, and then writes the counts to counts-RANK. */
+#include "common.h"
+
+#include <signal.h>
+
+static volatile sig_atomic_t counts[NSIG];
+
+static void count_signal(int number) { counts[number]++; }
+
+static void compute_until_termination(void) {
+    int previous_sum = -1;
+    for (int minimum[3] = {0}; !minimum[2]; usleep(2000)) {
+        int own[3] = {counts[SIGUSR1], counts[SIGUSR2], counts[SIGTERM]};
+        MPI_Allreduce(own, minimum, 3, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
+        if (rank == 0 && previous_sum != minimum[0] + minimum[1])
+            fprintf(stderr, "all ranks have %d signals\n", previous_sum = minimum[0] + minimum[1]);
+    }
+    char path[32];
+    sprintf(path, "counts-%d", rank);
+    FILE *file = fopen(path, "w");
+    CHECK(file && fprintf(file, "%d %d %d", counts[SIGUSR1], counts[SIGUSR2], counts[SIGTERM]) && !fclose(file));
+}
+
+static void run_handlers(void) {
+    /* The first epoch precedes the handlers. */
+    for (int count = 0; count < 100; count++) MPI_Barrier(MPI_COMM_WORLD), usleep(5000);
+    signal(SIGUSR1, count_signal), signal(SIGUSR2, count_signal), signal(SIGTERM, count_signal);
+    compute_until_termination();
+}
+
+static void run_no_handlers(void) { compute_until_termination(); }
+
+MAIN(VARIANT(handlers), VARIANT(no_handlers))

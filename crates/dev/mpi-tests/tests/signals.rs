@@ -1,0 +1,109 @@
+//! Signals reach an unmodified program once in its timeline, as under `mpiexec`.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use respare_driver::{Event, Job, Rank, Signal, get_binary, poll_until};
+use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path};
+
+fn compile_variant(mpi: Mpi, variant: &str) -> Result<Program> {
+    Ok(Program::compile(mpi, &get_program_path("signals.c"), &[])?.with_argument(variant))
+}
+
+fn signal_launcher(job: &Job, signal: Signal) -> Result<()> {
+    job.get_session().signal_process(job.get_session().get_pid(), signal)
+}
+
+/// Waits until the program has reported `signal_count` signals in `generation`.
+fn wait_for_signals(job: &Job, generation: u32, signal_count: u32) -> Result<()> {
+    let line = format!("generation {generation}] all ranks have {signal_count} signals");
+    let found = poll_until(TIMEOUT, || Ok(job.read_stderr().contains(&line).then_some(())))?;
+    found.with_context(|| format!("expected {line:?} in\n{}", job.read_stderr()))
+}
+
+fn wait_for_epoch(job: &mut Job) -> Result<()> {
+    job.skip_events()?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::EpochSaved { .. })).map(drop)
+}
+
+fn kill_worker(job: &mut Job) -> Result<()> {
+    job.skip_events()?;
+    let node = job.get_cluster().find_worker(Rank(3)).context("the rank has no worker")?;
+    job.signal_node(node, Signal::KILL)?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. })).map(drop)
+}
+
+fn check_counts(job: Job, expected: &str) -> Result<()> {
+    let result = job.wait(TIMEOUT)?;
+    result.check_success()?;
+    for rank in 0..4 {
+        let counts =
+            std::fs::read_to_string(result.output_directory.join(format!("counts-{rank}")));
+        assert_eq!(counts?, expected, "rank {rank}: {}", result.stderr);
+    }
+    Ok(())
+}
+
+#[test]
+fn signals_before_the_saved_epoch_are_not_repeated() -> Result<()> {
+    let mut job = compile_variant(Mpi::OpenMpi4, "handlers")?.create_job()?.start()?;
+    wait_for_signals(&job, 0, 0)?;
+    signal_launcher(&job, Signal::USR1)?;
+    wait_for_signals(&job, 0, 1)?;
+    job.skip_events()?;
+    let parity_node = job.get_cluster().list_parity_nodes(0)[0];
+    let agent = job.get_cluster().nodes[&parity_node].pid.context("the node has no pid")?;
+    job.get_session().signal_process(agent, Signal::USR2)?;
+    wait_for_signals(&job, 0, 2)?;
+    wait_for_epoch(&mut job)?;
+    kill_worker(&mut job)?;
+    let mut stop = Command::new(get_binary("respare"));
+    stop.args(["stop", "--signal", "term", "--output-directory"]).arg(job.get_output_directory());
+    ensure!(stop.status()?.success());
+    check_counts(job, "1 1 1")
+}
+
+/// The only epoch precedes the handlers, so the repeated signals must wait for them.
+#[test]
+fn signals_after_the_saved_epoch_are_repeated() -> Result<()> {
+    let script = "#!/bin/sh\n\"$0.wrapped\" \"$@\"\nexit $?\n";
+    let mut program = compile_variant(Mpi::Mpich5, "handlers")?.wrap_in_script(script)?;
+    program.options.push(("--checkpoint-interval", "1h".into()));
+    let mut job = program.create_job()?.start()?;
+    wait_for_signals(&job, 0, 0)?;
+    signal_launcher(&job, Signal::USR2)?;
+    wait_for_signals(&job, 0, 1)?;
+    kill_worker(&mut job)?;
+    wait_for_signals(&job, 1, 1)?;
+    signal_launcher(&job, Signal::TERM)?;
+    check_counts(job, "0 1 1")
+}
+
+/// A scheduler signals every agent.
+#[test]
+fn signal_to_all_agents_is_one_signal() -> Result<()> {
+    let mut job = compile_variant(Mpi::Mpich5, "handlers")?.create_job()?.start()?;
+    wait_for_signals(&job, 0, 0)?;
+    job.skip_events()?;
+    for signal in [Signal::USR2, Signal::TERM] {
+        for pid in job.get_cluster().nodes.values().filter_map(|node| node.pid) {
+            job.get_session().signal_process(pid, signal)?;
+        }
+        wait_for_signals(&job, 0, 1)?;
+    }
+    check_counts(job, "0 1 1")
+}
+
+#[test]
+fn signal_without_a_handler_ends_the_job_without_a_rollback() -> Result<()> {
+    let program = compile_variant(Mpi::OpenMpi4, "no_handlers")?;
+    for signal in [Signal::USR1, Signal::TERM] {
+        let job = program.create_job()?.start()?;
+        wait_for_signals(&job, 0, 0)?;
+        signal_launcher(&job, signal)?;
+        let result = job.wait(TIMEOUT)?;
+        assert_eq!(result.status.code(), Some(128 + signal.as_raw()), "{}", result.stderr);
+        assert_eq!(result.count_events(|event| matches!(event, Event::RecoveryStarted { .. })), 0);
+    }
+    Ok(())
+}

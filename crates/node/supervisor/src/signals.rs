@@ -1,0 +1,116 @@
+//! Sends the job's signals to the local ranks.
+//!
+//! A signal waits for a rank that is being restored, or that may be about to install its handler.
+//! No epoch opens meanwhile, so every snapshot holds the effect of all earlier signals.
+
+use std::time::{Duration, Instant};
+
+use procfs::process::{Process, Status};
+
+use crate::generation::Worker;
+use crate::rank::{LocalRank, RankProcess};
+
+/// The signals of one rank in one generation.
+#[derive(Default)]
+pub(crate) struct RankSignals {
+    /// Each number, with its `handler_timeout`.
+    waiting: Vec<(i32, Duration)>,
+    computing_since: Option<Instant>,
+    /// A signal that the rank was sent without having a handler.
+    pub fatal_signal: Option<i32>,
+}
+
+/// Returns whether the set that `get_mask` selects from the status of `pid` has signal `number`.
+fn has_signal(pid: u32, number: i32, get_mask: impl Fn(&Status) -> u64) -> bool {
+    let status = Process::new(pid as i32).and_then(|process| process.status());
+    status.is_ok_and(|status| get_mask(&status) >> (number - 1) & 1 != 0)
+}
+
+/// Signals the rank, and its wrapper script if that has a trap. A script without one would die.
+fn send_signal(process: &RankProcess, number: i32) {
+    let rank_pid = process.get_rank_pid();
+    let has_trap =
+        process.pid != rank_pid && has_signal(process.pid, number, |status| status.sigcgt);
+    let is_running = process.session.is_none() || process.is_connected();
+    for pid in is_running.then_some(rank_pid).into_iter().chain(has_trap.then_some(process.pid)) {
+        // SAFETY: the call takes integers. It fails if the process has just exited.
+        unsafe { libc::kill(pid as i32, number) };
+    }
+}
+
+impl LocalRank {
+    /// Returns whether the rank is done with signal `number`: it has got it, or never will.
+    fn try_signal(&mut self, number: i32, handler_timeout: Duration, phase: DeliveryPhase) -> bool {
+        let Some(process) = &self.process else { return self.is_finalized() };
+        if process.exit_status.is_some() {
+            return self.is_finalized();
+        }
+        let (pid, control) = (process.get_rank_pid(), process.get_control());
+        let is_initialized = self.is_initialized();
+        // A restore replaces the handlers, and `MPI_Init` can install one for a moment.
+        let has_own_handlers = is_initialized
+            || !phase.is_resuming && control.is_some_and(|control| !control.is_waiting());
+        // A program can block a signal for `sigwait`, but a cut blocks all of them.
+        let is_mask_own = is_initialized && !phase.is_in_epoch;
+        let get_mask =
+            |status: &Status| status.sigcgt | if is_mask_own { status.sigblk } else { 0 };
+        let is_handled = has_own_handlers && has_signal(pid, number, get_mask);
+        let uses_api = is_initialized
+            && (!self.uses_images || control.is_some_and(|control| control.has_stop_flag()));
+        let has_timed_out =
+            self.signals.computing_since.is_some_and(|time| time.elapsed() >= handler_timeout);
+        let is_urgent = number == libc::SIGTERM && phase.is_first_generation;
+        if !is_handled {
+            if uses_api && number == libc::SIGUSR1 {
+                // The program sees the stop flag instead.
+                return true;
+            }
+            if !(uses_api || has_timed_out || is_urgent) {
+                return false;
+            }
+            self.signals.fatal_signal =
+                Some(number).filter(|_| !has_signal(pid, number, |status| status.sigign));
+        }
+        send_signal(process, number);
+        true
+    }
+}
+
+#[derive(Clone, Copy)]
+struct DeliveryPhase {
+    is_first_generation: bool,
+    is_resuming: bool,
+    is_in_epoch: bool,
+}
+
+impl Worker {
+    pub(crate) fn queue_signal(&mut self, number: i32, handler_timeout: Duration) {
+        for rank in &mut self.ranks {
+            rank.signals.waiting.push((number, handler_timeout));
+        }
+    }
+
+    pub(crate) fn send_waiting_signals(&mut self) {
+        let phase = DeliveryPhase {
+            is_first_generation: self.plan.generation.0 == 0,
+            is_resuming: self.plan.resume.is_some(),
+            is_in_epoch: self.is_in_epoch(),
+        };
+        for rank in &mut self.ranks {
+            if rank.is_initialized() {
+                rank.signals.computing_since.get_or_insert_with(Instant::now);
+            }
+            let mut waiting = std::mem::take(&mut rank.signals.waiting);
+            waiting.retain(|&(number, timeout)| !rank.try_signal(number, timeout, phase));
+            rank.signals.waiting = waiting;
+        }
+    }
+
+    /// Returns why no cut is possible yet, if a signal waits.
+    pub(crate) fn describe_waiting_signal(&self) -> Option<String> {
+        self.ranks.iter().find_map(|rank| {
+            let (number, _) = rank.signals.waiting.first()?;
+            Some(format!("rank {} has yet to receive signal {number}", rank.rank))
+        })
+    }
+}
