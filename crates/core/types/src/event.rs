@@ -69,6 +69,8 @@ pub enum Event {
     },
     /// Every rank of the first generation computes.
     JobStarted,
+    /// The ranks have ended, and no epoch but the one at their start was saved.
+    NoWorkSaved,
     /// The ranks get the signal with this number.
     SignalForwarded {
         signal: i32,

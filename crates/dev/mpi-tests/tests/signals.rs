@@ -46,7 +46,8 @@ fn check_counts(job: Job, expected: &str) -> Result<()> {
 
 #[test]
 fn signals_before_the_saved_epoch_are_not_repeated() -> Result<()> {
-    let mut job = compile_variant(Mpi::OpenMpi4, "handlers")?.create_job()?.start()?;
+    let program = compile_variant(Mpi::OpenMpi4, "handlers")?;
+    let mut job = program.create_job()?.start()?;
     wait_for_signals(&job, 0, 0)?;
     signal_launcher(&job, Signal::USR1)?;
     wait_for_signals(&job, 0, 1)?;
@@ -82,7 +83,8 @@ fn signals_after_the_saved_epoch_are_repeated() -> Result<()> {
 /// A scheduler signals every agent.
 #[test]
 fn signal_to_all_agents_is_one_signal() -> Result<()> {
-    let mut job = compile_variant(Mpi::Mpich5, "handlers")?.create_job()?.start()?;
+    let program = compile_variant(Mpi::Mpich5, "handlers")?;
+    let mut job = program.create_job()?.start()?;
     wait_for_signals(&job, 0, 0)?;
     job.skip_events()?;
     for signal in [Signal::USR2, Signal::TERM] {

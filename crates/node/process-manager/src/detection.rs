@@ -75,6 +75,8 @@ pub struct MpiSettings {
     pub applications: Vec<Application>,
     /// The network interface for MPI's TCP traffic. `None` lets MPI choose.
     pub interface: Option<String>,
+    /// Whether a rank without an image may load librespare after `MPI_Init`.
+    pub may_load_api_late: bool,
     /// `None` if only a running rank can show which library it loads.
     pub(crate) pmix_library: Option<PathBuf>,
 }

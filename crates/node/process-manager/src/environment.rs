@@ -7,7 +7,7 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
-use respare_rank_ipc::environment::REDUCTION_ORDER_VARIABLES;
+use respare_rank_ipc::environment::{MPI_DEFAULT_PREFIX, REDUCTION_ORDER_VARIABLES};
 
 use crate::context::GenerationContext;
 
@@ -62,7 +62,8 @@ pub(crate) fn configure_libraries(context: &GenerationContext, command: &mut Com
     }
     // Fabric providers choose a device by its PCI locality. Without a device they only add delay.
     if !has_fabric_device() {
-        set_default(command, "HWLOC_COMPONENTS", "-pci,-linuxio,-opencl,-gl");
+        // The program's own hwloc must see the devices.
+        command.env(format!("{MPI_DEFAULT_PREFIX}HWLOC_COMPONENTS"), "-pci,-linuxio,-opencl,-gl");
         set_default(command, "OMPI_MCA_pml", "ob1");
         set_default(command, "OMPI_MCA_btl", "^ofi,openib,uct,usnic");
         // Debian disables pt2pt, without which Open MPI 4 has no window that spans workers.

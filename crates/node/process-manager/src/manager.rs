@@ -143,6 +143,11 @@ impl ProcessManager {
         self.context.is_closed.load(Ordering::Relaxed)
     }
 
+    /// Returns whether the MPI library of the local `rank` has contacted this process manager.
+    pub fn has_connected(&self, rank: Rank) -> bool {
+        self.context.connected_ranks.lock().unwrap().contains(&rank.0)
+    }
+
     /// Adds the environment of the local `rank`, once per rank. Returns the descriptors that the
     /// rank must inherit under the same numbers.
     pub fn configure_rank(&mut self, rank: Rank, command: &mut Command) -> Vec<OwnedFd> {

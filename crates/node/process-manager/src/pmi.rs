@@ -70,6 +70,9 @@ impl PmiServer {
     ) -> OwnedFd {
         let socket = self.rank_sockets.remove(&rank).expect("each local rank is configured once");
         let local_ranks = context.get_local_ranks();
+        for name in respare_rank_ipc::environment::FOREIGN_PMI_VARIABLES {
+            command.env_remove(name);
+        }
         command
             .env("PMI_FD", socket.as_raw_fd().to_string())
             .env(respare_rank_ipc::environment::PMI_SERVER, "1")

@@ -41,6 +41,12 @@ pub(crate) fn kill_descendants(socket_name: &str, identities: Vec<RankIdentity>)
     }
 }
 
+/// Returns the processes of the agent's process group that the launch `identity` has started.
+pub(crate) fn list_descendants(socket_name: &str, identity: RankIdentity) -> Vec<Pid> {
+    let tag = compute_tag(socket_name, identity).current;
+    list_process_group().filter(|&pid| read_tag(pid) == tag).collect()
+}
+
 fn list_process_group() -> impl Iterator<Item = Pid> {
     let group = getpgrp();
     // Opening each process, as `procfs` does, would triple the system calls of a scan.

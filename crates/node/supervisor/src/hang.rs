@@ -16,6 +16,8 @@ use crate::restore::RestoreProgress;
 
 /// The first timeout, in failure timeouts. It doubles after each hang, in case a call is only slow.
 const TIMEOUT_FACTOR: u32 = 15;
+/// `MPI_Init` can take minutes in a large job, or on a busy file system, and shows no progress.
+const INITIALIZATION_FACTOR: u32 = 30;
 /// The job fails at this many hangs in a row.
 const MAX_HANG_COUNT: u8 = 3;
 
@@ -51,7 +53,9 @@ impl Worker {
         let config = &self.context.config;
         let timeout =
             (TIMEOUT_FACTOR * config.failure_timeout).max(config.step_timeout.unwrap_or_default());
-        timeout * (1 << self.hang.hang_count.min(MAX_HANG_COUNT))
+        let is_initializing = self.hang.progress_count == 0 && !self.has_reported_computing;
+        let factor = if is_initializing { INITIALIZATION_FACTOR } else { 1 };
+        timeout * factor * (1 << self.hang.hang_count.min(MAX_HANG_COUNT))
     }
 
     fn is_waiting_in_mpi(&self, rank: &LocalRank) -> bool {

@@ -16,6 +16,7 @@ mod generation;
 mod handle;
 mod hang;
 mod images;
+mod interception;
 mod launch;
 mod output;
 mod program_end;

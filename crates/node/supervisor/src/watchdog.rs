@@ -33,6 +33,7 @@ pub(crate) struct Watchdog {
     /// The number of workers that the latest `Stalled` has listed.
     reported_peer_count: usize,
     has_warned_about_connection: bool,
+    pub has_checked_interception: bool,
 }
 
 impl Watchdog {
@@ -43,6 +44,7 @@ impl Watchdog {
             is_stalled: false,
             reported_peer_count: 0,
             has_warned_about_connection: false,
+            has_checked_interception: false,
         }
     }
 }
@@ -99,6 +101,7 @@ impl Worker {
         self.observe_waiting(elapsed);
         self.warn_about_late_cut();
         self.warn_about_late_connection();
+        self.check_interception();
         while self.tasks.try_join_next().is_some() || self.stderr_tasks.try_join_next().is_some() {}
     }
 
@@ -172,7 +175,7 @@ impl Worker {
         }
     }
 
-    /// A long initialization is legal, but a rank whose MPI is linked statically never connects.
+    /// A long initialization is legal, but a rank without MPI and without the API never connects.
     fn warn_about_late_connection(&mut self) {
         let (rank, config) = (&self.ranks[0], &self.context.config);
         let timeout = LATE_CONNECTION_FACTOR * config.failure_timeout;
@@ -183,8 +186,8 @@ impl Worker {
         {
             (config.stderr_sink)(format!(
                 "respare: WARNING: the job is not protected yet; in {timeout:?}, rank 0 has called \
-                 neither MPI_Init of a shared MPI library nor respare_init. If it never does, as \
-                 with a statically linked MPI, the job will fail at its end"
+                 neither MPI_Init of a shared MPI library nor respare_init. If it never does, the \
+                 job will fail at its end"
             ));
         }
     }

@@ -1,8 +1,10 @@
 //! Loads and initializes the MPI library.
 
+use std::env;
 use std::ffi::{CStr, c_int, c_void};
 
 use respare_rank_ipc::MpiLaunch;
+use respare_rank_ipc::environment::{FOREIGN_PMI_VARIABLES, MPI_DEFAULT_PREFIX, PMI_SERVER};
 
 use crate::collectives::Communicator;
 
@@ -38,6 +40,24 @@ pub(crate) fn apply_environment_changes(launch: &MpiLaunch) {
                 Some(value) => libc::setenv(name.as_ptr(), value.as_ptr(), 1),
                 None => libc::unsetenv(name.as_ptr()),
             };
+        }
+    }
+    apply_agent_settings();
+}
+
+/// Changes the variables that the agent has chosen for MPI alone, or that a wrapper script has set
+/// for another process manager.
+fn apply_agent_settings() {
+    let defaults = env::vars_os().filter_map(|(name, value)| {
+        Some((name.to_str()?.strip_prefix(MPI_DEFAULT_PREFIX)?.to_owned(), value))
+    });
+    // SAFETY: as for `apply_environment_changes`, which is the only caller.
+    unsafe {
+        for (name, value) in defaults.filter(|(name, _)| env::var_os(name).is_none()) {
+            env::set_var(name, value);
+        }
+        if env::var_os(PMI_SERVER).is_some() {
+            FOREIGN_PMI_VARIABLES.into_iter().for_each(|name| env::remove_var(name));
         }
     }
 }

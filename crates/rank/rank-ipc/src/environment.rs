@@ -14,6 +14,10 @@ pub const LOWER_HALF: &str = "RESPARE_LOWER_HALF";
 pub const RESTORED_PROCESS: &str = "RESPARE_RESTORED_PROCESS";
 /// Set if `PMI_FD` leads to the agent, which serves version 1 of the protocol.
 pub const PMI_SERVER: &str = "RESPARE_PMI_SERVER";
+/// They make Intel MPI use Slurm's client library, which cannot talk to the agent.
+pub const FOREIGN_PMI_VARIABLES: [&str; 2] = ["I_MPI_PMI_LIBRARY", "I_MPI_PMI"];
+/// With this prefix, a variable is a default that only the MPI library of an image sees.
+pub const MPI_DEFAULT_PREFIX: &str = "RESPARE_MPI_DEFAULT_";
 /// The inodes of the pipes from which the agent reads the rank's stdout and stderr.
 pub const STDOUT_INODE: &str = "RESPARE_STDOUT_INODE";
 pub const STDERR_INODE: &str = "RESPARE_STDERR_INODE";

@@ -112,6 +112,7 @@ pub fn describe_event(event: &Event) -> Option<String> {
                 ByteSize(*state_bytes)
             )
         }
+        Event::NoWorkSaved => "WARNING: the program has ended before any checkpoint saved its work; a failure would have started it again".to_owned(),
         Event::SignalForwarded { signal } => {
             format!("sending {} to the ranks", crate::signals::format_signal(*signal))
         }

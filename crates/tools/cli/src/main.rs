@@ -12,6 +12,7 @@ mod monitor;
 mod network;
 mod options;
 mod plan;
+mod rank_environment;
 mod report;
 mod run;
 mod secret;

@@ -17,6 +17,7 @@ use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::rank_environment::RankEnvironment;
 use crate::spares::{SpareCommands, SpareOptions};
 use crate::stdin::{self, Spool};
 use crate::values::{
@@ -227,16 +228,14 @@ impl JobOptions {
             "--failure-timeout is {:?}; it must be at least {MINIMUM_FAILURE_TIMEOUT:?}",
             self.failure_timeout
         );
-        let mut applications = parse_applications(&self.command, self.layout.ranks)?;
-        let mut programs = Vec::new();
-        for application in &mut applications {
-            let program = self.inspect_program(&application.program)?;
-            application.program = program.path.clone().into();
-            programs.push(program);
-        }
+        let applications = parse_applications(&self.command, self.layout.ranks)?;
+        let programs =
+            applications.iter().map(|application| self.inspect_program(&application.program));
+        let mut programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
         let mut program = programs.remove(0);
         programs.into_iter().try_for_each(|other| program.merge(other))?;
         program.mpi.applications = applications;
+        program.mpi.may_load_api_late = self.snapshot == SnapshotOption::Regions;
         Ok(program)
     }
 
@@ -336,8 +335,9 @@ impl JobOptions {
     ) -> anyhow::Result<AgentConfig> {
         let mut host_properties = node.program.host_properties;
         host_properties.insert("stdin".into(), node.stdin.description.clone());
-        let configure_rank = stdin::create_configurator(node.stdin, &node.ram_directory)
+        let configure_stdin = stdin::create_configurator(node.stdin, &node.ram_directory)
             .context("cannot prepare stdin for rank 0")?;
+        let environment = RankEnvironment::new(self)?;
         Ok(AgentConfig {
             job: self.create_job_config(node.expected_node_count),
             fingerprint: Fingerprint {
@@ -366,7 +366,10 @@ impl JobOptions {
             scrub_interval: self.scrub_interval,
             max_encoding_rate: self.max_encoding_rate.and_then(NonZeroU64::new),
             resources: node.resources,
-            configure_rank: Some(configure_rank),
+            configure_rank: Some(Arc::new(move |rank, child| {
+                configure_stdin(rank, child);
+                environment.configure_rank(rank, &mut child.command);
+            })),
             spare_provider: None,
             reporter,
         })

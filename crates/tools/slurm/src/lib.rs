@@ -9,5 +9,7 @@ pub mod lifetime;
 pub mod rendezvous;
 mod shared_file;
 mod step;
+mod task_variables;
 
 pub use step::{SlurmStep, find_leaf_switch, list_step_variables};
+pub use task_variables::list_task_variables;

@@ -73,6 +73,10 @@ impl JobState {
         self.saved =
             Some(SavedEpoch { epoch, step, is_final, stop_requested, signal_count, statistics });
         if is_final {
+            let wants_epochs = self.get_checkpoint_interval(run_time).is_some();
+            events.extend(
+                (wants_epochs && self.counters.saved_epoch_count < 2).then_some(Event::NoWorkSaved),
+            );
             events.push(Event::RanksFinished);
             return;
         }

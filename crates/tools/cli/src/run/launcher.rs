@@ -259,6 +259,7 @@ impl<'a> Launcher<'a> {
             LocalAgent { node, address, failure_domain: failure_domain.clone(), is_stopped: false },
         );
         let event = Event::NodeStarted { node, pid: pid.as_raw_pid() as u32, address };
+        self.cluster.apply_event(&event);
         self.events.write_event(&EventRecord::create_now(event, None));
 
         let settings = NodeSettings {

@@ -278,7 +278,9 @@ exec ./model --state-size 64KiB --steps 20
     let state = cluster.wait_for_job(&job)?;
     let log = cluster.run_shell(&format!("cat slurm-{job}.out"))?;
     assert!(state == "COMPLETED" && log.contains("digest "), "{log}");
-    assert_eq!(log.matches(&format!("rank 777 unset unset {job}\n")).count(), 4, "{log}");
+    for rank in 0..4 {
+        assert_eq!(log.matches(&format!("rank 777 {rank} unset {job}\n")).count(), 1, "{log}");
+    }
     let [first, second, third] = [0, 1, 2].map(|rank| -> BTreeSet<usize> {
         let mask = cluster.run_shell(&format!("cat mask-{rank}")).unwrap();
         let digits = mask.chars().rev().filter_map(|digit| digit.to_digit(16));
