@@ -109,3 +109,18 @@ fn signal_without_a_handler_ends_the_job_without_a_rollback() -> Result<()> {
     }
     Ok(())
 }
+
+/// A host that shuts down sends SIGTERM to all of its processes.
+#[test]
+fn termination_of_one_node_does_not_reach_the_other_ranks() -> Result<()> {
+    let program = compile_variant(Mpi::Mpich5, "no_handlers")?;
+    let mut job = program.create_job()?.start()?;
+    wait_for_epoch(&mut job)?;
+    let node = job.get_cluster().find_worker(Rank(3)).context("the rank has no worker")?;
+    job.signal_node(node, Signal::TERM)?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::NodeFenced { .. }))?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. }))?;
+    wait_for_epoch(&mut job)?;
+    ensure!(!job.read_stderr().contains("sending SIGTERM"), "{}", job.read_stderr());
+    Ok(())
+}

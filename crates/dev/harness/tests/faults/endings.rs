@@ -91,7 +91,7 @@ fn interrupted_agent_of_a_local_cluster_is_replaced() -> Result<()> {
     let (mut scenario, cluster) = setup.start_and_save()?;
     let parity_node = cluster.list_parity_nodes(0)[0];
     scenario.record_fault(FaultKind::Kill, &[parity_node]);
-    scenario.get_job().signal_node(parity_node, Signal::TERM)?;
+    scenario.get_job().signal_node(parity_node, Signal::INT)?;
     scenario.wait_for_redundancy()?;
     scenario.finish().map(drop)
 }
