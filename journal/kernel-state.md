@@ -37,6 +37,9 @@ program of the C API opened its files before the lower half was loaded (`respare
 | Does another rank write this scratch file? | Each locks one far byte, then tests it. | Leases do not work on NFS. |
 | Did a child leave a background process? | Search `/proc` for the rank's tag, only after the children's page faults have changed. | An inherited pipe: Python closes it. A subreaper changes what `wait` returns. |
 
+The lock that detects another writer now serves only while MPI is not initialized; see
+[shared-kernel-state.md](shared-kernel-state.md), which also replaces the rules for `~/.cache` and wrapper scripts below.
+
 ## Temporary files
 
 With cuts at any MPI call, even "write `/tmp/x`, barrier, read `/tmp/x`" is state. Refusing every written

@@ -151,6 +151,26 @@ rmdir "$other_directory"
 }
 
 #[test]
+fn random_names_of_a_wrapper_script() -> Result<()> {
+    let script = r#"#!/bin/sh -e
+rank=$OMPI_COMM_WORLD_RANK
+cd "$SCRATCH_DIRECTORY"
+mkdir "run.000$$"
+appended=$(mktemp -p "$PWD") replaced=$(mktemp -p "$PWD/run.000$$") log=$(mktemp -p "$PWD")
+export APPENDED_FILE=$appended REPLACED_FILE=$replaced OUTPUT_PREFIX=$PWD/output-$$
+cd "$OLDPWD"
+echo before > "$appended"
+{ echo before; "$0.wrapped"; echo after; } > "$log"
+for name in "appended $appended" "replaced $replaced" "log $log" "extended $OUTPUT_PREFIX.txt"; do
+    mv "${name#* }" "${name%% *}-$rank"
+done
+rmdir "$SCRATCH_DIRECTORY/run.000$$"
+echo "rank $rank has ended"
+"#;
+    compile_patterns(Mpi::OpenMpi4, "script_names.c", &[])?.wrap_in_script(script)?.check_restores()
+}
+
+#[test]
 fn changed_input_fails_the_restore_by_name() -> Result<()> {
     let program =
         compile_patterns(Mpi::OpenMpi4, "files.c", &["-lz"])?.with_argument("getline-input");
@@ -193,7 +213,7 @@ fn each_obstacle_refuses_every_cut_by_name() -> Result<()> {
         ("reserved_path", "O_PATH"),
         ("input_lock", "/input), with an exclusive lock"),
         ("foreign_proc_file", "belongs to a thread or to another process"),
-        ("directory_position", "telldir"),
+        ("partial_text", "a generated file that it has partly read"),
         ("no_new_privileges", "NoNewPrivs"),
         ("semaphore", "System V"),
         ("named_pipe", "a named pipe"),

@@ -16,7 +16,7 @@ mod proc_file;
 mod process;
 mod process_ids;
 mod ranks;
-mod script_directories;
+mod script_paths;
 mod timers;
 
 use std::path::PathBuf;
@@ -40,7 +40,7 @@ use crate::process::{Confinement, ProcessAttributes};
 use crate::process_ids::ProcessIds;
 use crate::ranks::RankGroup;
 pub use crate::ranks::Ranks;
-use crate::script_directories::ScriptDirectories;
+use crate::script_paths::{NamePair, ScriptPaths};
 
 /// The kernel state of one cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +48,8 @@ pub struct KernelState {
     files: OpenFiles,
     attributes: ProcessAttributes,
     signal_sources: SignalSources,
-    script_directories: ScriptDirectories,
+    script_paths: ScriptPaths,
+    first_script_paths: ScriptPaths,
     first_start_time: SystemTime,
     first_process_ids: ProcessIds,
 }
@@ -67,7 +68,9 @@ pub struct FileUses<'a> {
 pub struct ProcessAudit {
     locations: Locations,
     confinement: Confinement,
-    script_directories: ScriptDirectories,
+    script_paths: ScriptPaths,
+    first_script_paths: ScriptPaths,
+    name_pairs: Vec<NamePair>,
     lower_timer_ids: Mutex<Vec<i32>>,
     first_process_ids: ProcessIds,
 }
@@ -106,7 +109,9 @@ impl ProcessAudit {
         libc_hooks::install_hooks().context("replace functions of the second libc")?;
         ignore_memory_files(true);
         Ok(Self {
-            script_directories: Default::default(),
+            script_paths: Default::default(),
+            first_script_paths: Default::default(),
+            name_pairs: Vec::new(),
             locations: Locations::from_environment(start_time),
             confinement: Confinement::parse(&status),
             lower_timer_ids: Default::default(),
@@ -115,8 +120,22 @@ impl ProcessAudit {
     }
 
     /// `temporary_paths` are those that the rank and its wrapper scripts have changed so far.
-    pub fn record_script_directories(&mut self, temporary_paths: &[PathBuf]) {
-        self.script_directories = ScriptDirectories::find(temporary_paths);
+    pub fn record_script_paths(&mut self, temporary_paths: &[PathBuf]) {
+        self.script_paths = ScriptPaths::find(temporary_paths);
+        self.first_script_paths = self.script_paths.clone();
+    }
+
+    /// Gives the wrapper script the files whose names it has chosen anew. Call it when the rank exits.
+    pub fn return_script_paths(
+        &self,
+        list_temporary_paths: impl FnOnce() -> Vec<PathBuf>,
+    ) -> Result<(), Error> {
+        if self.name_pairs.is_empty() {
+            return Ok(());
+        }
+        run_with_listed_memory_files(|| {
+            script_paths::return_names(&self.name_pairs, &list_temporary_paths())
+        })
     }
 
     /// Runs `initialize`, and assigns the descriptors and timers that it creates to the lower half.
@@ -144,7 +163,8 @@ impl ProcessAudit {
             files: files?,
             attributes,
             signal_sources: signal_sources?,
-            script_directories: self.script_directories.clone(),
+            script_paths: self.script_paths.clone(),
+            first_script_paths: self.first_script_paths.clone(),
             first_start_time: self.locations.first_start_time,
             first_process_ids: self.first_process_ids,
         })
@@ -159,8 +179,10 @@ impl ProcessAudit {
     ) -> Result<IdChanges, Error> {
         self.locations.first_start_time = state.first_start_time;
         self.first_process_ids = state.first_process_ids;
-        run_with_listed_memory_files(|| {
-            state.script_directories.link_to(&self.script_directories)
+        self.first_script_paths = state.first_script_paths.clone();
+        self.name_pairs = run_with_listed_memory_files(|| {
+            state.script_paths.link_directories(&self.script_paths)?;
+            self.first_script_paths.take_over_names(&self.script_paths)
         })?;
         let inodes = state.files.restore(&self.locations, RankGroup(ranks))?;
         let process_ids = self.first_process_ids.exchange_changes(RankGroup(ranks));

@@ -64,7 +64,7 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
         (AgentLink::join(), require_success(STAGE_OUTPUT, OutputClient::connect()))
     }));
     require_success(STAGE_OUTPUT, output.announce_images());
-    audit.record_script_directories(&require_success(STAGE_OUTPUT, output.list_temporary_paths()));
+    audit.record_script_paths(&require_success(STAGE_OUTPUT, output.list_temporary_paths()));
     let link = Box::leak(Box::new(link));
     let imager = Imager {
         link,
@@ -262,6 +262,9 @@ impl LowerHalf for Runtime {
     }
 
     fn run_exit_handlers(&self) {
+        let list_paths =
+            || require_success(STAGE_OUTPUT, lock_state(&self.output).list_temporary_paths());
+        require_audit(lock_state(&self.imager).audit.return_script_paths(list_paths));
         // SAFETY: the process is exiting, and makes no more calls into MPI.
         unsafe {
             __cxa_finalize(0);

@@ -36,6 +36,8 @@ pub struct ControlBlock {
     is_waiting: AtomicBool,
     /// Images: whether the program uses the C API, and can therefore test the stop flag.
     has_stop_flag: AtomicBool,
+    /// Images: whether the rank is taking a cut. Other ranks read it.
+    pub is_in_cut: AtomicBool,
     /// Images: grows whenever the rank completes a wait in MPI or enters a step.
     progress_count: AtomicU64,
     /// Images: the sends and collectives that the rank has begun.

@@ -8,6 +8,7 @@ import logging
 import logging.handlers
 import lzma
 import mmap
+import multiprocessing
 import os
 import pathlib
 import queue
@@ -159,6 +160,28 @@ def run_event_loop(_name: str) -> Iterator[object]:
     loop.close()
 
 
+def hold_process_lock(_name: str) -> Iterator[object]:
+    """A lock is a mapped semaphore whose file has neither a name nor a descriptor."""
+    context = multiprocessing.get_context("fork")
+    lock, counter = context.Lock(), context.Value("i", 0)
+    for _ in STEPS:
+        is_acquired = lock.acquire(block=False)
+        if not is_acquired:
+            lock.release()
+        with counter.get_lock():
+            counter.value += 1
+        yield is_acquired, counter.value
+
+
+def scan_directory(_name: str) -> Iterator[object]:
+    names = []
+    with os.scandir("/usr/bin") as entries:
+        for _ in STEPS:
+            names.append(next(entries).name)
+            yield len(set(names))
+        assert sorted(names + [entry.name for entry in entries]) == sorted(os.listdir("/usr/bin"))
+
+
 def delay_rank(step: int) -> None:
     for _ in range(1 + step**3 // 100):
         if os.path.exists(os.environ["THROTTLE_FILE"]):
@@ -183,6 +206,8 @@ def main() -> None:
         start_children,
         write_on_thread,
         run_event_loop,
+        hold_process_lock,
+        scan_directory,
     ]
     generators = {run.__name__: run(run.__name__) for run in patterns[world.rank :: world.size]}
     with open(f"results-{world.rank}", "w") as results:

@@ -1,6 +1,7 @@
 /* One pattern for each kind of kernel state that an image saves, apart from the content of files. */
 #include "patterns.h"
 
+#include <dirent.h>
 #include <locale.h>
 #include <poll.h>
 #include <pthread.h>
@@ -18,6 +19,7 @@
 #include <sys/time.h>
 #include <sys/timerfd.h>
 #include <sys/times.h>
+#include <sys/uio.h>
 #include <time.h>
 
 /* Another pattern changes the working directory. */
@@ -100,6 +102,62 @@ static void run_devices_and_proc_files(void) {
         write_text(null, "text");
         CHECK(!faccessat(root, "bin", F_OK, 0));
     }
+}
+
+/* Its text grows in each step, and after a restore. */
+static void run_generated_file_at_its_end(void) {
+    int file = open_file("/proc/self/maps", O_RDONLY), short_file = open_file("/proc/self/statm", O_RDONLY);
+    char text[4096];
+    while (read(file, text, sizeof text) > 0) {}
+    FOR_EACH_STEP {
+        CHECK(read(file, text, 1) == 0 && (!STEP || read(short_file, text, 1) == 0));
+        CHECK(!lseek(short_file, 0, SEEK_SET) && read(short_file, text, sizeof text) > 0);
+    }
+}
+
+/* The listing exceeds libc's buffer, and a restore creates the entries in another order. */
+static void run_long_listing(void) {
+    enum { ENTRIES_PER_STEP = 6 };
+    char seen[STEP_COUNT * ENTRIES_PER_STEP] = {0}, marked_name[NAME_MAX + 1];
+    const char *path = strdup(current->choices[0] ? get_temporary_path("") : get_path(""));
+    CHECK(!mkdir(path, 0755));
+    for (size_t index = 0; index < sizeof seen; index++)
+        close(open_file(format_text("%s/%0200zu", path, index * 7 % sizeof seen), O_WRONLY | O_CREAT));
+    DIR *stream = opendir(path);
+    struct dirent *entry;
+    long mark = 0;
+    FOR_EACH_STEP {
+        for (int count = 0; count < ENTRIES_PER_STEP;) {
+            long position = telldir(stream);
+            CHECK((entry = readdir(stream)));
+            if (entry->d_name[0] == '.') continue;
+            CHECK(!seen[atoi(entry->d_name)]++);
+            if (count++ == 1 && !STEP) mark = position, strcpy(marked_name, entry->d_name);
+        }
+    }
+    while ((entry = readdir(stream))) CHECK(entry->d_name[0] == '.');
+    seekdir(stream, mark);
+    CHECK(!strcmp(readdir(stream)->d_name, marked_name));
+    size_t entry_count = 0;
+    for (rewinddir(stream); readdir(stream);) entry_count++;
+    CHECK(entry_count == sizeof seen + 2 && !closedir(stream));
+}
+
+/* The file is mapped as code, and overwritten in place. */
+static void run_overwritten_code(void) {
+    int file = open_file(current->choices[0] ? get_temporary_path("") : get_path(""), O_RDWR | O_CREAT);
+    /* mov eax, 0; ret */
+    CHECK(write(file, "\xb8\0\0\0\0\xc3", 6) == 6);
+    int (*function)(void) = mmap(NULL, 4096, PROT_READ | PROT_EXEC, MAP_PRIVATE, file, 0);
+    CHECK(function != MAP_FAILED);
+    FOR_EACH_STEP CHECK(pwrite(file, &STEP, sizeof STEP, 1) == sizeof STEP && function() == STEP);
+}
+
+static void run_inode_of_closed_file(void) {
+    struct stat first, status;
+    const char *path = strdup(get_temporary_path(""));
+    CHECK(!close(open_file(path, O_WRONLY | O_CREAT)) && !stat(path, &first));
+    FOR_EACH_STEP CHECK(!stat(path, &status) && status.st_ino == first.st_ino && status.st_dev == first.st_dev);
 }
 
 static void pass_lines(int reader, int writer) {
@@ -289,7 +347,7 @@ static void run_lock_owners(void) {
     CHECK(!pthread_mutex_unlock(&checking_mutex) && !pthread_join(thread, &error) && !error);
 }
 
-enum { WAIT_MILLISECONDS = 30, WAIT_KIND_COUNT = 12 };
+enum { WAIT_MILLISECONDS = 30, WAIT_KIND_COUNT = 16 };
 static atomic_int wait_counts[WAIT_KIND_COUNT], failed_wait_kind;
 
 /* Returns whether the wait has reported its timeout. */
@@ -305,7 +363,8 @@ static int wait_for_timeout(long kind) {
     sigset_t set;
     sem_t semaphore;
     int word = 0, error;
-    static int ends[2];
+    static _Thread_local int ends[2];
+    static _Thread_local FILE *stream;
     switch (kind) {
     case 0: return !nanosleep(&duration, NULL);
     case 1: return !usleep(timeout.tv_usec);
@@ -320,12 +379,23 @@ static int wait_for_timeout(long kind) {
     case 8: /* FUTEX_WAIT_BITSET_PRIVATE */
         return syscall(SYS_futex, &word, 137, 0, &deadline, NULL, -1) < 0 && errno == ETIMEDOUT;
     case 9: return !pselect(0, NULL, NULL, NULL, &duration, NULL);
-    case 10:
+    case 10 ... 14:
         /* The kernel counts this timeout in ticks, so it can end one tick early. */
         timeout.tv_usec += 10000;
-        if (!ends[1]) socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
-        setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
-        return recv(ends[0], &word, 1, 0) < 0 && errno == EAGAIN;
+        if (!stream) {
+            socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+            setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &(int){4096}, sizeof(int));
+            setvbuf(stream = fdopen(ends[0], kind == 14 ? "w" : "r"), NULL, _IONBF, 0);
+        }
+        setsockopt(ends[0], SOL_SOCKET, kind < 13 ? SO_RCVTIMEO : SO_SNDTIMEO, &timeout, sizeof timeout);
+        do
+            error = kind == 10   ? recv(ends[0], &word, 1, 0)
+                    : kind == 11 ? read(ends[0], &word, 1)
+                    : kind == 12 ? fgetc(stream)
+                    : kind == 13 ? write(ends[0], &word, 1)
+                                 : fputc(0, stream);
+        while (error >= 0);
+        return errno == EAGAIN;
     default:
         pthread_condattr_init(&attributes), pthread_condattr_setclock(&attributes, CLOCK_MONOTONIC);
         pthread_cond_init(&condition, &attributes), pthread_mutex_lock(&mutex);
@@ -353,6 +423,37 @@ static void run_waits(void) {
         for (int count = wait_counts[kind]; wait_counts[kind] == count;) usleep(1000);
         CHECK(!pthread_cancel(threads[kind]) && !pthread_join(threads[kind], NULL));
     }
+}
+
+enum { BLOCK_BYTES = 1 << 18, TRANSFER_KIND_COUNT = 4 };
+static int transfer_ends[TRANSFER_KIND_COUNT][2];
+static char transfer_blocks[TRANSFER_KIND_COUNT][BLOCK_BYTES];
+
+static void *transfer_block(void *argument) {
+    long kind = (long)argument;
+    int file = transfer_ends[kind][0];
+    char *block = transfer_blocks[kind];
+    struct iovec parts[] = {{block, 100}, {block + 100, BLOCK_BYTES - 200}, {block + BLOCK_BYTES - 100, 100}};
+    return (void *)(kind == 0   ? write(file, block, BLOCK_BYTES)
+                    : kind == 1 ? writev(file, parts, 3)
+                    : kind == 2 ? sendmsg(file, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 3}, 0)
+                                : recv(file, block, BLOCK_BYTES, MSG_WAITALL));
+}
+
+/* Each thread has transferred a part of its block at every cut. */
+static void run_partial_transfer(void) {
+    long kind = current->choices[0];
+    int *ends = transfer_ends[kind];
+    pthread_t thread;
+    void *byte_count;
+    char *block = malloc(BLOCK_BYTES), *source = kind == 3 ? block : transfer_blocks[kind];
+    for (int index = 0; index < BLOCK_BYTES; index++) source[index] = index % 251;
+    CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends) && !setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &(int){4096}, sizeof(int)));
+    CHECK(!pthread_create(&thread, NULL, transfer_block, (void *)kind) && (kind != 3 || write(ends[1], block, 1) == 1));
+    FOR_EACH_STEP CHECK(pthread_tryjoin_np(thread, NULL) == EBUSY);
+    CHECK(kind == 3 ? write(ends[1], block + 1, BLOCK_BYTES - 1) == BLOCK_BYTES - 1 : recv(ends[1], block, BLOCK_BYTES, MSG_WAITALL) == BLOCK_BYTES);
+    CHECK(!pthread_join(thread, &byte_count) && (long)byte_count == BLOCK_BYTES);
+    CHECK(!memcmp(block, transfer_blocks[kind], BLOCK_BYTES));
 }
 
 static void ignore_signal(int signal) {}
@@ -432,5 +533,12 @@ int main(int argc, char **argv) {
     ADD_PATTERN(wait_ended_by_handler), ADD_PATTERN(writer_thread), ADD_PATTERN(openmp);
     ADD_PATTERN(descriptors_before_mpi), ADD_PATTERN(redirected_streams);
     ADD_PATTERN(priority), ADD_PATTERN(locale_lock);
+    ADD_PATTERN(generated_file_at_its_end), ADD_PATTERN(inode_of_closed_file);
+    for (int is_temporary = 0; is_temporary < 2; is_temporary++) {
+        add_pattern(format_text("long_listing-%d", is_temporary), run_long_listing, is_temporary, 0, 0);
+        add_pattern(format_text("overwritten_code-%d", is_temporary), run_overwritten_code, is_temporary, 0, 0);
+    }
+    for (int kind = 0; kind < TRANSFER_KIND_COUNT; kind++)
+        add_pattern(format_text("partial_transfer-%d", kind), run_partial_transfer, kind, 0, 0);
     return run_patterns(argc, argv);
 }

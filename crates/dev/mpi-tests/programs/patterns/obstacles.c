@@ -24,7 +24,7 @@ static void create_reserved_number(void) { CHECK(dup2(open_file("input", O_RDONL
 static void create_reserved_path(void) { CHECK(dup2(open_file("/usr", O_PATH), 1000) == 1000); }
 static void create_input_lock(void) { CHECK(rank || !flock(open_file("input", O_RDONLY), LOCK_EX)); }
 static void create_foreign_proc_file(void) { open_file(format_text("/proc/%d/stat", getppid()), O_RDONLY); }
-static void create_directory_position(void) { CHECK(telldir(opendir(".")) >= 0); }
+static void create_partial_text(void) { CHECK(read(open_file("/proc/self/status", O_RDONLY), &(char){0}, 1) == 1); }
 static void create_no_new_privileges(void) { CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L)); }
 static void create_semaphore(void) { CHECK(!semctl(semget(IPC_PRIVATE, 1, 0600), 0, IPC_RMID)); }
 
@@ -91,7 +91,7 @@ static void create_robust_mutex(void) {
 static const struct { const char *name; void (*create)(void); } obstacles[] = {
     OBSTACLE(socket), OBSTACLE(child), OBSTACLE(zombie), OBSTACLE(orphan), OBSTACLE(watch),
     OBSTACLE(terminal), OBSTACLE(reserved_number), OBSTACLE(input_lock), OBSTACLE(foreign_proc_file),
-    OBSTACLE(directory_position), OBSTACLE(no_new_privileges), OBSTACLE(semaphore),
+    OBSTACLE(partial_text), OBSTACLE(no_new_privileges), OBSTACLE(semaphore),
     OBSTACLE(named_pipe), OBSTACLE(partial_listing), OBSTACLE(stale_epoll_target),
     OBSTACLE(unread_datagram), OBSTACLE(kernel_aio), OBSTACLE(foreign_mapping),
     OBSTACLE(shared_hard_link), OBSTACLE(timer_thread), OBSTACLE(thread_signal),

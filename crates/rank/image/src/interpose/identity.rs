@@ -146,6 +146,35 @@ fn convert_thread_id(id: pid_t) -> pid_t {
     }
 }
 
+/// Returns whether the process with the kernel's `process_id` is a rank that takes a cut.
+fn is_in_cut(process_id: pid_t) -> bool {
+    let mut flag = 0_u8;
+    let local = [&raw mut flag as usize, 1];
+    // Every rank has its control block at this address.
+    let remote = [crate::lower::get_control_block().is_in_cut.as_ptr() as usize, 1];
+    let arguments =
+        [process_id as usize, local.as_ptr() as usize, 1, remote.as_ptr() as usize, 1, 0];
+    // SAFETY: the call writes only to `flag`.
+    unsafe { invoke(libc::SYS_process_vm_readv, arguments) == 1 && flag == 1 }
+}
+
+/// Calls `write` with the kernel's id for `id`. A rank can continue after a cut while another still
+/// copies its memory, so it waits for the end of that.
+fn write_to_process<R>(id: pid_t, write: impl FnOnce(pid_t) -> R) -> R {
+    loop {
+        let section = CriticalSection::enter();
+        let process_id = convert_process_id(id);
+        if crate::lower::find_lower_half().is_none()
+            || process_id == get_process_id()
+            || !is_in_cut(process_id)
+        {
+            return write(process_id);
+        }
+        drop(section);
+        std::thread::yield_now();
+    }
+}
+
 /// Makes the call `number` of `syscall` with the kernel's ids.
 pub fn call_with_kernel_ids(
     number: c_long,
@@ -161,8 +190,13 @@ pub fn call_with_kernel_ids(
         | libc::SYS_move_pages
         | libc::SYS_migrate_pages
         | libc::SYS_pidfd_open
-        | libc::SYS_process_vm_readv
-        | libc::SYS_process_vm_writev => &[convert_process_id],
+        | libc::SYS_process_vm_readv => &[convert_process_id],
+        libc::SYS_process_vm_writev => {
+            return write_to_process(arguments[0] as pid_t, |id| {
+                arguments[0] = id as usize;
+                call(arguments)
+            });
+        }
         libc::SYS_tgkill => &[convert_process_id, convert_thread_id],
         libc::SYS_tkill | libc::SYS_sched_setaffinity | libc::SYS_sched_getaffinity => {
             &[convert_thread_id]
@@ -199,7 +233,7 @@ interpose! {
     ) -> isize = |next| next(convert_process_id(id), local, local_count, remote, remote_count, flags);
     fn process_vm_writev(
         id: pid_t, local: Pointer, local_count: usize, remote: Pointer, remote_count: usize, flags: usize,
-    ) -> isize = |next| next(convert_process_id(id), local, local_count, remote, remote_count, flags);
+    ) -> isize = |next| write_to_process(id, |id| next(id, local, local_count, remote, remote_count, flags));
 
     fn getpgid(id: pid_t) -> pid_t = |next| next(convert_process_id(id));
     fn getsid(id: pid_t) -> pid_t = |next| next(convert_process_id(id));

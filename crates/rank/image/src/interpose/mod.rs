@@ -40,9 +40,11 @@ mod clocks;
 mod deadlines;
 mod identity;
 mod inodes;
+mod listings;
 mod lock_owners;
 mod shared_memory;
 mod sockets;
+mod streams;
 mod unsupported;
 mod waits;
 
@@ -138,6 +140,11 @@ fn get_errno() -> c_int {
 /// Runs once when the process becomes a rank, before any thread is suspended.
 pub(crate) fn initialize() {
     lock_owners::find_loader_state();
+    if streams::replace_transfers().is_none() {
+        unsupported::record_obstacle(
+            "cannot replace the functions with which stdio reads and writes",
+        );
+    }
     // SAFETY: the handler only stores to atomics.
     unsafe { libc::pthread_atfork(None, None, Some(clocks::reset_cpu_clocks)) };
 }
@@ -165,6 +172,7 @@ pub(crate) fn restore_thread() {
 /// Runs before the image is saved, while the other threads are suspended. Returns what refuses the
 /// cut, which completes "rank N ...", and whether that is transient.
 pub(crate) fn prepare_cut() -> Option<(&'static str, bool)> {
+    crate::lower::get_control_block().is_in_cut.store(true, SeqCst);
     clocks::save_process_clocks();
     identity::save_thread_count();
     let permanent_obstacle = unsupported::find_obstacle().map(|obstacle| (obstacle, false));
@@ -173,6 +181,7 @@ pub(crate) fn prepare_cut() -> Option<(&'static str, bool)> {
 
 /// Runs after a cut, before the other threads continue.
 pub(crate) fn resume(is_restored: bool) {
+    crate::lower::get_control_block().is_in_cut.store(false, SeqCst);
     if is_restored {
         clocks::restore_process_clocks();
         let changes = crate::lower::get_lower_half().get_id_changes();

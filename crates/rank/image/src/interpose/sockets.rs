@@ -1,28 +1,34 @@
 //! The calls that fail with `EINTR` despite `SA_RESTART` if their socket has a timeout. After a
-//! suspension they wait for the rest of that timeout.
+//! suspension they wait for the rest of that timeout. A write that a suspension has ended early
+//! continues too.
 
 use std::ffi::{c_int, c_short, c_void};
 
 use libc::{CLOCK_MONOTONIC, POLLIN, POLLOUT};
 
 use super::clocks::{create_timespec, read_clock};
-use super::waits::retry_plain;
+use super::waits::{retry_plain, watch_suspensions};
 
 type Pointer = *mut c_void;
+
+/// Returns `value` if the call fails. `T` is the type of `option`.
+fn read_option<T>(socket: c_int, option: c_int, mut value: T) -> T {
+    let mut length = size_of::<T>() as libc::socklen_t;
+    // SAFETY: the call writes only to `value` and `length`.
+    unsafe {
+        libc::getsockopt(socket, libc::SOL_SOCKET, option, (&raw mut value).cast(), &mut length)
+    };
+    value
+}
 
 /// Returns 0 if the socket has no timeout for `event`.
 fn read_timeout_nanoseconds(socket: c_int, event: c_short) -> i64 {
     let option = if event == POLLIN { libc::SO_RCVTIMEO } else { libc::SO_SNDTIMEO };
-    let mut timeout = libc::timeval { tv_sec: 0, tv_usec: 0 };
-    let mut length = size_of_val(&timeout) as libc::socklen_t;
-    // SAFETY: the call writes only to `timeout` and `length`.
-    unsafe {
-        libc::getsockopt(socket, libc::SOL_SOCKET, option, (&raw mut timeout).cast(), &mut length)
-    };
+    let timeout = read_option(socket, option, libc::timeval { tv_sec: 0, tv_usec: 0 });
     timeout.tv_sec.saturating_mul(1_000_000_000).saturating_add(timeout.tv_usec * 1000)
 }
 
-fn retry_transfer(socket: c_int, event: c_short, call: impl Fn() -> isize) -> isize {
+pub fn retry_transfer(socket: c_int, event: c_short, call: impl Fn() -> isize) -> isize {
     let (start, mut is_repeated) = (read_clock(CLOCK_MONOTONIC), false);
     retry_plain(|| {
         if std::mem::replace(&mut is_repeated, true)
@@ -44,20 +50,101 @@ fn retry_transfer(socket: c_int, event: c_short, call: impl Fn() -> isize) -> is
     }) as isize
 }
 
+/// For a `call` that transfers all the bytes at an address unless it is interrupted. Returns how
+/// many, or -1.
+pub fn transfer_all(
+    file: c_int,
+    event: c_short,
+    data: Pointer,
+    size: usize,
+    call: impl Fn(Pointer, usize) -> isize,
+) -> isize {
+    let mut done_bytes = 0;
+    loop {
+        let is_suspended = watch_suspensions();
+        let count =
+            retry_transfer(file, event, || call(data.wrapping_add(done_bytes), size - done_bytes));
+        if count <= 0 {
+            return if done_bytes > 0 { done_bytes as isize } else { count };
+        }
+        done_bytes += count as usize;
+        if done_bytes == size || !is_suspended() {
+            return done_bytes as isize;
+        }
+    }
+}
+
+/// `call` writes the `parts` that `get_parts` returns, and `write_rest` what a suspension has left.
+fn write_parts<'a>(
+    file: c_int,
+    call: impl Fn() -> isize,
+    get_parts: impl FnOnce() -> &'a [libc::iovec],
+    write_rest: impl Fn(Pointer, usize) -> isize,
+) -> isize {
+    let is_suspended = watch_suspensions();
+    let count = retry_transfer(file, POLLOUT, call);
+    if count <= 0 || !is_suspended() {
+        return count;
+    }
+    let (mut done_bytes, mut part_end) = (count as usize, 0);
+    for part in get_parts() {
+        part_end += part.iov_len;
+        if let Some(rest_bytes @ 1..) = part_end.checked_sub(done_bytes) {
+            let data = part.iov_base.wrapping_add(part.iov_len - rest_bytes);
+            done_bytes += write_rest(data, rest_bytes).max(0) as usize;
+        }
+        if done_bytes < part_end {
+            break;
+        }
+    }
+    done_bytes as isize
+}
+
+fn receive_bytes(
+    socket: c_int,
+    data: Pointer,
+    size: usize,
+    flags: c_int,
+    call: impl Fn(Pointer, usize) -> isize,
+) -> isize {
+    match flags & (libc::MSG_WAITALL | libc::MSG_PEEK | libc::MSG_TRUNC) {
+        libc::MSG_WAITALL if read_option(socket, libc::SO_TYPE, 0) == libc::SOCK_STREAM => {
+            transfer_all(socket, POLLIN, data, size, call)
+        }
+        _ => retry_transfer(socket, POLLIN, || call(data, size)),
+    }
+}
+
 interpose! {
+    fn read(file: c_int, data: Pointer, size: usize) -> isize
+        = |next| retry_transfer(file, POLLIN, || next(file, data, size));
+    fn __read_chk(file: c_int, data: Pointer, size: usize, capacity: usize) -> isize
+        = |next| retry_transfer(file, POLLIN, || next(file, data, size, capacity));
+    fn readv(file: c_int, parts: Pointer, count: c_int) -> isize
+        = |next| retry_transfer(file, POLLIN, || next(file, parts, count));
+
+    fn write(file: c_int, data: Pointer, size: usize) -> isize
+        = |next| transfer_all(file, POLLOUT, data, size, |data, size| next(file, data, size));
+    fn writev(file: c_int, parts: *const libc::iovec, count: c_int) -> isize = |next| {
+        let get_parts = || std::slice::from_raw_parts(parts, count as usize);
+        write_parts(file, || next(file, parts, count), get_parts, |data, size| write(file, data, size))
+    };
+
     fn recv(socket: c_int, data: Pointer, size: usize, flags: c_int) -> isize
-        = |next| retry_transfer(socket, POLLIN, || next(socket, data, size, flags));
+        = |next| receive_bytes(socket, data, size, flags, |data, size| next(socket, data, size, flags));
     fn __recv_chk(socket: c_int, data: Pointer, size: usize, capacity: usize, flags: c_int) -> isize
-        = |next| retry_transfer(socket, POLLIN, || next(socket, data, size, capacity, flags));
+        = |next| receive_bytes(socket, data, size, flags, |data, size| next(socket, data, size, capacity, flags));
     fn recvfrom(socket: c_int, data: Pointer, size: usize, flags: c_int, peer: Pointer, length: Pointer)
-        -> isize = |next| retry_transfer(socket, POLLIN, || next(socket, data, size, flags, peer, length));
+        -> isize = |next| receive_bytes(socket, data, size, flags, |data, size| next(socket, data, size, flags, peer, length));
     fn recvmsg(socket: c_int, message: Pointer, flags: c_int) -> isize
         = |next| retry_transfer(socket, POLLIN, || next(socket, message, flags));
 
     fn send(socket: c_int, data: Pointer, size: usize, flags: c_int) -> isize
-        = |next| retry_transfer(socket, POLLOUT, || next(socket, data, size, flags));
+        = |next| transfer_all(socket, POLLOUT, data, size, |data, size| next(socket, data, size, flags));
     fn sendto(socket: c_int, data: Pointer, size: usize, flags: c_int, peer: Pointer, length: u32)
-        -> isize = |next| retry_transfer(socket, POLLOUT, || next(socket, data, size, flags, peer, length));
-    fn sendmsg(socket: c_int, message: Pointer, flags: c_int) -> isize
-        = |next| retry_transfer(socket, POLLOUT, || next(socket, message, flags));
+        -> isize = |next| transfer_all(socket, POLLOUT, data, size, |data, size| next(socket, data, size, flags, peer, length));
+    fn sendmsg(socket: c_int, message: *const libc::msghdr, flags: c_int) -> isize = |next| {
+        let get_parts = || std::slice::from_raw_parts((*message).msg_iov, (*message).msg_iovlen);
+        write_parts(socket, || next(socket, message, flags), get_parts, |data, size| send(socket, data, size, flags))
+    };
 }

@@ -15,7 +15,7 @@ static OBSTACLE: OnceLock<&'static str> = OnceLock::new();
 static SEGMENTS: Mutex<Vec<c_int>> = Mutex::new(Vec::new());
 
 /// `obstacle` completes "rank N ...".
-fn record_obstacle(obstacle: &'static str) {
+pub fn record_obstacle(obstacle: &'static str) {
     let _section = CriticalSection::enter();
     OBSTACLE.get_or_init(|| obstacle);
 }
@@ -81,10 +81,6 @@ interpose! {
     fn msgget(key: c_int, flags: c_int) -> c_int = |next| create_object(SYSTEM_V, || next(key, flags));
     fn shmget(key: c_int, size: usize, flags: c_int) -> c_int
         = |next| record_segment(|| next(key, size, flags));
-
-    fn telldir(directory: *mut c_void) -> c_long = |next| {
-        create_object("has called telldir, whose result a restore invalidates", || next(directory))
-    };
 
     fn pthread_getcpuclockid(thread: usize, clock: *mut clockid_t) -> c_int = |next| {
         record_obstacle("has called pthread_getcpuclockid, whose result a restore invalidates");

@@ -35,6 +35,13 @@ fn retry_call<R: Copy>(mut call: impl FnMut() -> R, is_interrupted: impl Fn(R) -
     }
 }
 
+/// Returns a function that tells whether suspensions alone have interrupted the thread since.
+pub fn watch_suspensions() -> impl Fn() -> bool {
+    let read_handler_count = || get_record().handler_count.load(Relaxed);
+    let (suspension_count, handler_count) = (get_suspension_count(), read_handler_count());
+    move || get_suspension_count() != suspension_count && read_handler_count() == handler_count
+}
+
 fn has_failed_with<R: Into<i64>>(error: c_int) -> impl Fn(R) -> bool {
     move |result| result.into() == -1 && get_errno() == error
 }

@@ -1,5 +1,5 @@
 //! Open directories. An offset is valid only in one instance of a directory, so only the start and
-//! the end of a listing are saved. The entries that libc has read ahead are in the image.
+//! the end of a listing are saved. The upper half reads each stream to its end, into memory.
 
 use std::io;
 use std::mem::MaybeUninit;

@@ -9,11 +9,11 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, fs, io};
 
 use respare_output_client::open_files::is_hidden_by_nfs;
-use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, major, minor};
+use rustix::fs::{FileType, OFlags, Stat, major, minor};
 use serde::{Deserialize, Serialize};
 
 use super::locks::{self, Lock};
-use super::{Description, InheritedDescriptors, OpenDescriptor};
+use super::{Description, InheritedDescriptors, OpenDescriptor, generated_file};
 use crate::error::{Obstacle, check_result};
 use crate::locations::{Location, Locations};
 
@@ -89,8 +89,10 @@ enum Origin {
     },
     Input(FileVersion),
     Unprotected,
-    /// A device, or a file of `/proc` or `/sys`.
-    Generated,
+    /// A device, or a file of `/proc` or `/sys`. The offset in a text is at its start or end.
+    Generated {
+        is_text: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,7 +141,7 @@ impl NamedFile {
                 if major(device) != 1 || !STATELESS_DEVICES.contains(&minor(device)) {
                     return Err(first.refuse("a device whose state cannot be saved"));
                 }
-                Origin::Generated
+                Origin::Generated { is_text: false }
             }
             _ if !is_linked(first) => return Ok(None),
             Location::NodeLocal => return Ok(None),
@@ -159,7 +161,7 @@ impl NamedFile {
             Location::Unprotected => Origin::Unprotected,
             Location::Generated => {
                 path = SavedPath::new(&translate_generated_path(first)?);
-                Origin::Generated
+                Origin::Generated { is_text: generated_file::check_offsets(group)? }
             }
         };
         locks::check_shared(first, locks)?;
@@ -178,16 +180,14 @@ impl NamedFile {
     ) -> io::Result<()> {
         let restore_description = |description: &Description| {
             let file = self.open(description.get_flags())?;
-            let status = rustix::fs::fstat(&file)?;
-            // A wrapper script that has opened the file continues at the program's offset.
-            let shared = description.numbers.iter().find_map(|(number, _)| {
-                let (shared, shared_status) = inherited.get(number)?;
-                let flags = fcntl_getfl(shared).ok()? ^ description.get_flags();
-                let is_same =
-                    (shared_status.st_dev, shared_status.st_ino) == (status.st_dev, status.st_ino);
-                (is_same && !flags.intersects(OFlags::ACCMODE | OFlags::PATH)).then_some(shared)
-            });
-            description.install_at_offset(shared.unwrap_or(&file))
+            if matches!(self.origin, Origin::Generated { is_text: true }) && description.offset != 0
+            {
+                if !description.get_flags().contains(OFlags::WRONLY) {
+                    generated_file::skip_text(&file)?;
+                }
+                return description.install(file);
+            }
+            description.install_file(file, inherited)
         };
         let result = descriptions.iter().try_for_each(restore_description);
         result.map_err(|error| self.path.add_to_error(error))
@@ -213,7 +213,7 @@ impl NamedFile {
                 Ok(file)
             }
             Origin::Unprotected if is_writable => self.path.open_staged(flags | OFlags::CREATE),
-            Origin::Unprotected | Origin::Generated => self.path.open_directly(flags),
+            Origin::Unprotected | Origin::Generated { .. } => self.path.open_directly(flags),
         }
     }
 

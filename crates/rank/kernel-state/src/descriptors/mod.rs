@@ -3,6 +3,7 @@
 mod directory;
 mod events;
 mod file;
+mod generated_file;
 mod huge_page_file;
 mod locks;
 mod mappings;
@@ -190,6 +191,22 @@ impl Description {
         }
         self.install(source)
     }
+
+    /// A wrapper script that has opened the same `file` continues at the program's offset.
+    fn install_file(&self, file: OwnedFd, inherited: &InheritedDescriptors) -> io::Result<()> {
+        let status = rustix::fs::fstat(&file)?;
+        let shared = self.numbers.iter().find_map(|(number, _)| {
+            let (shared, shared_status) = inherited.get(number)?;
+            let flags = fcntl_getfl(shared).ok()? ^ self.get_flags();
+            let is_same = is_same_inode(shared_status, &status);
+            (is_same && !flags.intersects(OFlags::ACCMODE | OFlags::PATH)).then_some(shared)
+        });
+        self.install_at_offset(shared.unwrap_or(&file))
+    }
+}
+
+fn is_same_inode(first: &Stat, second: &Stat) -> bool {
+    (first.st_dev, first.st_ino) == (second.st_dev, second.st_ino)
 }
 
 /// The descriptors that the new process has inherited, by their original numbers.
@@ -293,7 +310,7 @@ impl OpenFiles {
         let inherited = self.occupy_numbers().context("restore the descriptor numbers")?;
         let mut scratch_files = run_with_listed_memory_files(|| {
             temporary::restore_entries(&self.temporary_entries)?;
-            RestoredFiles::create(&self.scratch_files)
+            RestoredFiles::create(&self.scratch_files, &inherited)
         })?;
         ranks.wait_for_ranks();
         run_with_listed_memory_files(|| temporary::announce_files(&self.temporary_entries));
@@ -467,7 +484,8 @@ fn restore_object(
         Object::File(file) => file.restore(descriptions, inherited),
         Object::ScratchFile(index) => descriptions.iter().try_for_each(|description| {
             let file = scratch_files.open_file(*index, description.get_flags())?;
-            description.install_at_offset(file.expect("an image holds each open scratch file"))
+            description
+                .install_file(file.expect("an image holds each open scratch file"), inherited)
         }),
         Object::Directory(directory) => directory.restore(descriptions),
         Object::Pipe(pipe) => pipe.restore(descriptions),

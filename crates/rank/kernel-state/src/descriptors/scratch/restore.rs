@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::content::read_bytes;
 use super::{Content, InodeKey, Placement, ScratchFile};
 use crate::descriptors::file::{FileVersion, SavedPath};
-use crate::descriptors::reopen_descriptor;
+use crate::descriptors::{InheritedDescriptors, is_same_inode, reopen_descriptor};
 use crate::error::{Context, Error};
 use crate::ownership::open_directly;
 use crate::ranks::{RankGroup, get_host_id};
@@ -52,8 +52,12 @@ fn change_mode(handle: &OwnedFd, mode: u32) -> io::Result<()> {
 impl<'a> RestoredFiles<'a> {
     /// Creates the files whose content this rank has saved. It makes its calls on names through
     /// libc, so that the agent lists them again.
-    pub fn create(files: &'a [ScratchFile]) -> Result<Self, Error> {
-        let create_file = |file: &ScratchFile| file.create().context(file.describe_action());
+    pub fn create(
+        files: &'a [ScratchFile],
+        inherited: &InheritedDescriptors,
+    ) -> Result<Self, Error> {
+        let create_file =
+            |file: &ScratchFile| file.create(inherited).context(file.describe_action());
         let handles = files.iter().map(create_file).collect::<Result<_, _>>()?;
         Ok(Self { files, handles })
     }
@@ -118,11 +122,11 @@ impl ScratchFile {
     }
 
     /// Returns the handle of a file without a name.
-    fn create(&self) -> io::Result<Option<OwnedFd>> {
+    fn create(&self, inherited: &InheritedDescriptors) -> io::Result<Option<OwnedFd>> {
         let Content::Bytes(bytes) = &self.content else { return Ok(None) };
         let mut file = match (&self.names[..], &self.placement) {
             ([first, others @ ..], _) => {
-                self.create_named(first, bytes)?;
+                self.create_named(first, bytes, inherited)?;
                 others.iter().try_for_each(|name| create_link(first, name))?;
                 return Ok(None);
             }
@@ -163,7 +167,12 @@ impl ScratchFile {
     }
 
     /// Other ranks can do the same for `path` meanwhile, with equal `bytes`.
-    fn create_named(&self, path: &SavedPath, bytes: &[u8]) -> io::Result<()> {
+    fn create_named(
+        &self,
+        path: &SavedPath,
+        bytes: &[u8],
+        inherited: &InheritedDescriptors,
+    ) -> io::Result<()> {
         let is_equal = |file: OwnedFd| {
             let status = rustix::fs::fstat(&file).ok()?;
             let has_attributes =
@@ -174,8 +183,15 @@ impl ScratchFile {
             !self.needs_new_inode
                 && path.open_directly(OFlags::RDONLY).ok().and_then(is_equal) == Some(true)
         };
+        let is_inherited =
+            |status| inherited.values().any(|(_, other)| is_same_inode(other, &status));
         if has_equal_file() {
             return Ok(());
+        } else if rustix::fs::stat(path.as_path()).is_ok_and(is_inherited)
+            && let Ok(file) = path.open_staged(OFlags::WRONLY | OFlags::TRUNC)
+        {
+            // A wrapper script holds this inode, and can use it after the rank.
+            return self.fill_file(&mut file.into(), bytes);
         }
         let mut file =
             tempfile::NamedTempFile::with_prefix_in(RESTORED_FILE_PREFIX, create_parent(path)?)?;
