@@ -237,7 +237,10 @@ Only the last was built. The scenarios no longer force a shared file system when
 groups, and `--focus second-group` doubles the hosts. The price is availability at the start: in 67 of 19,000
 schedules that aim faults at the start with one or two seeds, the first seed was lost for good in the round trip
 of the claim, and a job that would have run is refused. The checker accepts that only if the available seeds are
-no quorum. Groups that share a directory are unaffected, since its claim is exclusive.
+no quorum. Groups that share a directory need no quorum, since its claim is exclusive. That was true only in the
+simulator's model: a real directory accepts a later job, by default or with `--continue`. So an agent now refuses to claim
+after another job that has claimed since its process started. Refusing after a job that was merely unfinished at that time
+was rejected, because the next segment's agent on a host can start before the leader has recorded the end.
 
 A job also ended as unrecoverable if more than m workers of a stripe died after they had published the final
 epoch, while another stripe was still publishing. That was found by reading. The leader now fences nobody while every worker that

@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::addresses::write_addresses;
 use crate::admin::{AdminRequest, AdminResponse};
+use crate::claim::Claimant;
 use crate::completion::{FinalPublication, record_final_publication};
 use crate::components::Components;
 use crate::config::AgentConfig;
@@ -47,6 +48,7 @@ pub(crate) enum Exit {
 /// What an agent remembers across incarnations.
 pub(crate) struct History {
     node: Option<NodeId>,
+    claimant: Claimant,
     pub job: Option<JobId>,
     pub known_addresses: Vec<SocketAddr>,
     /// An ended job whose output directory this voter must finish if the leader does not.
@@ -59,8 +61,9 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn new(config: &AgentConfig) -> Self {
-        Self {
+    pub fn new(config: &AgentConfig) -> io::Result<Self> {
+        Ok(Self {
+            claimant: Claimant::new(config)?,
             node: config.node,
             job: None,
             known_addresses: config.known_addresses.clone(),
@@ -68,7 +71,7 @@ impl History {
             final_publication: None,
             signals: Vec::new(),
             is_terminating: false,
-        }
+        })
     }
 }
 
@@ -375,17 +378,10 @@ impl EventLoop<'_> {
     }
 
     fn claim_output(&self, job: JobId) {
-        let AgentConfig { output_directory, allow_continuation, reporter, .. } =
-            self.config.clone();
+        let (claimant, reporter) = (self.history.claimant.clone(), self.config.reporter.clone());
         let inbox = self.inbox.clone();
         run_in_background(move || {
-            let result = respare_publisher::claim_output_directory(
-                &output_directory,
-                job,
-                allow_continuation,
-            );
-            let result =
-                result.inspect(|_| reporter.report_claim(job)).map_err(|error| error.to_string());
+            let result = claimant.claim_directory(job).inspect(|_| reporter.report_claim(job));
             inbox.deliver_input(Received::Input(Input::OutputClaimed(result)));
         });
     }

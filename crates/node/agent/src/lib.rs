@@ -3,6 +3,7 @@
 
 pub mod addresses;
 pub mod admin;
+mod claim;
 mod completion;
 mod components;
 mod config;
@@ -53,7 +54,7 @@ pub fn run_agent(config: &AgentConfig, listener: &TcpListener) -> io::Result<Age
 }
 
 fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<AgentExit> {
-    let mut history = History::new(config);
+    let mut history = History::new(config)?;
     loop {
         // Dropping the runtime closes every connection of the incarnation.
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -249,6 +249,11 @@ fn get_claim_path(path: &Path, index: usize) -> PathBuf {
     path.join(HIDDEN_DIRECTORY).join(name)
 }
 
+/// Returns the jobs that have claimed `path`, oldest first.
+pub fn list_claiming_jobs(path: &Path) -> Result<Vec<JobId>> {
+    Ok(read_claims(path)?.into_iter().map(|claim| claim.job_id).collect())
+}
+
 fn read_claims(path: &Path) -> Result<Vec<Claim>> {
     let mut claims = Vec::new();
     loop {
