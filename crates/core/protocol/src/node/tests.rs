@@ -192,3 +192,21 @@ fn a_loss_names_the_dead_workers_and_not_the_promoted_parity_nodes() {
     let outcome = state.describe_loss(0, |node| node == get_peer(3).incarnation, "killed");
     assert!(format!("{outcome:?}").contains("lost nodes 1, 2, 3 and"), "{outcome:?}");
 }
+
+#[test]
+fn a_new_node_goes_to_the_stripe_with_the_most_vacancies() {
+    let mut state = create_leader(7, Phase::Forming).get_state().unwrap().clone();
+    state.config.layout.stripe_width = 2;
+    state.apply_entry(&Entry::Admit(vec![create_candidate(7)]));
+    let nodes = Vec::from_iter(state.members.keys().map(|&incarnation| (incarnation, None)));
+    let placement = place_nodes(&state.config.layout, &nodes).unwrap();
+    state.apply_entry(&Entry::Place { stripe_width: 2, placement });
+    state.phase = Phase::Running;
+    let removals = [(0, 2), (1, 1), (1, 2)].map(|(stripe, slot)| Removal {
+        incarnation: state.stripes[stripe].slots[slot].holder.unwrap(),
+        reason: FenceReason::Exited,
+    });
+    state.apply_entry(&Entry::Fence { removals: removals.into(), silent_spares: Vec::new() });
+    state.apply_entry(&Entry::Admit(vec![create_candidate(8)]));
+    assert_eq!(state.members[&get_peer(8).incarnation].stripe, Some(1));
+}

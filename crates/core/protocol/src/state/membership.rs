@@ -1,5 +1,6 @@
 //! The entries that add, assign and fence nodes.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use respare_types::event::{Event, Role};
@@ -99,12 +100,15 @@ impl JobState {
         let mut changed_stripes: BTreeSet<usize> =
             removals.iter().filter_map(|removal| self.fence_member(removal, events)).collect();
         // Workers come first, in all stripes: the job cannot continue without them.
-        for role in [Role::Worker, Role::Parity] {
-            for stripe_index in 0..self.stripes.len() {
-                while self.fill_slot(stripe_index, role, silent_spares, events) {
-                    changed_stripes.insert(stripe_index);
-                }
+        for stripe_index in 0..self.stripes.len() {
+            while self.fill_slot(stripe_index, Role::Worker, silent_spares, events) {
+                changed_stripes.insert(stripe_index);
             }
+        }
+        while let Some(stripe_index) = self.find_weakest_stripe()
+            && self.fill_slot(stripe_index, Role::Parity, silent_spares, events)
+        {
+            changed_stripes.insert(stripe_index);
         }
         while let Some(index) = self.extra_voters.iter().position(Option::is_none)
             && let Some(spare) = self.choose_spare(0, silent_spares)
@@ -124,6 +128,15 @@ impl JobState {
             self.counters.failure_count += u32::from(is_failure);
             self.roll_back(events);
         }
+    }
+
+    /// Returns the first of the stripes with the most vacant parity slots, which is nearest to a loss.
+    fn find_weakest_stripe(&self) -> Option<usize> {
+        let count_vacancies = |stripe: &Stripe| {
+            let parity_slots = &stripe.slots[stripe.worker_count as usize..];
+            parity_slots.iter().filter(|slot| slot.holder.is_none()).count()
+        };
+        (0..self.stripes.len()).min_by_key(|&index| Reverse(count_vacancies(&self.stripes[index])))
     }
 
     /// Returns the index of the stripe that lost a shard holder.
