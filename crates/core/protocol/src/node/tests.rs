@@ -195,9 +195,9 @@ fn a_loss_names_the_dead_workers_and_not_the_promoted_parity_nodes() {
 
 #[test]
 fn a_new_node_goes_to_the_stripe_with_the_most_vacancies() {
-    let mut state = create_leader(7, Phase::Forming).get_state().unwrap().clone();
+    let mut state = JobState::bootstrap(create_config().job, create_candidate(0), 0);
     state.config.layout.stripe_width = 2;
-    state.apply_entry(&Entry::Admit(vec![create_candidate(7)]));
+    state.apply_entry(&Entry::Admit((1..8).map(create_candidate).collect()));
     let nodes = Vec::from_iter(state.members.keys().map(|&incarnation| (incarnation, None)));
     let placement = place_nodes(&state.config.layout, &nodes).unwrap();
     state.apply_entry(&Entry::Place { stripe_width: 2, placement });
