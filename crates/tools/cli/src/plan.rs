@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use respare_plan::{DiskEstimate, Estimate, SPARE_CONFIDENCE, Scenario};
+use respare_plan::{DiskEstimate, Estimate, Scenario};
 use respare_types::Layout;
 
 use crate::table::{format_seconds, format_table};
@@ -15,6 +15,7 @@ use crate::values::{
 };
 
 const COMPARED_STRIPE_WIDTHS: [u32; 5] = [8, 16, 32, 64, 128];
+const NODE_MEAN_TIME_BETWEEN_FAILURES: Duration = Duration::from_hours(3 * 128);
 /// Bounds every derived time, so that it is representable.
 const MAX_SHARD_BYTES: f64 = 1e15;
 
@@ -32,6 +33,15 @@ pub struct PlanArguments {
     /// The nodes that can fail together, such as those of a blade [default: none are known].
     #[arg(long, value_name = "N")]
     nodes_per_domain: Option<NonZeroU32>,
+    /// The spares [default: the number with the fewest expected node-hours].
+    #[arg(long, value_name = "N")]
+    spares: Option<u32>,
+    /// The share of the failures that take several neighboring nodes at once.
+    #[arg(long, value_name = "F", default_value = "5%", value_parser = parse_fraction)]
+    multiple_failure_fraction: f64,
+    /// The nodes that such a failure takes.
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u32).range(2..=256))]
+    multiple_failure_size: u32,
     /// The wait for a node that --spare-command requests [default: all spares are reserved at the start].
     #[arg(long, value_name = "D", value_parser = parse_duration_or_zero)]
     replacement_time: Option<Duration>,
@@ -44,22 +54,24 @@ pub struct PlanArguments {
     /// The rate of a node's link, such as `100Gb/s` or `12.5GB/s`.
     #[arg(long, value_name = "RATE", default_value = "100Gb/s", value_parser = parse_rate)]
     link_rate: u64,
-    /// The rate at which the ranks of one node copy memory together.
-    #[arg(long, value_name = "RATE", default_value = "50GB/s", value_parser = parse_rate)]
-    copy_rate: u64,
-    /// The state that a node encodes per second of CPU time, the whole network stack included.
-    #[arg(long, value_name = "RATE", default_value = "1.5GB/s", value_parser = parse_rate)]
-    encoding_rate: u64,
+    /// The rate at which the ranks of one node copy memory together [default: as measured per CPU].
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    copy_rate: Option<u64>,
+    /// The state that a node encodes per second of CPU time, the whole network stack included
+    /// [default: as measured].
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    encoding_rate: Option<u64>,
     /// The cost of a checkpoint, as `cost_seconds` in the event log of a trial run gives it
-    /// [default: modelled from --copy-rate and --encoding-rate].
+    /// [default: from the measured cost per GB of state per CPU].
     #[arg(long, value_name = "D", value_parser = parse_duration)]
     checkpoint_cost: Option<Duration>,
     /// The run time without protection and without failures.
     #[arg(long, value_name = "D", default_value = "60h", value_parser = parse_duration)]
     run_length: Duration,
-    /// The mean time between failures among all worker nodes.
-    #[arg(long, value_name = "D", default_value = "3h", value_parser = parse_duration)]
-    mean_time_between_failures: Duration,
+    /// The mean time between failures among all worker nodes [default: 3h for 128 workers, and in
+    /// inverse proportion for other jobs].
+    #[arg(long, value_name = "D", value_parser = parse_duration)]
+    mean_time_between_failures: Option<Duration>,
     /// The silence after which a node is fenced.
     #[arg(long, value_name = "D", default_value = "2s", value_parser = parse_duration)]
     failure_timeout: Duration,
@@ -83,11 +95,13 @@ struct Plan {
     #[serde(flatten)]
     job: Estimate,
     disk_checkpoints: DiskEstimate,
+    other_spare_counts: Vec<Estimate>,
     other_stripe_widths: Vec<Estimate>,
 }
 
 pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
-    let layout = arguments.layout.choose_layout(0, arguments.nodes_per_domain);
+    let layout =
+        arguments.layout.choose_layout(arguments.spares.unwrap_or(0), arguments.nodes_per_domain);
     layout.validate()?;
     let scenario = Scenario {
         layout,
@@ -97,11 +111,16 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         node_memory_bytes: arguments.node_memory.map(|bytes| bytes as f64),
         node_cpu_count: arguments.node_cpus.unwrap_or(layout.ranks_per_node).into(),
         link_rate: arguments.link_rate as f64,
-        copy_rate: arguments.copy_rate as f64,
-        encoding_rate: arguments.encoding_rate as f64,
+        copy_rate: arguments.copy_rate.map(|rate| rate as f64),
+        encoding_rate: arguments.encoding_rate.map(|rate| rate as f64),
         checkpoint_cost: arguments.checkpoint_cost.map(|cost| cost.as_secs_f64()),
         run_length: arguments.run_length.as_secs_f64(),
-        mean_time_between_failures: arguments.mean_time_between_failures.as_secs_f64(),
+        mean_time_between_failures: arguments
+            .mean_time_between_failures
+            .unwrap_or(NODE_MEAN_TIME_BETWEEN_FAILURES / layout.get_worker_count())
+            .as_secs_f64(),
+        multiple_failure_fraction: arguments.multiple_failure_fraction,
+        multiple_failure_size: arguments.multiple_failure_size,
         detection_time: arguments.failure_timeout.as_secs_f64(),
         initialization_time: arguments.initialization_time.as_secs_f64(),
         replacement_time: arguments.replacement_time.map(|time| time.as_secs_f64()),
@@ -116,11 +135,16 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
     let mode = scenario.choose_mode().with_context(|| {
         format!("too little memory: --node-memory must hold 2 copies of a node's {shard_size}; lower --ranks-per-node")
     })?;
-    let job = scenario.estimate_job(mode);
+    let estimate_job = |scenario: Scenario| match arguments.spares {
+        Some(_) => scenario.estimate_job(mode),
+        None => scenario.choose_spares(mode),
+    };
+    let job = estimate_job(scenario);
     ensure!(
         job.goodput >= 1e-3,
         "the job would make no progress: --mean-time-between-failures is {}, a recovery takes {}, and \
-         with --parity {} a run ends in an unrecoverable loss with a chance of {}",
+         with --parity {} a run ends in an unrecoverable loss with a chance of {}; see --replacement-time \
+         and --spares",
         format_seconds(scenario.mean_time_between_failures),
         format_seconds(job.recovery_seconds + job.save_seconds),
         layout.parity_count,
@@ -129,9 +153,13 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
     let layouts = COMPARED_STRIPE_WIDTHS.map(|stripe_width| Layout { stripe_width, ..layout });
     let layouts = layouts.into_iter().filter(|layout| layout.validate().is_ok());
     let mut other_stripe_widths: Vec<_> =
-        layouts.map(|layout| Scenario { layout, ..scenario }.estimate_job(mode)).collect();
+        layouts.map(|layout| estimate_job(Scenario { layout, ..scenario })).collect();
     other_stripe_widths.dedup_by_key(|estimate| estimate.stripe_width);
+    let spare_counts = job.spare_count.saturating_sub(2)..=job.spare_count + 3;
+    let other_spare_counts =
+        spare_counts.map(|count| scenario.with_spares(count).estimate_job(mode)).collect();
     let plan = Plan {
+        other_spare_counts,
         link_bytes_per_second: arguments.link_rate,
         job,
         disk_checkpoints: scenario.estimate_disk_checkpoints(),
@@ -149,7 +177,7 @@ fn format_percentage(fraction: f64) -> String {
 }
 
 fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
-    let Plan { link_bytes_per_second, job, disk_checkpoints: disk, other_stripe_widths } = plan;
+    let Plan { link_bytes_per_second, job, disk_checkpoints: disk, .. } = plan;
     let spare_source = match arguments.replacement_time {
         Some(_) => "refilled by --spare-command",
         None => "all reserved at the start",
@@ -173,13 +201,15 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
             ),
         ),
         (
-            "Spares needed",
+            "Spares",
             format!(
-                "--spares {}, {spare_source} ({:.1} failures expected; enough for {:.1}% of runs)",
-                job.spare_count,
-                job.expected_failure_count,
-                100.0 * SPARE_CONFIDENCE
+                "--spares {}, {spare_source} ({:.1} failures expected)",
+                job.spare_count, job.expected_failure_count,
             ),
+        ),
+        (
+            "Nodes",
+            format!("{}, for {:.0} expected node-hours", job.node_count, job.expected_node_hours),
         ),
         ("Link", format!("{}/s", ByteSize(*link_bytes_per_second).display().si())),
         ("Checkpoint mode", job.mode.to_string()),
@@ -200,7 +230,13 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
                 format_seconds(job.cost_seconds)
             ),
         ),
-        ("Interval", format_seconds(job.interval_seconds)),
+        (
+            "Interval",
+            format!(
+                "{}, if the job is given --mean-time-between-failures",
+                format_seconds(job.interval_seconds)
+            ),
+        ),
         (
             "Recovery",
             format!(
@@ -209,12 +245,17 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
                 format_seconds(job.rebuild_seconds)
             ),
         ),
-        ("Overhead without failures", format_percentage(job.failure_free_overhead)),
+        ("Overhead at that interval", format_percentage(job.failure_free_overhead)),
         ("Goodput per wall-clock hour", format_percentage(job.goodput)),
         ("Goodput per node-hour", format_percentage(job.goodput_per_node_hour)),
         (
             "Chance of an unrecoverable loss",
-            format!("{:.1e} per run, if nodes fail independently", job.unrecoverable_probability),
+            format!(
+                "{:.1e} per run, if {} of the failures take {} nodes; the job then starts again",
+                job.unrecoverable_probability,
+                format_percentage(arguments.multiple_failure_fraction),
+                arguments.multiple_failure_size,
+            ),
         ),
         ("Correlated failures", correlated_loss),
         (
@@ -227,26 +268,37 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
             ),
         ),
     ];
-    let widths = other_stripe_widths.iter().map(|estimate| {
+    let summary = summary.into_iter().map(|(name, value)| vec![name.to_owned(), value]);
+    [
+        format_table(&[], summary),
+        format_comparison(&plan.other_spare_counts),
+        format_comparison(&plan.other_stripe_widths),
+    ]
+    .join("\n\n")
+}
+
+fn format_comparison(estimates: &[Estimate]) -> String {
+    let header = [
+        "Stripe width",
+        "Parity nodes",
+        "Spares",
+        "Nodes",
+        "Goodput",
+        "Per node-hour",
+        "Loss chance",
+        "Neighbors survived",
+    ];
+    let rows = estimates.iter().map(|estimate| {
         vec![
             estimate.stripe_width.to_string(),
             estimate.parity_node_count.to_string(),
             estimate.spare_count.to_string(),
+            estimate.node_count.to_string(),
             format_percentage(estimate.goodput),
             format_percentage(estimate.goodput_per_node_hour),
             format!("{:.1e}", estimate.unrecoverable_probability),
             estimate.tolerated_neighbor_count.to_string(),
         ]
     });
-    let header = [
-        "Stripe width",
-        "Parity nodes",
-        "Spares",
-        "Goodput",
-        "Per node-hour",
-        "Loss chance",
-        "Neighbors survived",
-    ];
-    let summary = summary.into_iter().map(|(name, value)| vec![name.to_owned(), value]);
-    format!("{}\n\n{}", format_table(&[], summary), format_table(&header, widths))
+    format_table(&header, rows)
 }

@@ -7,6 +7,7 @@ use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 use respare_driver::{Event, Job, JobCommand, Signal, get_binary};
+use respare_plan::rates;
 use serde_json::Value;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -70,7 +71,12 @@ fn plan_sizes_the_production_case() {
     assert!((plan["disk_checkpoints"]["goodput"].as_f64().unwrap() - 0.535).abs() < 0.002);
     let (expected, spares) =
         (plan["expected_failure_count"].as_f64().unwrap(), plan["spare_count"].as_f64().unwrap());
-    assert!((21.0..22.0).contains(&expected) && spares > expected + 3.0 * expected.sqrt());
+    assert!((21.0..22.0).contains(&expected) && spares > expected + 2.0 * expected.sqrt());
+    let get_seconds = |name| plan[name].as_f64().unwrap();
+    let period = get_seconds("interval_seconds") + get_seconds("save_seconds");
+    assert!(
+        (get_seconds("failure_free_overhead") - get_seconds("cost_seconds") / period).abs() < 1e-9
+    );
 
     let tight = read_json(&format!("{PRODUCTION_CASE} --node-memory 160GB"), None);
     assert_eq!(tight["mode"], "blocking");
@@ -81,9 +87,7 @@ fn plan_sizes_the_production_case() {
 #[test]
 fn plan_models_requested_spares_changed_state_and_failure_domains() {
     let read_plan = |options: &str| read_json(&format!("{PRODUCTION_CASE} {options}"), None);
-    // 21.4 failures, each of which finds 3 requests open with a chance of 3e-5, and 2 with 2e-3.
-    let requested = read_plan("--replacement-time 10m");
-    assert_eq!(requested["spare_count"], 3);
+    let requested = read_plan("--replacement-time 10m --spares 3");
     let ratio = requested["goodput_per_node_hour"].as_f64().unwrap()
         / requested["goodput"].as_f64().unwrap();
     assert!((ratio - 128.0 / 135.0).abs() < 1e-9);
@@ -92,9 +96,9 @@ fn plan_models_requested_spares_changed_state_and_failure_domains() {
         read_plan("--parity 2")["spare_count"]
     );
 
-    // The copy takes 1.28 s, and the encoding of the whole state costs 2 s.
     let cost = read_plan("--changed-fraction 25%")["cost_seconds"].as_f64().unwrap();
-    assert!((cost - 1.78).abs() < 1e-6, "{cost}");
+    let expected = 2.0 * (rates::SECONDS_PER_COMPARED_GB + 0.25 * rates::SECONDS_PER_CHANGED_GB);
+    assert!((cost - expected).abs() < 1e-6, "{cost}");
     expect_refusal(&format!("{PRODUCTION_CASE} --changed-fraction 25"), None, "0 to 1");
 
     assert_eq!(requested["tolerated_neighbor_count"], 4);
@@ -106,6 +110,18 @@ fn plan_models_requested_spares_changed_state_and_failure_domains() {
             (&plan["stripe_count"], &plan["tolerated_domain_count"]),
             (&stripe_count.into(), &domain_count.into())
         );
+    }
+}
+
+#[test]
+fn plan_recommends_the_spares_with_the_fewest_node_hours() {
+    for (options, spare_counts) in [("--replacement-time 1h", 0..8), ("--parity 2", 20..45)] {
+        let command = format!("{PRODUCTION_CASE} {options}");
+        let get_node_hours = |plan: &Value| plan["expected_node_hours"].as_f64().unwrap();
+        let plans =
+            spare_counts.map(|count| read_json(&format!("{command} --spares {count}"), None));
+        let best = plans.min_by(|a, b| get_node_hours(a).total_cmp(&get_node_hours(b))).unwrap();
+        assert_eq!(read_json(&command, None)["node_count"], best["node_count"], "{options}");
     }
 }
 
@@ -132,7 +148,7 @@ fn plan_matches_measurements_on_separate_machines() {
     assert!((read_figure(one_stripe, "cost_seconds") - 2.5).abs() < 0.1);
     assert!((read_figure(one_stripe, "save_seconds") - 3.2).abs() < 0.3);
     let with_failures = "--ranks 1000 --link-rate 180MB/s --checkpoint-cost 3300ms \
-                         --mean-time-between-failures 208s";
+                         --mean-time-between-failures 208s --run-length 1h";
     assert!((read_figure(with_failures, "goodput") - 0.72).abs() < 0.05);
 }
 

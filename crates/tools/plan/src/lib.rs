@@ -1,17 +1,18 @@
 //! The cost and risk of a job, from its layout, its hardware and its failure rate.
 
+mod checkpoint;
+mod failure_count;
+mod loss;
+pub mod rates;
+
 use std::time::Duration;
 
 use respare_types::Layout;
-use respare_types::interval::{compute_background_cost, compute_interval};
-use respare_types::pacing::STEADY_FACTOR;
+use respare_types::interval::compute_interval;
 use respare_types::ranks::CheckpointMode;
 use serde::Serialize;
-use statrs::distribution::{DiscreteCDF, Poisson};
-use statrs::function::factorial::binomial;
 
-/// The probability that the recommended spares last for the whole run.
-pub const SPARE_CONFIDENCE: f64 = 0.999;
+pub use loss::{FailureModel, Risk};
 
 /// Times are in seconds, sizes in bytes and rates in bytes per second.
 #[derive(Clone, Copy, Debug)]
@@ -25,15 +26,18 @@ pub struct Scenario {
     pub node_memory_bytes: Option<f64>,
     pub node_cpu_count: f64,
     pub link_rate: f64,
-    /// The rate at which all ranks of one node copy their state.
-    pub copy_rate: f64,
-    /// The shard bytes that a node encodes per second of CPU time.
-    pub encoding_rate: f64,
+    /// The rate at which all ranks of one node copy their state, if it is not that of [`rates`].
+    pub copy_rate: Option<f64>,
+    /// The same for the shard bytes that a node encodes per second of CPU time.
+    pub encoding_rate: Option<f64>,
     /// The measured cost of a checkpoint, which replaces the modelled one.
     pub checkpoint_cost: Option<f64>,
     pub run_length: f64,
     /// Between failures of worker nodes. Other nodes fail as often as a worker.
     pub mean_time_between_failures: f64,
+    /// The share of those failures that take `multiple_failure_size` neighboring nodes.
+    pub multiple_failure_fraction: f64,
+    pub multiple_failure_size: u32,
     pub detection_time: f64,
     pub initialization_time: f64,
     /// The wait for a requested spare; `None` reserves all spares at the start.
@@ -50,7 +54,9 @@ pub struct Estimate {
     pub worker_count: u32,
     pub stripe_count: u32,
     pub parity_node_count: u32,
-    pub spare_count: u64,
+    pub spare_count: u32,
+    /// Workers, parity nodes and spares.
+    pub node_count: u32,
     pub expected_failure_count: f64,
     pub mode: CheckpointMode,
     pub worker_memory_bytes: u64,
@@ -61,11 +67,13 @@ pub struct Estimate {
     pub interval_seconds: f64,
     pub rebuild_seconds: f64,
     pub recovery_seconds: f64,
-    /// The share of the run time that checkpoints take while no failure rate is known.
+    /// The share of the run time that checkpoints take at `interval_seconds`.
     pub failure_free_overhead: f64,
     pub goodput: f64,
     pub goodput_per_node_hour: f64,
-    /// Per run, if nodes fail independently.
+    /// Includes the runs that an unrecoverable loss ends, as both goodputs do.
+    pub expected_node_hours: f64,
+    /// Per run.
     pub unrecoverable_probability: f64,
     /// The most neighboring nodes whose common failure the job survives.
     pub tolerated_neighbor_count: u32,
@@ -96,42 +104,44 @@ impl Scenario {
             .find(|&mode| self.node_memory_bytes.is_none_or(|bytes| get_bytes(mode) <= bytes))
     }
 
+    /// Returns this scenario with `spare_count` spares.
+    pub fn with_spares(&self, spare_count: u32) -> Self {
+        Self { layout: Layout { spare_count, ..self.layout }, ..*self }
+    }
+
+    /// Returns the estimate for the number of spares with the fewest expected node-hours.
+    pub fn choose_spares(&self, mode: CheckpointMode) -> Estimate {
+        let estimate_job = |spare_count| self.with_spares(spare_count).estimate_job(mode);
+        // The node-hours fall to one minimum and then rise. Far below it they are all enormous, and
+        // the probability of a loss no longer resolves their differences.
+        let is_too_few = |spare_count: u32| {
+            let [job, larger] = [spare_count, spare_count + 1].map(estimate_job);
+            larger.expected_node_hours < job.expected_node_hours
+                || larger.unrecoverable_probability > 1.0 - 1e-6
+        };
+        let limit = Layout::MAX_NODE_COUNT.saturating_sub(self.layout.get_member_count());
+        let limit = if self.layout.parity_count == 0 { 0 } else { limit };
+        // Doubling first keeps the counts, and so the work, near the answer.
+        let mut upper_bound = 1;
+        while upper_bound < limit && is_too_few(upper_bound) {
+            upper_bound *= 2;
+        }
+        let counts = Vec::from_iter(0..upper_bound.min(limit));
+        estimate_job(counts.partition_point(|&spare_count| is_too_few(spare_count)) as u32)
+    }
+
     pub fn estimate_job(&self, mode: CheckpointMode) -> Estimate {
         let (layout, shard_bytes) = (self.layout, self.get_shard_bytes());
-        let stripe_width = layout.get_stripe_workers(0).len() as u32;
-        let (k, m) = (f64::from(stripe_width), f64::from(layout.parity_count));
-        let copy_seconds = shard_bytes / self.copy_rate;
-        let get_transfer_seconds = |bytes: f64, traffic_factor: f64| {
-            (bytes * traffic_factor / self.link_rate)
-                .max(bytes / self.encoding_rate / self.node_cpu_count)
-        };
-        // Finding the changes still reads the whole state, so the copy is not scaled.
-        let encoded_bytes = if m == 0.0 { 0.0 } else { shard_bytes * self.changed_fraction };
-        let cpu_seconds = encoded_bytes / self.encoding_rate;
-        let encoding_seconds = get_transfer_seconds(encoded_bytes, (k + m - 1.0) / k);
-        let rebuild_seconds = get_transfer_seconds(shard_bytes, 1.0);
-        let (stall_seconds, save_seconds, cost_seconds) = match mode {
-            CheckpointMode::Background => {
-                let background = compute_background_cost(
-                    Duration::from_secs_f64(cpu_seconds),
-                    self.node_cpu_count,
-                );
-                let cost = copy_seconds + background.as_secs_f64().min(encoding_seconds);
-                (copy_seconds, copy_seconds + STEADY_FACTOR * encoding_seconds, cost)
-            }
-            // The checksum pass reads the state, so it takes half as long as the copy.
-            CheckpointMode::Blocking => {
-                let save = copy_seconds / 2.0 + encoding_seconds;
-                (save + copy_seconds, save, save + copy_seconds)
-            }
-        };
-        let cost_seconds = self.checkpoint_cost.unwrap_or(cost_seconds);
+        let checkpoint::Times { stall_seconds, save_seconds, cost_seconds } =
+            self.estimate_checkpoint(mode);
+        let rebuild_seconds = self.get_transfer_seconds(shard_bytes, 1.0);
         let cost = Duration::from_secs_f64(cost_seconds);
         let mean_time = Duration::from_secs_f64(self.mean_time_between_failures);
         let interval_seconds = compute_interval(cost, Some(mean_time)).as_secs_f64();
         // The program initializes during the rebuild, and then copies its state back.
-        let recovery_seconds =
-            self.detection_time + rebuild_seconds.max(self.initialization_time) + copy_seconds;
+        let recovery_seconds = self.detection_time
+            + rebuild_seconds.max(self.initialization_time)
+            + self.get_copy_seconds();
         // Work done during a background save counts for the next epoch, and is lost with a failure.
         let overlap_seconds = (save_seconds - cost_seconds).max(0.0);
         let goodput = self.compute_goodput(
@@ -143,34 +153,28 @@ impl Scenario {
         let worker_count = layout.get_worker_count();
         let member_count = layout.get_member_count() + layout.get_extra_voter_count();
         let node_failure_rate = 1.0 / (self.mean_time_between_failures * f64::from(worker_count));
-        let wall_seconds = self.run_length / goodput;
-        let expected_failure_count = node_failure_rate * f64::from(member_count) * wall_seconds;
-        let reserved_count = count_spares(expected_failure_count, member_count);
-        let spare_count = match self.replacement_time {
-            // Without parity no node is ever replaced.
-            _ if m == 0.0 => 0,
-            Some(time) => {
-                count_pool_spares(expected_failure_count, time / wall_seconds, reserved_count)
-            }
-            None => reserved_count,
+        // The bound keeps the times finite for a job that makes no progress.
+        let wall_seconds = self.run_length / goodput.max(1e-6);
+        let failures = FailureModel {
+            layout,
+            node_failure_rate,
+            multiple_failure_fraction: self.multiple_failure_fraction,
+            multiple_failure_size: self.multiple_failure_size,
+            repair_time: self.detection_time + rebuild_seconds,
+            replacement_time: self.replacement_time,
         };
-        // A stripe is lost if m more of its nodes fail before a failure is repaired.
-        let overlap_probability =
-            (node_failure_rate * (self.detection_time + rebuild_seconds)).min(1.0);
-        let other_node_count = u64::from(stripe_width + layout.parity_count - 1);
-        let loss_rate =
-            binomial(other_node_count, layout.parity_count.into()) * overlap_probability.powf(m);
-        // After an unrecoverable loss, the job starts again from the beginning.
-        let loss_count = (expected_failure_count * loss_rate).max(f64::MIN_POSITIVE);
-        let goodput = goodput * (loss_count / loss_count.exp_m1());
+        let risk = failures.estimate_risk(wall_seconds);
+        let goodput = goodput / risk.time_factor;
+        let node_count = member_count + layout.spare_count;
         let stripe_count = layout.get_stripe_count();
         Estimate {
-            stripe_width,
+            stripe_width: layout.get_stripe_workers(0).len() as u32,
             worker_count,
             stripe_count,
             parity_node_count: member_count - worker_count,
-            spare_count,
-            expected_failure_count,
+            spare_count: layout.spare_count,
+            node_count,
+            expected_failure_count: node_failure_rate * f64::from(member_count) * wall_seconds,
             mode,
             worker_memory_bytes: shard_bytes as u64 * mode.get_copy_count(),
             parity_memory_bytes: shard_bytes as u64 * 2,
@@ -180,12 +184,11 @@ impl Scenario {
             interval_seconds,
             rebuild_seconds,
             recovery_seconds,
-            failure_free_overhead: cost_seconds
-                / (compute_interval(cost, None).as_secs_f64() + save_seconds),
+            failure_free_overhead: cost_seconds / (interval_seconds + save_seconds),
             goodput,
-            goodput_per_node_hour: goodput * f64::from(worker_count)
-                / (f64::from(member_count) + spare_count as f64),
-            unrecoverable_probability: -(-loss_count).exp_m1(),
+            goodput_per_node_hour: goodput * f64::from(worker_count) / f64::from(node_count),
+            expected_node_hours: f64::from(node_count) * self.run_length / goodput / 3600.0,
+            unrecoverable_probability: risk.loss_probability,
             tolerated_neighbor_count: layout.parity_count * stripe_count,
             tolerated_domain_count: layout.parity_count / self.domain_size.div_ceil(stripe_count),
         }
@@ -214,29 +217,4 @@ impl Scenario {
                 * (restart_seconds / mean).exp()
                 * ((work_seconds + cost_seconds) / mean).exp_m1())
     }
-}
-
-/// Returns the spares that cover the members' failures, given that idle spares fail too.
-fn count_spares(expected_failure_count: f64, member_count: u32) -> u64 {
-    // On average half of the spares are still idle.
-    let mean = expected_failure_count
-        * (1.0 + (expected_failure_count / f64::from(member_count)).min(2.0) / 2.0);
-    match Poisson::new(mean) {
-        Ok(distribution) if mean < 1e9 => (mean as u64..)
-            .find(|&count| distribution.cdf(count) >= SPARE_CONFIDENCE)
-            .expect("the CDF reaches 1"),
-        _ => mean as u64,
-    }
-}
-
-/// Returns the smallest pool, up to `limit`, that no failure finds empty if each one is answered by
-/// a new node after `wait_fraction` of the run. The requests that are open at a failure are those of
-/// the failures in that time, a Poisson count.
-fn count_pool_spares(expected_failure_count: f64, wait_fraction: f64, limit: u64) -> u64 {
-    let mean = expected_failure_count * wait_fraction;
-    let Ok(open_requests) = Poisson::new(mean) else { return limit.min(1) };
-    let is_enough = |&count: &u64| {
-        expected_failure_count * open_requests.sf(count - 1) <= 1.0 - SPARE_CONFIDENCE
-    };
-    ((mean as u64).max(1)..limit).find(is_enough).unwrap_or(limit)
 }

@@ -1,0 +1,15 @@
+//! The measured rates of a checkpoint. They come from the scale model of docs/performance.md: a rank
+//! on every CPU, an allreduce every millisecond, and links of 390 MB/s per CPU.
+//!
+//! Each is per GB of state per CPU, so a node's CPUs work in parallel.
+
+/// The run time that a background checkpoint loses per GB of state, whether it has changed or not.
+pub const SECONDS_PER_COMPARED_GB: f64 = 0.9;
+/// The further run time that it loses per GB that has changed.
+pub const SECONDS_PER_CHANGED_GB: f64 = 3.8;
+/// The stall of a background checkpoint, and the copy of a restore.
+pub const SECONDS_PER_COPIED_GB: f64 = 0.5;
+/// The CPU time of the data plane per GB that it encodes or decodes, the network stack included.
+pub const CPU_SECONDS_PER_ENCODED_GB: f64 = 0.6;
+/// The cost of a blocking checkpoint over the sum of its link time and its copy time.
+pub const BLOCKING_FACTOR: f64 = 2.8;
