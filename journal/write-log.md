@@ -51,7 +51,16 @@ attached as a rank, and `respare_init` does not attach. The rest is the 64 KiB b
 - A new small file still takes 8 lookups, 7 calls to seal, 7 to publish and 2 to evict. Ten in all needs
   the name space in the agents' memory.
 
+## Mappings that a restore makes
+A mapping was logged when it was made, and listed at each cut. A restore makes its mappings before the interval
+starts, so one that ended before the next cut appeared in neither. A `pwrite` to the same file then explained
+its new time, and the stores were never published: 24 of 64 random fault runs, with exit status 0. Each reading
+of the log now lists the shared mappings, and the next interval counts those files as changed. The phase tests
+had missed it because they used regions; each now also runs under images, with a workload that maps its files.
+
 ## Inline system calls
+The scanner of this section and the next was replaced by a seccomp filter; see system-call-filter.md.
+
 The hole above was a silent path that 0.1 did not have, so the log had to close it or stop being the default.
 
 | Option | Finding |

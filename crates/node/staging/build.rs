@@ -2,11 +2,16 @@
 
 use std::path::PathBuf;
 
-const SOURCES: [&str; 9] = [
+const SOURCES: [&str; 14] = [
     "preload/attributes.c",
+    "preload/children.c",
+    "preload/filter.c",
+    "preload/filter_signal.c",
     "preload/forward.c",
     "preload/identity.c",
+    "preload/libc_entries.c",
     "preload/libraries.c",
+    "preload/mappings.c",
     "preload/programs.c",
     "preload/system_calls.c",
     "preload/tree_walk.c",

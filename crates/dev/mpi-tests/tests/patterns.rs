@@ -214,7 +214,7 @@ fn each_obstacle_refuses_every_cut_by_name() -> Result<()> {
         ("input_lock", "/input), with an exclusive lock"),
         ("foreign_proc_file", "belongs to a thread or to another process"),
         ("partial_text", "a generated file that it has partly read"),
-        ("no_new_privileges", "NoNewPrivs"),
+        ("seccomp_filter", "seccomp filter"),
         ("semaphore", "System V"),
         ("named_pipe", "a named pipe"),
         ("partial_listing", "/usr/bin), a directory that it has partly read"),

@@ -1,5 +1,6 @@
 /* The client of the agent's socket. It allocates nothing and takes no lock, so it also works in
  * signal handlers and after fork. Integers and lengths are postcard's base-128 varints. */
+#include "filter.h"
 #include "forward.h"
 
 #include <errno.h>
@@ -17,7 +18,7 @@
 #include <unistd.h>
 
 /* The variants of Operation and Reply. */
-enum { OPERATION_PATH, OPERATION_ANNOUNCE_WRITE_LOG };
+enum { OPERATION_PATH, OPERATION_ANNOUNCE_WRITE_LOG, OPERATION_REPORT_UNPROTECTED = 8, OPERATION_CHECK_MAPPINGS = 10 };
 enum { REPLY_UNCHANGED, REPLY_PATH, REPLY_DONE, REPLY_ERROR, REPLY_COPIED_PATH, REPLY_READ_ONLY_PATH };
 
 /* Shows the rank library that this library is loaded. */
@@ -37,6 +38,7 @@ static bool has_regions;
 static const char *write_log_path;
 
 _Atomic unsigned respare_staging_call_count;
+__thread unsigned staged_call_depth;
 /* Set in the copy of this library that serves MPI alone, whose files in memory no image saves. */
 _Atomic bool respare_staging_ignores_memory_files;
 
@@ -96,6 +98,7 @@ static void connect_to_agent(const char *socket_name, const char *client) {
 
 void respare_staging_reconnect(const char *socket_name, const char *client) {
     connect_to_agent(socket_name, client);
+    install_filter_handler();
     announce_write_log(true);
 }
 
@@ -222,11 +225,16 @@ static int put_path(struct message *message, int directory, const char *path, bo
     return is_needed;
 }
 
-static bool start_request(struct message *message, enum call_kind kind) {
+static bool start_operation(struct message *message, unsigned operation) {
     if (!has_agent()) return false;
     message->length = 0;
     put_integer(message, client_id);
-    put_integer(message, OPERATION_PATH);
+    put_integer(message, operation);
+    return true;
+}
+
+static bool start_request(struct message *message, enum call_kind kind) {
+    if (!start_operation(message, OPERATION_PATH)) return false;
     put_integer(message, kind);
     return true;
 }
@@ -245,16 +253,33 @@ static bool exchange_message(struct message *message) {
 }
 
 void announce_write_log(bool is_restored) {
-    if (!has_agent()) return;
     int saved_errno = errno;
     struct message message;
-    message.length = 0;
-    put_integer(&message, client_id);
-    put_integer(&message, OPERATION_ANNOUNCE_WRITE_LOG);
+    if (!start_operation(&message, OPERATION_ANNOUNCE_WRITE_LOG)) return;
     put_integer(&message, get_write_log_address());
     put_integer(&message, is_restored);
     exchange_message(&message);
     errno = saved_errno;
+}
+
+void check_mappings(void) {
+    int saved_errno = errno;
+    DECLARE_MESSAGE(message);
+    if (start_operation(&message, OPERATION_CHECK_MAPPINGS)) exchange_message(&message);
+    errno = saved_errno;
+}
+
+int refuse_process(const char *start, const char *middle, const char *end) {
+    char cause[1024];
+    snprintf(cause, sizeof cause, "%s%.512s%s", start, middle, end);
+    /* The agent expects UTF-8. */
+    for (char *byte = cause; *byte; byte++)
+        if (*byte & 0x80) *byte = '?';
+    DECLARE_MESSAGE(message);
+    if (start_operation(&message, OPERATION_REPORT_UNPROTECTED) && put_text(&message, cause))
+        exchange_message(&message);
+    errno = EPERM;
+    return -1;
 }
 
 /* Makes `descriptor` a read-only one of `path`, at the same offset. */
@@ -367,6 +392,8 @@ static enum forward_result resolve_call(struct message *message, const char **pa
 enum forward_result forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags) {
     message->is_input = false;
+    /* glibc makes some of these calls where they trap, also on threads that it has made itself. */
+    if (kind == CALL_CHANGE_ATTRIBUTES) unblock_filter_signal();
     enum forward_result status = resolve_call(message, path, kind, directory, flags);
     bool is_write = kind == CALL_OPEN && (flags & O_ACCMODE) != O_RDONLY;
     if (status == FORWARD_PROCEED && is_write && !message->is_input) log_unstaged_write(directory, *path);
@@ -378,6 +405,7 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
     char own_path[PATH_MAX];
     int saved_errno = errno;
     read_descriptor_path(descriptor, own_path);
+    unblock_filter_signal();
     const char *staged_path = own_path;
     enum forward_result status = FORWARD_PROCEED;
     if (has_agent() && (is_inside(own_path, launch_directory) || is_in_output_directory(own_path)))

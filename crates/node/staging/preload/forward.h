@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
 
 /* The variants of PathCall in respare-output-client's protocol.rs. */
@@ -52,14 +53,28 @@ void respare_staging_reconnect(const char *socket_name, const char *client_id);
  * generation, so a process image is valid only while this is 0. */
 extern _Atomic unsigned respare_staging_call_count;
 
+/* While this is not 0, the thread's system calls have paths that are staged already. */
+extern __thread unsigned staged_call_depth __attribute__((tls_model("initial-exec"), visibility("hidden")));
+
 static inline void end_call(struct message *message) {
     (void)message;
+    staged_call_depth--;
     respare_staging_call_count--;
 }
+
+/* Evaluates `call`, whose paths need no staging. */
+#define CALL_AS_STAGED(call)                                                                       \
+    ({                                                                                             \
+        staged_call_depth++;                                                                       \
+        __auto_type call_result = call;                                                            \
+        staged_call_depth--;                                                                       \
+        call_result;                                                                               \
+    })
 
 /* Declares the message of a call that is in progress until the end of the enclosing block. */
 #define DECLARE_MESSAGE(name)                                                                      \
     respare_staging_call_count++;                                                                  \
+    staged_call_depth++;                                                                           \
     __attribute__((cleanup(end_call))) struct message name
 
 #pragma GCC visibility push(hidden)
@@ -81,6 +96,11 @@ const char *get_launch_directory(void);
 /* Writes the path of `descriptor` to a buffer of PATH_MAX bytes, or "" if it has none. */
 void read_descriptor_path(int descriptor, char *path);
 void announce_write_log(bool is_restored);
+/* Lets the agent check that no mapping of this process has missed a write. */
+void check_mappings(void);
+/* Ends the job. The three strings together complete "rank N ...". Returns -1 with errno set. */
+int refuse_process(const char *start, const char *middle, const char *end);
+#define UNSTAGED_REMEDY "pass --no-stage-relative-paths to run without the protection of files"
 
 /* Defined in identity.c. `actual_path` is what the agent has made of `path`. */
 struct stat;
@@ -89,16 +109,39 @@ void keep_identity(const char *path, const char *actual_path, int descriptor);
 void apply_identity(struct stat *status);
 void drop_identity(int descriptor);
 
-/* Defined in system_calls.c. Both are `syscall`; `call_staged` takes an array of 6 arguments. */
+/* Defined in system_calls.c. `call_unstaged` and `call_for` return as `syscall` does. */
 typedef long system_call_function(long number, ...);
 system_call_function *get_next_syscall(void);
-#define call_unstaged(...) get_next_syscall()(__VA_ARGS__)
-long call_staged(long number, long *arguments);
+long make_unstaged_call(long number, const long arguments[6]);
+#define CAST_ARGUMENTS(a, b, c, d, e, f, ...) (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f)
+#define call_unstaged(number, ...)                                                                 \
+    make_unstaged_call(number, (long[]){CAST_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0)})
+enum caller {
+    CALLER_SYSCALL, /* glibc's `syscall` */
+    CALLER_LIBC,    /* A redirected entry of glibc */
+    CALLER_INLINE,  /* An instruction that the filter has trapped */
+};
+/* Stages and logs a system call with 6 `arguments`, which it may change. */
+long call_for(enum caller caller, long number, long *arguments);
+
+/* Defined in mappings.c. */
+void record_read_only_mapping(void *address, size_t size);
+void check_read_only_mappings(void);
+
+/* Defined in libraries.c. Checks the libraries that `dlopen` has loaded since the last check. */
+void check_new_libraries(void);
+
+/* Defined in programs.c. */
+void prepare_shell(void);
 
 /* Defined in writes.c. */
 uint64_t get_write_log_address(void);
 void note_unlogged_writes(void);
 void disable_write_log(void);
+/* Logs the changes by a system call that the kernel does not count as written bytes. */
+void log_system_call(long number, const long *arguments);
+/* Returns a descriptor that writes to the process's memory whatever its protection, or -1. */
+int open_own_memory(void);
 
 enum { MAX_AGENT_ENTRY_COUNT = 8 };
 /* The entries of the environment that a child process needs, and a null pointer. */

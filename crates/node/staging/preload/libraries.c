@@ -65,7 +65,9 @@ static enum search_result inspect_candidate(struct search *search) {
         search->file = NULL;
         return is_present && errno == ENOENT ? SEARCH_DIFFERS : SEARCH_CONTINUES;
     }
-    if (search->file != search->candidate) return SEARCH_DIFFERS;
+    /* A symbolic link also gives another path for a file that exists for neither. */
+    if (search->file != search->candidate && (is_present || read_status(search->file, &status)))
+        return SEARCH_DIFFERS;
     return is_present ? SEARCH_AGREES : SEARCH_CONTINUES;
 }
 
@@ -139,7 +141,10 @@ static int check_new_objects(struct dl_phdr_info *information, size_t size, void
     return 1;
 }
 
-/* No code can run after `dlopen`, so its objects are checked at the next of these events. */
+static atomic_bool has_called_dlopen;
+
+/* No code can run after `dlopen`. Its objects are therefore checked at the next call of the loader,
+ * and before any result can be published: at a cut, and when the process ends. */
 __attribute__((constructor, destructor, noinline)) static void check_dependencies(void) {
     int saved_errno = errno;
     respare_staging_call_count++;
@@ -148,6 +153,12 @@ __attribute__((constructor, destructor, noinline)) static void check_dependencie
     respare_staging_call_count--;
     errno = saved_errno;
 }
+
+void check_new_libraries(void) {
+    if (has_called_dlopen) check_dependencies();
+}
+
+void respare_staging_check_libraries(void) { check_new_libraries(); }
 
 DECLARE(void *, dlopen, (text path, int flags));
 
@@ -175,7 +186,6 @@ __attribute__((noinline)) static void check_binding(text path, int flags, void *
 }
 
 DEFINE(int, dlclose, (void *handle)) {
-    note_unlogged_writes();
     check_dependencies();
     return NEXT(dlclose)(handle);
 }
@@ -185,6 +195,7 @@ DEFINE(int, dlclose, (void *handle)) {
 void *wrap_dlopen(text path, int flags) {
     check_binding(path, flags, __builtin_return_address(0));
     check_dependencies();
+    has_called_dlopen = true;
     void *handle = load_staged_library(path, flags, __builtin_return_address(0));
     return handle != NOT_STAGED ? handle : NEXT(dlopen)(path, flags);
 }

@@ -52,7 +52,7 @@ static text search_file(struct message *message, char candidate[PATH_MAX], text 
     return NULL;
 }
 
-/* Returns whether `path` is an executable that no dynamic loader starts. It exempts the loader
+/* Returns whether `path` is an executable that cannot load this library. It exempts the loader
  * itself, and `ldconfig`, with which programs such as Python look for libraries. */
 static bool is_static_executable(text path) {
     text name = basename(path);
@@ -61,9 +61,9 @@ static bool is_static_executable(text path) {
     int file = call_unstaged(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
     Elf64_Ehdr header;
     bool is_static = file >= 0 && pread(file, &header, sizeof header, 0) == sizeof header &&
-                     memcmp(header.e_ident, ELFMAG, SELFMAG) == 0 &&
-                     header.e_ident[EI_CLASS] == ELFCLASS64;
-    for (unsigned index = 0; is_static && index < header.e_phnum; index++) {
+                     memcmp(header.e_ident, ELFMAG, SELFMAG) == 0;
+    bool is_native = is_static && header.e_ident[EI_CLASS] == ELFCLASS64;
+    for (unsigned index = 0; is_native && is_static && index < header.e_phnum; index++) {
         Elf64_Phdr segment;
         off_t offset = header.e_phoff + index * sizeof segment;
         is_static = pread(file, &segment, sizeof segment, offset) == sizeof segment &&
@@ -71,6 +71,17 @@ static bool is_static_executable(text path) {
     }
     if (file >= 0) syscall(SYS_close, file);
     return is_static;
+}
+
+/* The filter needs `no_new_privs`, under which such a program would run without its privileges. */
+static bool gains_privileges(text path) {
+    struct stat status;
+    if (!read_status(path, &status) || !S_ISREG(status.st_mode) ||
+        call_unstaged(SYS_faccessat, AT_FDCWD, path, X_OK) != 0)
+        return false;
+    return (status.st_mode & S_ISUID && status.st_uid != geteuid()) ||
+           (status.st_mode & S_ISGID && status.st_mode & S_IXGRP && status.st_gid != getegid()) ||
+           (geteuid() != 0 && call_unstaged(SYS_getxattr, path, "security.capability") > 0);
 }
 
 /* Sets `*path` to what libc must run. Returns false, with errno set, if nothing may run. */
@@ -87,6 +98,9 @@ static bool find_program(struct message *message, text *path, bool searches) {
     } else {
         return false;
     }
+    if (file && gains_privileges(file))
+        return !refuse_process("runs ", file, ", which is setuid or setgid or has capabilities, but would "
+                               "not get those privileges; run it outside the job, or " UNSTAGED_REMEDY);
     struct message refusal;
     return !file || !is_static_executable(file) ||
            forward_call(&refusal, &file, CALL_RUN_STATIC, AT_FDCWD, 0) != FORWARD_FAILED;
@@ -225,7 +239,7 @@ static bool is_environment_complete(void) {
 }
 
 /* `system` and `popen` start their shell with an internal call, so `environ` must be complete. */
-static void prepare_shell(void) {
+void prepare_shell(void) {
     note_unlogged_writes();
     if (!has_agent() || is_environment_complete()) return;
     char *const *variables = environ;
@@ -233,14 +247,4 @@ static void prepare_shell(void) {
     for (char *const *own = agent_entries; *own; own++)
         if (!starts_with(*own, PRELOAD_PREFIX)) putenv(*own);
     setenv("LD_PRELOAD", preload_entry + strlen(PRELOAD_PREFIX), true);
-}
-
-DEFINE(int, system, (text command)) {
-    prepare_shell();
-    return NEXT(system)(command);
-}
-
-DEFINE(void *, popen, (text command, text mode)) {
-    prepare_shell();
-    return NEXT(popen)(command, mode);
 }

@@ -48,7 +48,7 @@
     DEFINE(int, name, parameters) {                                                                \
         enum forward_result status =                                                                     \
             forward_pair(kind, source_directory, source, target_directory, target, flags);         \
-        return status == FORWARD_PROCEED ? NEXT(name) arguments : status;                        \
+        return status == FORWARD_PROCEED ? CALL_AS_STAGED(NEXT(name) arguments) : status;          \
     }
 
 static int parse_stream_mode(text mode) {
@@ -198,7 +198,7 @@ DECLARE(int, fstatat, (int at, text path, void *result, int flags));
 /* Before version 2.33, glibc exports no function of the `stat` family under its own name. */
 int stat_unstaged(int at, text path, void *result, int flags) {
     __typeof__(&wrap_fstatat) function = NEXT(fstatat);
-    return function ? function(at, path, result, flags)
+    return function ? CALL_AS_STAGED(function(at, path, result, flags))
                     : call_unstaged(SYS_newfstatat, at, path, result, flags);
 }
 

@@ -144,9 +144,14 @@ WRAP_OFFSET_CALLS()
 WRAP_OFFSET_CALLS(64)
 WRAP_CHANGE(ssize_t, splice, (int source, void *from, int file, void *to, size_t size, int flags),
             (source, from, file, to, size, flags), true, 0)
-WRAP_CHANGE(int, ioctl, (int file, unsigned long request, void *argument),
-            (file, request, argument), is_clone_request(request), 0)
 /* clang-format on */
+
+DEFINE(int, ioctl, (int file, unsigned long request, void *argument)) {
+    if (!is_clone_request(request)) return NEXT(ioctl)(file, request, argument);
+    int result = call_for(CALLER_SYSCALL, SYS_ioctl, (long[6]){file, request, (long)argument});
+    if (result < 0) check_failed_change(file);
+    return result;
+}
 
 /* A write can end at any later time. respare itself submits polls. */
 static void check_requests(long count, struct iocb *const *requests) {
@@ -167,37 +172,26 @@ typedef void *map_function(void *address, size_t size, int protection, int flags
                            off_t offset);
 /* Null until the constructor has run. An allocator can map memory earlier, also within dlsym. */
 static map_function *next_mmap;
-static int (*next_mprotect)(void *address, size_t size, int protection);
 
-/* The agent scans the code that exists at a cut, and new code can be gone by then. */
-static void note_protection(int protection) {
-    if (protection & PROT_EXEC) note_unlogged_writes();
-}
-
-DEFINE(int, mprotect, (void *address, size_t size, int protection)) {
-    note_protection(protection);
-    return next_mprotect ? next_mprotect(address, size, protection)
-                         : syscall(SYS_mprotect, address, size, (long)protection);
-}
-
-DEFINE(int, pkey_mprotect, (void *address, size_t size, int protection, int key)) {
-    note_protection(protection);
-    return NEXT(pkey_mprotect)(address, size, protection, key);
-}
-
-DEFINE(void *, mmap, (void *address, size_t size, int protection, int flags, int file, off_t at)) {
-    note_protection(protection);
+/* Returns the access mode of the file that `mmap` maps, or -1. */
+static int log_mapping(int flags, int file) {
+    if (flags & MAP_ANONYMOUS) return -1;
+    int access_mode = call_unstaged(SYS_fcntl, file, F_GETFL) & O_ACCMODE;
     /* `mprotect` and `mremap` can later make any part of the file writable. */
-    if (flags & MAP_SHARED && !(flags & MAP_ANONYMOUS) &&
-        (syscall(SYS_fcntl, file, F_GETFL) & O_ACCMODE) == O_RDWR) {
+    if (flags & MAP_SHARED && access_mode == O_RDWR) {
         write_log.active_count++;
         log_range(file, 0, FILE_END);
         write_log.active_count--;
     }
+    return access_mode;
+}
+
+DEFINE(void *, mmap, (void *address, size_t size, int protection, int flags, int file, off_t at)) {
+    int access_mode = log_mapping(flags, file);
     void *result = next_mmap ? next_mmap(address, size, protection, flags, file, at)
-                             : (void *)syscall(SYS_mmap, address, size, (long)protection, (long)flags,
-                                               (long)file, at);
+                             : (void *)call_unstaged(SYS_mmap, address, size, protection, flags, file, at);
     if (result == MAP_FAILED && errno == EACCES) check_failed_change(file);
+    if (result != MAP_FAILED && access_mode == O_RDONLY) record_read_only_mapping(result, size);
     return result;
 }
 
@@ -205,25 +199,22 @@ DEFINE(void *, mmap64, (void *address, size_t size, int protection, int flags, i
     return wrap_mmap(address, size, protection, flags, file, at);
 }
 
-/* Logs the changes that the kernel does not count as written bytes. */
-DEFINE(long, syscall, (long number, long first, long second, long third, long fourth, long fifth,
-                       long sixth)) {
+void log_system_call(long number, const long *arguments) {
     enum { IO_URING_SETUP = 425 };
-    bool maps_file = number == SYS_mmap && fourth & MAP_SHARED && !(fourth & MAP_ANONYMOUS);
-    if (maps_file || number == SYS_ftruncate || number == SYS_fallocate || number == SYS_splice)
-        log_range(maps_file ? fifth : number == SYS_splice ? third : first, 0, FILE_END);
-    else if (number == SYS_ioctl && is_clone_request(second))
-        log_range(first, 0, FILE_END);
-    else if (number == SYS_truncate)
-        note_unlogged_writes();
-    else if (number == SYS_io_submit)
-        check_requests(second, (void *)third);
-    else if (number == IO_URING_SETUP)
-        disable_write_log();
-    if (number == SYS_mmap || number == SYS_mprotect || number == SYS_pkey_mprotect)
-        note_protection(third);
-    return call_staged(number, (long[]){first, second, third, fourth, fifth, sixth});
+    bool is_change = number == SYS_ftruncate || number == SYS_splice ||
+                     (number == SYS_fallocate && (int)arguments[1] & ~FALLOC_FL_KEEP_SIZE) ||
+                     (number == SYS_ioctl && is_clone_request(arguments[1]));
+    if (is_change) log_range(arguments[number == SYS_splice ? 2 : 0], 0, FILE_END);
+    if (number == SYS_mmap) log_mapping(arguments[3], arguments[4]);
+    if (number == SYS_truncate || number == SYS_clone) note_unlogged_writes();
+#ifdef SYS_fork
+    if (number == SYS_fork) note_unlogged_writes();
+#endif
+    if (number == SYS_io_submit) check_requests(arguments[1], (void *)arguments[2]);
+    if (number == IO_URING_SETUP) disable_write_log();
 }
+
+int open_own_memory(void) { return call_unstaged(SYS_openat, AT_FDCWD, "/proc/self/mem", O_WRONLY | O_CLOEXEC); }
 
 typedef ssize_t stream_function(FILE *stream, const void *bytes, ssize_t size);
 static stream_function *next_stream_write;
@@ -238,7 +229,7 @@ static void log_stream_writes(void) {
     enum { TABLE_LENGTH = 21 };
     stream_function **table = dlsym(RTLD_NEXT, "_IO_file_jumps"), *replacement = write_stream;
     next_stream_write = dlsym(RTLD_NEXT, "_IO_file_write");
-    int memory = call_unstaged(SYS_openat, AT_FDCWD, "/proc/self/mem", O_WRONLY | O_CLOEXEC);
+    int memory = open_own_memory();
     for (int index = 0; table && next_stream_write && index < TABLE_LENGTH; index++)
         if (table[index] == next_stream_write)
             syscall(SYS_pwrite64, memory, &replacement, sizeof replacement, &table[index]);
@@ -247,8 +238,11 @@ static void log_stream_writes(void) {
 
 __attribute__((constructor)) static void start_logging(void) {
     int saved_errno = errno;
+#ifndef __x86_64__
+    /* No filter traps the calls of inline code. */
+    disable_write_log();
+#endif
     next_mmap = dlsym(RTLD_NEXT, "mmap");
-    next_mprotect = dlsym(RTLD_NEXT, "mprotect");
     /* A signal handler may be the first to write, and must not call dlsym. */
     (void)NEXT(write);
     log_stream_writes();

@@ -19,7 +19,7 @@ use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 
-use crate::mapped_code::list_mapped_code;
+use crate::readers::tolerate_exit;
 use crate::rounds::{Usage, Usages, add_usage};
 use crate::unstaged::UnstagedFiles;
 use crate::workspace::{Access, Workspace};
@@ -47,8 +47,6 @@ pub struct Client {
     write_logs: WriteLogs,
     /// Whether the rank can have written a staged file in the current interval of `write_logs`.
     is_logging: bool,
-    /// The size of the rank's libraries when [`Self::check_direct_calls`] last scanned them.
-    library_size: Option<String>,
     /// The rank and its descendants that have asked for a path.
     process_ids: BTreeSet<u32>,
 }
@@ -66,8 +64,9 @@ pub fn get_position(label: u64) -> StdoutPosition {
         .map_or(StdoutPosition::Initialization, |step| StdoutPosition::Step(Step(step)))
 }
 
-fn read_status_field(process_id: u32, prefix: &str) -> Option<String> {
-    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
+pub fn read_status_field(process_id: u32, prefix: &str) -> Option<String> {
+    let status = std::fs::read(format!("/proc/{process_id}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
     Some(status.lines().find_map(|line| line.strip_prefix(prefix))?.trim().into())
 }
 
@@ -102,7 +101,6 @@ impl Client {
             rank_process_id: None,
             write_logs: WriteLogs::default(),
             is_logging: false,
-            library_size: None,
             process_ids: BTreeSet::new(),
         };
         Ok((client, writer))
@@ -216,45 +214,26 @@ impl Client {
         }
     }
 
-    /// Fails if the rank has code that opens or renames files without glibc. Regions are exempt:
-    /// the Rust API is linked into the program, and makes such calls itself.
-    fn check_direct_calls(&mut self, workspace: &Workspace) -> Result<()> {
-        let is_checked =
-            self.unstaged_files.temporary_paths.is_imaged && workspace.launch_directory.is_some();
-        let Some(process_id) = self.rank_process_id.filter(|_| is_checked) else { return Ok(()) };
-        let library_size = read_status_field(process_id, "VmLib:");
-        if library_size == self.library_size {
-            return Ok(());
-        }
-        self.library_size = library_size;
-        let code = list_mapped_code(process_id).into_iter().flatten().find(|code| {
-            code.bypasses_staging()
-                && workspace.is_protected_path(code.path.as_os_str().as_encoded_bytes())
-        });
-        code.map_or(Ok(()), |code| {
-            Err(OutputError::Unprotected(format!(
-                "rank {} has loaded {}, which opens, renames or removes files with direct system \
-                 calls that cannot be staged; build it to call glibc, or keep it in an \
-                 --unprotected-directory if these calls use none of the job's files",
-                self.rank,
-                code.path.display()
-            )))
-        })
-    }
-
     /// Fails if a restore of the rank's current cut would give wrong output.
     pub fn check_cut(&mut self, workspace: &Workspace) -> Result<()> {
-        self.check_direct_calls(workspace)?;
         let has_copied_files = workspace.has_copied_files();
-        if self.unstaged_files.is_empty() && !has_copied_files {
+        if self.unstaged_files.is_empty()
+            && !has_copied_files
+            && !self.page.uses_files.load(Acquire)
+        {
             return Ok(());
         }
         let mut writable_paths = Vec::new();
-        for descriptor in self.process_ids.iter().flat_map(|&id| list_descriptors(id)).flatten() {
-            if descriptor.is_writable {
-                writable_paths.push(descriptor.path);
-            } else if has_copied_files {
-                workspace.check_reader(&descriptor.path, self.rank)?;
+        for &id in &self.process_ids {
+            for descriptor in tolerate_exit(list_descriptors(id), id)? {
+                if descriptor.is_writable {
+                    writable_paths.push(descriptor.path);
+                } else if has_copied_files {
+                    workspace.check_reader(&descriptor.path, self.rank)?;
+                }
+            }
+            if has_copied_files {
+                workspace.check_mappings(id, self.rank)?;
             }
         }
         self.unstaged_files.check_cut(&writable_paths)

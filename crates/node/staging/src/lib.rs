@@ -4,17 +4,15 @@
 //! |---|---|
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `path_calls`, `segments`, `preload/` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `step_files` |
-//! | Code that bypasses glibc is found | `mapped_code`, `direct_calls` |
+//! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | Images save temporary files | `temporary`, `undo_log` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer` |
 //! | A saved epoch is published | `background` |
 
 mod background;
 mod client;
-mod direct_calls;
 mod listener;
 mod location;
-mod mapped_code;
 mod path_calls;
 mod readers;
 mod rounds;

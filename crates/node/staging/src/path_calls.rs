@@ -350,7 +350,8 @@ impl Workspace {
                     }
                     _ => self.record_access(name, Access::Write)?,
                 }
-                self.copy_up(name, &entry, true)?
+                let path = self.copy_up(name, &entry, true)?;
+                self.record_move(name, &entry, target).map(|()| path)?
             }
         };
         let target_path = match target {

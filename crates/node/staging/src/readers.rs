@@ -1,27 +1,33 @@
-//! Handles the read-only descriptors of a file that gets a working copy. They would keep its old
-//! content.
+//! Handles the read-only descriptors and the mappings of a file that gets a working copy. They would
+//! keep its old content.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use procfs::process::{MMapPath, Process};
-use respare_output_client::open_files::list_descriptors;
+use respare_output_client::open_files::{list_descriptors, list_file_mappings};
 use respare_output_client::protocol::Reply;
 use respare_publisher::attributes::open_for_reading;
 use respare_publisher::change_time::ChangeTime;
-use respare_publisher::directory::{is_absent, read_marker};
+use respare_publisher::directory::{find_metadata, is_absent, read_marker, remove_file_if_present};
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::name::OutputName;
 use respare_types::Rank;
 
+use crate::client::read_status_field;
+use crate::location::Location;
 use crate::path_calls::reply_with_path;
 use crate::workspace::{Entry, Layer, Workspace, forget_cached_content};
 
 /// Holds a marker with the name of each copied file, under the inode number of the original.
 const COPIED_DIRECTORY: &str = "copied";
+/// Of a marker with the name to which the program has since renamed the copy.
+const MOVED_EXTENSION: &str = "moved";
+/// Of a marker with the inode number of the original, under that of the copy.
+const ORIGINAL_EXTENSION: &str = "original";
 /// The most descriptors that fit into a reply; those that remain fail [`Workspace::check_reader`].
 const MAX_DESCRIPTOR_COUNT: usize = 512;
 const COMPARISON_BYTES: usize = 1 << 20;
@@ -47,9 +53,9 @@ impl Workspace {
         if original.layer == Layer::Staged {
             return Ok(reply_with_path(path));
         }
-        self.create_marker(&self.get_copy_marker_path(original.metadata.ino()), name.as_path())?;
+        self.record_copy(name, original)?;
         let original_path = original.path.canonicalize().ok();
-        let descriptors = list_descriptors(process_id).into_iter().flatten();
+        let descriptors = tolerate_exit(list_descriptors(process_id), process_id)?.into_iter();
         let readers = descriptors
             .filter(|entry| !entry.is_writable && Some(&entry.path) == original_path.as_ref());
         Ok(Reply::CopiedPath {
@@ -61,30 +67,107 @@ impl Workspace {
         })
     }
 
+    /// `original` has just got a working copy.
+    fn record_copy(&self, name: &OutputName, original: &Entry) -> Result<()> {
+        let inode = original.metadata.ino();
+        // Publishing can free an inode number for another original.
+        if self.read_copy_names(inode)? != Some([name.clone(), name.clone()]) {
+            let path = self.get_copy_marker_path(inode);
+            remove_file_if_present(&path.with_extension(MOVED_EXTENSION))?;
+            self.replace_marker(&path, name.as_path())?;
+        }
+        let Some(copy) = self.find_staged(name)? else { return Ok(()) };
+        let path = self.get_copy_marker_path(copy.metadata.ino());
+        self.replace_marker(&path.with_extension(ORIGINAL_EXTENSION), inode.to_string())
+    }
+
+    fn replace_marker(&self, path: &Path, value: impl AsRef<Path>) -> Result<()> {
+        remove_file_if_present(path).and_then(|()| self.create_marker(path, value))
+    }
+
+    /// Returns the names of the original with `inode` and of its working copy.
+    fn read_copy_names(&self, inode: u64) -> Result<Option<[OutputName; 2]>> {
+        let read_name = |path: &Path| {
+            read_marker(path).map(|name| name.as_deref().and_then(OutputName::from_path))
+        };
+        let path = self.get_copy_marker_path(inode);
+        let Some(name) = read_name(&path)? else { return Ok(None) };
+        let moved_name = read_name(&path.with_extension(MOVED_EXTENSION))?;
+        Ok(Some([name.clone(), moved_name.unwrap_or(name)]))
+    }
+
+    /// Call it between making a working copy of `entry` at `name` and renaming that to `target`.
+    pub fn record_move(&self, name: &OutputName, entry: &Entry, target: &Location) -> Result<()> {
+        let (Location::Staged { name: target, .. }, true) = (target, entry.metadata.is_file())
+        else {
+            return Ok(());
+        };
+        let inode = if entry.layer == Layer::Staged {
+            let path = self.get_copy_marker_path(entry.metadata.ino());
+            let text = read_marker(&path.with_extension(ORIGINAL_EXTENSION))?;
+            text.and_then(|text| text.to_str()?.parse().ok())
+        } else {
+            self.record_copy(name, entry).map(|()| Some(entry.metadata.ino()))?
+        };
+        match inode {
+            Some(inode) if self.read_copy_names(inode)?.is_some_and(|[_, old]| old == *name) => {
+                let path = self.get_copy_marker_path(inode).with_extension(MOVED_EXTENSION);
+                self.replace_marker(&path, target.as_path())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns `true` also if that cannot be told.
     pub fn has_copied_files(&self) -> bool {
         !is_absent(&self.root.join(COPIED_DIRECTORY))
     }
 
-    /// Fails if `path`, which `rank` holds open for reading, has a working copy that has changed.
-    pub fn check_reader(&self, path: &Path, rank: Rank) -> Result<()> {
-        let metadata = path.is_absolute().then(|| fs::metadata(path).ok()).flatten();
-        let Some(metadata) = metadata.filter(fs::Metadata::is_file) else { return Ok(()) };
-        let name = read_marker(&self.get_copy_marker_path(metadata.ino()))?;
-        let Some(name) = name.as_deref().and_then(OutputName::from_path) else { return Ok(()) };
+    /// Returns the name of the working copy of the file at `path`, if the two now differ.
+    fn find_changed_copy(&self, path: &Path) -> Result<Option<OutputName>> {
+        let metadata = match path.is_absolute().then(|| find_metadata(path)) {
+            Some(Err(error)) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => None,
+            result => result.transpose()?.flatten(),
+        };
+        let Some(metadata) = metadata.filter(fs::Metadata::is_file) else { return Ok(None) };
+        let Some([name, copy_name]) = self.read_copy_names(metadata.ino())? else {
+            return Ok(None);
+        };
         let layers = [self.find_published(&name)?, self.find_input(&name)?];
         let original = layers.into_iter().flatten().find(|entry| {
             (entry.metadata.dev(), entry.metadata.ino()) == (metadata.dev(), metadata.ino())
         });
-        if let Some((copy, original)) = self.find_staged(&name)?.zip(original)
-            && copy.metadata.is_file()
-            && !self.has_same_content(&name, &copy, &original)?
-        {
-            return Err(OutputError::Unprotected(format!(
-                "rank {rank} holds {} open for reading, and would not see what another process has \
-                 written to \"{name}\" since; open it after the first write, or for reading and \
-                 writing, or close it before that write",
-                path.display()
-            )));
+        let Some((copy, original)) = self.find_staged(&copy_name)?.zip(original) else {
+            return Ok(None);
+        };
+        let is_changed =
+            copy.metadata.is_file() && !self.has_same_content(&copy_name, &copy, &original)?;
+        Ok(is_changed.then_some(copy_name))
+    }
+
+    /// Fails if `path`, which `rank` holds open for reading, has a working copy that has changed.
+    pub fn check_reader(&self, path: &Path, rank: Rank) -> Result<()> {
+        let Some(name) = self.find_changed_copy(path)? else { return Ok(()) };
+        Err(OutputError::Unprotected(format!(
+            "rank {rank} holds {} open for reading, and would not see what another process has \
+             written to \"{name}\" since; open it after the first write, or for reading and \
+             writing, or close it before that write",
+            path.display()
+        )))
+    }
+
+    /// Fails if process `process_id` of `rank` maps a file whose working copy has changed.
+    pub fn check_mappings(&self, process_id: u32, rank: Rank) -> Result<()> {
+        let mappings = tolerate_exit(list_file_mappings(process_id), process_id)?;
+        for path in BTreeSet::from_iter(mappings.into_iter().map(|mapping| mapping.path)) {
+            if let Some(name) = self.find_changed_copy(&path)? {
+                return Err(OutputError::Unprotected(format!(
+                    "rank {rank} has mapped {} through a read-only descriptor, so the mapping \
+                     misses what the job has written to \"{name}\" since; map it through a \
+                     descriptor that is open for reading and writing",
+                    path.display()
+                )));
+            }
         }
         Ok(())
     }
@@ -110,15 +193,32 @@ impl Workspace {
     }
 }
 
+/// Returns `list`, which describes process `process_id`, or an empty one if that has exited.
+pub fn tolerate_exit<T>(list: io::Result<Vec<T>>, process_id: u32) -> Result<Vec<T>> {
+    list.or_else(|error| {
+        // An exiting process has no memory, and another user's can have taken the id.
+        let user_id = rustix::process::getuid().as_raw().to_string();
+        let user_ids = read_status_field(process_id, "Uid:").unwrap_or_default();
+        if user_ids.split_whitespace().next() != Some(&user_id)
+            || read_status_field(process_id, "VmSize:").is_none()
+        {
+            return Ok(Vec::new());
+        }
+        Err(OutputError::Unprotected(format!(
+            "cannot list the open files of process {process_id} in /proc: {error}; a process that \
+             uses the job's files must stay dumpable (PR_SET_DUMPABLE)"
+        )))
+    })
+}
+
 /// Fails if process `process_id` maps `original`, whose working copy it opens for writing.
 pub fn check_unmapped(original: &Entry, process_id: u32) -> Result<()> {
     if original.layer == Layer::Staged {
         return Ok(());
     }
     let path = original.path.canonicalize().context("resolve", &original.path)?;
-    let mappings = Process::new(process_id as i32).and_then(|process| process.maps());
-    let is_original = |mapped: MMapPath| matches!(mapped, MMapPath::Path(mapped) if mapped == path);
-    if mappings.into_iter().flatten().map(|mapping| mapping.pathname).any(is_original) {
+    let mappings = tolerate_exit(list_file_mappings(process_id), process_id)?;
+    if mappings.iter().any(|mapping| mapping.path == path) {
         return Err(OutputError::Unprotected(format!(
             "a rank has mapped {} through a read-only descriptor and now opens it for writing, so \
              the mapping would keep the old content; map it through a descriptor that is open for \

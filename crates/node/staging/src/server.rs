@@ -366,6 +366,12 @@ impl Server {
                 let path = paths.iter().find(|path| workspace.is_protected_path(path));
                 path.cloned().map_or(Reply::Done, Reply::Path)
             }
+            Operation::CheckMappings => {
+                if is_current && workspace.has_copied_files() {
+                    workspace.check_mappings(call.process_id, client.rank)?;
+                }
+                Reply::Done
+            }
             Operation::Path(PathCall::CloseReader { path }) => {
                 if is_current && workspace.has_copied_files() {
                     workspace.check_reader(OsStr::from_bytes(&path.path).as_ref(), client.rank)?;

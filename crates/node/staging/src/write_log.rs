@@ -10,9 +10,8 @@
 //! | `ftruncate`, `fallocate`, `splice`, cloning, a shared mapping, also through `syscall` | Logged up to the end of the file |
 //! | A shared mapping that outlives a cut, or that a restore has made | Listed in `/proc/PID/maps` at the start of the interval |
 //! | A child that inherits descriptors, `truncate` | Counted as unlogged |
-//! | Other direct system calls | `mapped_code` scans the code at both ends of the interval |
-//! | Code that exists only between the ends | `dlclose` and `PROT_EXEC` count as unlogged |
-//! | A write by kernel AIO, io_uring, a handle of libc, `RTLD_DEEPBIND` | The log is disabled for good |
+//! | These calls in inline code | Trapped by `preload/filter.c`, and logged |
+//! | A write by kernel AIO, a handle of libc, `RTLD_DEEPBIND` | The log is disabled for good |
 //! | Another process, `O_TRUNC`, a rename | The agent serves the call |
 //!
 //! In the cases without logged blocks, the sealer compares the whole file. The agent only reads the
@@ -25,9 +24,6 @@ use std::os::unix::fs::FileExt;
 
 use bytemuck::{Pod, Zeroable, bytes_of_mut, cast_slice_mut};
 use respare_output_client::open_files::list_file_mappings;
-
-use crate::direct_calls::DirectCalls;
-use crate::mapped_code::{MappedCode, list_mapped_code};
 
 /// These constants and both structs are those of `writes.c`.
 const LOG_MAGIC: u64 = 0x676f_6c65_7469_7277;
@@ -67,7 +63,6 @@ struct Reading {
     entries: BTreeMap<(u64, u64), Entry>,
     /// The bytes that the kernel has counted and the logs have not.
     unlogged_bytes: u64,
-    code: Vec<MappedCode>,
     /// The inode numbers of the files with a shared mapping.
     mapped_inodes: Vec<u64>,
 }
@@ -127,14 +122,10 @@ impl WriteLogs {
                     && new_count <= ENTRY_CAPACITY - OPEN_ENTRY_COUNT
             })
         };
-        let is_harmless = |code: &MappedCode| code.find_direct_calls() == DirectCalls::Harmless;
         let unlogged_bytes = current.unlogged_bytes.wrapping_sub(previous.unlogged_bytes);
         let are_logs_complete = current.headers.len() == previous.headers.len()
             && current.headers.iter().all(is_complete);
-        if unlogged_bytes != 0
-            || !are_logs_complete
-            || !previous.code.iter().chain(&current.code).all(is_harmless)
-        {
+        if unlogged_bytes != 0 || !are_logs_complete {
             tracing::debug!(process_id, unlogged_bytes, are_logs_complete, "comparing whole files");
             return None;
         }
@@ -162,7 +153,7 @@ impl WriteLogs {
         let mappings = list_file_mappings(process_id).ok()?.into_iter();
         let mapped_inodes = mappings.filter_map(|file| file.is_shared.then_some(file.inode));
         let mapped_inodes = mapped_inodes.collect();
-        Some(Reading { code: list_mapped_code(process_id)?, mapped_inodes, ..reading? })
+        Some(Reading { mapped_inodes, ..reading? })
     }
 
     /// Reads the entries that can have changed since the previous reading, or can still change.
@@ -193,7 +184,6 @@ impl WriteLogs {
             headers,
             entries,
             unlogged_bytes,
-            code: Vec::new(),
             mapped_inodes: Vec::new(),
         })
     }

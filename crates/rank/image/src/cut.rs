@@ -197,11 +197,12 @@ pub fn decline_requested_cut(reason: &str) {
 /// Saves an image if the agent wants one. Returns `true` in a process that was restored from it.
 pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     let saved_errno = errno::errno();
+    let staging_obstacle = crate::staging::check_cut().map(|obstacle| (obstacle, false));
     let (layer, suspension) = (find_mpi_layer(), crate::staging::suspend_outside_calls());
     let mpi_obstacle = layer.and_then(|layer| layer.save_state().err());
     let actions = SignalActions::read();
-    let libc_obstacle = interpose::prepare_cut();
     let tiles = crate::tile_registers::capture_tiles();
+    let libc_obstacle = staging_obstacle.or(interpose::prepare_cut());
     let process = SuspendedProcess { step, held_since, resume: resume_process };
     let is_restored = suspension.run_as_suspended(|_, thread_obstacle| {
         let transient_obstacle = suspension.obstacle.as_deref().or(mpi_obstacle.as_deref());

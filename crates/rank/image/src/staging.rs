@@ -2,8 +2,8 @@
 
 use std::ffi::{CStr, c_char};
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use respare_image_abi::system_call::wait_for_change;
@@ -17,6 +17,9 @@ struct StagingLibrary {
     reconnect: unsafe extern "C" fn(*const c_char, *const c_char),
     /// The number of threads that hold a path of the current generation.
     call_count: &'static AtomicU32,
+    /// Ends the job if `dlopen` has missed a staged dependency.
+    check_libraries: extern "C" fn(),
+    has_foreign_filter: &'static AtomicBool,
 }
 
 static LIBRARY: OnceLock<Option<StagingLibrary>> = OnceLock::new();
@@ -26,7 +29,11 @@ pub(crate) fn find_library() {
     LIBRARY.get_or_init(|| unsafe {
         let find_symbol = |name: &CStr| libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
         let reconnect = find_symbol(c"respare_staging_reconnect");
+        let check_libraries = find_symbol(c"respare_staging_check_libraries");
+        let has_foreign_filter = find_symbol(c"respare_staging_has_foreign_filter");
         Some(StagingLibrary {
+            check_libraries: std::mem::transmute::<*mut libc::c_void, Option<_>>(check_libraries)?,
+            has_foreign_filter: has_foreign_filter.cast::<AtomicBool>().as_ref()?,
             reconnect: std::mem::transmute::<*mut libc::c_void, Option<_>>(reconnect)?,
             call_count: find_symbol(c"respare_staging_call_count").cast::<AtomicU32>().as_ref()?,
         })
@@ -39,6 +46,13 @@ pub(crate) fn reconnect(socket_name: &CStr, client_id: &CStr) {
         // SAFETY: both arguments are strings.
         unsafe { (library.reconnect)(socket_name.as_ptr(), client_id.as_ptr()) };
     }
+}
+
+/// Returns what refuses every cut, which completes "rank N ...". Call it before the suspension.
+pub(crate) fn check_cut() -> Option<&'static str> {
+    let library = LIBRARY.get()?.as_ref()?;
+    (library.check_libraries)();
+    library.has_foreign_filter.load(Acquire).then_some("has installed a seccomp filter")
 }
 
 /// Suspends the other threads at a time when none is inside a call on a staged path, or holds

@@ -1,6 +1,6 @@
 //! Requests from a rank's processes to its agent: one postcard message each way per connection.
 //!
-//! `preload/` in `respare-staging` encodes the first two operations and decodes [`Reply`] by hand, so
+//! `preload/` in `respare-staging` encodes some of the operations and decodes [`Reply`] by hand, so
 //! the order of those variants and fields is fixed.
 
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,8 @@ pub enum Operation {
     /// Answered with the paths after `previous_path` that the rank has changed in temporary
     /// directories, each followed by a zero byte. The rank's images then save these files.
     ListTemporaryPaths { previous_path: Vec<u8> },
+    /// Ends the job if a mapping of the calling process has missed a write to a working copy.
+    CheckMappings,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

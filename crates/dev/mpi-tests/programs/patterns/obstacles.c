@@ -3,6 +3,8 @@
 
 #include <arpa/inet.h>
 #include <dirent.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
@@ -25,8 +27,12 @@ static void create_reserved_path(void) { CHECK(dup2(open_file("/usr", O_PATH), 1
 static void create_input_lock(void) { CHECK(rank || !flock(open_file("input", O_RDONLY), LOCK_EX)); }
 static void create_foreign_proc_file(void) { open_file(format_text("/proc/%d/stat", getppid()), O_RDONLY); }
 static void create_partial_text(void) { CHECK(read(open_file("/proc/self/status", O_RDONLY), &(char){0}, 1) == 1); }
-static void create_no_new_privileges(void) { CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L)); }
 static void create_semaphore(void) { CHECK(!semctl(semget(IPC_PRIVATE, 1, 0600), 0, IPC_RMID)); }
+
+static void create_seccomp_filter(void) {
+    struct sock_fprog program = {1, &(struct sock_filter)BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+    CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program));
+}
 
 static void create_named_pipe(void) {
     CHECK(!mkfifo(get_temporary_path(""), 0600));
@@ -91,7 +97,7 @@ static void create_robust_mutex(void) {
 static const struct { const char *name; void (*create)(void); } obstacles[] = {
     OBSTACLE(socket), OBSTACLE(child), OBSTACLE(zombie), OBSTACLE(orphan), OBSTACLE(watch),
     OBSTACLE(terminal), OBSTACLE(reserved_number), OBSTACLE(input_lock), OBSTACLE(foreign_proc_file),
-    OBSTACLE(partial_text), OBSTACLE(no_new_privileges), OBSTACLE(semaphore),
+    OBSTACLE(partial_text), OBSTACLE(seccomp_filter), OBSTACLE(semaphore),
     OBSTACLE(named_pipe), OBSTACLE(partial_listing), OBSTACLE(stale_epoll_target),
     OBSTACLE(unread_datagram), OBSTACLE(kernel_aio), OBSTACLE(foreign_mapping),
     OBSTACLE(shared_hard_link), OBSTACLE(timer_thread), OBSTACLE(thread_signal),

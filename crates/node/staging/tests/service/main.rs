@@ -1,5 +1,6 @@
 //! Drives the output service directly, with shell scripts as ranks.
 
+mod bypass;
 mod overlay;
 mod write_log;
 

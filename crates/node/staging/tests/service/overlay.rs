@@ -27,7 +27,7 @@ pub fn run_natively(directory: &Path, script: &str) -> String {
 
 /// Runs each of `scripts` in its own epoch, and with `changes_generation` in its own generation.
 /// They must change `input`, so that it is a result.
-fn check_scripts(scripts: &[&str], changes_generation: bool) {
+pub fn check_scripts(scripts: &[&str], changes_generation: bool) {
     let (mut node, reference) = (Node::start(), tempfile::tempdir().unwrap());
     fs::write(reference.path().join("input"), "input\n").unwrap();
     let mut expected_log = String::new();
@@ -131,7 +131,7 @@ fn staged_programs_and_libraries_run() {
     check_scripts(&[&write, &run], true);
 }
 
-fn check_refusal(node: &mut Node, script: &str, expected_text: &str) {
+pub fn check_refusal(node: &mut Node, script: &str, expected_text: &str) {
     node.launch_rank(0, true, script).wait().unwrap();
     let OutputEvent::Fatal(Outcome::Misconfigured(message)) = node.receive_event() else {
         panic!("expected a configuration error for {script}");
@@ -218,7 +218,7 @@ fn input_in_another_directory_is_readable_and_never_changes() {
 /// Creates `lib/libvalue.so`, its replacement `new.so`, and programs that print its value.
 const LIBRARY_SCRIPT: &str = r#"
     mkdir lib
-    build() { source=$1; shift; printf %s "$source" | cc -include stdio.h -include dlfcn.h -xc - "$@"; }
+    build() { source=$1; shift; printf %s "$source" | cc -include stdio.h -include dlfcn.h -include unistd.h -xc - "$@"; }
     build 'int value = 1;' -shared -o lib/libvalue.so
     build 'int value = 2;' -shared -o new.so
     print='extern int value; int main() { printf("%d\n", value); }'
@@ -227,7 +227,8 @@ const LIBRARY_SCRIPT: &str = r#"
     build "$print" -Llib -lvalue -Wl,--disable-new-dtags,-rpath,"$PWD/lib" -o r-path
     build "$print" -Llib -lvalue -Wl,-rpath,'$ORIGIN' -shared -fPIC -o lib/libplugin.so
     build 'int main(int count, char **words) {
-        printf("%d\n", *(int *)dlsym(dlopen(words[1], RTLD_NOW), "value")); }' \
+        printf("%d\n", *(int *)dlsym(dlopen(words[1], RTLD_NOW), "value"));
+        if (count > 2) _exit(0); }' \
         -ldl -Wl,-rpath,'$ORIGIN/lib' -o load"#;
 
 #[test]
@@ -247,11 +248,22 @@ fn stale_library_is_never_loaded_silently() {
         "cp new.so lib/libvalue.so; LD_LIBRARY_PATH=lib ./plain",
         "cp new.so lib/libvalue.so; ./r-path",
         "cp new.so lib/libvalue.so; ./load libplugin.so",
+        "cp new.so lib/libvalue.so; ./load libplugin.so _exit",
         "mkdir new; cp new.so new/libvalue.so; ./run-path",
         "rm lib/libvalue.so; ./run-path",
     ] {
         check_refusal(&mut start_node(), script, "libvalue.so, which the job has written");
     }
+}
+
+#[test]
+fn run_path_through_a_symbolic_link_is_no_stale_library() {
+    let (mut node, installation) = (Node::start(), tempfile::tempdir().unwrap());
+    symlink(installation.path(), node.launch_directory.path().join("lib")).unwrap();
+    run_natively(node.launch_directory.path(), &LIBRARY_SCRIPT.replace("mkdir lib", ""));
+    node.launch_rank(0, true, "./run-path; ./r-path; ./load libplugin.so").wait().unwrap();
+    node.publish(1, node.seal(1));
+    assert_eq!(node.read_output("stdout/rank-0.log"), "1\n1\n1\n");
 }
 
 #[test]

@@ -61,7 +61,7 @@ fn seal_reads_only_logged_blocks_and_misses_no_write() {
     let mut rank = node.launch_rank(0, true, "exec ./writers");
     let ways = OTHER_WAYS.into_iter().flat_map(|way| [way, "write"]);
     let direct_ways = DIRECT_WAYS.iter().flat_map(|ways| ways.iter().copied().chain(["write"]));
-    // The futex calls of libgomp and the tables of libcrypto must not make the agent distrust the log.
+    // Libraries with inline system calls must not make the agent distrust the log.
     let first_ways = ["fill", "libraries"].into_iter().chain(LOGGED_WAYS);
     let ways = first_ways.chain(direct_ways).chain(ways).chain(LAST_WAYS);
     let mut is_mapped = false;

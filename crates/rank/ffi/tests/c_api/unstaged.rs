@@ -91,7 +91,7 @@ fn regions_refuse_a_read_of_an_earlier_step_s_temporary_file() -> Result<()> {
 fn direct_open_is_refused() -> Result<()> {
     let workspace = Workspace::create()?;
     let command = workspace.create_job(workspace.compile_program("cc", "direct_open.c")?, 1)?;
-    check_failure(&command.run(TIMEOUT)?, 2, "with direct system calls")?;
+    check_failure(&command.run(TIMEOUT)?, 2, "result with a direct system call")?;
 
     let command = create_action_job(&workspace)?.with_variable("LD_PRELOAD", "libubsan.so.1");
     add_action(&command, "replace", "result".as_ref()).run(TIMEOUT)?.check_success()?;

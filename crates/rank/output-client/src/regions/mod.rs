@@ -15,7 +15,7 @@ use respare_types::{Epoch, Generation};
 pub use self::append_file::AppendFile;
 use self::audit::Audit;
 use crate::protocol::LAUNCH_DIRECTORY_VARIABLE;
-use crate::symbols::find_symbol;
+use crate::symbols::{find_function, find_symbol};
 use crate::{OutputClient, OutputMode, StdoutFlusher};
 
 /// A checkpoint call runs [`Self::enter_step`], and at a cut also [`Self::mark_cut`] and
@@ -92,6 +92,9 @@ impl RegionsOutput {
         if let Some(obstacle) = audit.find_obstacle(&self.client)? {
             return self.client.report_unprotected(&obstacle);
         }
+        // SAFETY: the library that stages files defines the function with this signature.
+        let check = unsafe { find_function::<extern "C" fn()>(c"respare_staging_check_libraries") };
+        check.inspect(|check| check());
         self.client.mark_cut(epoch)
     }
 

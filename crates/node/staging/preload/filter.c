@@ -1,0 +1,189 @@
+/* Builds the filter. It traps a call that changes a path, or that changes an open file without being
+ * counted as written bytes, unless the call carries PASS_MARK in the unused half of an argument.
+ * No rule depends on the addresses of one process, since children inherit the filter. */
+#include "filter.h"
+
+#ifdef __x86_64__
+
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/fs.h>
+#include <linux/seccomp.h>
+#include <signal.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <sys/mman.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#define PASS_MARK 0x9e5ba7e1u
+/* The upper 32 bits of `WINDOW` in respare-image-abi are 1 << WINDOW_SHIFT and up to twice that. */
+enum { WINDOW_SHIFT = 11 };
+/* A ring of io_uring opens and renames files without system calls. Numbers from `setxattrat` on
+ * include calls that change files, and any that a later kernel adds. All fail as on Linux 4.18. */
+enum { IO_URING_SETUP_NUMBER = 425, FIRST_UNKNOWN_NUMBER = 463 };
+/* SECCOMP_FILTER_FLAG_SPEC_ALLOW. Without it, kernels before 5.16 slow down all computation. */
+enum { KEEP_SPECULATION_FLAG = 4 };
+
+/* Matches if `(arguments[index] & mask) == value`, or with `is_negated` if not. */
+static const struct rule {
+    uint32_t number, index, mask, value;
+    bool is_negated;
+} RULES[] = {
+    /* clang-format off */
+#define ALWAYS(call) {.number = call}
+    {SYS_mmap, 3, MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED, false},
+    {SYS_open, 1, O_ACCMODE | O_CREAT | O_TRUNC, O_RDONLY, true},
+    {SYS_openat, 2, O_ACCMODE | O_CREAT | O_TRUNC, O_RDONLY, true},
+    {SYS_fallocate, 1, ~FALLOC_FL_KEEP_SIZE, 0, true},
+    {SYS_ioctl, 1, ~0u, FICLONE, false},
+    {SYS_ioctl, 1, ~0u, FICLONERANGE, false},
+    {SYS_prctl, 0, ~0u, PR_SET_SECCOMP, false},
+    ALWAYS(SYS_seccomp), ALWAYS(SYS_fork),
+    ALWAYS(SYS_ftruncate), ALWAYS(SYS_splice), ALWAYS(SYS_io_submit),
+    ALWAYS(OPENAT2_NUMBER), ALWAYS(SYS_creat), ALWAYS(SYS_truncate),
+    ALWAYS(SYS_mknod), ALWAYS(SYS_mknodat), ALWAYS(SYS_mkdir), ALWAYS(SYS_mkdirat),
+    ALWAYS(SYS_rmdir), ALWAYS(SYS_unlink), ALWAYS(SYS_unlinkat),
+    ALWAYS(SYS_rename), ALWAYS(SYS_renameat), ALWAYS(SYS_renameat2),
+    ALWAYS(SYS_link), ALWAYS(SYS_linkat), ALWAYS(SYS_symlink), ALWAYS(SYS_symlinkat),
+    ALWAYS(SYS_chmod), ALWAYS(SYS_fchmod), ALWAYS(SYS_fchmodat), ALWAYS(FCHMODAT2_NUMBER),
+    ALWAYS(SYS_chown), ALWAYS(SYS_lchown), ALWAYS(SYS_fchown), ALWAYS(SYS_fchownat),
+    ALWAYS(SYS_utime), ALWAYS(SYS_utimes), ALWAYS(SYS_futimesat), ALWAYS(SYS_utimensat),
+    ALWAYS(SYS_setxattr), ALWAYS(SYS_lsetxattr), ALWAYS(SYS_fsetxattr),
+    ALWAYS(SYS_removexattr), ALWAYS(SYS_lremovexattr), ALWAYS(SYS_fremovexattr),
+    /* clang-format on */
+};
+enum { RULE_COUNT = sizeof RULES / sizeof *RULES, MAX_RULE_LENGTH = 5, MAX_OTHER_LENGTH = 64 };
+
+/* Clears the registers afterwards, so that no later call carries the mark by accident. */
+static long call_kernel(long number, const long arguments[6]) {
+    register long fourth __asm__("r10") = arguments[3], fifth __asm__("r8") = arguments[4],
+                         sixth __asm__("r9") = arguments[5];
+    __asm__ volatile("syscall; xor %%r8d, %%r8d; xor %%r9d, %%r9d"
+                     : "+a"(number), "+r"(fifth), "+r"(sixth)
+                     : "D"(arguments[0]), "S"(arguments[1]), "d"(arguments[2]), "r"(fourth)
+                     : "rcx", "r11", "memory", "cc");
+    return number;
+}
+
+/* The kernel reads at most 32 bits of the descriptor of `mmap`, and of the sixth argument of the
+ * other filtered calls. */
+long call_through_filter(long number, const long arguments[6]) {
+    long marked[6] = {arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]};
+    long *argument = &marked[number == SYS_mmap ? 4 : 5];
+    *argument = (uint64_t)PASS_MARK << 32 | (uint32_t)*argument;
+    return call_kernel(number, marked);
+}
+
+/* With randomized addresses there are no images, and any library can lie in the window. */
+static bool has_fixed_addresses(void) {
+    return call_kernel(SYS_personality, (long[6]){UINT32_MAX}) & ADDR_NO_RANDOMIZE;
+}
+
+bool is_lower_half(void) {
+    static enum { UNKNOWN, UPPER, LOWER } half;
+    if (half == UNKNOWN)
+        half = (uintptr_t)RULES >> 32 >> WINDOW_SHIFT == 1 && has_fixed_addresses() ? LOWER : UPPER;
+    return half == LOWER;
+}
+
+bool is_filtered_call(long number) {
+    for (const struct rule *rule = RULES; rule < RULES + RULE_COUNT; rule++)
+        if (rule->number == number) return !is_lower_half();
+    return false;
+}
+
+#define EMIT(code, value) (*end++ = (struct sock_filter)BPF_STMT(code, value))
+#define LOAD(offset) EMIT(BPF_LD | BPF_W | BPF_ABS, offset)
+#define RETURN(action) EMIT(BPF_RET | BPF_K, action)
+/* Skips `true_count` or `false_count` instructions. */
+#define BRANCH(test, value, true_count, false_count)                                               \
+    (*end++ = (struct sock_filter)BPF_JUMP(BPF_JMP | test | BPF_K, value, true_count, false_count))
+#define NUMBER_OFFSET offsetof(struct seccomp_data, nr)
+#define LOW_OFFSET(index) (offsetof(struct seccomp_data, args) + 8 * (index))
+#define HIGH_OFFSET(index) (LOW_OFFSET(index) + 4)
+
+/* Makes a change of the action of SIGSYS succeed without effect. A trap would kill the child of
+ * `posix_spawn`, which resets all handlers while it blocks all signals. */
+static struct sock_filter *emit_action_rule(struct sock_filter *end) {
+    BRANCH(BPF_JEQ, SYS_rt_sigaction, 0, 10);
+    LOAD(LOW_OFFSET(0));
+    BRANCH(BPF_JEQ, SIGSYS, 0, 7);
+    LOAD(HIGH_OFFSET(5));
+    BRANCH(BPF_JEQ, PASS_MARK, 5, 0);
+    LOAD(LOW_OFFSET(1));
+    BRANCH(BPF_JEQ, 0, 0, 2);
+    LOAD(HIGH_OFFSET(1));
+    BRANCH(BPF_JEQ, 0, 1, 0);
+    RETURN(SECCOMP_RET_ERRNO);
+    RETURN(SECCOMP_RET_ALLOW);
+    return end;
+}
+
+/* Decides a call that has matched a rule. The static `ldconfig -p` makes a read-only mapping. */
+static struct sock_filter *emit_decision(struct sock_filter *end) {
+    LOAD(NUMBER_OFFSET);
+    BRANCH(BPF_JEQ, SYS_mmap, 0, 5);
+    LOAD(LOW_OFFSET(2));
+    BRANCH(BPF_JSET, PROT_WRITE, 1, 0);
+    RETURN(SECCOMP_RET_ALLOW);
+    LOAD(HIGH_OFFSET(4));
+    EMIT(BPF_JMP | BPF_JA, 1);
+    LOAD(HIGH_OFFSET(5));
+    BRANCH(BPF_JEQ, PASS_MARK, 0, 1);
+    RETURN(SECCOMP_RET_ALLOW);
+    if (has_fixed_addresses()) {
+        LOAD(offsetof(struct seccomp_data, instruction_pointer) + 4);
+        EMIT(BPF_ALU | BPF_RSH | BPF_K, WINDOW_SHIFT);
+        BRANCH(BPF_JEQ, 1, 0, 1);
+        RETURN(SECCOMP_RET_ALLOW);
+    }
+    RETURN(SECCOMP_RET_TRAP | FILTER_SIGNAL_CODE);
+    return end;
+}
+
+/* A call without a rule reads only its number, so kernels from 5.11 on skip the filter for it. */
+static struct sock_filter *emit_program(struct sock_filter *end) {
+    LOAD(offsetof(struct seccomp_data, arch));
+    BRANCH(BPF_JEQ, AUDIT_ARCH_X86_64, 1, 0);
+    RETURN(SECCOMP_RET_TRAP | FILTER_SIGNAL_CODE);
+    LOAD(NUMBER_OFFSET);
+    BRANCH(BPF_JGE, FIRST_UNKNOWN_NUMBER, 1, 0);
+    BRANCH(BPF_JEQ, IO_URING_SETUP_NUMBER, 0, 1);
+    RETURN(SECCOMP_RET_ERRNO | ENOSYS);
+    end = emit_action_rule(end);
+    struct sock_filter *decision = end + 1;
+    for (const struct rule *rule = RULES; rule < RULES + RULE_COUNT; rule++)
+        decision += rule->mask ? MAX_RULE_LENGTH : 1;
+    for (const struct rule *rule = RULES; rule < RULES + RULE_COUNT; rule++) {
+        if (!rule->mask) {
+            uint8_t distance = decision - end - 1;
+            BRANCH(BPF_JEQ, rule->number, distance, 0);
+            continue;
+        }
+        BRANCH(BPF_JEQ, rule->number, 0, 4);
+        LOAD(LOW_OFFSET(rule->index));
+        EMIT(BPF_ALU | BPF_AND | BPF_K, rule->mask);
+        uint8_t distance = decision - end - 1;
+        BRANCH(BPF_JEQ, rule->value, rule->is_negated ? 0 : distance, rule->is_negated ? distance : 0);
+        LOAD(NUMBER_OFFSET);
+    }
+    RETURN(SECCOMP_RET_ALLOW);
+    return emit_decision(end);
+}
+
+_Static_assert(RULE_COUNT * MAX_RULE_LENGTH <= UINT8_MAX, "a conditional jump must reach the decision");
+
+long install_filter(void) {
+    /* Only an inherited filter makes this call with an invalid pointer succeed. */
+    if (call_kernel(SYS_rt_sigaction, (long[6]){SIGSYS, 1, 0, sizeof(uint64_t)}) == 0) return 0;
+    struct sock_filter instructions[RULE_COUNT * MAX_RULE_LENGTH + MAX_OTHER_LENGTH];
+    struct sock_fprog program = {emit_program(instructions) - instructions, instructions};
+    return call_kernel(SYS_prctl, (long[6]){PR_SET_NO_NEW_PRIVS, 1})
+        ?: call_kernel(SYS_seccomp, (long[6]){SECCOMP_SET_MODE_FILTER, KEEP_SPECULATION_FLAG, (long)&program});
+}
+
+#endif

@@ -1,0 +1,129 @@
+/* Uses files without the functions that the preloaded library replaces. argv[1] names the way. */
+#define _GNU_SOURCE
+#include <assert.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <spawn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+
+static long call_inline(long number, long first, long second, long third, long fourth) {
+    register long r10 __asm__("r10") = fourth, r8 __asm__("r8") = 0;
+    __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third), "r"(r10), "r"(r8)
+                     : "rcx", "r11", "memory");
+    return number;
+}
+#define INLINE(name, a, b, c, d) call_inline(SYS_##name, (long)(a), (long)(b), (long)(c), (long)(d))
+
+static const struct timespec OLD_TIMES[] = {{1000000000, 0}, {1000000000, 0}};
+static volatile sig_atomic_t signal_count;
+
+static void count_signal(int number) { signal_count += number == SIGSYS; }
+
+static void write_text(const char *path, int flags, const char *text) {
+    int file = open(path, O_WRONLY | flags, 0644);
+    assert(file >= 0 && write(file, text, strlen(text)) > 0 && close(file) == 0);
+}
+
+static void use_libc_handle(void) {
+    void *libc = dlopen("libc.so.6", RTLD_NOW);
+#define HIDDEN(name) ((__typeof__(&name))dlsym(libc, #name))
+    FILE *stream = HIDDEN(fopen)("input", "a");
+    assert(stream && fputs("handle\n", stream) >= 0 && fclose(stream) == 0);
+    assert(HIDDEN(mkdir)("tree", 0700) == 0 && HIDDEN(chmod)("input", 0600) == 0);
+    assert(close(HIDDEN(open)("tree/first", O_WRONLY | O_CREAT, 0644)) == 0);
+    assert(HIDDEN(rename)("tree/first", "tree/second") == 0 && HIDDEN(symlink)("second", "tree/link") == 0);
+    assert(HIDDEN(access)("tree/link", R_OK) == 0 && HIDDEN(access)("tree/first", F_OK) == -1);
+    char text[32] = "";
+    assert(read(HIDDEN(open)("input", O_RDONLY), text, sizeof text) > 0 && fputs(text, stdout) >= 0);
+}
+
+static void change_attributes(void) {
+    assert(mknod("node", S_IFREG | 0640, 0) == 0 && syscall(SYS_mknodat, AT_FDCWD, "other", 0600, 0) == 0);
+    assert(syscall(SYS_fchmod, open("input", O_RDONLY), 0640) == 0 && syscall(SYS_chmod, "other", 0700) == 0);
+    assert(syscall(SYS_utimensat, AT_FDCWD, "node", OLD_TIMES, 0) == 0);
+    assert(syscall(SYS_utimensat, open("input", O_RDONLY), NULL, OLD_TIMES, 0) == 0);
+}
+
+/* glibc runs this on a thread that blocks all signals. */
+static void write_from_timer(union sigval value) {
+    write_text("timer", O_CREAT, "timer\n");
+    assert(utimensat(AT_FDCWD, "timer", OLD_TIMES, 0) == 0 && tmpfile());
+    assert(write(value.sival_int, "", 1) == 1);
+}
+
+static void use_signals(void) {
+    struct sigaction action;
+    assert(signal(SIGSYS, count_signal) == SIG_DFL && raise(SIGSYS) == 0 && signal_count == 1);
+    assert(sigaction(SIGSYS, NULL, &action) == 0 && action.sa_handler == count_signal);
+    sigset_t all;
+    sigfillset(&all);
+    assert(pthread_sigmask(SIG_SETMASK, &all, NULL) == 0);
+    assert(INLINE(open, "/dev/null", O_WRONLY, 0, 0) >= 0 && signal_count == 1);
+    assert(INLINE(unlink, "absent", 0, 0, 0) == -ENOENT);
+
+    int ends[2], status;
+    timer_t timer;
+    assert(pipe(ends) == 0);
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD, .sigev_notify_function = write_from_timer,
+                             .sigev_value.sival_int = ends[1]};
+    assert(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0);
+    assert(timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1}, NULL) == 0);
+    assert(read(ends[0], &status, 1) == 1);
+
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_addopen(&actions, 1, "input", O_WRONLY | O_APPEND, 0);
+    assert(posix_spawnp(NULL, "echo", &actions, NULL, (char *[]){"echo", "spawned", NULL}, environ) == 0);
+    assert(wait(&status) > 0 && status == 0);
+}
+
+static char *map_file(const char *path) {
+    int file = open(path, O_RDONLY);
+    char *mapping = mmap(NULL, 1, PROT_READ, MAP_SHARED, file, 0);
+    assert(mapping != MAP_FAILED && close(file) == 0);
+    return mapping;
+}
+
+int main(int count, char **words) {
+    const char *way = words[1];
+#define WAY(name) else if (strcmp(way, name) == 0)
+    if (count < 2) abort();
+    WAY("handle") use_libc_handle();
+    WAY("attributes") change_attributes();
+    WAY("signals") use_signals();
+    WAY("open") assert(write(INLINE(open, "input", O_WRONLY, 0, 0), "X", 1) == 1);
+    WAY("create") INLINE(openat, AT_FDCWD, "new", O_WRONLY | O_CREAT, 0644);
+    WAY("truncate") INLINE(truncate, "input", 0, 0, 0);
+    WAY("rename") INLINE(rename, "input", "new", 0, 0);
+    WAY("link") INLINE(linkat, AT_FDCWD, "input", AT_FDCWD, "new");
+    WAY("unlink") INLINE(unlink, "input", 0, 0, 0);
+    WAY("mkdir") INLINE(mkdir, "new", 0755, 0, 0);
+    WAY("symlink") INLINE(symlink, "input", "new", 0, 0);
+    WAY("chmod") INLINE(chmod, "input", 0600, 0, 0);
+    WAY("utimensat") INLINE(utimensat, AT_FDCWD, "input", OLD_TIMES, 0);
+    WAY("mknod") INLINE(mknod, "new", S_IFREG | 0644, 0, 0);
+    WAY("fifo") mkfifo("new", 0644);
+    WAY("xattr") assert(syscall(SYS_setxattr, "input", "user.key", "", 0, 0) == -1 && errno == ENOTSUP);
+    WAY("io_uring") assert(syscall(425, 1, (char[120]){0}) == -1 && errno == ENOSYS);
+    /* Maps `input`, runs the command argv[2], and ends the mapping as argv[3] says. */
+    WAY("map") {
+        map_file("donn\xe9" "es");
+        char *mapping = map_file("input");
+        assert(system(words[2]) == 0);
+        if (strcmp(words[3], "munmap") == 0) munmap(mapping, 1), raise(SIGKILL);
+        if (strcmp(words[3], "_exit") == 0) _exit(0);
+        if (strcmp(words[3], "wait") == 0) assert(write(2, "\n", 1) == 1 && getchar() == EOF);
+    }
+    else abort();
+}

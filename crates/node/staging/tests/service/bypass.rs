@@ -1,0 +1,130 @@
+//! Code that avoids the replaced functions of glibc is staged, or is refused before it changes a file.
+
+#![cfg(target_arch = "x86_64")]
+
+use std::io::Read;
+use std::sync::LazyLock;
+
+use respare_staging::OutputEvent;
+use respare_types::Epoch;
+use respare_types::event::Outcome;
+
+use crate::Node;
+use crate::overlay::{check_refusal, check_scripts, run_natively};
+
+const DESCRIBE_SCRIPT: &str = "stat -c '%n %a %s %Y' input; cat input; ls";
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/bypass.c");
+
+/// The executable of `bypass.c`.
+static PROGRAM: LazyLock<String> = LazyLock::new(|| {
+    let directory = env!("CARGO_TARGET_TMPDIR");
+    let script = format!("cc {SOURCE} -pthread -ldl -lrt -o bypass.$$; mv bypass.$$ bypass");
+    run_natively(directory.as_ref(), &script);
+    format!("{directory}/bypass")
+});
+
+/// Requires that `script`, which runs after `preparation`, is refused and has changed no input.
+fn check_early_refusal(preparation: &str, script: &str, expected_text: &str) {
+    let mut node = Node::start();
+    run_natively(node.launch_directory.path(), preparation);
+    let expected = run_natively(node.launch_directory.path(), DESCRIBE_SCRIPT);
+    check_refusal(&mut node, script, expected_text);
+    assert_eq!(run_natively(node.launch_directory.path(), DESCRIBE_SCRIPT), expected, "{script}");
+}
+
+#[test]
+fn calls_inside_glibc_and_through_syscall_are_staged() {
+    for way in ["handle", "attributes", "signals"] {
+        check_scripts(&[&format!("{} {way}", *PROGRAM)], false);
+    }
+}
+
+#[test]
+fn inline_change_is_refused_before_the_call() {
+    let ways = "open create truncate rename link unlink mkdir symlink chmod utimensat mknod";
+    for way in ways.split(' ') {
+        check_early_refusal("", &format!("{} {way}", *PROGRAM), "with a direct system call");
+    }
+    check_early_refusal("", &format!("{} fifo", *PROGRAM), "creates the FIFO");
+}
+
+#[test]
+fn calls_that_cannot_be_staged_fail() {
+    let script = format!("{0} xattr && {0} io_uring", *PROGRAM);
+    assert!(Node::start().launch_rank(0, true, &script).wait().unwrap().success());
+}
+
+#[test]
+fn constructor_of_a_library_meets_the_handler() {
+    let source = r#"__attribute__((constructor)) void create(void) { if (!tmpfile()) abort(); }"#;
+    let mut node = Node::start();
+    let script = format!(
+        "echo '{source}' | cc -xc - -include stdio.h -include stdlib.h -shared -fPIC -o libfirst.so
+         echo 'int main() {{}}' | cc -xc - -Wl,--no-as-needed,-rpath,\"$PWD\" -L. -lfirst -o child"
+    );
+    run_natively(node.launch_directory.path(), &script);
+    assert!(node.launch_rank(0, true, "./child && true").wait().unwrap().success());
+}
+
+#[test]
+fn child_without_the_library_cannot_change_a_file() {
+    let source = r#"int main() { char *words[] = {"rm", "input", 0};
+                                 syscall(SYS_execve, "/bin/rm", words, 0); }"#;
+    let preparation =
+        format!("echo '{source}' | cc -xc - -include unistd.h -include sys/syscall.h -o run");
+    check_early_refusal(&preparation, "./run; true", "killed by SIGSYS");
+}
+
+#[test]
+fn static_ldconfig_lists_libraries() {
+    let script = "LANG=C.UTF-8 /sbin/ldconfig -p > /dev/null";
+    assert!(Node::start().launch_rank(0, true, script).wait().unwrap().success());
+}
+
+#[test]
+fn privileged_program_is_refused() {
+    // Only root can give a file to a group that is not its own.
+    if rustix::process::geteuid().is_root() {
+        let preparation = "cp /bin/true helper; chgrp 1 helper; chmod g+s helper";
+        check_early_refusal(preparation, "./helper", "setuid or setgid");
+    }
+}
+
+#[test]
+fn mapping_that_misses_a_write_is_refused() {
+    let preparation = r"echo > $(printf 'donn\351es')";
+    let start_node = || {
+        let node = Node::start();
+        run_natively(node.launch_directory.path(), preparation);
+        node
+    };
+    let write = "echo X 1<> input";
+    for (command, ending) in [
+        (write, "exit"),
+        (write, "_exit"),
+        (write, "munmap"),
+        ("chmod 600 input; echo X 1<> input", "exit"),
+        ("mv input first; mv first second; echo X 1<> second", "exit"),
+    ] {
+        let script = format!("{} map '{command}' {ending}", *PROGRAM);
+        check_refusal(&mut start_node(), &script, "through a read-only descriptor");
+    }
+
+    let mut node = start_node();
+    let mut rank = node.launch_rank(0, true, &format!("{} map '{write}' wait", *PROGRAM));
+    rank.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    node.service.seal(Epoch(1), false);
+    let event = node.receive_event();
+    let is_refusal = |message: &str| message.contains("through a read-only descriptor");
+    assert!(
+        matches!(&event, OutputEvent::Fatal(Outcome::Misconfigured(text)) if is_refusal(text)),
+        "{event:?}"
+    );
+    rank.wait().unwrap();
+
+    let mut node = start_node();
+    let script = format!("{} map 'mv input moved; echo new > input' munmap", *PROGRAM);
+    node.launch_rank(0, true, &script).wait().unwrap();
+    node.publish(1, node.seal(1));
+    assert_eq!([node.read_output("moved"), node.read_output("input")], ["input\n", "new\n"]);
+}
