@@ -14,6 +14,7 @@ mod client;
 mod listener;
 mod location;
 mod path_calls;
+mod path_status;
 mod readers;
 mod rounds;
 mod sealer;

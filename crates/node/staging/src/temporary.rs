@@ -11,6 +11,7 @@ use respare_publisher::error::Result;
 
 use crate::location::{LocatedCall, Location, Policy, UnstagedDirectories};
 use crate::path_calls::is_write_open;
+use crate::path_status::is_absent;
 use crate::undo_log::UndoLog;
 
 /// How many removed paths stay listed, apart from those that the undo log would bring back.
@@ -42,10 +43,6 @@ pub fn find_temporary_path(location: &Location) -> Option<&Path> {
         Location::Unstaged(path, Policy::Temporary) => Some(path),
         _ => None,
     }
-}
-
-fn is_absent(path: &Path) -> bool {
-    path.symlink_metadata().is_err()
 }
 
 impl TemporaryPaths {

@@ -4,6 +4,9 @@
 //! The log lies in the temporary directory itself, so it is readable wherever the changes are
 //! visible, also after the loss of a node that shares the directory. An entry is a file with a
 //! header, which ends with its only zero byte, and the original content.
+//!
+//! The agent that applies the log can be paused, and resume after another one has applied it and
+//! started ranks. It therefore reaches every path through a link to `/`, which its successor removes.
 
 use std::cmp::Reverse;
 use std::ffi::{OsStr, OsString};
@@ -16,18 +19,21 @@ use std::time::{Duration, Instant, SystemTime};
 
 use respare_coding::compute_checksum;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
-use respare_publisher::error::{IoContext, Result};
+use respare_publisher::directory::generate_unique_name;
+use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_types::{Generation, JobId};
-use rustix::fs::{Access, FlockOperation, access, flock};
+use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::location::UnstagedDirectories;
+use crate::path_status::{find_entry, may_be_writable, tolerate_unreachable};
 
-/// The agent that holds the lock of a log can be paused.
+/// How long an agent waits for the holder of the lock before it revokes the link of that holder.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(1);
+const LINK_PREFIX: &str = "root";
 
 #[derive(Serialize, Deserialize)]
 enum Original {
@@ -63,8 +69,9 @@ impl UndoLog {
     /// has added one or the change cannot succeed.
     pub fn add_entry(&self, path: &Path) -> Result<bool> {
         let Some(entry_path) = self.find_entry_path(path) else { return Ok(false) };
-        let is_writable = |path: &Path| access(path, Access::WRITE_OK).is_ok();
-        if entry_path.exists() || !(is_writable(path) || path.parent().is_some_and(is_writable)) {
+        if entry_path.exists()
+            || !(may_be_writable(path) || path.parent().is_some_and(may_be_writable))
+        {
             return Ok(false);
         }
         write_entry(&entry_path, path).context("keep the original of", path)
@@ -76,7 +83,7 @@ impl UndoLog {
     }
 
     fn list_directories(&self) -> impl Iterator<Item = PathBuf> {
-        self.roots.iter().map(|root| root.join(&self.name)).filter(|path| is_own_directory(path))
+        self.roots.iter().map(|root| root.join(&self.name))
     }
 
     /// Applies and removes the entries of earlier generations.
@@ -86,14 +93,25 @@ impl UndoLog {
         })
     }
 
+    /// No agent may start a rank while another one can still apply an entry.
     fn apply_directory(&self, directory: &Path) -> io::Result<()> {
-        // No agent may start a rank while another one still applies an entry.
-        let (lock, started_at) = (File::open(directory)?, Instant::now());
-        while flock(&lock, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK)
-            && started_at.elapsed() < LOCK_TIMEOUT
-        {
-            std::thread::sleep(LOCK_RETRY_DELAY);
+        while is_own_directory(directory)? {
+            let (lock, started_at) = (File::open(directory)?, Instant::now());
+            while flock(&lock, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK)
+                && started_at.elapsed() < LOCK_TIMEOUT
+            {
+                std::thread::sleep(LOCK_RETRY_DELAY);
+            }
+            let link = RootLink::create(directory)?;
+            let result = self.apply_entries(directory, &link);
+            if link.remove()? {
+                return result;
+            }
         }
+        Ok(())
+    }
+
+    fn apply_entries(&self, directory: &Path, link: &RootLink) -> io::Result<()> {
         let mut entries = Vec::new();
         for entry in fs::read_dir(directory)? {
             let entry = entry?;
@@ -112,34 +130,69 @@ impl UndoLog {
         entries.sort_unstable();
         for (_, _, entry_path) in entries {
             if let Some((path, original, content)) = read_entry(&entry_path)? {
-                restore_original(&path, original, content)?;
-                let _ = fs::remove_file(entry_path);
+                restore_original(&link.get_path(&path), original, content)?;
+                fs::remove_file(link.get_path(&entry_path))?;
             }
         }
         Ok(())
     }
 }
 
+/// A symbolic link to `/` in the directory of a log.
+struct RootLink(PathBuf);
+
+impl RootLink {
+    /// Also revokes all other links in `directory`.
+    fn create(directory: &Path) -> io::Result<Self> {
+        let link = directory.join(generate_unique_name(LINK_PREFIX));
+        symlink("/", &link)?;
+        for entry in fs::read_dir(directory)? {
+            let entry = entry?;
+            if entry.file_name().as_bytes().starts_with(LINK_PREFIX.as_bytes())
+                && entry.path() != link
+            {
+                Self(entry.path()).remove()?;
+            }
+        }
+        Ok(Self(link))
+    }
+
+    /// `path` is absolute.
+    fn get_path(&self, path: &Path) -> PathBuf {
+        self.0.iter().chain(path.iter().skip(1)).collect()
+    }
+
+    /// Returns `false` if the link was revoked. Its owner can then have made a directory there.
+    fn remove(self) -> io::Result<bool> {
+        let result = fs::remove_file(&self.0).tolerate(ErrorKind::IsADirectory);
+        Ok(result.tolerate(ErrorKind::NotFound)?.flatten().is_some())
+    }
+}
+
 /// Removes the originals of temporary files that `job`, which has ended, has kept on this host.
 pub fn remove_undo_log(job: JobId) {
     let log = UndoLog::new(&UnstagedDirectories::new(&[]), job, Generation(0));
-    log.list_directories().for_each(|directory| drop(fs::remove_dir_all(directory)));
+    for directory in log.list_directories() {
+        if is_own_directory(&directory).unwrap_or(false) {
+            let _ = fs::remove_dir_all(directory);
+        }
+    }
 }
 
 /// Other users can create entries in a temporary directory.
-fn is_own_directory(path: &Path) -> bool {
+fn is_own_directory(path: &Path) -> io::Result<bool> {
     let user_id = rustix::process::geteuid().as_raw();
-    path.symlink_metadata().is_ok_and(|entry| entry.is_dir() && entry.uid() == user_id)
+    Ok(find_entry(path)?.is_some_and(|entry| entry.is_dir() && entry.uid() == user_id))
 }
 
 fn write_entry(entry_path: &Path, path: &Path) -> io::Result<bool> {
-    let (original, content) = match path.symlink_metadata() {
-        Err(_) => (Original::Absent, None),
-        Ok(entry) if entry.is_dir() => (Original::Directory { mode: entry.mode() }, None),
-        Ok(entry) if entry.is_symlink() => {
+    let (original, content) = match find_entry(path)? {
+        None => (Original::Absent, None),
+        Some(entry) if entry.is_dir() => (Original::Directory { mode: entry.mode() }, None),
+        Some(entry) if entry.is_symlink() => {
             (Original::SymbolicLink { target: path.read_link()?.into_os_string().into_vec() }, None)
         }
-        Ok(entry) => match entry.is_file().then(|| File::open(path)) {
+        Some(entry) => match entry.is_file().then(|| File::open(path)) {
             Some(Ok(file)) => {
                 let (mode, modification_time) = (entry.mode(), entry.modified()?);
                 (Original::File { mode, modification_time }, Some(file))
@@ -152,7 +205,7 @@ fn write_entry(entry_path: &Path, path: &Path) -> io::Result<bool> {
     };
     let directory = entry_path.parent().expect("an entry lies in a directory");
     DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-    if !is_own_directory(directory) {
+    if !is_own_directory(directory)? {
         return Err(io::Error::other(format!("{} belongs to another user", directory.display())));
     }
     let mut entry = NamedTempFile::new_in(directory)?;
@@ -185,9 +238,15 @@ fn restore_original(
     mut content: BufReader<File>,
 ) -> io::Result<()> {
     // A directory can hold the files of other jobs.
-    let remove_path = || drop(fs::remove_file(path).or_else(|_| fs::remove_dir(path)));
+    let remove_path = || {
+        let result = match find_entry(path)? {
+            Some(entry) if entry.is_dir() => fs::remove_dir(path),
+            _ => fs::remove_file(path),
+        };
+        tolerate_unreachable(result.tolerate(ErrorKind::DirectoryNotEmpty)).map(drop)
+    };
     match original {
-        Original::Absent => remove_path(),
+        Original::Absent => remove_path()?,
         Original::Directory { mode } => {
             fs::create_dir_all(path)?;
             if path.metadata()?.mode() != mode {
@@ -196,7 +255,7 @@ fn restore_original(
         }
         Original::SymbolicLink { target } => {
             if path.read_link().ok().is_none_or(|link| link.as_os_str().as_bytes() != target) {
-                remove_path();
+                remove_path()?;
                 symlink(OsStr::from_bytes(&target), path)?;
             }
         }
@@ -219,4 +278,71 @@ fn restore_original(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_log(root: &Path, generation: u64) -> UndoLog {
+        UndoLog { roots: vec![root.into()], name: "log".into(), generation: Generation(generation) }
+    }
+
+    /// Makes `statx` fail with `errno` on the calling thread.
+    fn break_inspection(errno: i32) {
+        use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
+        let create = |code: u32, k: u32| libc::sock_filter { code: code as u16, jt: 0, jf: 1, k };
+        let mut instructions = [
+            create(BPF_LD | BPF_W | BPF_ABS, 0),
+            create(BPF_JMP | BPF_JEQ, libc::SYS_statx as u32),
+            create(BPF_RET, libc::SECCOMP_RET_ERRNO | errno as u32),
+            create(BPF_RET, libc::SECCOMP_RET_ALLOW),
+        ];
+        let program = libc::sock_fprog { len: 4, filter: instructions.as_mut_ptr() };
+        rustix::thread::set_no_new_privs(true).unwrap();
+        // SAFETY: the kernel only reads `program`.
+        let status = unsafe { libc::prctl(libc::PR_SET_SECCOMP, 2u64, &raw const program) };
+        assert_eq!(status, 0);
+    }
+
+    #[test]
+    fn failed_inspection_is_not_an_absent_file() {
+        for errno in [libc::EIO, libc::ESTALE] {
+            let root = tempfile::tempdir().unwrap();
+            let path = root.path().join("file");
+            fs::write(&path, "original").unwrap();
+            let use_log = || {
+                break_inspection(errno);
+                assert!(create_log(root.path(), 0).add_entry(&path).is_err());
+                assert!(create_log(root.path(), 1).undo_earlier_generations().is_err());
+            };
+            std::thread::scope(|scope| drop(scope.spawn(use_log)));
+            create_log(root.path(), 1).undo_earlier_generations().unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), "original");
+        }
+    }
+
+    #[test]
+    fn resumed_agent_changes_no_file_of_its_successor() {
+        let root = tempfile::tempdir().unwrap();
+        let paths = ["new", "old"].map(|name| root.path().join(name));
+        fs::write(&paths[1], "original").unwrap();
+        let (old_log, directory) = (create_log(root.path(), 0), root.path().join("log"));
+        let entries = paths.each_ref().map(|path| {
+            assert!(old_log.add_entry(path).unwrap());
+            fs::write(path, "lost").unwrap();
+            read_entry(&old_log.find_entry_path(path).unwrap()).unwrap().unwrap()
+        });
+        let paused_link = RootLink::create(&directory).unwrap();
+
+        create_log(root.path(), 1).undo_earlier_generations().unwrap();
+        assert!(!paths[0].exists());
+        assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "original");
+        paths.iter().for_each(|path| fs::write(path, "current").unwrap());
+        for (path, original, content) in entries {
+            let _ = restore_original(&paused_link.get_path(&path), original, content);
+            assert_eq!(fs::read_to_string(path).unwrap(), "current");
+        }
+        assert!(!paused_link.remove().unwrap());
+    }
 }

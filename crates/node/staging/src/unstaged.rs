@@ -9,10 +9,11 @@ use std::path::{Path, PathBuf};
 use respare_output_client::protocol::{PathCall, Reply};
 use respare_publisher::error::IoContext;
 use respare_publisher::error::{OutputError, Result, refuse};
-use rustix::fs::{Access as Permission, CWD, RenameFlags, access, renameat_with};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::location::{LocatedCall, Location, Policy};
 use crate::path_calls::{is_write_open, reply_with_path};
+use crate::path_status::{find_entry, may_be_writable, tolerate_unreachable};
 use crate::temporary::TemporaryPaths;
 
 /// Fortran appends without `O_APPEND`. A temporary file counts as appended to once it has grown
@@ -59,21 +60,19 @@ fn refuse_write(path: &Path, policy: Policy) -> OutputError {
 pub fn refuse_static_program(path: &Path) -> OutputError {
     OutputError::Unprotected(format!(
         "the program runs the static executable {}, whose files cannot be staged; link it \
-         dynamically, or keep it in an --unprotected-directory if it uses none of the job's files",
+         dynamically, or keep it in an --unprotected-directory if it writes no file and reads \
+         none of the job's",
         path.display()
     ))
-}
-
-fn is_writable(path: &Path) -> bool {
-    access(path, Permission::WRITE_OK).is_ok()
 }
 
 /// Fails if a rename, link or removal would change a regular file at a read-only `location`.
 fn check_entry_change(location: &Location, creates_entry: bool) -> Result<()> {
     let Location::Unstaged(path, Policy::ReadOnly) = location else { return Ok(()) };
-    let is_change =
-        path.symlink_metadata().map_or(creates_entry, |entry| entry.is_file() || entry.is_dir());
-    if is_change && path.parent().is_some_and(is_writable) {
+    let is_change = find_entry(path)
+        .context("inspect", path)?
+        .map_or(creates_entry, |entry| entry.is_file() || entry.is_dir());
+    if is_change && path.parent().is_some_and(may_be_writable) {
         return Err(refuse_write(path, Policy::ReadOnly));
     }
     Ok(())
@@ -123,7 +122,12 @@ impl UnstagedFiles {
             PathCall::Resolve { .. } if !path.exists() => return Err(refuse(libc::ENOENT)),
             PathCall::Open { flags, .. } => {
                 self.check_open(path, *policy, *flags as i32, label)?;
-                if *policy == Policy::ReadOnly && is_write_open(*flags as i32) && path.is_file() {
+                if *policy == Policy::ReadOnly
+                    && is_write_open(*flags as i32)
+                    && find_entry(path)
+                        .context("inspect", path)?
+                        .is_some_and(|entry| entry.is_file())
+                {
                     return Ok(Some(Reply::ReadOnlyPath(path.as_os_str().as_bytes().into())));
                 }
             }
@@ -154,10 +158,12 @@ impl UnstagedFiles {
         {
             return Ok(());
         }
-        let metadata = fs::metadata(path).ok();
+        let metadata = tolerate_unreachable(fs::metadata(path)).context("inspect", path)?;
         let can_succeed = match &metadata {
-            Some(metadata) => metadata.is_file() && flags & libc::O_EXCL == 0 && is_writable(path),
-            None => flags & libc::O_CREAT != 0 && path.parent().is_some_and(is_writable),
+            Some(metadata) => {
+                metadata.is_file() && flags & libc::O_EXCL == 0 && may_be_writable(path)
+            }
+            None => flags & libc::O_CREAT != 0 && path.parent().is_some_and(may_be_writable),
         };
         if !can_succeed {
             return Ok(());
@@ -205,7 +211,14 @@ impl UnstagedFiles {
     pub fn check_cut(&mut self, writable_paths: &[PathBuf]) -> Result<()> {
         let mut result = Ok(());
         self.files.retain(|path, file| {
-            let Ok(metadata) = fs::metadata(path) else { return false };
+            let metadata = match tolerate_unreachable(fs::metadata(path)) {
+                Ok(Some(metadata)) => metadata,
+                Ok(None) => return false,
+                Err(error) => {
+                    result = Err(error).context("inspect", path);
+                    return true;
+                }
+            };
             let is_held = writable_paths.contains(path);
             let is_result = match file.policy {
                 Policy::Unprotected => false,

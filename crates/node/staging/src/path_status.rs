@@ -1,0 +1,30 @@
+//! Inspects unstaged paths for the guards. An error such as `EIO` or `ESTALE` tells nothing about a
+//! path, so it never counts as an absent or a read-only file.
+
+use std::fs::Metadata;
+use std::io;
+use std::path::Path;
+
+use rustix::fs::{Access, access};
+
+/// Turns into `None` an error with which the program's own call on the path would fail too.
+pub fn tolerate_unreachable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use libc::{EACCES, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, EPERM, EROFS};
+    result.map(Some).or_else(|error| match error.raw_os_error() {
+        Some(ENOENT | ENOTDIR | ELOOP | ENAMETOOLONG | EACCES | EPERM | EROFS) => Ok(None),
+        _ => Err(error),
+    })
+}
+
+/// Does not follow a symbolic link at the end of `path`.
+pub fn find_entry(path: &Path) -> io::Result<Option<Metadata>> {
+    tolerate_unreachable(path.symlink_metadata())
+}
+
+pub fn is_absent(path: &Path) -> bool {
+    matches!(find_entry(path), Ok(None))
+}
+
+pub fn may_be_writable(path: &Path) -> bool {
+    !matches!(tolerate_unreachable(access(path, Access::WRITE_OK).map_err(Into::into)), Ok(None))
+}
