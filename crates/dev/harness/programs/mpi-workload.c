@@ -5,7 +5,8 @@
  *
  * If $WORKLOAD_CONTROL_DIRECTORY is set, it appends its progress to the file `progress` there, and
  * delays its steps while the file `throttled` exists. A step's output follows the step's last MPI
- * call, so a rank that resumes inside step N has written the output of the steps before N only. */
+ * call, so a rank that resumes inside step N has written the output of the steps before N only.
+ * It waits at each point that the file `holds` lists, and traces that as src/workload/script.rs says. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <fenv.h>
@@ -17,6 +18,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -40,17 +42,51 @@ static int get_control_path(const char *name, char path[static 4096]) {
     return directory && snprintf(path, 4096, "%s/%s", directory, name) > 0;
 }
 
-static void append_progress(const char *kind) {
+static void append_record(const char *name, const char *fields) {
     char path[4096];
-    if (!get_control_path("progress", path)) return;
+    if (!get_control_path(name, path)) return;
     struct timespec now;
     clock_gettime(CLOCK_REALTIME, &now);
     int descriptor = open(path, O_WRONLY | O_APPEND | O_CREAT, 0644);
-    dprintf(descriptor,
-            "{\"time\":%ld.%09ld,\"kind\":\"%s\",\"rank\":%d,\"generation\":%ld,\"step\":%d}\n",
-            now.tv_sec, now.tv_nsec, kind, rank, get_generation(), step);
+    dprintf(descriptor, "{\"time\":%ld.%09ld,\"step\":%d,%s}\n", now.tv_sec, now.tv_nsec, step, fields);
     close(descriptor);
 }
+
+static void append_progress(const char *kind) {
+    char fields[128];
+    sprintf(fields, "\"kind\":\"%s\",\"rank\":%d,\"generation\":%ld", kind, rank, get_generation());
+    append_record("progress", fields);
+}
+
+static int is_held(const char *point, int own_rank) {
+    char path[4096], lines[1024] = "", line[64];
+    int descriptor = get_control_path("holds", path) ? open(path, O_RDONLY) : -1;
+    if (descriptor < 0) return 0;
+    ssize_t length = read(descriptor, lines, sizeof lines - 1);
+    close(descriptor);
+    sprintf(line, "%s %d\n", point, own_rank);
+    return length > 0 && strstr(lines, line);
+}
+
+/* It also runs before MPI knows the rank. */
+static void pass_point(const char *point) {
+    int own_rank = rank >= 0 ? rank : atoi(getenv("PMIX_RANK") ?: getenv("PMI_RANK") ?: "0");
+    for (int traced_state = strcmp(point, "Copy") ? -1 : 0, state = 1; state; usleep(2000 * state)) {
+        if ((state = is_held(point, own_rank)) == traced_state) continue;
+        char fields[128];
+        sprintf(fields, "\"point\":\"%s\",\"rank\":%d,\"pid\":%d,\"action\":%s", point, own_rank,
+                getpid(), (traced_state = state) ? "\"Hold\"" : "null");
+        append_record("trace.jsonl", fields);
+    }
+}
+
+/* The loader calls it before the constructor that replaces the process by its image. */
+static void pass_restore_point(int count, char **words, char **variables) {
+    (void)count, (void)words;
+    environ = variables;
+    if (get_generation() > 0) pass_point("Restore");
+}
+__attribute__((section(".preinit_array"), used)) static void *first_function = pass_restore_point;
 
 /* A rollback could hide an exit, so a mismatch is also recorded as progress. */
 static void report_mismatch(int line, const char *condition) {
@@ -331,7 +367,7 @@ static void *run_background_thread(void *argument) {
     return argument;
 }
 
-/* Files, all of which stay open */
+/* Files */
 
 static FILE *log_file, *scratch_file;
 static int record_descriptor;
@@ -346,9 +382,37 @@ static void open_files(void) {
     CHECK(log_file && record_descriptor >= 0 && scratch_file);
 }
 
+/* Stores to a mapping that lasts for some steps, and ends it together with a write. */
+static void write_mapped_file(void) {
+    enum { PERIOD = 15, RECORD_WORDS = 4096, FILE_SIZE = PERIOD * RECORD_WORDS * sizeof(uint64_t) };
+    static uint64_t *mapping;
+    static int descriptor;
+    if (step % PERIOD == 0) {
+        char name[64];
+        sprintf(name, "mapped-%d-%d", rank, step / PERIOD);
+        CHECK((descriptor = open(name, O_RDWR | O_CREAT, 0644)) >= 0 && !ftruncate(descriptor, FILE_SIZE));
+        CHECK((mapping = mmap(0, FILE_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0)) != MAP_FAILED);
+    }
+    fill_words(mapping + step % PERIOD * RECORD_WORDS, RECORD_WORDS, get_key('p', rank, step));
+    if (step % PERIOD == PERIOD - 1)
+        CHECK(pwrite(descriptor, &step, sizeof step, 0) > 0 && !munmap(mapping, FILE_SIZE) && !close(descriptor));
+}
+
+static void write_final_files(int count) {
+    char name[64];
+    sprintf(name, "final-%d", rank);
+    CHECK(!count || !mkdir(name, 0755));
+    for (int index = 0; index < count; index++) {
+        sprintf(name, "final-%d/%d", rank, index);
+        FILE *file = fopen(name, "w");
+        CHECK(file && fprintf(file, "%016lx\n", mix_words(digest, index)) > 0 && !fclose(file));
+    }
+}
+
 static void write_files(const char *line) {
     enum { RECORD_WORDS = 37, SCRATCH_RECORD_COUNT = 5 };
     uint64_t words[RECORD_WORDS];
+    if (choose_variant("mapped files", 2)) write_mapped_file();
     fputs(line, log_file);
     if (choose_variant("flush files", 2)) fflush(log_file);
 
@@ -409,12 +473,16 @@ static void run_step(int thread_variant) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 2) return fprintf(stderr, "usage: %s SEED\n", argv[0]), 2;
+    if (argc != 2 && (argc != 4 || strcmp(argv[2], "--final-files")))
+        return fprintf(stderr, "usage: %s SEED [--final-files COUNT]\n", argv[0]), 2;
     seed = strtoull(argv[1], 0, 10);
     append_progress("Start");
+    pass_point("Start");
     int thread_variant = choose_variant("threads", THREAD_VARIANT_COUNT), level;
     int required_level = thread_variant == MPI_THREAD ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED;
     MPI_Init_thread(&argc, &argv, required_level, &level);
+    /* A rank that makes no MPI call cannot be copied. */
+    pass_point("Copy");
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
     CHECK(level >= required_level && rank_count <= 1024);
@@ -441,6 +509,7 @@ int main(int argc, char **argv) {
 
     for (step = 0; step < STEP_COUNT; step++) {
         append_progress("Step");
+        pass_point("Copy");
         run_step(thread_variant);
         char line[128];
         sprintf(line, "step %d rank %d digest %016lx\n", step, rank, digest);
@@ -454,7 +523,10 @@ int main(int argc, char **argv) {
     is_finished = 1;
     while (thread_count) pthread_join(threads[--thread_count], 0);
     for (int index = 0; index < BLOCK_COUNT; index++) check_block(index);
+    write_final_files(argc == 4 ? atoi(argv[3]) : 0);
+    pass_point("Finish");
     MPI_Finalize();
     printf("digest %016lx of rank %d\n", digest, rank);
+    pass_point("Exit");
     return 0;
 }

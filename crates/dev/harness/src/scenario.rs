@@ -237,6 +237,20 @@ impl Scenario {
         self.control.read_trace()
     }
 
+    pub fn uses_images(&self) -> bool {
+        self.reference.is_mpi_workload
+    }
+
+    /// Returns the first step that `rank` of the MPI workload begins in `generation` or a later one.
+    pub fn wait_for_first_step(&mut self, rank: u32, generation: u64) -> Result<u64> {
+        let control = &self.control;
+        self.trial.wait_until("the rank has begun a step", |_| {
+            let mut records = control.read_progress().into_iter();
+            let first = records.find(|it| it.rank == rank as i32 && it.generation >= generation);
+            Ok(first.map(|record| record.step))
+        })
+    }
+
     /// Waits until no failure counts against any stripe.
     pub fn wait_for_redundancy(&mut self) -> Result<Cluster> {
         self.wait_until("redundancy is restored", |trial| {

@@ -42,6 +42,10 @@ pub(super) fn check_output(history: &History, reference: &Reference, violations:
 
 fn is_correct_version(sample: &Sample, reference: &Reference) -> bool {
     let Some(content) = reference.files.get(&sample.path) else { return false };
+    // These are filled in place, so only their final version is known.
+    if reference.is_mpi_workload && sample.path.to_string_lossy().starts_with("mapped-") {
+        return [0, content.len()].contains(&sample.length);
+    }
     if !reference.is_rewritten(&sample.path) {
         return sample.is_prefix_of(content);
     }

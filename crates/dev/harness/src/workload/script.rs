@@ -23,6 +23,7 @@ pub enum Point {
     /// Before the first step of a generation.
     FirstStep,
     /// Inside a checkpoint call at which the rank waits for an epoch, just before its copy.
+    /// In the MPI workload: after `MPI_Init` and before each step, where it keeps the rank from a cut.
     Copy,
     /// In a step, while an output file is open.
     Step,
@@ -89,7 +90,7 @@ pub struct ControlDirectory(pub PathBuf);
 
 impl ControlDirectory {
     pub fn write_script(&self, script: &Script) -> Result<()> {
-        // The MPI workload reads no script, and only tests whether this file exists.
+        // The MPI workload reads only the holds of single ranks, and tests whether this file exists.
         let throttle_path = self.0.join("throttled");
         if !script.step_delay.is_zero() {
             fs::write(throttle_path, [])?;
@@ -97,6 +98,14 @@ impl ControlDirectory {
             fs::remove_file(throttle_path)?;
         }
         let temporary_path = self.0.join("script.new");
+        let holds = script.directives.iter().filter_map(|directive| match *directive {
+            Directive { target: Target::Rank(rank), point, action: Action::Hold } => {
+                Some(format!("{point:?} {rank}\n"))
+            }
+            _ => None,
+        });
+        fs::write(&temporary_path, String::from_iter(holds))?;
+        fs::rename(&temporary_path, self.0.join("holds"))?;
         fs::write(&temporary_path, serde_json::to_vec(script)?)?;
         Ok(fs::rename(temporary_path, self.0.join("script.json"))?)
     }

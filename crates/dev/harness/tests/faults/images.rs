@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
 use respare_driver::{Mpi, get_binary};
 use respare_harness::Setup;
 use respare_harness::soak::{SoakConfig, run_schedule};
+use respare_types::ranks::CheckpointMode;
 
 const MIN_RECOVERY_COUNT: usize = 3;
 
@@ -17,6 +19,18 @@ fn compile_workload(mpi: Mpi, directory: &Path) -> Result<PathBuf> {
     compiler.args(["-O2", "-pthread", "-o"]).args([&program, &source]).arg("-lm");
     ensure!(compiler.status()?.success(), "{compiler:?} failed");
     Ok(program)
+}
+
+/// Returns a job of the workload for the tests that target a phase.
+pub fn create_image_setup(mode: CheckpointMode) -> Setup {
+    /// It selects open and mapped files, a pool of threads, collectives and messages in flight.
+    const SEED: &str = "611";
+    static PROGRAM: LazyLock<PathBuf> = LazyLock::new(|| {
+        let directory = Path::new(env!("CARGO_TARGET_TMPDIR"));
+        compile_workload(Mpi::OpenMpi4, directory).expect("the workload compiles")
+    });
+    let setup = Setup::from_mpi_workload(&get_binary("respare"), &PROGRAM);
+    setup.with_arguments(&[SEED]).with_option("--checkpoint-mode", mode)
 }
 
 /// Timing decides how many faults of a schedule cause a restore, so the number of seeds varies.

@@ -27,6 +27,36 @@ macro_rules! test_both_modes {
     )*};
 }
 
+/// Also defines `NAME::background_images` and `NAME::blocking_images`, which run the MPI workload.
+macro_rules! test_both_modes_and_snapshots {
+    ($($name:ident),* $(,)?) => {$(
+        mod $name {
+            use respare_harness::Setup;
+            use respare_types::ranks::CheckpointMode::{Background, Blocking};
+
+            #[test]
+            fn background() -> anyhow::Result<()> {
+                super::$name(Setup::new(Background))
+            }
+
+            #[test]
+            fn blocking() -> anyhow::Result<()> {
+                super::$name(Setup::new(Blocking))
+            }
+
+            #[test]
+            fn background_images() -> anyhow::Result<()> {
+                super::$name(crate::images::create_image_setup(Background))
+            }
+
+            #[test]
+            fn blocking_images() -> anyhow::Result<()> {
+                super::$name(crate::images::create_image_setup(Blocking))
+            }
+        }
+    )*};
+}
+
 /// Returns a predicate for events of the variant `NAME`, optionally with a condition on its fields.
 macro_rules! is_event {
     ($name:ident $({ $($field:ident),* } if $condition:expr)?) => {

@@ -4,12 +4,12 @@ use std::thread::sleep;
 
 use anyhow::{Result, ensure};
 use respare_driver::{Cluster, Event, NodeId, Rank, Role, Signal};
-use respare_harness::workload::{Action, Point, Target};
+use respare_harness::workload::{Action, Point, Target, TraceRecord};
 use respare_harness::{Scenario, Setup};
 
 use crate::{LONG_FAILURE_TIMEOUT, OBSERVATION_TIME, create_setup, exclude_leader, get_first_rank};
 
-test_both_modes!(
+test_both_modes_and_snapshots!(
     kill_during_initialization,
     kill_before_the_first_epoch_is_saved,
     kill_during_the_copy,
@@ -24,6 +24,8 @@ test_both_modes!(
     kill_replacement_during_the_restore,
     kill_survivor_during_the_restore,
     kill_after_some_ranks_have_finished,
+    kill_after_finalize_and_before_the_exit,
+    kill_with_the_final_output_half_published,
 );
 
 #[test]
@@ -64,55 +66,84 @@ fn kill_with_no_saved_epoch(setup: Setup, point: Point) -> Result<()> {
     scenario.finish().map(drop)
 }
 
+/// Holds `rank` before its copy for an open epoch.
+fn hold_copy(scenario: &mut Scenario, rank: u32) -> Result<TraceRecord> {
+    let copy = scenario.hold_rank(rank, Point::Copy)?;
+    if scenario.uses_images() {
+        // An epoch that the rank has already passed can still be saved.
+        sleep(OBSERVATION_TIME);
+        scenario.wait_until("an epoch is open", |trial| {
+            let is_end =
+                |event: &Event| is_event!(EpochSaved)(event) || is_event!(EpochAborted)(event);
+            let is_open =
+                trial.count_events(is_event!(EpochStarted))? > trial.count_events(is_end)?;
+            Ok(is_open.then_some(()))
+        })?;
+    }
+    Ok(copy)
+}
+
 fn kill_during_the_copy(setup: Setup) -> Result<()> {
     let (mut scenario, cluster) = setup.start_and_save()?;
-    let copy = scenario.hold_rank(2, Point::Copy)?;
+    let copy = hold_copy(&mut scenario, 2)?;
     scenario.kill_nodes(&[cluster.list_workers(0)[2]])?;
     scenario.clear_actions()?;
-    wait_for_recovery_before(&mut scenario, copy.step)?;
+    wait_for_recovery_before(&mut scenario, copy)?;
     scenario.finish().map(drop)
 }
 
 /// Pauses a parity node of `stripe` while an epoch is open, and lets all ranks make their copies.
-/// Returns the paused node and the step of the epoch, which cannot be saved.
-fn hold_encoding(setup: Setup, stripe: u32) -> Result<(Scenario, Cluster, NodeId, u64)> {
+/// Returns the paused node and the held copy for the epoch, which cannot be saved.
+fn hold_encoding(setup: Setup, stripe: u32) -> Result<(Scenario, Cluster, NodeId, TraceRecord)> {
     let setup = setup.with_option("--failure-timeout", LONG_FAILURE_TIMEOUT);
     let (mut scenario, cluster) = setup.start_and_save()?;
     let parity_node = exclude_leader(&cluster, cluster.list_parity_nodes(stripe))[0];
-    let step = scenario.hold_rank(scenario.layout.rank_count - 1, Point::Copy)?.step;
+    let rank_count = scenario.layout.rank_count;
+    let copy = hold_copy(&mut scenario, rank_count - 1)?;
     scenario.pause_nodes(&[parity_node])?;
     scenario.clear_actions()?;
-    // The cut is at the latest step at which any rank was held.
-    for rank in 0..scenario.layout.rank_count {
+    // The cut is at the latest step at which any rank was held. With images, it is in the next MPI
+    // call of the held rank, and only that rank traces its release.
+    for rank in if scenario.uses_images() { copy.rank } else { 0 }..rank_count {
         scenario.wait_for_trace("every rank has made its copy", |record| {
             (record.rank, record.point, record.action) == (rank, Point::Copy, None)
-                && record.step >= step
+                && record.step >= copy.step
         })?;
     }
     sleep(OBSERVATION_TIME);
     let saved = scenario.read_cluster()?.saved;
-    ensure!(saved.is_some_and(|saved| saved.1.0 < step), "{saved:?} is saved without its parity");
-    Ok((scenario, cluster, parity_node, step))
+    ensure!(
+        scenario.uses_images() || saved.is_some_and(|saved| saved.1.0 < copy.step),
+        "{saved:?} is saved without its parity"
+    );
+    Ok((scenario, cluster, parity_node, copy))
 }
 
-/// Requires a recovery from an epoch before the one at `unsaved_step`.
-fn wait_for_recovery_before(scenario: &mut Scenario, unsaved_step: u64) -> Result<()> {
+/// Requires a recovery from an epoch before that of `copy`.
+fn wait_for_recovery_before(scenario: &mut Scenario, copy: TraceRecord) -> Result<()> {
     let record = scenario.wait_for_event(is_event!(RecoveryCompleted))?;
-    let is_earlier =
-        is_event!(RecoveryCompleted { step } if step.is_some_and(|it| it.0 < unsaved_step));
-    ensure!(is_earlier(&record.event), "{record:?} is not before step {unsaved_step}");
+    let is_earlier = if scenario.uses_images() {
+        // The rank resumes inside the step before its first one.
+        is_event!(RecoveryCompleted { epoch } if epoch.is_some())(&record.event)
+            && scenario.wait_for_first_step(copy.rank, 1)? <= copy.step
+    } else {
+        is_event!(RecoveryCompleted { step } if step.is_some_and(|it| it.0 < copy.step))(
+            &record.event,
+        )
+    };
+    ensure!(is_earlier, "{record:?} is not before {copy:?}");
     Ok(())
 }
 
 /// The paused node then receives the aborted epoch's segments, and must not use them. The second
 /// kill forces a decoding that needs its parity.
 fn kill_worker_during_encoding(setup: Setup) -> Result<()> {
-    let (mut scenario, cluster, parity_node, step) =
+    let (mut scenario, cluster, parity_node, copy) =
         hold_encoding(setup.with_option("--spares", 3), 0)?;
     scenario.kill_nodes(&exclude_leader(&cluster, cluster.list_workers(0))[..1])?;
     scenario.wait_for_event(is_event!(RecoveryStarted))?;
     scenario.resume_nodes(&[parity_node])?;
-    wait_for_recovery_before(&mut scenario, step)?;
+    wait_for_recovery_before(&mut scenario, copy)?;
     let cluster = scenario.wait_for_redundancy()?;
     scenario.wait_for_new_epoch()?;
     scenario.kill_nodes(&exclude_leader(&cluster, cluster.list_workers(0))[..2])?;
@@ -131,22 +162,22 @@ fn kill_parity_node_during_encoding(setup: Setup) -> Result<()> {
 
 /// In blocking mode the data plane is reading the killed rank's live memory.
 fn kill_rank_during_encoding(setup: Setup) -> Result<()> {
-    let (mut scenario, _, parity_node, step) = hold_encoding(setup, 0)?;
+    let (mut scenario, _, parity_node, copy) = hold_encoding(setup, 0)?;
     scenario.signal_rank(Rank(1), Signal::KILL)?;
     scenario.wait_for_event(is_event!(RecoveryStarted))?;
     scenario.resume_nodes(&[parity_node])?;
-    wait_for_recovery_before(&mut scenario, step)?;
+    wait_for_recovery_before(&mut scenario, copy)?;
     scenario.finish().map(drop)
 }
 
 /// Stripes 0 and 1 have complete new parity. The rebuild in stripe 0 needs both old parity shards.
 fn kill_with_one_stripe_unacknowledged(setup: Setup) -> Result<()> {
     let setup = setup.with_option("--ranks", 9).with_option("--stripe-width", 3);
-    let (mut scenario, cluster, parity_node, step) = hold_encoding(setup, 2)?;
+    let (mut scenario, cluster, parity_node, copy) = hold_encoding(setup, 2)?;
     scenario.kill_nodes(&exclude_leader(&cluster, cluster.list_workers(0))[..2])?;
     scenario.wait_for_event(is_event!(RecoveryStarted))?;
     scenario.resume_nodes(&[parity_node])?;
-    wait_for_recovery_before(&mut scenario, step)?;
+    wait_for_recovery_before(&mut scenario, copy)?;
     scenario.finish().map(drop)
 }
 
@@ -156,7 +187,9 @@ fn inject_after_commits(
     setup: Setup,
     inject: impl Fn(&mut Scenario, &Cluster, usize) -> Result<()>,
 ) -> Result<()> {
-    let setup = setup.with_flag("--replace-nodes").with_arguments(&["--state-size", "16MiB"]);
+    let arguments: &[_] =
+        if setup.reference.is_mpi_workload { &[] } else { &["--state-size", "16MiB"] };
+    let setup = setup.with_flag("--replace-nodes").with_arguments(arguments);
     let (mut scenario, mut cluster) = setup.start_and_save()?;
     for worker_index in 0..4 {
         scenario.wait_for_new_epoch()?;
@@ -264,9 +297,8 @@ fn kill_after_some_ranks_have_finished(setup: Setup) -> Result<()> {
     scenario.finish().map(drop)
 }
 
-#[test]
-fn kill_after_finalize_and_before_the_exit() -> Result<()> {
-    let setup = create_setup().with_action(Target::Rank(3), Point::Exit, Action::Hold);
+fn kill_after_finalize_and_before_the_exit(setup: Setup) -> Result<()> {
+    let setup = setup.with_action(Target::Rank(3), Point::Exit, Action::Hold);
     let (mut scenario, cluster) = setup.start_and_save()?;
     scenario.remove_step_delay()?;
     scenario.wait_for_point(Target::Rank(3), Point::Exit, Some(Action::Hold))?;
@@ -293,9 +325,8 @@ pub fn pause_final_publication(setup: Setup) -> Result<(Scenario, NodeId)> {
     Ok((scenario, worker))
 }
 
-#[test]
-fn kill_with_the_final_output_half_published() -> Result<()> {
-    let (mut scenario, worker) = pause_final_publication(create_setup())?;
+fn kill_with_the_final_output_half_published(setup: Setup) -> Result<()> {
+    let (mut scenario, worker) = pause_final_publication(setup)?;
     scenario.kill_nodes(&[worker])?;
     scenario.wait_for_event(crate::is_fenced(worker))?;
     assert_eq!(scenario.finish()?.count_events(is_event!(RecoveryStarted)), 0);
