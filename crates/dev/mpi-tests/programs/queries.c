@@ -70,6 +70,44 @@ static void check_null_request(void) {
 #endif
 }
 
+/* Rank 1 of the node allocates nothing. */
+static void record_empty_segment(MPI_Comm node, const char *is_noncontiguous) {
+    int node_rank, unit;
+    void *base, *queried_base;
+    MPI_Aint size;
+    MPI_Info info;
+    MPI_Win window;
+    MPI_Comm_rank(node, &node_rank);
+    MPI_Info_create(&info);
+    MPI_Info_set(info, "alloc_shared_noncontig", is_noncontiguous);
+    MPI_Win_allocate_shared(node_rank == 1 ? 0 : 8, 1, info, node, &base, &window);
+    MPI_Win_shared_query(window, 1, &size, &unit, &queried_base);
+    int answers[] = {base == NULL, queried_base == NULL, size};
+    RECORD(answers);
+    MPI_Info_free(&info), MPI_Win_free(&window);
+}
+
+static void run_node_windows(void) {
+    struct { double value; int index; } *pairs, fetched[4];
+    MPI_Comm node;
+    MPI_Win window;
+    /* The job has two ranks on each node. */
+    MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &node);
+    record_empty_segment(node, "true"), record_empty_segment(node, "false");
+    MPI_Win_allocate(sizeof fetched, 1, MPI_INFO_NULL, node, &pairs, &window);
+    FOR_EACH_STEP {
+        for (int index = 0; index < 4; index++) pairs[index].value = pairs[index].index = step + index;
+        MPI_Win_fence(0, window);
+        MPI_Get_accumulate(NULL, 0, MPI_DOUBLE_INT, fetched, 4, MPI_DOUBLE_INT, 1 - rank % 2, 0, 4, MPI_DOUBLE_INT,
+                           MPI_NO_OP, window);
+        delay_rank();
+        MPI_Win_fence(0, window);
+        for (int index = 0; index < 4; index++)
+            CHECK(fetched[index].value == step + index && fetched[index].index == step + index);
+    }
+    MPI_Win_free(&window);
+}
+
 static void run_queries(void) {
     char name[MPI_MAX_OBJECT_NAME];
     int *base, length;
@@ -103,4 +141,4 @@ static void run_queries(void) {
     check_failed_duplication();
 }
 
-MAIN(VARIANT(queries))
+MAIN(VARIANT(queries), VARIANT(node_windows))

@@ -108,6 +108,16 @@ impl Window {
         Ok(real)
     }
 
+    fn has_noncontiguous_hint(&self) -> bool {
+        self.hints.find_value(hints::NONCONTIGUOUS_KEY) == Some(c"true")
+    }
+
+    /// Returns the address that the library reports for an allocated segment.
+    fn get_segment_address(&self, address: usize, size: usize) -> usize {
+        let hides_empty_segments = !abi::is_open_mpi() || self.has_noncontiguous_hint();
+        if size == 0 && hides_empty_segments { 0 } else { address }
+    }
+
     fn check_rank(&self, rank: i32) -> Outcome {
         if (0..self.rank_count).contains(&rank) { Ok(()) } else { Err(Error::new(RANK_ERROR)) }
     }
@@ -127,7 +137,8 @@ fn make_progress() {
 
 /// Lays out a shared window. It is collective.
 fn create_shared_memory(state: &mut StateGuard, window: &Window) -> SharedMemory {
-    let is_padded = window.hints.find_value(hints::NONCONTIGUOUS_KEY) == Some(c"true");
+    let is_padded =
+        window.attributes.flavor == Flavor::Allocated as i32 || window.has_noncontiguous_hint();
     let shape = [window.attributes.size, window.attributes.displacement_unit, is_padded.into()];
     let mut shapes = vec![[0; 3]; window.rank_count as usize];
     let (source, target, word) =
@@ -137,6 +148,39 @@ fn create_shared_memory(state: &mut StateGuard, window: &Window) -> SharedMemory
         require_real!(Allgather, source, 3, word, target, 3, word, communicator)
     });
     SharedMemory::new(&shapes)
+}
+
+/// Returns whether all members of the window share a node. It is collective.
+fn is_on_one_node(state: &mut StateGuard, window: &Window) -> bool {
+    let communicator = state.get_real(Kind::Communicator, window.communicator);
+    let (kind, info) = (abi::get_shared_split_type(), Kind::Info.get_real_null());
+    let (mut node, mut node_size) = (0_usize, 0_i32);
+    collective::run_blocking_call(state, || {
+        require_real!(Comm_split_type, communicator, kind, 0, info, &mut node);
+        require_real!(Comm_size, node, &mut node_size);
+        require_real!(Comm_free, &mut node);
+    });
+    node_size == window.rank_count
+}
+
+/// Provides the memory of an allocated or a shared window. It is collective.
+///
+/// Within one node the libraries allocate shared memory, and so does this function. Open MPI's code
+/// for other memory misplaces the elements of padded types such as `MPI_DOUBLE_INT`.
+fn allocate_memory(state: &mut StateGuard, window: &mut Window, flavor: Flavor) -> Outcome {
+    let address;
+    if flavor == Flavor::Shared || is_on_one_node(state, window) {
+        let memory = create_shared_memory(state, window);
+        address = memory.alias.start + memory.segments[window.rank as usize].offset;
+        window.memory = Memory::Shared(memory);
+    } else {
+        let mapping = MmapMut::map_anon(window.attributes.size.max(1));
+        let mapping = mapping.map_err(|_| Error::new(abi::get_memory_error()))?;
+        address = mapping.as_ptr() as usize;
+        window.memory = Memory::Private(Some(mapping));
+    }
+    window.attributes.base = window.get_segment_address(address, window.attributes.size);
+    Ok(())
 }
 
 /// Returns the window's base address.
@@ -149,12 +193,6 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
     let (mut rank, mut rank_count) = (0, 0);
     call_virtual!(Comm_rank, communicator, &mut rank)?;
     call_virtual!(Comm_size, communicator, &mut rank_count)?;
-    // Open MPI 4 can allocate a window for one rank, but cannot always create one.
-    let is_shared = flavor == Flavor::Shared || flavor == Flavor::Allocated && rank_count == 1;
-    let is_allocated = flavor == Flavor::Allocated && !is_shared;
-    let mapping = is_allocated.then(|| MmapMut::map_anon(size.max(1))).transpose();
-    let mapping = mapping.map_err(|_| Error::new(abi::get_memory_error()))?;
-    let base = mapping.as_ref().map_or(base, |mapping| mapping.as_ptr() as usize);
     let mut window = Window {
         communicator,
         rank,
@@ -169,7 +207,7 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
         memory: if flavor == Flavor::Dynamic {
             Memory::Dynamic(BTreeMap::new())
         } else {
-            Memory::Private(mapping)
+            Memory::Private(None)
         },
         hints: hints::read_argument(&lock_state(), call),
         has_pending_operations: false,
@@ -177,10 +215,8 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
         locks: Default::default(),
     };
     collective::run_collective(communicator, |state| {
-        if is_shared {
-            let memory = create_shared_memory(state, &window);
-            window.attributes.base = memory.alias.start + memory.segments[rank as usize].offset;
-            window.memory = Memory::Shared(memory);
+        if matches!(flavor, Flavor::Allocated | Flavor::Shared) {
+            allocate_memory(state, &mut window, flavor)?;
         }
         let real_communicator = state.get_real(Kind::Communicator, communicator);
         let real = collective::run_blocking_call(state, || window.create_real(real_communicator))?;
@@ -272,7 +308,8 @@ pub(crate) fn query_segment(call: Call) -> Outcome {
         Memory::Shared(SharedMemory { segments, alias, .. }) => {
             let first_used = || segments.iter().position(|segment| segment.size > 0).unwrap_or(0);
             let segment = segments[if is_any_rank { first_used() } else { rank as usize }];
-            (alias.start + segment.offset, segment.size, segment.displacement_unit)
+            let address = window.get_segment_address(alias.start + segment.offset, segment.size);
+            (address, segment.size, segment.displacement_unit)
         }
         _ if is_any_rank || rank == window.rank => (base, size, displacement_unit),
         _ => (0, 0, displacement_unit),
