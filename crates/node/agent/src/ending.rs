@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use respare_publisher::completion::claim_final_report;
 use respare_publisher::directory::OutputDirectory;
+use respare_publisher::publisher::complete_publication;
 use respare_publisher::{has_staged_output, mark_job_finished};
 use respare_types::JobId;
 use respare_types::event::{EventRecord, Outcome};
@@ -11,12 +12,21 @@ use respare_types::event::{EventRecord, Outcome};
 use crate::AgentExit;
 use crate::completion::FinalPublication;
 use crate::config::AgentConfig;
+use crate::incarnation::History;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) fn finish_output(config: &AgentConfig, job: JobId, outcome: &Outcome) {
     mark_job_finished(&config.output_directory, job, outcome)
         .unwrap_or_else(|error| tracing::warn!("{error}"));
+}
+
+/// Lets the publication of a saved epoch finish, although a signal may have ended all agents.
+pub(crate) fn complete_interrupted_publication(config: &AgentConfig, history: &History) {
+    if let Some(job) = history.job.filter(|_| history.is_publisher) {
+        complete_publication(&OutputDirectory::new(&config.output_directory, job))
+            .unwrap_or_else(|error| tracing::warn!("{error}"));
+    }
 }
 
 /// Waits for the leader to finish the output, and otherwise does it. Call it with all connections

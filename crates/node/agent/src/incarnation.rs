@@ -53,6 +53,8 @@ pub(crate) struct History {
     pub known_addresses: Vec<SocketAddr>,
     /// An ended job whose output directory this voter must finish if the leader does not.
     pub supervised_job: Option<JobId>,
+    /// Whether this node is worker 0, which applies the changes of all workers to the output.
+    pub is_publisher: bool,
     pub final_publication: Option<FinalPublication>,
     /// The signals that this agent has received and the log lacks.
     signals: Vec<JobSignal>,
@@ -68,6 +70,7 @@ impl History {
             job: None,
             known_addresses: config.known_addresses.clone(),
             supervised_job: None,
+            is_publisher: false,
             final_publication: None,
             signals: Vec::new(),
             is_terminating: false,
@@ -329,6 +332,8 @@ impl EventLoop<'_> {
         state
             .get_final_outcome()
             .inspect(|outcome| self.config.reporter.report_final_outcome(outcome));
+        self.history.is_publisher =
+            state.get_workers().next() == Some(self.dialer.get_local_peer().incarnation);
         let voter_addresses: Vec<_> = state.get_voter_peers().map(|voter| voter.address).collect();
         if self.node.is_leader()
             && state.phase == Phase::Running

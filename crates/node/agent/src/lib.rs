@@ -85,7 +85,10 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
             },
             Exit::Terminated(Termination::Drained) => AgentExit::Drained,
             Exit::Terminated(Termination::Faulty(fault)) => AgentExit::Faulty(fault),
-            Exit::Interrupted(signal) => AgentExit::Interrupted(signal),
+            Exit::Interrupted(signal) => {
+                ending::complete_interrupted_publication(config, &history);
+                AgentExit::Interrupted(signal)
+            }
         });
     }
 }

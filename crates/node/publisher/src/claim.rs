@@ -19,6 +19,8 @@ use crate::directory::{
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_system::{check_operations, check_sharing};
 use crate::nfs;
+use crate::publisher::complete_publication;
+use crate::remote::remove_remote_stagings;
 
 /// The content of the finished marker of a job that succeeded.
 const SUCCEEDED_MARKER: &str = "succeeded\n";
@@ -78,7 +80,9 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
     for subdirectory in [&directory.staging, &directory.state_root.join(STDOUT_DIRECTORY)] {
         fs::create_dir_all(subdirectory).context("create", subdirectory)?;
     }
-    check_operations(directory)?;
+    check_operations(&directory.staging, &directory.root)?;
+    let flag = directory.get_outside_flag_path();
+    File::options().create(true).append(true).open(&flag).context("create", &flag)?;
     let temporary = directory.staging.join(generate_unique_name("claim"));
     let content = format!("{} {:016x}\n", directory.job_id, rand::random::<u64>());
     fs::write(&temporary, content).context("write", &temporary)?;
@@ -87,7 +91,7 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
     remove_file_if_present(&temporary)
 }
 
-/// Records how the job ended, fences every publisher and rank, and removes the staging directory.
+/// Completes the publication of a saved epoch, records how the job ended, fences every publisher and rank, and removes the staging directory.
 /// Call it once all workers have published. Any number of nodes may call it, at the same time
 /// too, and each completes what a killed caller has begun.
 ///
@@ -95,6 +99,7 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
 /// `.respare/unpublished`. What an earlier job has left there becomes `unpublished-before-JOB`.
 pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Result<()> {
     let directory = OutputDirectory::new(path, job_id);
+    complete_publication(&directory).unwrap_or_else(|error| tracing::warn!("{error}"));
     let content = match outcome {
         Outcome::Succeeded => SUCCEEDED_MARKER.to_owned(),
         Outcome::Exited { exit_status, reason } => {
@@ -118,15 +123,27 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
     rename_if_present(&staging, &retired)?;
     let kept_output = directory.get_hidden_path(format!("{UNPUBLISHED_DIRECTORY}-before-{job_id}"));
     rename_if_present(&retired.join(EARLIER_OUTPUT_NAME), &kept_output)?;
+    let keeps_files = read_complete_outcome(path, job_id).is_none();
+    remove_remote_stagings(&retired, keeps_files)?;
     remove_tombstoned_directories(&directory, &retired)?;
     apply_directory_attributes(&directory, &retired)?;
-    if read_complete_outcome(path, job_id).is_none() {
+    if keeps_files {
         keep_unpublished_output(&directory, &retired)?;
     }
     rename_if_present(&retired, &discarded)?;
     // A file that a paused process holds open on NFS keeps its directory; that fails no job.
     remove_tree_if_present(&discarded).unwrap_or_else(|error| tracing::warn!("{error}"));
     Ok(())
+}
+
+/// Completes the publication that the last job in `path`, an output directory or a job directory, has
+/// begun. That is safe while the job runs, too.
+pub fn complete_last_publication(path: &Path) -> Result<()> {
+    nfs::detect_mount(path);
+    let claims = read_claims(path)?;
+    claims
+        .last()
+        .map_or(Ok(()), |claim| complete_publication(&OutputDirectory::new(path, claim.job_id)))
 }
 
 /// Returns whether [`mark_job_finished`] has work left to do for `job_id`.
@@ -191,8 +208,7 @@ pub fn save_unpublished_log(directory: &OutputDirectory, name: &str, bytes: &[u8
     write_log(&unpublished).context("write in", &unpublished)
 }
 
-/// Removes the published directories that the program removed. Publishers cannot, because other
-/// workers may still have to remove the entries.
+/// Removes the published directories that the program removed, and that were not empty then.
 fn remove_tombstoned_directories(directory: &OutputDirectory, retired: &Path) -> Result<()> {
     let tombstones = retired.join(TOMBSTONES_DIRECTORY);
     let mut names: Vec<_> = list_directory(&tombstones)?.iter().flat_map(fs::read_link).collect();

@@ -5,12 +5,16 @@
 //! .respare/job, job.1, ...     the claims of the first job and of those that continue it
 //! .respare/finished-JOB        how JOB ended
 //! .respare/unpublished/        the logs and files of a failed job
+//! .respare/unpublished-before-JOB/   what that directory held when JOB ended
 //! .respare/staging-JOB/        created only by the claim, renamed to retired-JOB and then
 //!                              to discarded-JOB when JOB ends
 //!     generation-G/            what the ranks of generation G write
 //!     sealed/                  immutable copies that output records refer to
 //!     unpublished/             the logs of workers that stopped before JOB ended
-//!     worker-W/                the publishing lock of worker W
+//!     plans/                   the changes of saved epochs that are not published yet
+//!     publisher/               the publishing lock
+//!     remote/                  links to the staging directories on other file systems
+//!     outside                  empty until a name outside the output directory is staged
 //!     writers/                 the rank that writes each name
 //!     removed/                 markers of removed inputs and directories
 //!     directories/             markers with the attributes that directories get at the job's end
@@ -25,8 +29,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 pub use respare_output_client::name::STDOUT_DIRECTORY;
-use respare_output_client::open_files::GENERATION_PREFIX;
 pub use respare_output_client::open_files::HIDDEN_DIRECTORY;
+use respare_output_client::open_files::{GENERATION_PREFIX, convert_staged_name};
 use respare_types::{Generation, JobId, Rank};
 
 use crate::attributes::{Attributes, open_for_reading};
@@ -89,6 +93,10 @@ impl OutputDirectory {
         self.staging.join("sealed")
     }
 
+    pub fn get_outside_flag_path(&self) -> PathBuf {
+        self.staging.join("outside")
+    }
+
     pub fn get_tombstone_path(&self, name: &OutputName) -> PathBuf {
         self.staging.join(TOMBSTONES_DIRECTORY).join(name.compute_key())
     }
@@ -98,7 +106,11 @@ impl OutputDirectory {
         self.staging.join(ATTRIBUTES_DIRECTORY).join(name.compute_key())
     }
 
+    /// Prepares `nfs` for the file system of an outside `name`, too.
     pub fn get_published_path(&self, name: &OutputName) -> PathBuf {
+        if name.is_outside() && !nfs::is_used() {
+            nfs::detect_mount(name.as_path());
+        }
         self.root.join(name.as_path())
     }
 
@@ -225,7 +237,7 @@ pub fn read_attributes_marker(path: &Path) -> Result<Option<(Attributes, PathBuf
     let mut components = value.iter();
     let attributes = components.next().and_then(|text| Attributes::parse(text.to_str()?));
     let attributes = attributes.ok_or_else(|| report_damage(path, "expected attributes"))?;
-    Ok(Some((attributes, components.as_path().into())))
+    Ok(Some((attributes, convert_staged_name(components.as_path()))))
 }
 
 /// Reads a marker whose value is a number.

@@ -30,7 +30,7 @@ pub enum OutputError {
     )]
     UnclaimedOutput { path: PathBuf },
     #[error(
-        "the file system of the output directory {} {reason}; choose another --output-directory",
+        "the file system of {} {reason}; write output to another one, for example with --output-directory",
         path.display()
     )]
     UnsafeFileSystem { path: PathBuf, reason: String },

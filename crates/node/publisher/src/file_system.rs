@@ -9,6 +9,7 @@ use crate::directory::{
     OutputDirectory, find_metadata, generate_unique_name, read_marker, remove_tree_if_present,
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::nfs;
 
 /// The `statfs` types whose clients see each other's changes: NFS with the help of `crate::nfs`.
 const SHAREABLE_TYPES: [(u32, &str); 9] = [
@@ -25,13 +26,17 @@ const SHAREABLE_TYPES: [(u32, &str); 9] = [
 /// A marker in the staging directory that identifies the mount of the first node.
 const FIRST_MOUNT_NAME: &str = "first-mount";
 
-fn refuse_file_system(directory: &OutputDirectory, reason: String) -> OutputError {
-    OutputError::UnsafeFileSystem { path: directory.root.clone(), reason }
+/// Markers in the staging directory with the boot id of the first node's host, and of any other.
+const FIRST_HOST_NAME: &str = "first-host";
+const OTHER_HOST_NAME: &str = "other-host";
+
+fn refuse_file_system(directory: &Path, reason: String) -> OutputError {
+    OutputError::UnsafeFileSystem { path: directory.into(), reason }
 }
 
-/// Fails unless the staging directory supports every operation that publishing relies on.
-pub fn check_operations(directory: &OutputDirectory) -> Result<()> {
-    let probe = directory.staging.join(generate_unique_name("probe"));
+/// Fails unless `staging`, which serves `directory`, supports every operation that publishing relies on.
+pub fn check_operations(staging: &Path, directory: &Path) -> Result<()> {
+    let probe = staging.join(generate_unique_name("probe"));
     let [first, second] = ["first", "second"].map(|name| probe.join(name));
     fs::create_dir(&probe).and_then(|()| fs::write(&first, [])).context("create", &first)?;
     let results: [(_, io::Result<()>); 3] = [
@@ -51,30 +56,60 @@ pub fn check_operations(directory: &OutputDirectory) -> Result<()> {
     Ok(())
 }
 
+/// Returns why the file system of `path` cannot be shared by several mounts, if it cannot.
+fn find_sharing_obstacle(path: &Path) -> Result<Option<String>> {
+    let kind = rustix::fs::statfs(path).map_err(io::Error::from).context("inspect", path)?.f_type;
+    let names = SHAREABLE_TYPES.map(|(_, name)| name).join(", ");
+    Ok(SHAREABLE_TYPES.iter().all(|&(number, _)| number != kind as u32).then(|| {
+        format!("(type {kind:#x}) is none of those whose mounts are known to see each other's changes ({names})")
+    }))
+}
+
+/// Stores `value` in the marker `name` unless it has a value, and returns whether they are equal.
+fn match_marker(directory: &OutputDirectory, name: &str, value: &str) -> Result<bool> {
+    let path = directory.staging.join(name);
+    // The staging directory is absent once the job has ended.
+    match nfs::use_current_entry(&path, || symlink(value, &path)).tolerate(io::ErrorKind::NotFound)
+    {
+        Ok(_) => Ok(true),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            Ok(read_marker(&path)?.is_none_or(|first_value| first_value == Path::new(value)))
+        }
+        Err(error) => Err(error).context("create", &path),
+    }
+}
+
 /// Fails if another node uses another mount of a file system whose caches can hide its changes.
 pub fn check_sharing(directory: &OutputDirectory) -> Result<()> {
     let root = &directory.root;
-    let kind = rustix::fs::statfs(root).map_err(io::Error::from).context("inspect", root)?.f_type;
-    if SHAREABLE_TYPES.iter().any(|&(number, _)| number == kind as u32) {
-        return Ok(());
-    }
     let boot_id_path = Path::new("/proc/sys/kernel/random/boot_id");
     let boot_id = fs::read_to_string(boot_id_path).context("read", boot_id_path)?;
-    let mount = format!("{}-{}", boot_id.trim(), root.metadata().context("inspect", root)?.dev());
-    let path = directory.staging.join(FIRST_MOUNT_NAME);
-    // The staging directory is absent once the job has ended.
-    let first_mount = match symlink(&mount, &path).tolerate(io::ErrorKind::NotFound) {
-        Ok(_) => return Ok(()),
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => read_marker(&path)?,
-        Err(error) => return Err(error).context("create", &path),
-    };
-    if first_mount.is_some_and(|first_mount| first_mount == Path::new(&mount)) {
+    let Some(obstacle) = find_sharing_obstacle(root)? else {
+        if !match_marker(directory, FIRST_HOST_NAME, boot_id.trim())? {
+            match_marker(directory, OTHER_HOST_NAME, boot_id.trim())?;
+        }
         return Ok(());
+    };
+    let mount = format!("{}-{}", boot_id.trim(), root.metadata().context("inspect", root)?.dev());
+    match match_marker(directory, FIRST_MOUNT_NAME, &mount)? {
+        true => Ok(()),
+        false => {
+            Err(refuse_file_system(root, format!("is mounted more than once, and {obstacle}")))
+        }
     }
-    let names = SHAREABLE_TYPES.map(|(_, name)| name).join(", ");
-    let reason = format!(
-        "(type {kind:#x}) is mounted more than once, and is none of those whose mounts are known \
-         to see each other's changes ({names})"
-    );
-    Err(refuse_file_system(directory, reason))
+}
+
+/// Fails if the job has several hosts, which may not all see the same files in the directory `path`.
+pub fn check_shared_directory(directory: &OutputDirectory, path: &Path) -> Result<()> {
+    match find_sharing_obstacle(path)? {
+        Some(obstacle) if find_metadata(&directory.staging.join(OTHER_HOST_NAME))?.is_some() => {
+            Err(OutputError::Unprotected(format!(
+                "the program writes in {path}, whose file system {obstacle}; write on a shared file \
+                 system, or pass --unprotected-directory {path} to accept that a rollback does not \
+                 undo these writes",
+                path = path.display()
+            )))
+        }
+        _ => Ok(()),
+    }
 }

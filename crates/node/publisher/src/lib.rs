@@ -4,33 +4,38 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `completion`, `file_system`, `last_message` |
-//! | Files are published | `record`, `publisher`, `publishing_lock` |
+//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `publishing_lock`, `remote` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
 //! | File operations that all hosts see alike | `directory`, `attributes`, `nfs`, `change_time` |
 
 pub mod attributes;
 pub mod change_time;
+mod change_writer;
 pub mod claim;
 pub mod completion;
 pub mod directory;
 pub mod error;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
-mod file_system;
+pub mod file_system;
 mod last_message;
 pub mod merger;
 pub mod name;
 pub mod nfs;
+pub mod order;
 pub mod parallel;
+mod plans;
 pub mod publisher;
 pub mod publishing_lock;
 pub mod record;
+pub mod remote;
 mod spool;
 pub mod stdout_publisher;
 
 pub use claim::{
-    check_output_directory, claim_output_directory, get_staged_logs_path, has_job_ended,
-    has_staged_output, mark_job_finished, read_complete_outcome,
+    check_output_directory, claim_output_directory, complete_last_publication,
+    get_staged_logs_path, has_job_ended, has_staged_output, mark_job_finished,
+    read_complete_outcome,
 };
 pub use error::OutputError;
 pub use last_message::format_last_messages;

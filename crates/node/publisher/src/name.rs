@@ -6,21 +6,22 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use respare_output_client::name::{check_not_reserved, check_output_name};
+use respare_output_client::open_files::OUTSIDE_DIRECTORY;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, refuse, refuse_with_message};
 
-/// A relative path without `.` or `..`, so it cannot leave the directory that it is joined to. The
-/// empty name is that directory itself. A directory sorts before its entries.
+/// A path without `.` or `..`. A relative one is in the output directory, and the empty name is that
+/// directory itself. An absolute one is outside it. A directory sorts before its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OutputName(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl OutputName {
-    /// Returns `None` if `path` is absolute or contains `..`.
+    /// Returns `None` if `path` contains `..`.
     pub fn from_path(path: &Path) -> Option<Self> {
         let components = path.components().filter(|component| *component != Component::CurDir);
         let components = components.map(|component| match component {
-            Component::Normal(component) => Some(component),
+            Component::Normal(_) | Component::RootDir => Some(component),
             _ => None,
         });
         let path = components.collect::<Option<PathBuf>>()?;
@@ -38,7 +39,17 @@ impl OutputName {
     }
 
     pub fn is_root(&self) -> bool {
-        self.0.is_empty()
+        self.0.is_empty() || self.0 == b"/"
+    }
+
+    pub fn is_outside(&self) -> bool {
+        self.0.starts_with(b"/")
+    }
+
+    /// Returns the relative path that stands for this name among the working copies.
+    pub fn to_staged_path(&self) -> PathBuf {
+        let rest = self.as_path().strip_prefix("/");
+        rest.map_or(self.as_path().into(), |rest| Path::new(OUTSIDE_DIRECTORY).join(rest))
     }
 
     pub fn get_parent(&self) -> Option<Self> {

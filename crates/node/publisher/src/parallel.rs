@@ -11,10 +11,10 @@ pub const SYNCS_PER_THREAD: usize = 16;
 
 /// Calls `process` on consecutive slices of `items`, each with at least `min_slice_length` items
 /// except the last, and returns the results in order.
-pub fn process_slices<T: Sync, R: Send>(
-    items: &[T],
+pub fn process_slices<'a, T: Sync, R: Send>(
+    items: &'a [T],
     min_slice_length: usize,
-    process: impl Fn(&[T]) -> Result<R> + Sync,
+    process: impl Fn(&'a [T]) -> Result<R> + Sync,
 ) -> Result<Vec<R>> {
     let mut slices = items.chunks(items.len().div_ceil(MAX_THREAD_COUNT).max(min_slice_length));
     thread::scope(|scope| {

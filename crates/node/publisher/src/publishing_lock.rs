@@ -1,20 +1,23 @@
-//! The right to publish one worker's files. Any node can take it; that fences the previous holder.
+//! The right to publish a job's files. Any node can take it; that fences the previous holder.
 //!
 //! ```text
-//! worker-W/holder-X/           the only entry; a node acquires the lock by renaming it
+//! publisher/holder-X/          the only entry; a node acquires the lock by renaming it
 //!     published                a link to the last epoch whose files are published
 //!     work-Y/                  the source or target of every rename into or out of the results
 //!         intent-Z             a link to the name that Y may be writing in place
+//!         remote-Z             a link to a work directory of Y on another file system
 //! ```
 //!
 //! The new holder removes all other work directories, so the renames of their owners fail, also on
 //! an NFS client that still resolves the old paths. An owner can still write through an open
 //! descriptor; the new holder therefore first replaces the file named by an intent with a copy.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use respare_types::Epoch;
 
@@ -27,26 +30,50 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::name::OutputName;
 use crate::nfs;
 use crate::publisher::reach_fault_point;
+use crate::remote::{MountId, find_mount};
 
 const PROGRESS_NAME: &str = "published";
+const MAX_PEEK_COUNT: u32 = 16;
 const INTENT_PREFIX: &str = "intent";
+const REMOTE_PREFIX: &str = "remote";
 
 pub struct PublishingLock {
+    directory: OutputDirectory,
     holder: PathBuf,
     work: PathBuf,
+    work_directories: Mutex<HashMap<WorkScope, PathBuf>>,
+}
+
+/// The paths that one work directory serves.
+#[derive(PartialEq, Eq, Hash)]
+enum WorkScope {
+    Mount(MountId),
+    /// A project quota forbids renames between the directories of one mount.
+    Directory(PathBuf),
 }
 
 impl PublishingLock {
     /// Returns the last epoch whose files are published, or an earlier one, without the lock.
-    pub fn peek_progress(directory: &OutputDirectory, worker_index: u32) -> Result<Epoch> {
-        let holders = list_directory(&get_lock_path(directory, worker_index))?;
-        holders.first().map_or(Ok(Epoch(0)), |holder| read_progress(holder))
+    pub fn peek_progress(directory: &OutputDirectory) -> Result<Epoch> {
+        let lock_path = get_lock_path(directory);
+        // Another node may rename the holder at any time.
+        for _ in 0..MAX_PEEK_COUNT {
+            match list_directory(&lock_path)?.pop() {
+                None if find_metadata(&lock_path)?.is_none() => break,
+                None => {}
+                Some(holder) => match read_progress(&holder)? {
+                    Epoch(0) if find_metadata(&holder)?.is_none() => {}
+                    epoch => return Ok(epoch),
+                },
+            }
+        }
+        Ok(Epoch(0))
     }
 
     /// Takes the lock. Fails with `NotFound` if another node moves it at the same time. Call
     /// [`Self::fence_predecessors`] next.
-    pub fn acquire(directory: &OutputDirectory, worker_index: u32) -> Result<Self> {
-        let lock_path = get_lock_path(directory, worker_index);
+    pub fn acquire(directory: &OutputDirectory) -> Result<Self> {
+        let lock_path = get_lock_path(directory);
         if find_metadata(&lock_path)?.is_none() {
             let temporary = directory.staging.join(generate_unique_name("lock"));
             directory.create_staging_directory(&temporary.join("holder"))?;
@@ -63,12 +90,14 @@ impl PublishingLock {
         let work = holder.join(generate_unique_name("work"));
         reach_fault_point()?;
         fs::create_dir(&work).context("create", &work)?;
-        Ok(Self { holder, work })
+        let work_directories =
+            Mutex::new([(WorkScope::Mount(find_mount(&work)?), work.clone())].into());
+        Ok(Self { directory: directory.clone(), holder, work, work_directories })
     }
 
     /// Detaches the files that earlier holders may still write, and removes their work directories.
     /// Fails with `DirectoryNotEmpty` if one of them has added an entry meanwhile.
-    pub fn fence_predecessors(&self, directory: &OutputDirectory) -> Result<()> {
+    pub fn fence_predecessors(&self) -> Result<()> {
         for work in list_directory(&self.holder)? {
             if work == self.work || work.ends_with(PROGRESS_NAME) {
                 continue;
@@ -78,8 +107,12 @@ impl PublishingLock {
                 if name.starts_with(INTENT_PREFIX)
                     && let Some(name) = read_marker(&entry)?
                 {
-                    self.detach_file(&directory.root.join(name))?;
+                    self.detach_file(&self.directory.root.join(name))?;
                     reach_fault_point()?;
+                } else if name.starts_with(REMOTE_PREFIX)
+                    && let Some(remote_work) = read_marker(&entry)?
+                {
+                    remove_tree_if_present(&remote_work)?;
                 }
                 // A rename that the predecessor had already started can move the entry.
                 remove_file_if_present(&entry).or_else(|_| remove_tree_if_present(&entry))?;
@@ -93,20 +126,71 @@ impl PublishingLock {
         if !find_metadata(path)?.is_some_and(|metadata| metadata.is_file()) {
             return Ok(());
         }
-        let copy = self.generate_temporary_path();
-        reach_fault_point()?;
-        copy_file(path, &copy).and_then(|file| file.sync_all()).context("copy", path)?;
-        reach_fault_point()?;
-        rename_path(&copy, path)
+        self.use_temporary_path(path, None, |copy| {
+            reach_fault_point()?;
+            copy_file(path, copy).and_then(|file| file.sync_all()).context("copy", path)?;
+            reach_fault_point()?;
+            rename_path(copy, path)
+        })
     }
 
     pub fn is_held(&self) -> bool {
         is_present(&self.holder) && is_present(&self.work)
     }
 
-    /// Returns a new path that stops resolving when another node takes the lock.
-    pub fn generate_temporary_path(&self) -> PathBuf {
-        self.work.join(generate_unique_name("temporary"))
+    /// Returns a new path on the mount of `path`. It stops resolving when another node takes the lock.
+    pub fn generate_temporary_path(&self, path: &Path) -> Result<PathBuf> {
+        let parent = path.parent().unwrap_or(path);
+        self.generate_path_in(WorkScope::Mount(find_mount(parent)?), parent)
+    }
+
+    /// Calls `operation`, which renames between `path` and a temporary path: `prepared` or a new one.
+    pub fn use_temporary_path<T>(
+        &self,
+        path: &Path,
+        prepared: Option<&PathBuf>,
+        operation: impl Fn(&Path) -> Result<T>,
+    ) -> Result<T> {
+        match operation(&prepared.cloned().map_or_else(|| self.generate_temporary_path(path), Ok)?)
+        {
+            Err(error) if error.get_io_kind() == Some(ErrorKind::CrossesDevices) => {
+                let parent = path.parent().unwrap_or(path);
+                operation(&self.generate_path_in(WorkScope::Directory(parent.into()), parent)?)
+            }
+            result => result,
+        }
+    }
+
+    fn generate_path_in(&self, scope: WorkScope, parent: &Path) -> Result<PathBuf> {
+        let mut directories = self.work_directories.lock().expect("no publisher panics");
+        let work = match directories.entry(scope) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let work = self.create_remote_work(entry.key(), parent)?;
+                entry.insert(work)
+            }
+        };
+        Ok(work.join(generate_unique_name("temporary")))
+    }
+
+    fn create_remote_work(&self, scope: &WorkScope, parent: &Path) -> Result<PathBuf> {
+        let is_in_scope =
+            |path: &PathBuf| find_mount(path).is_ok_and(|mount| WorkScope::Mount(mount) == *scope);
+        let staging = match self.directory.list_remote_stagings()?.into_iter().find(is_in_scope) {
+            Some(staging) => staging,
+            None => self.directory.create_remote_staging(
+                parent
+                    .ancestors()
+                    .find(|path| path.is_dir() && !path.is_symlink())
+                    .unwrap_or(parent),
+            )?,
+        };
+        // A directory is used only once its link exists, and is never created again.
+        let work = staging.join(generate_unique_name("work"));
+        self.directory.create_staging_directory(&work)?;
+        let link = self.work.join(generate_unique_name(REMOTE_PREFIX));
+        reach_fault_point()?;
+        symlink(&work, &link).context("create", &link).map(|()| work)
     }
 
     pub fn get_progress(&self) -> Result<Epoch> {
@@ -120,22 +204,28 @@ impl PublishingLock {
 
     /// Makes `path` a symbolic link to `value`, unless the lock is lost.
     pub fn write_marker(&self, value: &Path, path: &Path) -> Result<()> {
-        let temporary = self.generate_temporary_path();
-        symlink(value, &temporary).context("create", &temporary)?;
-        reach_fault_point()?;
-        rename_path(&temporary, path)
+        self.use_temporary_path(path, None, |temporary| {
+            symlink(value, temporary).context("create", temporary)?;
+            reach_fault_point()?;
+            rename_path(temporary, path)
+        })
     }
 
-    /// Removes the file `path` if it exists, unless the lock is lost.
-    pub fn remove_file(&self, path: &Path) -> Result<()> {
-        let temporary = self.generate_temporary_path();
-        reach_fault_point()?;
-        match rename_path(path, &temporary) {
-            Err(error) if error.get_io_kind() == Some(ErrorKind::NotFound) && self.is_held() => {
-                Ok(())
+    /// Removes the file or the empty directory `path` if it exists, unless the lock is lost.
+    pub fn remove_entry(&self, path: &Path) -> Result<()> {
+        self.use_temporary_path(path, None, |temporary| {
+            reach_fault_point()?;
+            match rename_path(path, temporary) {
+                Err(error)
+                    if error.get_io_kind() == Some(ErrorKind::NotFound) && self.is_held() =>
+                {
+                    Ok(())
+                }
+                result => result.and_then(|()| {
+                    remove_file_if_present(temporary).or_else(|_| remove_tree_if_present(temporary))
+                }),
             }
-            result => result.and_then(|()| remove_file_if_present(&temporary)),
-        }
+        })
     }
 
     /// Runs `write`, which changes the published file `name` through a descriptor that was opened
@@ -169,8 +259,8 @@ fn remove_work_directory(work: &Path) -> io::Result<()> {
     if is_fenced { Ok(()) } else { Err(ErrorKind::DirectoryNotEmpty.into()) }
 }
 
-fn get_lock_path(directory: &OutputDirectory, worker_index: u32) -> PathBuf {
-    directory.staging.join(format!("worker-{worker_index}"))
+fn get_lock_path(directory: &OutputDirectory) -> PathBuf {
+    directory.staging.join("publisher")
 }
 
 fn read_progress(holder: &Path) -> Result<Epoch> {

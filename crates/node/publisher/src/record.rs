@@ -1,6 +1,7 @@
 //! The output record: the part of a worker's shard from which any node can publish its output.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use respare_types::{Epoch, Rank};
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::attributes::Attributes;
 use crate::merger::{StdoutChunk, StdoutPosition};
 use crate::name::OutputName;
+use crate::order::History;
 
 /// The unit of change detection and of checksums.
 pub const BLOCK_BYTES: u64 = 64 << 10;
@@ -21,6 +23,8 @@ pub struct OutputRecord {
     pub ranks: Vec<RankState>,
     /// All later stdout of this worker is at or after this position.
     pub watermark: StdoutPosition,
+    /// The last epoch in which any worker has changed a file.
+    pub last_changed_epoch: Epoch,
     /// With regions, the label of the step that last wrote each temporary file, by a checksum of its path.
     pub step_files: BTreeMap<u64, u64>,
 }
@@ -33,8 +37,12 @@ pub struct Batch {
     pub preceding_bytes: u64,
     /// Ordered by rank, then by offset.
     pub chunks: Vec<StdoutChunk>,
-    /// At most one per name, so that repeating them in any order has the same result.
+    /// At most one per name, so that repeating them has the same result.
     pub changes: Vec<Change>,
+    /// The number of workers whose batch of this epoch has changes.
+    pub plan_count: u32,
+    /// The last earlier epoch in which any worker has changed a file.
+    pub previous_epoch: Epoch,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,6 +59,7 @@ pub struct RankState {
 pub struct Change {
     pub name: OutputName,
     pub kind: ChangeKind,
+    pub history: History,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,7 +68,7 @@ pub enum ChangeKind {
     Replace { content: Content, attributes: Attributes },
     /// Writes `content` into the file, which had `previous_length`, and sets its `length`.
     Patch { content: Content, previous_length: u64, length: u64, attributes: Attributes },
-    /// A tombstone hides an input or a published directory from later generations.
+    /// A tombstone hides an input from later generations.
     Remove { needs_tombstone: bool },
     /// The directory gets `attributes` in full only at the job's end.
     MakeDirectory { attributes: Attributes },
@@ -87,18 +96,18 @@ pub struct Extent {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Storage {
     Inline(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// The name of a file in the `sealed` directory.
-    File(String),
+    /// The name of a file in the `sealed` directory, or an absolute path on another file system.
+    File(OutputName),
 }
 
 impl Content {
-    pub fn get_file_name(&self) -> Option<&str> {
-        if let Storage::File(name) = &self.storage { Some(name) } else { None }
+    pub fn get_file_name(&self) -> Option<&Path> {
+        if let Storage::File(name) = &self.storage { Some(name.as_path()) } else { None }
     }
 }
 
 impl Change {
-    pub fn get_sealed_file_name(&self) -> Option<&str> {
+    pub fn get_sealed_file_name(&self) -> Option<&Path> {
         match &self.kind {
             ChangeKind::Replace { content, .. } | ChangeKind::Patch { content, .. } => {
                 content.get_file_name()

@@ -33,6 +33,8 @@ static const char *launch_directory = "", *output_directory = "";
 static const char *unprotected_directories = "";
 /* The canonical path of the agent's $TMPDIR. */
 static const char *temporary_directory = "";
+/* A file that is empty until the job has staged a path outside the two directories above. */
+static const char *outside_flag_path = "";
 static bool has_regions;
 /* The file in which `respare verify` collects the paths of writes. */
 static const char *write_log_path;
@@ -72,6 +74,7 @@ __attribute__((constructor)) static void read_environment(void) {
     output_directory = read_variable("RESPARE_STAGED_OUTPUT_DIRECTORY=");
     unprotected_directories = read_variable("RESPARE_UNPROTECTED_DIRECTORIES=");
     temporary_directory = read_variable("RESPARE_TEMPORARY_DIRECTORY=");
+    outside_flag_path = read_variable("RESPARE_STAGED_OUTSIDE_FLAG=");
     has_regions = strcmp(getenv("RESPARE_SNAPSHOT") ?: "", "image") != 0;
     write_log_path = getenv("RESPARE_WRITE_LOG");
     connect_to_agent(getenv("RESPARE_OUTPUT_SOCKET"), getenv("RESPARE_OUTPUT_CLIENT") ?: "");
@@ -103,6 +106,8 @@ void respare_staging_reconnect(const char *socket_name, const char *client) {
 }
 
 const char *get_launch_directory(void) { return launch_directory; }
+
+const char *get_output_directory(void) { return output_directory; }
 
 bool has_agent(void) {
     read_environment();
@@ -153,6 +158,29 @@ static bool is_unprotected(const char *path) {
     return false;
 }
 
+/* The agent stages nothing in these directories; outside.rs has the same list. */
+static bool is_installed(const char *path) {
+    static const char *const directories[] = {
+        "/bin",     "/etc",         "/lib",     "/lib32",     "/lib64",    "/sbin",
+        "/usr/bin", "/usr/include", "/usr/lib", "/usr/lib64", "/usr/sbin", "/usr/share"};
+    for (size_t index = 0; index < sizeof directories / sizeof *directories; index++)
+        if (is_inside(path, directories[index])) return true;
+    return false;
+}
+
+/* Returns whether any rank may have staged `path`, which is outside the launch directory. */
+static bool may_be_staged_outside(const char *path) {
+    static _Atomic bool is_flag_set;
+    if (is_installed(path)) return false;
+    if (is_flag_set) return true;
+    /* An NFS client asks the server for the length of a file that is opened. */
+    int flag = call_unstaged(SYS_openat, AT_FDCWD, outside_flag_path, O_RDONLY | O_CLOEXEC);
+    if (flag < 0) return true;
+    is_flag_set = call_unstaged(SYS_lseek, flag, 0L, SEEK_END) != 0;
+    call_unstaged(SYS_close, flag);
+    return is_flag_set;
+}
+
 /* Returns whether the agent must see a call on `path`, an absolute path in a buffer of PATH_MAX
  * bytes that this function overwrites. It follows links itself, which saves a round trip. */
 static bool needs_agent(char *path, bool is_change, bool checks_temporary_files) {
@@ -176,6 +204,7 @@ static bool needs_agent(char *path, bool is_change, bool checks_temporary_files)
         }
         if (is_inside(resolved, "/proc") || is_inside(resolved, "/sys")) return false;
         if (is_inside(resolved, launch_directory) || is_in_output_directory(resolved)) return true;
+        if (strstr(resolved, STAGING_MARKER)) return true;
         if (is_inside(launch_directory, resolved)) continue;
 
         char *target = resolved + length + 1;
@@ -193,7 +222,8 @@ static bool needs_agent(char *path, bool is_change, bool checks_temporary_files)
     bool is_ignored = is_inside(resolved, "/dev/shm") || is_inside(resolved, "/run")
                           ? respare_staging_ignores_memory_files
                           : is_inside(resolved, "/dev");
-    return is_checked && !is_ignored && !is_unprotected(resolved);
+    if (is_ignored || is_unprotected(resolved)) return false;
+    return is_checked || (!is_inside(resolved, "/dev") && may_be_staged_outside(resolved));
 }
 
 void read_descriptor_path(int descriptor, char *path) {
@@ -408,7 +438,8 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
     unblock_filter_signal();
     const char *staged_path = own_path;
     enum forward_result status = FORWARD_PROCEED;
-    if (has_agent() && (is_inside(own_path, launch_directory) || is_in_output_directory(own_path)))
+    if (has_agent() && (is_inside(own_path, launch_directory) || is_in_output_directory(own_path) ||
+                        strstr(own_path, STAGING_MARKER)))
         status = resolve_call(message, &staged_path, kind, AT_FDCWD, 0);
     /* A removed file has no name to stage. */
     if (status == FORWARD_FAILED && errno != ENOENT) return status;
@@ -418,24 +449,23 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
 }
 
 /* Its buffers stay off the stack of a caller that closes something else. */
-__attribute__((noinline)) static void check_file_reader(int descriptor) {
+__attribute__((noinline)) static void report_file_close(int descriptor, bool is_writable) {
     char own_path[PATH_MAX];
     read_descriptor_path(descriptor, own_path);
     const char *path = own_path;
-    if ((!is_inside(path, launch_directory) && !is_in_output_directory(path)) ||
-        strstr(path, "/.respare/"))
-        return;
+    /* The writers of working copies, and the readers of other files. */
+    if (is_writable != (strstr(path, STAGING_MARKER) != NULL)) return;
     DECLARE_MESSAGE(message);
-    resolve_call(&message, &path, CALL_CLOSE_READER, AT_FDCWD, 0);
+    resolve_call(&message, &path, is_writable ? CALL_CLOSE_WRITER : CALL_CLOSE_READER, AT_FDCWD, 0);
 }
 
-void check_reader(int descriptor) {
+void report_close(int descriptor) {
     drop_identity(descriptor);
     int saved_errno = errno;
     struct stat status;
-    if (has_agent() && (syscall(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_PATH)) == O_RDONLY &&
-        syscall(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode))
-        check_file_reader(descriptor);
+    int flags = has_agent() ? syscall(SYS_fcntl, descriptor, F_GETFL) : O_PATH;
+    if (!(flags & O_PATH) && syscall(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode))
+        report_file_close(descriptor, (flags & O_ACCMODE) != O_RDONLY);
     errno = saved_errno;
 }
 

@@ -26,6 +26,7 @@ enum call_kind {
     CALL_RUN_STATIC,
     CALL_CHANGE_INPUT,
     CALL_MISS_LIBRARY,
+    CALL_CLOSE_WRITER,
 };
 
 /* Marks a protected input. It has no effect on reads, and children and images keep it. */
@@ -85,14 +86,18 @@ enum forward_result forward_pair(enum call_kind kind, int source_directory, cons
 /* Sets `*path` to the working copy if `descriptor` refers to a staged name. */
 enum forward_result forward_descriptor(struct message *message, const char **path,
                                        enum call_kind kind, int descriptor);
-/* Lets the agent check that `descriptor`, if it reads an input, has missed no write. */
-void check_reader(int descriptor);
+/* Lets the agent check that `descriptor`, if it reads an input, has missed no write, and record when a
+ * working copy is complete. */
+void report_close(int descriptor);
 /* Makes `descriptor` read-only, since `path` is outside the staged directories. */
 void protect_input(int descriptor, const char *path);
 /* Call it if a change through `descriptor` has failed. It ends the job for a protected input. */
 void check_failed_change(int descriptor);
 bool has_agent(void);
 const char *get_launch_directory(void);
+const char *get_output_directory(void);
+/* Every path in a staging directory contains this. */
+#define STAGING_MARKER "/.respare/staging-"
 /* Writes the path of `descriptor` to a buffer of PATH_MAX bytes, or "" if it has none. */
 void read_descriptor_path(int descriptor, char *path);
 void announce_write_log(bool is_restored);
@@ -143,7 +148,7 @@ void log_system_call(long number, const long *arguments);
 /* Returns a descriptor that writes to the process's memory whatever its protection, or -1. */
 int open_own_memory(void);
 
-enum { MAX_AGENT_ENTRY_COUNT = 8 };
+enum { MAX_AGENT_ENTRY_COUNT = 12 };
 /* The entries of the environment that a child process needs, and a null pointer. */
 extern char *agent_entries[MAX_AGENT_ENTRY_COUNT + 1];
 #pragma GCC visibility pop

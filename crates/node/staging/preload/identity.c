@@ -8,8 +8,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#define STAGING_MARKER "/.respare/staging-"
-
 /* A race between threads can only make such a tool see two identities. */
 static struct {
     /* Of the last `stat` of a file that has no working copy. */

@@ -175,21 +175,21 @@ DEFINE(char *, get_current_dir_name, (void)) {
 }
 
 DEFINE(int, close, (int descriptor)) {
-    check_reader(descriptor);
+    report_close(descriptor);
     return NEXT(close)(descriptor);
 }
 
 DEFINE(int, fclose, (FILE *stream)) {
     int saved_errno = errno;
-    check_reader(fileno(stream));
+    report_close(fileno(stream));
     errno = saved_errno;
     return NEXT(fclose)(stream);
 }
 
-__attribute__((destructor)) static void check_open_readers(void) {
+__attribute__((destructor)) static void report_open_files(void) {
     DIR *descriptors = NEXT(opendir)("/proc/self/fd");
     for (struct dirent *entry; descriptors && (entry = readdir(descriptors));)
-        if (entry->d_name[0] != '.') check_reader(atoi(entry->d_name));
+        if (entry->d_name[0] != '.') report_close(atoi(entry->d_name));
     if (descriptors) closedir(descriptors);
 }
 
@@ -213,9 +213,12 @@ __attribute__((noinline)) static void stat_listed_directory(int descriptor, stru
     bool is_output = strncmp(tree, "/output-view-", 13) == 0;
     if (!is_output && strncmp(tree, "/view-", 6) != 0) return;
     text name = strchrnul(tree + 1, '/'), launch = get_launch_directory();
+    text output = get_output_directory();
+    /* As in the agent, an outside directory is shown in preference to its working copy. */
+    if (strncmp(name, "/.respare/root/", 15) == 0 && stat_unstaged(AT_FDCWD, name + 14, result, 0) == 0) return;
     const struct { text root; int length; text tree; bool applies; } layers[] = {
         {view, tree - view, "/files", *name},
-        {view, staging - view, "", *name || is_output},
+        {output, strlen(output), "", *name || is_output},
         {launch, strlen(launch), "", true},
     };
     for (size_t index = 0; index < sizeof layers / sizeof *layers; index++) {

@@ -1,10 +1,12 @@
 //! Runs syncing, publishing and clean-up on threads that exist only while there is work.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -20,6 +22,8 @@ use respare_types::{Epoch, Generation};
 
 use crate::server::Command;
 use crate::service::{CommandSender, OutputEvent};
+
+const PUBLICATION_WARNING_DELAY: Duration = Duration::from_secs(5);
 
 pub struct PublishResult {
     publisher: Box<Publisher>,
@@ -96,6 +100,8 @@ impl Background {
                 ))
             });
             drop(bytes);
+            // Worker 0 waits for all others, so it alone reports a delay.
+            let _timer = (worker_index == 0).then(|| start_delay_warning(epoch));
             let record = record
                 .and_then(|record| publisher.publish(epoch, &record).map(|()| Arc::new(record)));
             sender.send(Command::FinishPublishing(PublishResult { publisher, epoch, record }));
@@ -138,7 +144,8 @@ impl Background {
             let result = process_slices(&paths, SYNCS_PER_THREAD, |paths| {
                 paths.iter().try_for_each(sync_file)
             });
-            let result = result.and_then(|_| sync_path(&sealed));
+            let parents = BTreeSet::from_iter(paths.iter().filter_map(|path| path.parent()));
+            let result = result.and_then(|_| parents.into_iter().try_for_each(sync_path));
             sender.send(Command::FinishSealing(result.map(|()| event)));
         })
     }
@@ -148,9 +155,11 @@ impl Background {
         if std::mem::replace(&mut self.oldest_generation, generation) == generation {
             return;
         }
-        let staging = self.directory.staging.clone();
+        let directory = self.directory.clone();
         let _ = spawn_thread(&self.sender, move |_| {
-            for (other, path) in list_generations(&staging).unwrap_or_default() {
+            let stagings =
+                directory.list_remote_stagings().into_iter().flatten().chain([directory.staging]);
+            for (other, path) in stagings.flat_map(|staging| list_generations(&staging)).flatten() {
                 if other < generation
                     && let Err(error) = remove_tree_if_present(&path)
                 {
@@ -165,6 +174,21 @@ impl Drop for Background {
     fn drop(&mut self) {
         self.is_stopped.store(true, Ordering::Relaxed);
     }
+}
+
+/// Warns unless the result is dropped within [`PUBLICATION_WARNING_DELAY`].
+fn start_delay_warning(epoch: Epoch) -> mpsc::Sender<()> {
+    let (sender, receiver) = mpsc::channel();
+    // Without the thread, only the warning is missing.
+    let _ = thread::Builder::new().name("publisher".into()).spawn(move || {
+        if receiver.recv_timeout(PUBLICATION_WARNING_DELAY) == Err(RecvTimeoutError::Timeout) {
+            tracing::warn!(
+                "publishing the output of epoch {epoch} has taken over {PUBLICATION_WARNING_DELAY:?}; the \
+                 program continues, but the next checkpoint waits for the file system"
+            );
+        }
+    });
+    sender
 }
 
 fn spawn_thread(

@@ -7,12 +7,11 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use respare_output_client::open_files::{list_descriptors, list_open_files};
+use respare_output_client::open_files::{list_descriptors, list_open_files, parse_path};
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage};
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::merger::{StdoutChunk, StdoutPosition};
 use respare_publisher::name::OutputName;
-use respare_publisher::nfs;
 use respare_publisher::record::RankState;
 use respare_publisher::stdout_publisher::MAX_CHUNK_BYTES;
 use respare_types::{Epoch, Generation, Rank, Step};
@@ -278,7 +277,7 @@ impl Client {
                     _ => Access::Write,
                 };
                 holds_logged_file |= access == Access::Logged;
-                add_usage(usages, name, Usage { access, is_open: true, blocks: Vec::new() });
+                add_usage(usages, name, Usage { access, is_open: true, ..Usage::default() });
             }
             true
         });
@@ -305,18 +304,15 @@ impl Client {
         else {
             return Ok(());
         };
-        let files_directory = workspace.get_staged_path(&OutputName::default());
         for descriptor in list_descriptors(process_id).into_iter().flatten() {
-            let name =
-                descriptor.path.strip_prefix(&files_directory).ok().and_then(OutputName::from_path);
+            let file = parse_path(descriptor.path.as_os_str().as_encoded_bytes(), None, true);
+            let name = file.filter(|file| file.generation == self.get_generation().0);
+            let name = name.and_then(|file| OutputName::from_path(&file.name));
             let Some(name) = name.filter(|_| descriptor.is_writable) else { continue };
             let link = format!("/proc/{process_id}/fd/{}", descriptor.number);
             let fields = StatxFlags::INO | StatxFlags::NLINK;
             let Ok(file) = statx(CWD, link, AtFlags::STATX_FORCE_SYNC, fields) else { continue };
-            if file.stx_nlink == 0
-                || nfs::is_hidden_name(name.as_path())
-                || name.is_mpi_scratch_file()
-            {
+            if file.stx_nlink == 0 || name.is_mpi_scratch_file() {
                 continue;
             }
             let entry = workspace.find_staged(&name)?.filter(|_| open_names.contains_key(&name));

@@ -2,21 +2,25 @@
 //!
 //! | Stage | Modules |
 //! |---|---|
-//! | Ranks write | `server`, `client`, `workspace`, `location`, `path_calls`, `segments`, `preload/` |
+//! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `path_calls`, `segments`, `preload/` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `step_files` |
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | Images save temporary files | `temporary`, `undo_log` |
-//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer` |
+//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `origins` |
 //! | A saved epoch is published | `background` |
 
 mod background;
 mod client;
+mod histories;
 mod listener;
 mod location;
+mod origins;
+mod outside;
 mod path_calls;
 mod path_status;
 mod readers;
 mod rounds;
+mod sealed_copies;
 mod sealer;
 mod segments;
 mod server;

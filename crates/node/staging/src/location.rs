@@ -1,17 +1,22 @@
 //! Decides whether a path of the program is staged. The innermost known directory decides.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX, HIDDEN_DIRECTORY};
+use respare_output_client::open_files::{
+    FILES_DIRECTORY, GENERATION_PREFIX, HIDDEN_DIRECTORY, convert_staged_name,
+};
 use respare_output_client::protocol::{PathCall, ProgramPath};
 use respare_publisher::directory::read_marker;
 use respare_publisher::error::{IoContext, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
 
+use crate::outside::ComponentUse;
+use crate::path_calls::is_write_open;
 use crate::workspace::{Entry, Layer, Workspace};
 
 const SYSTEM_DIRECTORIES: [&str; 3] = ["/dev", "/proc", "/sys"];
@@ -193,7 +198,11 @@ impl Workspace {
     }
 
     fn is_staged_directory(&self, base: &[u8]) -> bool {
-        Path::new(OsStr::from_bytes(base)).starts_with(&self.directory.staging)
+        self.is_staging_path(OsStr::from_bytes(base).as_ref())
+    }
+
+    pub fn is_staging_path(&self, path: &Path) -> bool {
+        self.directory.split_staging_path(path).is_some()
     }
 
     /// Returns whether the canonical `path` is outside the unprotected directories.
@@ -205,9 +214,21 @@ impl Workspace {
 
     /// Resolves the path of `call`, and the source of a rename or link.
     pub fn locate_call(&self, call: &PathCall, may_use_files: bool) -> Result<LocatedCall> {
+        let is_change = match call {
+            PathCall::Open { flags, .. } => {
+                is_write_open(*flags as i32) || *flags as i32 & libc::O_CREAT != 0
+            }
+            PathCall::Inspect { .. }
+            | PathCall::ChangeDirectory { .. }
+            | PathCall::Resolve { .. }
+            | PathCall::RunStatic { .. }
+            | PathCall::ChangeInput { .. }
+            | PathCall::MissLibrary { .. } => false,
+            _ => true,
+        };
         let source = match call {
             PathCall::Rename { source, .. } | PathCall::Link { source, .. } => {
-                Some(self.locate_path(source, false, may_use_files)?)
+                Some(self.locate_path(source, false, is_change, may_use_files)?)
             }
             _ => None,
         };
@@ -215,7 +236,8 @@ impl Workspace {
         // In a lookup, a trailing slash makes the kernel follow the last link.
         let names_directory = (path.path.ends_with(b"/") || path.path.ends_with(b"/."))
             && matches!(call, PathCall::Open { .. } | PathCall::Inspect { .. });
-        let target = self.locate_path(path, follows_last_link || names_directory, may_use_files)?;
+        let target =
+            self.locate_path(path, follows_last_link || names_directory, is_change, may_use_files)?;
         if names_directory && target.entry.as_ref().is_some_and(|entry| !entry.metadata.is_dir()) {
             return Err(refuse(libc::ENOTDIR));
         }
@@ -228,22 +250,38 @@ impl Workspace {
         &self,
         path: &ProgramPath,
         follows_last_link: bool,
+        is_change: bool,
         may_use_files: bool,
     ) -> Result<ResolvedPath> {
         let is_base_staged = self.is_staged_directory(&path.base);
         let [base, path] =
             [&path.base, &path.path].map(|bytes| Path::new(OsStr::from_bytes(bytes)));
-        let (mut entry, mut has_followed_staged_link) = (None, false);
+        let (mut entry, mut location, mut has_followed_staged_link) = (None, None, false);
+        let (program_path, is_translated) = (path, Cell::new(false));
         let mut find_target = |path: &Path, is_last: bool| {
             let roots = [self.get_launch_directory(), &self.directory.root];
             let follows_link = follows_last_link || !is_last;
+            location = None;
             // The roots are canonical.
             if !is_last && roots.iter().any(|root| root.starts_with(path))
-                || path.starts_with(&self.directory.staging)
+                || self.is_staging_path(path)
             {
                 return Ok(None);
             }
-            let Location::Staged { name, is_in_output_directory } = self.classify_path(path.into())
+            let usage = ComponentUse {
+                is_last,
+                is_change,
+                follows_staged_link: has_followed_staged_link
+                    || is_base_staged && program_path.is_relative()
+                    || is_translated.get(),
+            };
+            let found = match self.classify_path(path.into()) {
+                Location::Unstaged(path, policy) => {
+                    self.classify_outside_path(path, policy, usage)?
+                }
+                staged => staged,
+            };
+            let Location::Staged { ref name, is_in_output_directory } = *location.insert(found)
             else {
                 return if follows_link { read_link(path) } else { Ok(None) };
             };
@@ -251,14 +289,14 @@ impl Workspace {
                 return Err(OutputError::Frozen);
             }
             if is_last {
-                self.complete_working_copy(&name, u64::MAX)?;
+                self.complete_working_copy(name, u64::MAX)?;
             }
-            entry = self.find_entry(&name)?;
+            entry = self.find_entry(name)?;
             let is_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir());
             if is_in_output_directory
                 && entry.as_ref().is_some_and(|entry| entry.layer == Layer::Input)
             {
-                entry = self.find_published(&name)?;
+                entry = self.find_published(name)?;
             }
             match &entry {
                 Some(link) if follows_link && link.metadata.is_symlink() => {
@@ -273,33 +311,29 @@ impl Workspace {
         let base = self.translate_staging_path(base).unwrap_or_else(|| base.into());
         let mut resolved = resolve_path(base, path, &mut find_target)?;
         if let Some(known_path) = self.translate_staging_path(&resolved)
-            && let Location::Staged { name, .. } = self.classify_path(known_path.clone())
             // The paths from `respare_get_output_path` need no translation.
-            && !self.segment_states.contains_key(&name)
+            && !matches!(self.classify_path(known_path.clone()), Location::Staged { name, .. } if self.segment_states.contains_key(&name))
         {
+            is_translated.set(true);
             resolved = resolve_path("/".into(), &known_path, &mut find_target)?;
         }
-        let location = match self.classify_path(resolved) {
-            Location::Unstaged(path, _) if path.starts_with(&self.directory.staging) => {
-                Location::Unstaged(path, Policy::Unprotected)
+        let location = match location {
+            _ if self.is_staging_path(&resolved) => {
+                Location::Unstaged(resolved, Policy::Unprotected)
             }
-            // The program takes the target of a link in its own directory for part of its results.
-            Location::Unstaged(path, Policy::Temporary) if has_followed_staged_link => {
-                Location::Unstaged(path, Policy::ReadOnly)
-            }
-            location => location,
+            location => location.unwrap_or_else(|| self.classify_path(resolved)),
         };
         let entry = entry.filter(|_| matches!(location, Location::Staged { .. }));
         Ok(ResolvedPath {
             location,
             entry,
-            is_redirected: is_base_staged || has_followed_staged_link,
+            is_redirected: is_base_staged || has_followed_staged_link || is_translated.get(),
         })
     }
 
     /// Returns the path that the program knows for a working copy or a directory listing.
     fn translate_staging_path(&self, path: &Path) -> Option<PathBuf> {
-        let mut components = path.strip_prefix(&self.directory.staging).ok()?.iter();
+        let mut components = self.directory.split_staging_path(path)?.1.iter();
         components.next()?.to_str()?.strip_prefix(GENERATION_PREFIX)?;
         let root = match components.next()?.to_str()? {
             tree if tree == FILES_DIRECTORY || tree.starts_with(VIEW_PREFIX) => {
@@ -308,7 +342,7 @@ impl Workspace {
             tree if tree.starts_with(OUTPUT_VIEW_PREFIX) => &self.directory.root,
             _ => return None,
         };
-        Some(root.iter().chain(components).collect())
+        Some(root.join(convert_staged_name(components.as_path())).components().collect())
     }
 
     fn classify_path(&self, path: PathBuf) -> Location {

@@ -14,6 +14,7 @@ use respare_publisher::directory::{
 };
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
+use respare_publisher::order::NameEvent;
 use rustix::fs::Access as Permission;
 
 use crate::location::{LocatedCall, Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
@@ -40,7 +41,7 @@ impl Workspace {
         is_reinitializing: bool,
         process_id: u32,
     ) -> Result<Reply> {
-        let (location, entry) = (target.location, target.entry);
+        let (location, mut entry) = (target.location, target.entry);
         if let Some(source) = source {
             let flags = if let PathCall::Rename { flags, .. } = call { Some(*flags) } else { None };
             return self.move_or_link(&source.location, &location, flags);
@@ -60,13 +61,30 @@ impl Workspace {
             }
             _ => {}
         }
+        let is_discarded = match call {
+            PathCall::Open { flags, .. } => {
+                *flags as i32 & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC
+            }
+            _ => false,
+        };
+        // Even an inspection must show the inode and the link count that an open file then has.
+        if let Some(sealed) =
+            entry.as_ref().filter(|_| !matches!(call, PathCall::RemoveFile { .. }))
+            && self.detach_sealed_copy(
+                name,
+                sealed,
+                !is_discarded || sealed.metadata.permissions().readonly(),
+            )?
+        {
+            entry = self.find_entry(name)?;
+        }
         let is_repeatable = is_reinitializing
             && !name.is_root()
             && entry.as_ref().is_some_and(|entry| entry.layer == Layer::Published);
         match (call, entry) {
             (PathCall::Resolve { .. }, Some(_)) => {
                 let root = self.get_root(is_in_output_directory);
-                Ok(reply_with_path(root.iter().chain(name.as_path()).collect()))
+                Ok(reply_with_path(root.join(name.as_path()).components().collect()))
             }
             (PathCall::RunStatic { .. }, _) => Err(refuse_static_program(name.as_path())),
             (_, Some(entry)) if entry.is_special_file() => Ok(reply_with_path(entry.path)),
@@ -80,7 +98,7 @@ impl Workspace {
                     }
                     self.remove_entry(name, false)?;
                 }
-                self.create_entry(name, false).map(reply_with_path)
+                self.create_entry(name, false, NameEvent::Update).map(reply_with_path)
             }
             (PathCall::MakeDirectory { .. }, Some(entry))
                 if !is_repeatable || !entry.metadata.is_dir() =>
@@ -88,7 +106,7 @@ impl Workspace {
                 Err(refuse(libc::EEXIST))
             }
             (PathCall::MakeDirectory { .. }, _) => {
-                self.create_entry(name, true).map(reply_with_path)
+                self.create_entry(name, true, NameEvent::Update).map(reply_with_path)
             }
             (_, None) => Err(refuse(libc::ENOENT)),
             (PathCall::ChangeExtendedAttribute { .. }, Some(_)) => Err(refuse(libc::ENOTSUP)),
@@ -104,7 +122,7 @@ impl Workspace {
             (PathCall::ChangeDirectory { .. }, Some(entry)) if entry.metadata.is_dir() => {
                 self.choose_current_directory(name).map(reply_with_path)
             }
-            (_, Some(_)) if name.is_root() => {
+            (_, Some(_)) if name.is_root() && !name.is_outside() => {
                 Ok(reply_with_path(self.get_root(is_in_output_directory).into()))
             }
             (_, Some(entry))
@@ -113,6 +131,15 @@ impl Workspace {
                     && self.read_directory_attributes(name)?.is_some() =>
             {
                 self.stage_directory(name).map(reply_with_path)
+            }
+            // The working copy of an outside directory may be only a step on the way to a deeper one.
+            (_, Some(entry))
+                if name.is_outside()
+                    && entry.metadata.is_dir()
+                    && !self.accesses.contains_key(name)
+                    && self.read_directory_attributes(name)?.is_none() =>
+            {
+                Ok(reply_with_path(self.find_lower(name)?.unwrap_or(entry).path))
             }
             (_, Some(entry)) => Ok(reply_with_path(entry.path)),
         }
@@ -126,7 +153,7 @@ impl Workspace {
     ) -> Result<Reply> {
         // The attributes of the output directory itself are the user's.
         if !name.is_root() {
-            self.record_access(name, Access::Logged)?;
+            self.record_change(name, Access::Logged, NameEvent::Update)?;
         }
         if !entry.metadata.is_dir() {
             return self.reply_with_copy(name, entry, true, process_id);
@@ -166,14 +193,16 @@ impl Workspace {
         let has_flags = |expected| flags & expected == expected;
         let is_writing = is_write_open(flags);
         let path = match entry {
-            None if has_flags(libc::O_CREAT) => self.create_entry(name, false)?,
+            None if has_flags(libc::O_CREAT) => {
+                self.create_entry(name, false, NameEvent::Rewrite)?
+            }
             None => return Err(refuse(libc::ENOENT)),
             Some(entry) if has_flags(libc::O_CREAT | libc::O_EXCL) => {
                 if !is_repeatable || entry.metadata.is_dir() {
                     return Err(refuse(libc::EEXIST));
                 }
                 self.remove_entry(name, false)?;
-                self.create_entry(name, false)?
+                self.create_entry(name, false, NameEvent::Rewrite)?
             }
             // The call has `O_NOFOLLOW`, so it fails or opens the link itself.
             Some(entry) if entry.metadata.is_symlink() => entry.path,
@@ -207,18 +236,24 @@ impl Workspace {
             Some(entry) => {
                 check_unmapped(&entry, process_id)?;
                 let keeps_content = !has_flags(libc::O_TRUNC);
-                self.record_access(
-                    name,
-                    if keeps_content { Access::Logged } else { Access::Write },
-                )?;
+                self.check_outside_directory(&name.get_parent().unwrap_or_default())?;
+                match keeps_content {
+                    true => self.record_change(name, Access::Logged, NameEvent::Open)?,
+                    false => self.record_change(name, Access::Write, NameEvent::Rewrite)?,
+                }
                 return self.reply_with_copy(name, &entry, keeps_content, process_id);
             }
         };
         Ok(reply_with_path(path))
     }
 
-    fn create_entry(&mut self, name: &OutputName, is_directory: bool) -> Result<PathBuf> {
-        self.record_access(name, Access::Write)?;
+    fn create_entry(
+        &mut self,
+        name: &OutputName,
+        is_directory: bool,
+        event: NameEvent,
+    ) -> Result<PathBuf> {
+        self.record_change(name, Access::Write, event)?;
         self.prepare_new_entry(name, is_directory)
     }
 
@@ -230,7 +265,8 @@ impl Workspace {
         if is_directory && (name.is_root() || !self.list_entries(name)?.is_empty()) {
             return Err(refuse(libc::ENOTEMPTY));
         }
-        self.record_access(name, Access::Write)?;
+        self.record_change(name, Access::Write, NameEvent::Remove)?;
+        self.stage_parent(name)?;
         self.create_whiteout(name, is_directory)?;
         if is_directory && entry.layer == Layer::Staged {
             self.restore_directory_mode(name)?;
@@ -247,7 +283,10 @@ impl Workspace {
     /// Prefers the input directory, where calls that are not forwarded, such as `exec`, also work.
     fn choose_current_directory(&self, name: &OutputName) -> Result<PathBuf> {
         let input = self.get_launch_directory().join(name.as_path());
-        if input.canonicalize().is_ok_and(|canonical| canonical == input) {
+        // A directory that the program has removed and made again is about to be removed there.
+        if input.canonicalize().is_ok_and(|canonical| canonical == input)
+            && self.read_whiteout(name)?.is_none()
+        {
             return Ok(input);
         }
         self.stage_directory(name)
@@ -256,12 +295,14 @@ impl Workspace {
     /// Returns a directory with an empty entry of the right type for each entry of `name`.
     fn update_view(&self, name: &OutputName, hides_inputs: bool) -> Result<PathBuf> {
         let prefix = if hides_inputs { OUTPUT_VIEW_PREFIX } else { VIEW_PREFIX };
-        let view_root = self.root.join(format!("{prefix}{}", self.worker_index));
-        let view = view_root.join(name.as_path());
+        // The listings of outside directories are no entries of the launch directory's listing.
+        let suffix = if name.is_outside() { "-outside" } else { "" };
+        let view_root = self.root.join(format!("{prefix}{}{suffix}", self.worker_index));
+        let view = view_root.join(name.to_staged_path());
         self.directory.create_staging_directory(&view)?;
         let mut stale_paths = std::collections::BTreeSet::from_iter(list_directory(&view)?);
         for (child, entry) in self.list_entries(name)? {
-            let path = view_root.join(child.as_path());
+            let path = view_root.join(child.to_staged_path());
             if hides_inputs && entry.layer == Layer::Input {
                 continue;
             }
@@ -318,7 +359,7 @@ impl Workspace {
                 if entry.metadata.is_dir() || entry.is_special_file() {
                     return Err(refuse(libc::EPERM));
                 }
-                let path = self.create_entry(target, false)?;
+                let path = self.create_entry(target, false, NameEvent::Replace)?;
                 if entry.metadata.is_symlink() {
                     self.create_marker(&path, read_marker(&entry.path)?.unwrap_or_default())?;
                 } else {
@@ -348,8 +389,9 @@ impl Workspace {
                     _ if entry.metadata.is_dir() || entry.is_special_file() => {
                         return Err(refuse(libc::EXDEV));
                     }
-                    _ => self.record_access(name, Access::Write)?,
+                    _ => self.record_change(name, Access::Write, NameEvent::Remove)?,
                 }
+                self.stage_parent(name)?;
                 let path = self.copy_up(name, &entry, true)?;
                 self.record_move(name, &entry, target).map(|()| path)?
             }
@@ -361,22 +403,30 @@ impl Workspace {
             {
                 return Err(refuse(libc::EISDIR));
             }
-            Location::Staged { name, .. } => self.create_entry(name, false)?,
+            Location::Staged { name, .. } => self.create_entry(name, false, NameEvent::Replace)?,
         };
         if let Location::Staged { name, .. } = source {
             self.create_whiteout(name, false)?;
         }
-        rename_path(&source_path, &target_path)
+        match (source, target) {
+            (Location::Staged { .. }, Location::Staged { .. }) => {
+                self.move_file(&source_path, &target_path)
+            }
+            _ => rename_path(&source_path, &target_path),
+        }
     }
 
     fn move_directory(&mut self, source: &OutputName, target: &OutputName) -> Result<()> {
         if target.as_path().starts_with(source.as_path()) {
             return Err(refuse(libc::EINVAL));
         }
+        if source.is_outside() && self.directory.root.starts_with(source.as_path()) {
+            return Err(refuse(libc::EBUSY));
+        }
         if self.find_entry(target)?.is_some() {
             self.remove_entry(target, true)?;
         }
-        let path = self.create_entry(target, true)?;
+        let path = self.create_entry(target, true, NameEvent::Update)?;
         self.directory.create_staging_directory(&path)?;
         for (child, _) in self.list_entries(source)? {
             let moved = target.as_path().join(child.as_path().file_name().unwrap_or_default());

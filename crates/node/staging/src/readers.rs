@@ -33,7 +33,7 @@ const MAX_DESCRIPTOR_COUNT: usize = 512;
 const COMPARISON_BYTES: usize = 1 << 20;
 
 impl Workspace {
-    fn get_copy_marker_path(&self, inode: u64) -> PathBuf {
+    pub fn get_copy_marker_path(&self, inode: u64) -> PathBuf {
         self.root.join(COPIED_DIRECTORY).join(inode.to_string())
     }
 

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use respare_publisher::name::OutputName;
+use respare_publisher::order::History;
 use respare_types::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,7 @@ pub struct Usage {
     pub is_open: bool,
     /// For [`Access::Logged`], the ranges of block indexes, in any order.
     pub blocks: Vec<Range<u64>>,
+    pub history: History,
 }
 
 pub type Usages = BTreeMap<OutputName, Usage>;
@@ -41,6 +43,7 @@ pub fn add_usage(usages: &mut Usages, name: OutputName, usage: Usage) {
     merged.access = merged.access.max(usage.access);
     merged.is_open |= usage.is_open;
     merged.blocks.extend(usage.blocks);
+    merged.history.merge(&usage.history);
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,7 +68,7 @@ enum Phase {
 pub enum Action {
     /// The round is cancelled, or must be started again.
     Nothing,
-    /// Do the work for these names, then start an empty exchange.
+    /// Do the work for these names, then confirm it in another exchange.
     Work(Round, Usages),
     Finish(Round),
 }
@@ -113,6 +116,11 @@ impl Rounds {
     /// Returns the round that is next to start, unless an exchange is in progress.
     pub fn get_next_round(&self) -> Option<Round> {
         self.queue.front().copied().filter(|_| self.phase == Phase::Idle)
+    }
+
+    /// Returns whether the exchange in progress is the confirmation of a round.
+    pub fn is_confirming(&self) -> bool {
+        self.phase == Phase::Confirming
     }
 
     /// Starts the next round, and returns whether this worker abstains.

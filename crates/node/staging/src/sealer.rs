@@ -8,7 +8,7 @@ use std::io::{ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
@@ -33,7 +33,7 @@ const BLOCKS_PER_THREAD: usize = 256;
 
 /// What a name will be once every sealed change is published.
 enum Version {
-    /// Removed, or a symbolic link.
+    /// Removed, a directory or a symbolic link.
     NoFile,
     File(FileVersion),
 }
@@ -43,12 +43,14 @@ struct FileVersion {
     /// By block. One without a checksum has not been read, and only appends to it are pending.
     checksums: Vec<Option<u64>>,
     attributes: Attributes,
+    /// Whether this generation has sealed a change of the file.
+    is_changed: bool,
 }
 
 impl FileVersion {
     fn from_published(metadata: &Metadata) -> Self {
         let attributes = Attributes::from_metadata(metadata);
-        Self { length: metadata.len(), checksums: Vec::new(), attributes }
+        Self { length: metadata.len(), checksums: Vec::new(), attributes, is_changed: false }
     }
 }
 
@@ -95,15 +97,21 @@ impl Sealer {
             }
             retention.has_expired(published_epoch)
         };
-        for (name, _) in self.retentions.extract_if(is_evicted) {
-            workspace.remove_whiteout(&name)?;
-            match remove_file_if_present(&workspace.get_staged_path(&name)) {
-                // The program has made the directory read-only.
-                Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => {}
-                result => result.map(|()| self.versions.remove(&name)).map(drop)?,
+        let names = Vec::from_iter(self.retentions.extract_if(is_evicted).map(|(name, _)| name));
+        names.iter().try_for_each(|name| self.evict_file(workspace, name))
+    }
+
+    fn evict_file(&mut self, workspace: &Workspace, name: &OutputName) -> Result<()> {
+        match remove_file_if_present(&workspace.get_staged_path(name)) {
+            // The program has made the directory read-only.
+            Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => Ok(()),
+            // It has given the name of an ancestor to a file.
+            Err(error) if error.get_io_kind() != Some(ErrorKind::NotADirectory) => Err(error),
+            _ => {
+                self.versions.remove(name);
+                workspace.remove_markers(name)
             }
         }
-        Ok(())
     }
 
     /// Returns how the names in `usages` have changed. It syncs nothing.
@@ -122,9 +130,10 @@ impl Sealer {
                 workspace.remove_segments(name)?;
             }
             let retention = self.retentions.remove(name);
+            let mut history = usage.history;
             let kind = match workspace.find_staged(name)? {
                 Some(Entry { metadata, .. }) if metadata.is_dir() => {
-                    self.versions.remove(name);
+                    self.versions.insert(name.clone(), Version::NoFile);
                     let mut attributes = Attributes::from_metadata(&metadata);
                     // Only a time that the program has set is kept, since entries may follow.
                     attributes
@@ -139,7 +148,15 @@ impl Sealer {
                         target: target.into_os_string().into_vec(),
                     })
                 }
+                Some(entry) if self.is_outdated(workspace, name, &entry, usage)? => {
+                    if !usage.is_open {
+                        self.evict_file(workspace, name)?;
+                    }
+                    None
+                }
                 Some(entry) => {
+                    history.has_predecessor = self.versions.contains_key(name)
+                        || workspace.find_published(name)?.is_some();
                     self.retentions.extend(
                         retention.map(|retention| (name.clone(), Retention { epoch, ..retention })),
                     );
@@ -147,30 +164,45 @@ impl Sealer {
                 }
                 None => match workspace.find_tail(name)? {
                     Some(tail) => self.seal_tail(workspace, name, &tail)?,
-                    None => self.seal_removal(workspace, name)?,
+                    None => self.seal_removal(workspace, name, epoch)?,
                 },
             };
-            changes.extend(kind.map(|kind| Change { name: name.clone(), kind }));
+            changes.extend(kind.map(|kind| Change { name: name.clone(), kind, history }));
         }
         Ok(changes)
     }
 
+    /// Returns whether the program has only read the working copy `entry`, whose original has changed.
+    fn is_outdated(
+        &self,
+        workspace: &Workspace,
+        name: &OutputName,
+        entry: &Entry,
+        usage: &Usage,
+    ) -> Result<bool> {
+        let is_unchanged = |version: &Version| {
+            matches!(version, Version::File(FileVersion { is_changed: false, .. }))
+        };
+        Ok(!usage.history.is_replaced
+            && usage.blocks.is_empty()
+            && self.versions.get(name).is_none_or(is_unchanged)
+            && workspace.is_outdated_copy(name, entry)?)
+    }
+
+    /// A file that has lived between two seals is a change too, since it delays other removals.
     fn seal_removal(
         &mut self,
         workspace: &Workspace,
         name: &OutputName,
+        epoch: Epoch,
     ) -> Result<Option<ChangeKind>> {
-        let Some(is_directory) = workspace.read_whiteout(name)? else { return Ok(None) };
-        let needs_tombstone = is_directory || workspace.find_input(name)?.is_some();
-        if !needs_tombstone
-            && !self.versions.contains_key(name)
-            && workspace.find_published(name)?.is_none()
-        {
-            // A scratch file that lived between two seals.
-            return workspace.remove_whiteout(name).map(|()| None);
+        if workspace.read_whiteout(name)?.is_none() {
+            return Ok(None);
         }
         self.versions.insert(name.clone(), Version::NoFile);
-        Ok(Some(ChangeKind::Remove { needs_tombstone }))
+        let retention = Retention { epoch, last_use: Instant::now(), idle_time: Duration::ZERO };
+        self.retentions.insert(name.clone(), retention);
+        Ok(Some(ChangeKind::Remove { needs_tombstone: workspace.find_input(name)?.is_some() }))
     }
 
     fn seal_tail(
@@ -190,7 +222,7 @@ impl Sealer {
         };
         let (previous_length, length) = (previous.length, source.length);
         let attributes = Attributes { modified: None, ..previous.attributes };
-        let version = FileVersion { length, checksums: Vec::new(), attributes };
+        let version = FileVersion { length, checksums: Vec::new(), attributes, is_changed: true };
         self.versions.insert(name.clone(), Version::File(version));
         let ranges = split_at_blocks(previous_length..length);
         let content = self.copy_ranges(workspace, &source, ranges, None)?;
@@ -242,18 +274,25 @@ impl Sealer {
                 return Ok(None);
             }
             // A replacement is atomic for readers, so it is preferred where it costs about the same.
-            patch = (2 * ranges.len() <= block_count).then_some((ranges, previous.length));
+            // It is required where the program has itself replaced the file.
+            let is_patched = 2 * ranges.len() <= block_count && !usage.history.is_replaced;
+            patch = is_patched.then_some((ranges, previous.length));
             checksums = previous.checksums;
         }
         let (ranges, previous_length) = patch.unzip();
         let whole_file = previous_length.is_none().then_some(&attributes);
         let ranges = ranges.unwrap_or_else(|| split_at_blocks(0..length));
-        let content = self.copy_ranges(workspace, &source, ranges, whole_file)?;
+        let is_closed = !usage.is_open && usage.history.get_completion().is_some();
+        let content = if whole_file.is_some() && is_closed && length > MAX_INLINE_BYTES {
+            link_file(workspace, name, entry, &source, ranges)?
+        } else {
+            self.copy_ranges(workspace, &source, ranges, whole_file)?
+        };
         checksums.resize(block_count, None);
         for extent in &content.extents {
             checksums[(extent.offset / BLOCK_BYTES) as usize] = Some(extent.checksum);
         }
-        let version = FileVersion { length, checksums, attributes };
+        let version = FileVersion { length, checksums, attributes, is_changed: true };
         self.versions.insert(name.clone(), Version::File(version));
         Ok(Some(match previous_length {
             Some(previous_length) => {
@@ -263,7 +302,7 @@ impl Sealer {
         }))
     }
 
-    /// Copies, because a rank that is fenced or careless can still write to the original. A
+    /// Copies, because a process may still be able to write to the original. A
     /// file that will itself be published gets its `attributes`.
     fn copy_ranges(
         &mut self,
@@ -273,8 +312,7 @@ impl Sealer {
         attributes: Option<&Attributes>,
     ) -> Result<Content> {
         let byte_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
-        let file_name = generate_unique_name("content");
-        let path = workspace.directory.get_sealed_path().join(&file_name);
+        let (file_name, path) = generate_sealed_name(workspace, source.path)?;
         let mut extents = Vec::with_capacity(ranges.len());
         let mut copy_to = |writer: &mut dyn Write| {
             source.read_ranges(&ranges, |offset, bytes| {
@@ -302,6 +340,37 @@ impl Sealer {
         };
         Ok(Content { extents, storage })
     }
+}
+
+/// Returns the name and the path of a new sealed file on the file system of the working copy `path`.
+fn generate_sealed_name(workspace: &Workspace, path: &Path) -> Result<(OutputName, PathBuf)> {
+    let sealed = workspace.directory.get_sealed_path();
+    let directory =
+        workspace.find_staging_directory(path)?.join(sealed.file_name().unwrap_or_default());
+    let path = directory.join(generate_unique_name("content"));
+    let name = OutputName::from_path(path.strip_prefix(&sealed).unwrap_or(&path));
+    Ok((name.expect("a staging directory is canonical"), path))
+}
+
+/// Seals the whole working copy `entry`, whose blocks are `ranges`, without a copy.
+fn link_file(
+    workspace: &Workspace,
+    name: &OutputName,
+    entry: &Entry,
+    source: &BlockReader,
+    ranges: Vec<Range<u64>>,
+) -> Result<Content> {
+    let (file_name, path) = generate_sealed_name(workspace, &entry.path)?;
+    workspace.directory.create_staging_parents(&path)?;
+    workspace.link_sealed_copy(name, entry, &path)?;
+    let checksums = source.compute_checksums(&ranges)?;
+    let extents = ranges.into_iter().zip(checksums);
+    let extents = extents.map(|(range, checksum)| Extent {
+        offset: range.start,
+        length: range.end - range.start,
+        checksum,
+    });
+    Ok(Content { extents: extents.collect(), storage: Storage::File(file_name) })
 }
 
 /// Undoes what a repeated initialization did to the names in `usages`.

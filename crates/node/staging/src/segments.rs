@@ -17,11 +17,12 @@ use respare_output_client::OutputMode;
 use respare_publisher::attributes::{Attributes, open_for_reading};
 use respare_publisher::directory::{
     find_metadata, list_directory, read_marker, read_number_marker, remove_file_if_present,
-    remove_tree_if_present, rename_path, report_damage,
+    remove_tree_if_present, report_damage,
 };
 use respare_publisher::error::{IoContext, OutputError, Result, refuse_with_message};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
+use respare_publisher::order::NameEvent;
 use respare_types::Rank;
 
 use crate::workspace::{Access, Layer, Workspace, forget_cached_content};
@@ -60,7 +61,9 @@ impl Workspace {
             self.claim_name(name, writer)?;
         }
         let is_append = mode == OutputMode::Append;
-        self.record_access(name, if is_append { Access::Append } else { Access::Write })?;
+        let event = if mode == OutputMode::Create { NameEvent::Rewrite } else { NameEvent::Open };
+        self.record_change(name, if is_append { Access::Append } else { Access::Write }, event)?;
+        self.histories.segment_names.insert(name.compute_key().into(), name.clone());
         let index = match previous {
             _ if writer.is_none() => u32::from(is_append),
             Some(previous) if previous.call == call => {
@@ -88,10 +91,14 @@ impl Workspace {
         Ok(directory.join(format!("{call:020}-{index:010}-{tag}-{}", get_name_suffix(name))))
     }
 
+    pub fn get_writer_marker_path(&self, name: &OutputName) -> PathBuf {
+        self.directory.staging.join("writers").join(name.compute_key())
+    }
+
     /// Fails if another rank has written `name` in this job, on any node.
     fn claim_name(&self, name: &OutputName, writer: Option<Rank>) -> Result<()> {
         let writer = writer.map_or(SHARED_WRITER.to_owned(), |rank| format!("rank {rank}"));
-        let path = self.directory.staging.join("writers").join(name.compute_key());
+        let path = self.get_writer_marker_path(name);
         self.create_marker(&path, &writer)?;
         let first_writer = read_marker(&path)?.unwrap_or_default();
         if first_writer == Path::new(&writer) {
@@ -124,7 +131,7 @@ impl Workspace {
                 Some(entry) if entry.metadata.is_symlink() => return refuse_link(ancestor),
                 None if !self.has_segments(ancestor)? => {
                     let path = self.prepare_new_entry(ancestor, true)?;
-                    self.record_access(ancestor, Access::Write)?;
+                    self.record_change(ancestor, Access::Write, NameEvent::Update)?;
                     self.directory.create_staging_directory(&path)?;
                 }
                 _ => return refuse_kind(ancestor, libc::ENOTDIR, "a file"),
@@ -174,7 +181,7 @@ impl Workspace {
             }
             if tag == CREATE_TAG {
                 self.remove_tail(name)?;
-                rename_path(&segment, &self.prepare_new_entry(name, false)?)?;
+                self.move_file(&segment, &self.prepare_new_entry(name, false)?)?;
             } else {
                 self.append_segment(name, &segment)?;
             }
@@ -184,8 +191,8 @@ impl Workspace {
 
     fn append_segment(&self, name: &OutputName, segment: &Path) -> Result<()> {
         let (target, hole_length) = match self.find_output(name)? {
-            None => return rename_path(segment, &self.prepare_new_entry(name, false)?),
-            Some(entry) if entry.layer == Layer::Staged => (entry.path, 0),
+            None => return self.move_file(segment, &self.prepare_new_entry(name, false)?),
+            Some(entry) if entry.layer == Layer::Staged => (self.copy_up(name, &entry, true)?, 0),
             Some(entry) => {
                 let start_path = self.get_segment_path(name, ".tail-start");
                 self.create_marker(&start_path, entry.metadata.len().to_string())?;
@@ -235,7 +242,7 @@ impl Workspace {
         if fill().context("make a working copy of", &published)? != hole_length {
             return Err(report_damage(&published, format!("expected {hole_length} bytes")));
         }
-        rename_path(&tail, &self.prepare_new_entry(name, false)?)?;
+        self.move_file(&tail, &self.prepare_new_entry(name, false)?)?;
         self.remove_tail(name)
     }
 

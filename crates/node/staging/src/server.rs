@@ -139,7 +139,9 @@ impl Server {
         if !std::mem::replace(&mut self.has_failed, true) {
             let is_misconfigured = matches!(
                 error,
-                OutputError::NoSharedFileSystem { .. } | OutputError::Unprotected(_)
+                OutputError::NoSharedFileSystem { .. }
+                    | OutputError::UnsafeFileSystem { .. }
+                    | OutputError::Unprotected(_)
             );
             let outcome = if is_misconfigured { Outcome::Misconfigured } else { Outcome::Failed };
             (self.on_event)(OutputEvent::Fatal(outcome(error.to_string())));
@@ -283,6 +285,9 @@ impl Server {
 
     fn serve_calls(&mut self) {
         self.lock_retry_delay = None;
+        self.timeline
+            .iter_mut()
+            .for_each(|timeline| timeline.workspace.histories.current_stamp = None);
         for call in std::mem::take(&mut self.calls) {
             let (errno, error) = match self.serve_call(&call) {
                 Ok(()) => continue,
@@ -378,6 +383,13 @@ impl Server {
                 }
                 Reply::Unchanged
             }
+            // It does not wait: the rank is past its cut, so the file counts as open in this round.
+            Operation::Path(PathCall::CloseWriter { path }) => {
+                if is_current && !must_wait {
+                    workspace.record_close(OsStr::from_bytes(&path.path).as_ref())?;
+                }
+                Reply::Unchanged
+            }
             // A call that concerns no staged name does not wait for a round.
             Operation::Path(path_call) => {
                 let located =
@@ -419,7 +431,7 @@ impl Server {
                 reply_with_path(path.map_err(refuse_old_lock)?)
             }
         };
-        if matches!(&reply, Reply::Path(path) | Reply::CopiedPath { path, .. } if path.starts_with(self.directory.staging.as_os_str().as_encoded_bytes()))
+        if matches!(&reply, Reply::Path(path) | Reply::CopiedPath { path, .. } if self.directory.split_staging_path(OsStr::from_bytes(path).as_ref()).is_some())
         {
             client.note_file_use();
         }

@@ -11,8 +11,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use respare_output_client::protocol::{
-    CLIENT_VARIABLE, LAUNCH_DIRECTORY_VARIABLE, OUTPUT_DIRECTORY_VARIABLE, SOCKET_VARIABLE,
-    UNPROTECTED_DIRECTORIES_VARIABLE,
+    CLIENT_VARIABLE, LAUNCH_DIRECTORY_VARIABLE, OUTPUT_DIRECTORY_VARIABLE, OUTSIDE_FLAG_VARIABLE,
+    SOCKET_VARIABLE, UNPROTECTED_DIRECTORIES_VARIABLE,
 };
 use respare_preload::PreloadLibrary;
 use respare_publisher::StdoutSink;
@@ -91,7 +91,7 @@ pub struct OutputService {
     thread: Option<JoinHandle<()>>,
     socket_name: String,
     /// The library that forwards paths, and the variables with the directories that it must know.
-    preload: Option<(PreloadLibrary, [(&'static str, OsString); 3])>,
+    preload: Option<(PreloadLibrary, [(&'static str, OsString); 4])>,
     /// The value of `UNPROTECTED_DIRECTORIES_VARIABLE`.
     unprotected_list: OsString,
     generation: Generation,
@@ -118,6 +118,7 @@ impl OutputService {
                 [
                     (LAUNCH_DIRECTORY_VARIABLE, launch_directory.into()),
                     (OUTPUT_DIRECTORY_VARIABLE, directory.root.clone().into()),
+                    (OUTSIDE_FLAG_VARIABLE, directory.get_outside_flag_path().into()),
                     (
                         "RESPARE_TEMPORARY_DIRECTORY",
                         std::env::temp_dir().canonicalize().unwrap_or_default().into(),

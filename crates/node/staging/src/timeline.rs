@@ -50,6 +50,8 @@ pub struct Timeline {
     pending_seals: BTreeMap<Epoch, PendingSeal>,
     /// The changes of the round in progress.
     changes: Vec<Change>,
+    /// The number of workers that have changes in the round that has just ended.
+    plan_count: u32,
     /// The files that were open for writing at the start of the round in progress.
     open_accesses: BTreeMap<OutputName, Access>,
     /// What local ranks have changed since the last seal; `None` if that is not known.
@@ -77,6 +79,7 @@ impl Timeline {
             sealer: Sealer::default(),
             pending_seals: BTreeMap::new(),
             changes: Vec::new(),
+            plan_count: 0,
             open_accesses: BTreeMap::new(),
             changed_blocks: Some(ChangedBlocks::new()),
             exchange_count: 0,
@@ -189,7 +192,12 @@ impl Timeline {
         let written = usages.iter().filter(|(_, usage)| usage.access != Access::Read);
         self.open_accesses = written.map(|(name, usage)| (name.clone(), usage.access)).collect();
         for (name, &access) in &self.workspace.accesses {
-            add_usage(&mut usages, name.clone(), Usage { access, ..Usage::default() });
+            let mut history =
+                self.workspace.histories.by_name.get(name).copied().unwrap_or_default();
+            if self.open_accesses.contains_key(name) {
+                history.mark_open();
+            }
+            add_usage(&mut usages, name.clone(), Usage { access, history, ..Usage::default() });
         }
         // The round can be cancelled, and a mapping can end before the next one.
         self.workspace
@@ -236,7 +244,11 @@ impl Timeline {
     }
 
     pub fn complete_exchange(&mut self, results: &[Vec<u8>], clients: &mut Clients) -> Result<()> {
-        let contributions = results.iter().filter(|bytes| !bytes.is_empty());
+        let is_confirming = self.rounds.is_confirming();
+        let results = results.iter().filter(|bytes| !bytes.is_empty());
+        // A confirmation is empty unless its worker has changes.
+        self.plan_count = if is_confirming { results.clone().count() as u32 } else { 0 };
+        let contributions = results.filter(|_| !is_confirming);
         let contributions =
             contributions.map(|bytes| postcard::from_bytes(bytes)).collect::<postcard::Result<_>>();
         let contributions = contributions.map_err(|error| {
@@ -256,7 +268,8 @@ impl Timeline {
                     !ids.is_empty() && self.open_accesses.contains_key(name)
                 });
                 nfs::run_in_snapshot(|| self.process_owned_names(round, usages))?;
-                self.start_exchange(Vec::new(), Vec::new(), clients)
+                let confirmation = if self.changes.is_empty() { Vec::new() } else { vec![1] };
+                self.start_exchange(confirmation, Vec::new(), clients)
             }
             Action::Finish(round) => {
                 self.has_superseded_predecessors = true;
@@ -274,6 +287,7 @@ impl Timeline {
         // A file that is open now can change and be closed before the next seal.
         self.workspace.accesses = std::mem::take(&mut self.open_accesses);
         self.workspace.segment_states.clear();
+        self.workspace.clear_histories()?;
         let Round::Seal(epoch) = round else { return reset_names(&self.workspace, &usages) };
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch)?;
         self.changes = self.sealer.seal_names(&self.workspace, &usages, epoch)?;
@@ -286,7 +300,18 @@ impl Timeline {
         record.step_files.clone_from(&self.step_files.labels);
         let preceding_bytes = record.ranks.iter().map(|state| state.stdout_length).sum();
         let changes = std::mem::take(&mut self.changes);
-        let mut batch = Batch { epoch, preceding_bytes, chunks: Vec::new(), changes };
+        let (plan_count, previous_epoch) = (self.plan_count, record.last_changed_epoch);
+        if plan_count > 0 {
+            record.last_changed_epoch = epoch;
+        }
+        let mut batch = Batch {
+            epoch,
+            preceding_bytes,
+            chunks: Vec::new(),
+            changes,
+            plan_count,
+            previous_epoch,
+        };
 
         let mut seal = self.pending_seals.remove(&epoch);
         for state in &mut record.ranks {
@@ -295,7 +320,7 @@ impl Timeline {
                 client.seal_stdout(cut, self.generation, state, &mut batch.chunks);
             }
         }
-        if !batch.chunks.is_empty() || !batch.changes.is_empty() {
+        if !batch.chunks.is_empty() || plan_count > 0 {
             record.batches.push(Arc::new(batch));
         }
         if let Some(seal) = seal {

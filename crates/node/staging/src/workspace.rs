@@ -6,7 +6,10 @@
 //! generation-G/files/NAME      the working copy of a name that this generation has written
 //!     markers/KEY.removed      a whiteout: the lower layers of the name are hidden
 //!     markers/KEY.lock         held by the node that makes the working copy
+//!     markers/KEY.origin       see `origins`
+//!     markers/KEY.sealed       see `sealed_copies`
 //!     markers/KEY.mode         the mode of a directory whose working copy has more permissions
+//!     tickets                  see `histories`
 //!     segments/                see `segments`
 //!     copied/INODE             see `readers`
 //!     view-W/NAME/             a directory's merged listing, for the ranks of worker W
@@ -23,13 +26,13 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX};
+use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX, HIDDEN_DIRECTORY};
 use respare_publisher::attributes::{Attributes, copy_file, open_for_reading};
 use respare_publisher::change_time::ChangeTime;
 use respare_publisher::claim::read_claim_time;
 use respare_publisher::directory::{
     OWNER_PERMISSIONS, OutputDirectory, find_metadata, generate_unique_name, list_directory,
-    read_attributes_marker, read_marker, read_number_marker, remove_file_if_present,
+    read_attributes_marker, read_marker, read_number_marker, remove_file_if_present, rename_path,
 };
 use respare_publisher::error::{
     IoContext, IoTolerance, OutputError, Result, refuse, refuse_with_message,
@@ -37,8 +40,10 @@ use respare_publisher::error::{
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_types::Generation;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::histories::Histories;
 use crate::location::UnstagedDirectories;
 use crate::segments::SegmentState;
 
@@ -95,6 +100,7 @@ pub struct Workspace {
     pub root: PathBuf,
     /// The names that local ranks have changed since the last seal.
     pub accesses: BTreeMap<OutputName, Access>,
+    pub histories: Histories,
     /// The names in use, with the processes that opened them for writing while not being ranks.
     pub unlogged_writers: BTreeMap<OutputName, BTreeSet<u32>>,
     /// The names whose paths local ranks have asked for since the last seal.
@@ -119,6 +125,7 @@ impl Workspace {
             worker_index,
             is_shared_file_system,
             accesses: BTreeMap::new(),
+            histories: Histories::default(),
             unlogged_writers: BTreeMap::new(),
             segment_states: HashMap::new(),
             unchanged_copies: Mutex::default(),
@@ -139,7 +146,7 @@ impl Workspace {
     }
 
     pub fn get_staged_path(&self, name: &OutputName) -> PathBuf {
-        self.root.join(FILES_DIRECTORY).join(name.as_path())
+        self.root.join(FILES_DIRECTORY).join(name.to_staged_path())
     }
 
     pub fn get_marker_path(&self, name: &OutputName, suffix: &str) -> PathBuf {
@@ -175,8 +182,16 @@ impl Workspace {
     }
 
     pub fn find_staged(&self, name: &OutputName) -> Result<Option<Entry>> {
-        let path = self.get_staged_path(name);
-        Ok(find_metadata(&path)?.map(|metadata| Entry { layer: Layer::Staged, path, metadata }))
+        let mut path = self.get_staged_path(name);
+        let mut metadata = find_metadata(&path)?;
+        // Such a link stands for a directory that is staged on another file system.
+        if metadata.as_ref().is_some_and(Metadata::is_symlink)
+            && let Some(target) =
+                read_marker(&path)?.filter(|target| self.is_remote_directory(name, target))
+        {
+            (metadata, path) = (find_metadata(&target)?, target);
+        }
+        Ok(metadata.map(|metadata| Entry { layer: Layer::Staged, path, metadata }))
     }
 
     /// Returns the entry that a new generation would see.
@@ -253,6 +268,16 @@ impl Workspace {
         remove_file_if_present(&self.get_marker_path(name, WHITEOUT_SUFFIX))
     }
 
+    /// Removes the markers of `name`, which no longer has a working copy.
+    pub fn remove_markers(&self, name: &OutputName) -> Result<()> {
+        if self.read_whiteout(name)?.is_some() {
+            remove_file_if_present(&self.get_writer_marker_path(name))?;
+            self.remove_whiteout(name)?;
+        }
+        self.remove_sealed_marker(name)?;
+        self.remove_origin(name)
+    }
+
     /// Stores `value` at `path`, unless a value is there already.
     pub fn create_marker(&self, path: &Path, value: impl AsRef<Path>) -> Result<()> {
         self.directory.create_staging_parents(path)?;
@@ -261,8 +286,8 @@ impl Workspace {
 
     /// Returns the staged path for a new entry `name`, whose parent must exist.
     pub fn prepare_new_entry(&self, name: &OutputName, is_directory: bool) -> Result<PathBuf> {
-        self.stage_directory(&name.get_parent().unwrap_or_default())?;
-        // Different workers publish a directory and its entries, in no common order.
+        self.stage_parent(name)?;
+        // An epoch has one change for each name.
         let published = self.find_published(name)?.map(|entry| entry.metadata.is_dir());
         if self.read_whiteout(name)?.or(published) == Some(!is_directory) {
             let message = format!("\"{name}\" cannot be a file and a directory in the same job");
@@ -279,24 +304,57 @@ impl Workspace {
 
     /// Gives the existing directory `name` a working copy, and returns its path.
     pub fn stage_directory(&self, name: &OutputName) -> Result<PathBuf> {
+        self.stage_ancestor(name, true)
+    }
+
+    /// Prepares the parent of `name` for a change of its entries, if the program may make one.
+    pub fn stage_parent(&self, name: &OutputName) -> Result<()> {
+        let parent = name.get_parent().unwrap_or_default();
+        self.check_outside_directory(&parent)?;
+        self.stage_directory(&parent)?;
+        // The working copy always has the permission. The program may have given it to the original.
+        let published = self.directory.get_published_path(&parent);
+        if rustix::fs::access(&published, rustix::fs::Access::WRITE_OK)
+            .is_err_and(|error| error != Errno::NOENT)
+            && let Some(entry) = self.find_published(&parent)?
+            && (entry.metadata.uid() != rustix::process::geteuid().as_raw()
+                || read_number_marker(&self.get_marker_path(&parent, MODE_SUFFIX))?.is_some())
+        {
+            return Err(refuse(libc::EACCES));
+        }
+        Ok(())
+    }
+
+    /// `is_used` is `false` if only a deeper directory is about to change.
+    fn stage_ancestor(&self, name: &OutputName, is_used: bool) -> Result<PathBuf> {
         let path = self.get_staged_path(name);
         let entry = self.find_entry(name)?.ok_or(refuse(libc::ENOENT))?;
         if !entry.metadata.is_dir() {
             return Err(refuse(libc::ENOTDIR));
         }
         match name.get_parent() {
-            _ if entry.layer == Layer::Staged => {}
-            None => self.directory.create_staging_directory(&path)?,
+            _ if entry.layer == Layer::Staged => return Ok(entry.path),
+            None => {
+                if name.is_outside() {
+                    self.set_outside_flag()?;
+                }
+                self.directory.create_staging_directory(&path)?
+            }
             Some(parent) => {
-                self.stage_directory(&parent)?;
+                let parent_path = self.stage_ancestor(&parent, false)?;
                 let attributes = self.read_directory_attributes(name)?;
                 let mode = attributes.unwrap_or(Attributes::from_metadata(&entry.metadata)).mode;
                 if mode & OWNER_PERMISSIONS != OWNER_PERMISSIONS {
                     self.create_marker(&self.get_marker_path(name, MODE_SUFFIX), mode.to_string())?;
                 }
-                let result = fs::create_dir(&path).and_then(|()| {
-                    fs::set_permissions(&path, Permissions::from_mode(mode | OWNER_PERMISSIONS))
-                });
+                let permissions = Permissions::from_mode(mode | OWNER_PERMISSIONS);
+                let result =
+                    match self.create_remote_directory(name, &entry, &parent_path, is_used)? {
+                        Some(remote) => fs::set_permissions(&remote, permissions)
+                            .and_then(|()| symlink(&remote, &path)),
+                        None => fs::create_dir(&path)
+                            .and_then(|()| fs::set_permissions(&path, permissions)),
+                    };
                 result.tolerate(ErrorKind::AlreadyExists).context("create", &path)?;
             }
         }
@@ -321,9 +379,10 @@ impl Workspace {
     ) -> Result<PathBuf> {
         let path = self.get_staged_path(name);
         if entry.layer == Layer::Staged {
-            return Ok(path);
+            return self.detach_sealed_copy(name, entry, keeps_content).map(|_| path);
         }
         self.stage_directory(&name.get_parent().unwrap_or_default())?;
+        self.record_origin(name, entry)?;
         if entry.metadata.is_symlink() {
             let target = read_marker(&entry.path)?.ok_or(refuse(libc::ENOENT))?;
             self.create_marker(&path, target)?;
@@ -341,23 +400,52 @@ impl Workspace {
 
     /// Runs `work`, or fails with [`OutputError::Locked`] while another node does so for `name`.
     pub fn run_locked(&self, name: &OutputName, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        let lock = self.get_marker_path(name, "lock");
-        self.directory.create_staging_parents(&lock)?;
-        let result = fs::create_dir(&lock).tolerate(ErrorKind::AlreadyExists);
-        result.context("create", &lock)?.ok_or(OutputError::Locked)?;
-        let result = work();
-        fs::remove_dir(&lock).context("remove", &lock).and(result)
+        self.run_with_lock(&self.get_marker_path(name, "lock"), work)
     }
 
-    fn link_new_copy(&self, path: &Path, entry: &Entry, keeps_content: bool) -> Result<()> {
-        let temporary = self.root.join(generate_unique_name("copy"));
+    pub fn run_with_lock(&self, lock: &Path, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.directory.create_staging_parents(lock)?;
+        let result = fs::create_dir(lock).tolerate(ErrorKind::AlreadyExists);
+        result.context("create", lock)?.ok_or(OutputError::Locked)?;
+        let result = work();
+        fs::remove_dir(lock).context("remove", lock).and(result)
+    }
+
+    /// Copies `entry`, or only its attributes, to a new file that can become the working copy `path`.
+    pub fn create_temporary_copy(
+        &self,
+        path: &Path,
+        entry: &Entry,
+        keeps_content: bool,
+    ) -> Result<PathBuf> {
+        let generation =
+            self.find_staging_directory(path)?.join(self.root.file_name().unwrap_or_default());
+        let temporary = generation.join(generate_unique_name("copy"));
         let result = if keeps_content {
             copy_file(&entry.path, &temporary).map(drop)
         } else {
             let attributes = Attributes::from_metadata(&entry.metadata);
             File::create_new(&temporary).and_then(|file| attributes.apply(&file))
         };
-        result.context("make a working copy of", &entry.path)?;
+        result.context("make a working copy of", &entry.path).map(|()| temporary)
+    }
+
+    /// Renames `source` to the working copy `target`, which may be on another file system.
+    pub fn move_file(&self, source: &Path, target: &Path) -> Result<()> {
+        match (rename_path(source, target), source.symlink_metadata()) {
+            (Err(error), Ok(metadata))
+                if error.get_io_kind() == Some(ErrorKind::CrossesDevices) && metadata.is_file() =>
+            {
+                let entry = Entry { layer: Layer::Staged, path: source.into(), metadata };
+                rename_path(&self.create_temporary_copy(target, &entry, true)?, target)?;
+                remove_file_if_present(source)
+            }
+            (result, _) => result,
+        }
+    }
+
+    fn link_new_copy(&self, path: &Path, entry: &Entry, keeps_content: bool) -> Result<()> {
+        let temporary = self.create_temporary_copy(path, entry, keeps_content)?;
         let result = fs::hard_link(&temporary, path).tolerate(ErrorKind::AlreadyExists);
         result.context("create", path)?;
         remove_file_if_present(&temporary)
@@ -373,6 +461,10 @@ impl Workspace {
                 paths.iter().filter_map(|path| Some(name.as_path().join(path.file_name()?)));
             children.extend(paths.filter_map(|path| OutputName::from_path(&path)));
         }
+        let anchor_entry_name = self.directory.get_anchor_entry_name();
+        children.retain(|child| {
+            child.as_path() != HIDDEN_DIRECTORY && !child.as_path().ends_with(&anchor_entry_name)
+        });
         let find_child = |child| Ok(self.find_entry(&child)?.map(|entry| (child, entry)));
         nfs::run_in_snapshot(|| {
             children.into_iter().map(find_child).filter_map(Result::transpose).collect()

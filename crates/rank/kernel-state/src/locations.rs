@@ -4,6 +4,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use respare_output_client::open_files::STAGING_MARKER;
 use respare_output_client::protocol::{
     LAUNCH_DIRECTORY_VARIABLE, OUTPUT_DIRECTORY_VARIABLE, UNPROTECTED_DIRECTORIES_VARIABLE,
 };
@@ -62,6 +63,10 @@ impl Locations {
     }
 
     pub fn classify_path(&self, path: &Path) -> Location {
+        // A staging directory can be on any file system.
+        if path.to_string_lossy().contains(STAGING_MARKER) {
+            return Location::Output { is_published: false };
+        }
         let matches = self.directories.iter().filter(|(directory, _)| path.starts_with(directory));
         let innermost = matches.max_by_key(|(directory, _)| directory.as_os_str().len());
         innermost.map_or(Location::Input, |&(_, location)| location)

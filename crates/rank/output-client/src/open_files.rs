@@ -15,12 +15,14 @@ pub const FILES_DIRECTORY: &str = "files";
 pub const HIDDEN_DIRECTORY: &str = ".respare";
 /// Every path in a staging directory contains this.
 pub const STAGING_MARKER: &str = "/.respare/staging-";
+/// Among the working copies, the directory that stands for `/`.
+pub const OUTSIDE_DIRECTORY: &str = ".respare/root";
 const DELETED_SUFFIX: &[u8] = b" (deleted)";
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct OpenFile {
     pub generation: u64,
-    /// The path relative to the output directory.
+    /// The path relative to the output directory, or an absolute path outside it.
     pub name: PathBuf,
     /// `None` for a memory mapping.
     pub descriptor: Option<RawFd>,
@@ -90,12 +92,13 @@ pub fn is_hidden_by_nfs(path: &Path) -> bool {
     digits.is_some_and(|text| text.len() == DIGIT_COUNT && text.iter().all(u8::is_ascii_hexdigit))
 }
 
+/// Returns the name of the working copy at `path` in a generation's files.
+pub fn convert_staged_name(path: &Path) -> PathBuf {
+    path.strip_prefix(OUTSIDE_DIRECTORY).map_or(path.into(), |rest| Path::new("/").join(rest))
+}
+
 /// Parses `.../.respare/STAGING/generation-N/files/NAME`.
-pub(crate) fn parse_path(
-    path: &[u8],
-    descriptor: Option<RawFd>,
-    is_writable: bool,
-) -> Option<OpenFile> {
+pub fn parse_path(path: &[u8], descriptor: Option<RawFd>, is_writable: bool) -> Option<OpenFile> {
     if path.ends_with(DELETED_SUFFIX) || is_hidden_by_nfs(Path::new(OsStr::from_bytes(path))) {
         return None;
     }
@@ -105,5 +108,10 @@ pub(crate) fn parse_path(
     let mut components = Path::new(OsStr::from_bytes(&path[start + 1..])).iter().skip(1);
     let generation = components.nth(1)?.to_str()?.strip_prefix(GENERATION_PREFIX)?.parse().ok()?;
     components.next().filter(|component| *component == FILES_DIRECTORY)?;
-    Some(OpenFile { generation, name: components.collect(), descriptor, is_writable })
+    Some(OpenFile {
+        generation,
+        name: convert_staged_name(&components.collect::<PathBuf>()),
+        descriptor,
+        is_writable,
+    })
 }

@@ -13,6 +13,9 @@ pub const CLIENT_VARIABLE: &str = "RESPARE_OUTPUT_CLIENT";
 pub const LAUNCH_DIRECTORY_VARIABLE: &str = "RESPARE_STAGED_LAUNCH_DIRECTORY";
 /// The same for the output directory.
 pub const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_STAGED_OUTPUT_DIRECTORY";
+/// The environment variable with the path of a file that is empty until the job has staged a name
+/// outside those two directories.
+pub const OUTSIDE_FLAG_VARIABLE: &str = "RESPARE_STAGED_OUTSIDE_FLAG";
 /// The environment variable with the directories, separated by `:`, whose files the program may
 /// change without asking the agent.
 pub const UNPROTECTED_DIRECTORIES_VARIABLE: &str = "RESPARE_UNPROTECTED_DIRECTORIES";
@@ -132,6 +135,10 @@ pub enum PathCall {
     MissLibrary {
         path: ProgramPath,
     },
+    /// A writable descriptor of the working copy `path` is about to be closed.
+    CloseWriter {
+        path: ProgramPath,
+    },
 }
 
 impl PathCall {
@@ -149,6 +156,7 @@ impl PathCall {
             | Self::Resolve { path }
             | Self::ChangeExtendedAttribute { path }
             | Self::CloseReader { path }
+            | Self::CloseWriter { path }
             | Self::ChangeInput { path }
             | Self::MissLibrary { path }
             | Self::RunStatic { path } => (path, true),

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use respare_publisher::directory::{HIDDEN_DIRECTORY, find_launch_directory, list_job_directories};
-use respare_publisher::{OutputError, check_output_directory};
+use respare_publisher::{OutputError, check_output_directory, complete_last_publication};
+use rustix::process::geteuid;
 
 use crate::options::JobOptions;
 
@@ -14,6 +16,26 @@ use crate::options::JobOptions;
 pub const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_OUTPUT_DIRECTORY";
 
 impl JobOptions {
+    /// Completes what killed jobs had begun to publish in the current directory, or in the
+    /// `--output-directory`.
+    pub fn complete_killed_publications(&self) -> anyhow::Result<()> {
+        let launch_directory =
+            std::env::current_dir().context("cannot find the current directory")?;
+        let mut paths = list_job_directories(&launch_directory)?;
+        // Only its owner can publish a job's files.
+        paths.retain(|path| {
+            path.metadata().is_ok_and(|metadata| metadata.uid() == geteuid().as_raw())
+        });
+        paths.iter().chain(&self.requested_output_directory).try_for_each(|path| {
+            complete_last_publication(path).with_context(|| {
+                format!(
+                    "cannot complete the publication that an earlier job has begun; to do without its files, remove {}",
+                    path.join(HIDDEN_DIRECTORY).display()
+                )
+            })
+        })
+    }
+
     /// Sets `output_directory`: to the option, or else to the job directory `job_name`, which this
     /// creates.
     pub fn choose_output_directory(&mut self, job_name: &str) -> anyhow::Result<()> {

@@ -2,17 +2,17 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
 use proptest::prelude::*;
 use respare_publisher::directory::list_directory;
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::faults::{run_with_fault, run_with_handler};
-use respare_publisher::mark_job_finished;
 use respare_publisher::publisher::Publisher;
 use respare_publisher::publishing_lock::PublishingLock;
 use respare_publisher::record::{BLOCK_BYTES, ChangeKind};
+use respare_publisher::{complete_last_publication, mark_job_finished};
 use respare_types::Epoch;
 use respare_types::event::Outcome;
 
@@ -129,7 +129,7 @@ fn paused_patch_is_detached_from_the_published_file() {
 /// with `NotFound` while the publisher holds it.
 fn contend_for_lock(scenario: &Scenario, theft_count: u32) -> impl FnMut() -> Result<()> + use<> {
     let (directory, mut fault_count) = (scenario.directory.clone(), 0);
-    let mut lock = PublishingLock::acquire(&directory, 0).unwrap();
+    let mut lock = PublishingLock::acquire(&directory).unwrap();
     let mut point_count = 0;
     move || {
         // The first point after the publisher's rename precedes the creation of its work directory.
@@ -142,7 +142,7 @@ fn contend_for_lock(scenario: &Scenario, theft_count: u32) -> impl FnMut() -> Re
             let cause = std::io::ErrorKind::NotFound.into();
             return Err(OutputError::Io { action: "remove", path: "moved".into(), cause });
         }
-        lock = PublishingLock::acquire(&directory, 0)?;
+        lock = PublishingLock::acquire(&directory)?;
         Ok(())
     }
 }
@@ -207,4 +207,30 @@ fn change_in_a_file_read_by_several_threads_is_found() {
     assert!(matches!(scenario.records[1].batches[1].changes[0].kind, ChangeKind::Patch { .. }));
     scenario.publish_last().unwrap();
     scenario.assert_all_published();
+}
+
+#[test]
+fn next_command_completes_a_killed_publication_and_keeps_newer_files() {
+    let script = vec![vec![
+        (1, Edit::Create { length: 100_000 }),
+        (2, Edit::Create { length: 9 }),
+        (0, Edit::Remove),
+    ]];
+    for point_index in 0.. {
+        let scenario = Scenario::seal_script(&script);
+        let root = &scenario.directory.root;
+        if run_with_fault(point_index, crash, || scenario.publish_last()).is_none() {
+            return assert!(point_index > 5);
+        }
+        let is_edited = point_index % 2 == 1;
+        if is_edited {
+            fs::write(root.join("published"), "edited").unwrap();
+            let file = fs::File::open(root.join("published")).unwrap();
+            file.set_modified(SystemTime::now() + Duration::from_secs(5)).unwrap();
+        }
+        complete_last_publication(root).unwrap();
+        assert_eq!(fs::read(root.join("other")).unwrap().len(), 100_000);
+        assert_eq!(fs::read(root.join("sub/first")).unwrap().len(), 9);
+        assert_eq!(root.join("published").exists(), is_edited);
+    }
 }

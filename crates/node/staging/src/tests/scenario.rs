@@ -128,9 +128,11 @@ impl Scenario {
         let accesses = std::mem::take(&mut self.workspace.accesses).into_iter();
         let usages = Usages::from_iter(accesses.map(|(name, access)| {
             let blocks = self.logged_blocks.remove(&name).unwrap_or_default();
-            (name, Usage { access, is_open: false, blocks })
+            let history = self.workspace.histories.by_name.get(&name).copied().unwrap_or_default();
+            (name, Usage { access, is_open: false, blocks, history })
         }));
         self.workspace.segment_states.clear();
+        self.workspace.clear_histories().unwrap();
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch).unwrap();
         let changes = self.sealer.seal_names(&self.workspace, &usages, epoch).unwrap();
 
@@ -146,7 +148,13 @@ impl Scenario {
         };
         let mut record = self.records.last().cloned().unwrap_or_default();
         record.ranks = vec![RankState { stdout_length: log.len() as u64, ..RankState::default() }];
+        let previous_epoch = record.last_changed_epoch;
+        if !changes.is_empty() {
+            record.last_changed_epoch = epoch;
+        }
         record.batches.push(Arc::new(Batch {
+            plan_count: u32::from(!changes.is_empty()),
+            previous_epoch,
             epoch,
             preceding_bytes: offset,
             chunks: vec![chunk],
@@ -158,6 +166,7 @@ impl Scenario {
 
     fn apply_edit(&mut self, name: &str, edit: &Edit) {
         self.call += 1;
+        self.workspace.histories.current_stamp = None;
         let generate_bytes = |length| vec![self.call as u8; length];
         let mut get_path = |mode| {
             let name = OutputName::parse(name).unwrap();
@@ -170,7 +179,13 @@ impl Scenario {
         let exists = self.model.contains_key(Path::new(name));
         match *edit {
             Edit::Create { length } => {
-                fs::write(get_path(OutputMode::Create), generate_bytes(length)).unwrap();
+                let path = get_path(OutputMode::Create);
+                fs::write(&path, generate_bytes(length)).unwrap();
+                // A file whose close is reported is sealed with a link.
+                if length % 2 == 0 {
+                    self.workspace.histories.current_stamp = None;
+                    self.workspace.record_close(&path).unwrap();
+                }
                 self.model.insert(name.into(), generate_bytes(length));
             }
             Edit::Append { length } => {

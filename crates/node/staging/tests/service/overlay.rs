@@ -132,7 +132,11 @@ fn staged_programs_and_libraries_run() {
 }
 
 pub fn check_refusal(node: &mut Node, script: &str, expected_text: &str) {
-    node.launch_rank(0, true, script).wait().unwrap();
+    check_refusal_with_sharing(node, true, script, expected_text);
+}
+
+fn check_refusal_with_sharing(node: &mut Node, is_shared: bool, script: &str, expected_text: &str) {
+    node.launch_rank(0, is_shared, script).wait().unwrap();
     let OutputEvent::Fatal(Outcome::Misconfigured(message)) = node.receive_event() else {
         panic!("expected a configuration error for {script}");
     };
@@ -154,7 +158,7 @@ fn paths_passed_to_syscall_are_staged() {
 }
 
 #[test]
-fn spawned_child_cannot_change_an_outside_input() {
+fn spawned_child_changes_an_outside_file_only_when_it_is_published() {
     let tools = compile_system_calls();
     let target = Path::new(env!("CARGO_TARGET_TMPDIR"));
     let is_temporary = target.starts_with("/tmp") || target.starts_with(std::env::temp_dir());
@@ -165,24 +169,36 @@ fn spawned_child_cannot_change_an_outside_input() {
     let mut node = Node::start();
     let reader_script = format!("{command} 'read line <&1; test $line = input'");
     assert!(node.launch_rank(0, true, &reader_script).wait().unwrap().success());
-    check_refusal(&mut Node::start(), &format!("{command} 'echo changed'"), "changes the file");
+    node.launch_in_generation(&format!("{command} 'echo changed'")).wait().unwrap();
     assert_eq!(fs::read_to_string(&input).unwrap(), "input\n");
+    node.publish(1, node.seal(1));
+    assert_eq!(fs::read_to_string(&input).unwrap(), "changed\n");
 }
 
 #[test]
-fn write_through_link_to_another_directory_is_refused_first() {
+fn write_through_link_to_another_directory_is_published_there() {
     for parent in [std::env::temp_dir(), env!("CARGO_TARGET_TMPDIR").into()] {
         let (mut node, scratch) = (Node::start(), tempfile::tempdir_in(parent).unwrap());
         symlink(scratch.path(), node.launch_directory.path().join("history")).unwrap();
-        let advice =
-            format!("--output-directory {}", scratch.path().canonicalize().unwrap().display());
-        check_refusal(&mut node, "echo > history/result", &advice);
-        assert_eq!(fs::read_dir(&scratch).unwrap().count(), 0);
+        fs::write(scratch.path().join("old"), "old\n").unwrap();
+        let script = format!(
+            "set -e; mkdir history/new; cd history/new; echo written > result; mv ../old .; ls ..; \
+             ls; /bin/pwd; cat {}/new/result",
+            scratch.path().display()
+        );
+        assert!(node.launch_rank(0, true, &script).wait().unwrap().success());
+        assert!(!scratch.path().join("new").exists() && scratch.path().join("old").exists());
+        node.publish(1, node.seal(1));
+        let expected = format!("new\nold\nresult\n{}/new\nwritten\n", scratch.path().display());
+        assert_eq!(node.read_output("stdout/rank-0.log"), expected);
+        assert_eq!(fs::read_to_string(scratch.path().join("new/old")).unwrap(), "old\n");
+        assert_eq!(fs::read_to_string(scratch.path().join("new/result")).unwrap(), "written\n");
+        assert!(!scratch.path().join("old").exists());
     }
 }
 
 #[test]
-fn input_in_another_directory_is_readable_and_never_changes() {
+fn outside_input_that_cannot_be_staged_is_readable_and_never_changes() {
     let outside = tempfile::tempdir().unwrap();
     let target = outside.path().join("grid");
     fs::write(&target, "grid\n").unwrap();
@@ -192,7 +208,7 @@ fn input_in_another_directory_is_readable_and_never_changes() {
         node
     };
     let mut node = start_node();
-    node.launch_rank(0, true, "cat 0<> grid").wait().unwrap();
+    node.launch_rank(0, false, "cat 0<> grid").wait().unwrap();
     node.publish(1, node.seal(1));
     assert_eq!(node.read_output("stdout/rank-0.log"), "grid\n");
 
@@ -210,7 +226,7 @@ fn input_in_another_directory_is_readable_and_never_changes() {
              -o change -include stdio.h -include fcntl.h -include unistd.h -include sys/mman.h"
         );
         run_natively(node.launch_directory.path(), &script);
-        check_refusal(&mut node, "./change", "--unprotected-directory");
+        check_refusal_with_sharing(&mut node, false, "./change", "--unprotected-directory");
         assert_eq!(fs::read_to_string(&target).unwrap(), "grid\n", "{change}");
     }
 }
@@ -322,4 +338,30 @@ fn glob_works_with_glibc_2_28() {
         env!("CARGO_MANIFEST_DIR")
     );
     assert_eq!(run_natively(directory.path(), &script), "/etc/\n");
+}
+
+#[test]
+fn unchanged_copy_neither_overwrites_nor_hides_an_edit_by_the_user() {
+    let mut node = Node::start();
+    let path = node.output_directory.join("control");
+    fs::write(&path, "run\n").unwrap();
+    node.launch_rank(0, true, "cat 0<> control").wait().unwrap();
+    fs::write(&path, "stop\n").unwrap();
+    node.publish(1, node.seal(1));
+    node.launch_in_generation("cat 0<> control").wait().unwrap();
+    node.publish(2, node.seal(2));
+    assert_eq!(node.read_output("control"), "stop\n");
+    assert!(node.read_output("stdout/rank-0.log").ends_with("stop\n"));
+}
+
+#[test]
+fn write_to_a_file_that_was_sealed_by_a_link_stays_staged() {
+    let mut node = Node::start();
+    node.launch_rank(0, true, "dd if=/dev/zero of=data bs=100000 count=1").wait().unwrap();
+    let record = node.seal(1);
+    node.launch_in_generation("echo more >> data").wait().unwrap();
+    node.publish(1, record);
+    assert_eq!(node.read_output("data").len(), 100_000);
+    node.publish(2, node.seal(2));
+    assert_eq!(node.read_output("data"), "\0".repeat(100_000) + "more\n");
 }

@@ -248,7 +248,7 @@ fn invalid_requests_fail_clearly() -> Result<()> {
 }
 
 #[test]
-fn chained_job_continues_and_failed_job_keeps_its_logs() -> Result<()> {
+fn chained_job_continues_and_failed_program_publishes_its_output() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_append.c")?;
     let output = workspace.get_path("chained");
@@ -262,13 +262,11 @@ fn chained_job_continues_and_failed_job_keeps_its_logs() -> Result<()> {
     let command = command.with_flag("--continue");
     assert_eq!(run_job(&command, "0")?.stdout, b"line\n");
     let failed = run_job(&command, "9")?;
-    check_failure(&failed, 1, "status 9")?;
-    check_failure(&failed, 1, "stdout of rank 0, which was not published:\nrespare:     line\n")?;
+    check_failure(&failed, 9, "status 9")?;
+    assert_eq!(failed.stdout, b"line\n");
     for name in ["result", "relative", "stdout/rank-0.log"] {
-        assert_eq!(fs::read_to_string(output.join(name))?, "line\nline\n");
+        assert_eq!(fs::read_to_string(output.join(name))?, "line\n".repeat(3));
     }
-    let unpublished = output.join(".respare/unpublished");
-    assert_eq!(fs::read_to_string(unpublished.join("rank-0.generation-0.log"))?, "line\n");
-    assert_eq!(fs::read_to_string(unpublished.join("files/relative"))?, "line\n".repeat(3));
+    assert!(!output.join(".respare/unpublished").exists());
     Ok(())
 }

@@ -64,7 +64,7 @@ fn files_of_killed_ranks_are_removed(family: Family) -> Result<()> {
 fn abort_fails_the_job(family: Family) -> Result<()> {
     let (_workspace, command) = create_job(family)?;
     let result = command.with_arguments(["abort"]).run(TIMEOUT)?;
-    check_failure(&result, 1, "rank 1 called MPI_Abort with error code 42")
+    check_failure(&result, 42, "rank 1 called MPI_Abort with error code 42")
 }
 
 fn wrong_kind_fails_the_job(family: Family) -> Result<()> {

@@ -33,6 +33,10 @@ pub const SRUN_SUBCOMMAND: &str = "srun-step";
 pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let mut program = arguments.job.validate()?;
     let step = SlurmStep::from_environment(arguments.step_per_node)?;
+    // The other agents of a step wait for its first one.
+    if !arguments.join && step.as_ref().is_none_or(SlurmStep::is_first_task) {
+        arguments.job.complete_killed_publications()?;
+    }
     arguments.choose_output_directory(step.as_ref())?;
     let options = &arguments.job;
     let layout = options.get_layout();

@@ -23,6 +23,7 @@ pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
 
 pub fn run_job(mut arguments: RunArguments) -> anyhow::Result<ExitCode> {
     let program = arguments.job.validate()?;
+    arguments.job.complete_killed_publications()?;
     arguments.job.choose_output_directory(&generate_unique_name("run"))?;
     let options = &arguments.job;
     respare_publisher::check_output_directory(

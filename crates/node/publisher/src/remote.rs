@@ -1,0 +1,100 @@
+//! Staging directories on the other file systems to which the program's paths lead.
+//!
+//! Each is `ANCHOR/.respare-JOB/.respare/staging-JOB`, where `ANCHOR` is a directory of that file
+//! system. It has the layout of the job's own staging directory, which holds a link to it.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+use crate::directory::{
+    HIDDEN_DIRECTORY, OutputDirectory, list_directory, list_generations, read_marker,
+    remove_tree_if_present,
+};
+use crate::error::{IoContext, IoTolerance, Result};
+use crate::file_system::check_operations;
+
+const REMOTE_DIRECTORY: &str = "remote";
+
+/// Links and renames work only between paths for which this is equal. It is valid on one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MountId(u64, u64);
+
+/// Returns the mount of `path`, or of its nearest ancestor that exists.
+pub fn find_mount(path: &Path) -> Result<MountId> {
+    match (fs::metadata(path), path.parent()) {
+        (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => find_mount(parent),
+        (result, _) => {
+            // Before Linux 5.8 the id is 0, and only the device tells.
+            let status = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID);
+            let device = result.context("inspect", path)?.dev();
+            Ok(MountId(device, status.map_or(0, |status| status.stx_mnt_id)))
+        }
+    }
+}
+
+impl OutputDirectory {
+    /// Returns the name of the entry that holds a remote staging directory.
+    pub fn get_anchor_entry_name(&self) -> String {
+        format!("{HIDDEN_DIRECTORY}-{}", self.job_id)
+    }
+
+    /// Splits `path` into the staging directory of this job that contains it, and the rest.
+    pub fn split_staging_path<'a>(&self, path: &'a Path) -> Option<(&'a Path, &'a Path)> {
+        let is_staging = |ancestor: &&Path| ancestor.file_name() == self.staging.file_name();
+        let staging = path.ancestors().find(is_staging)?;
+        Some((staging, path.strip_prefix(staging).ok()?))
+    }
+
+    /// Returns the staging directory in the directory `anchor`, which this creates if needed.
+    pub fn create_remote_staging(&self, anchor: &Path) -> Result<PathBuf> {
+        let anchor = &std::path::absolute(anchor).context("resolve", anchor)?;
+        let hidden = anchor.join(self.get_anchor_entry_name()).join(HIDDEN_DIRECTORY);
+        let staging = hidden.join(self.staging.file_name().unwrap_or_default());
+        let key = blake3::hash(anchor.as_os_str().as_encoded_bytes()).to_hex();
+        let marker = self.staging.join(REMOTE_DIRECTORY).join(&key[..32]);
+        // The marker comes first: it fails after the job's end, which removes what it names.
+        self.create_staging_parents(&marker)?;
+        let result = symlink(&staging, &marker).tolerate(ErrorKind::AlreadyExists);
+        let is_new = result.context("create", &marker)?.is_some();
+        self.create_staging_directory(&staging)?;
+        if is_new {
+            check_operations(&staging, anchor)?;
+        }
+        Ok(staging)
+    }
+
+    pub fn list_remote_stagings(&self) -> Result<Vec<PathBuf>> {
+        list_linked_stagings(&self.staging)
+    }
+}
+
+fn list_linked_stagings(staging: &Path) -> Result<Vec<PathBuf>> {
+    let markers = list_directory(&staging.join(REMOTE_DIRECTORY))?;
+    markers.iter().filter_map(|marker| read_marker(marker).transpose()).collect()
+}
+
+/// Removes the remote staging directories of the job whose own one is `retired`. With
+/// `keeps_files`, those of the last generation stay, since `.respare/unpublished` links to them.
+pub(crate) fn remove_remote_stagings(retired: &Path, keeps_files: bool) -> Result<()> {
+    let last_generation = list_generations(retired)?.into_iter().max().filter(|_| keeps_files);
+    // Another caller has finished with `retired`, and has decided what stays.
+    if keeps_files && last_generation.is_none() {
+        return Ok(());
+    }
+    let kept_name = last_generation.as_ref().and_then(|(_, path)| path.file_name());
+    for staging in list_linked_stagings(retired)? {
+        let mut paths = list_directory(&staging)?;
+        match paths.iter().position(|path| path.file_name() == kept_name) {
+            Some(index) => drop(paths.swap_remove(index)),
+            None => paths = Vec::from_iter(staging.ancestors().nth(2).map(Into::into)),
+        }
+        // A file that a paused process holds open on NFS keeps its directory; that fails no job.
+        let result = paths.iter().try_for_each(|path| remove_tree_if_present(path));
+        result.unwrap_or_else(|error| tracing::warn!("{error}"));
+    }
+    Ok(())
+}

@@ -1,0 +1,63 @@
+//! Seals a closed working copy with a hard link, so that its bytes are written once.
+//!
+//! The working copy, the sealed file and later the published file are then one inode. Its number is in
+//! the marker `KEY.sealed`, and the next call that uses the working copy first replaces it with a copy.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use respare_publisher::directory::{read_number_marker, remove_file_if_present, rename_path};
+use respare_publisher::error::{IoContext, Result};
+use respare_publisher::name::OutputName;
+
+use crate::workspace::{Entry, Layer, Workspace};
+
+const SEALED_SUFFIX: &str = "sealed";
+
+impl Workspace {
+    /// Makes `sealed` a link to `entry`, the working copy of `name`, which no process has open.
+    pub fn link_sealed_copy(&self, name: &OutputName, entry: &Entry, sealed: &Path) -> Result<()> {
+        self.remove_sealed_marker(name)?;
+        self.create_marker(
+            &self.get_marker_path(name, SEALED_SUFFIX),
+            entry.metadata.ino().to_string(),
+        )?;
+        fs::hard_link(&entry.path, sealed).context("create", sealed)
+    }
+
+    pub fn remove_sealed_marker(&self, name: &OutputName) -> Result<()> {
+        remove_file_if_present(&self.get_marker_path(name, SEALED_SUFFIX))
+    }
+
+    fn is_sealed_copy(&self, name: &OutputName, entry: &Entry) -> Result<bool> {
+        Ok(entry.layer == Layer::Staged
+            && entry.metadata.is_file()
+            && entry.metadata.nlink() > 1
+            && read_number_marker(&self.get_marker_path(name, SEALED_SUFFIX))?
+                == Some(entry.metadata.ino()))
+    }
+
+    /// Gives `name` an inode of its own if `entry` is sealed, and returns whether it was. The new file
+    /// is empty unless `keeps_content`.
+    pub fn detach_sealed_copy(
+        &self,
+        name: &OutputName,
+        entry: &Entry,
+        keeps_content: bool,
+    ) -> Result<bool> {
+        if !self.is_sealed_copy(name, entry)? {
+            return Ok(false);
+        }
+        self.run_with_lock(&self.get_marker_path(name, "detaching"), || {
+            match self.find_staged(name)? {
+                Some(entry) if self.is_sealed_copy(name, &entry)? => rename_path(
+                    &self.create_temporary_copy(&entry.path, &entry, keeps_content)?,
+                    &entry.path,
+                ),
+                _ => Ok(()),
+            }
+        })?;
+        Ok(true)
+    }
+}
