@@ -42,11 +42,7 @@ impl Workspace {
         if let Some(inode) =
             origin.parent().and_then(Path::to_str).and_then(|text| text.parse().ok())
         {
-            let copy_marker = self.get_copy_marker_path(inode);
-            // Another file may have that number by now.
-            if read_marker(&copy_marker)?.as_deref() == Some(name.as_path()) {
-                remove_file_if_present(&copy_marker)?;
-            }
+            self.remove_copy_markers(name, inode)?;
         }
         remove_file_if_present(&marker)
     }

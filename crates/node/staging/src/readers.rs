@@ -12,7 +12,9 @@ use respare_output_client::open_files::{list_descriptors, list_file_mappings};
 use respare_output_client::protocol::Reply;
 use respare_publisher::attributes::open_for_reading;
 use respare_publisher::change_time::ChangeTime;
-use respare_publisher::directory::{find_metadata, is_absent, read_marker, remove_file_if_present};
+use respare_publisher::directory::{
+    find_metadata, is_absent, read_marker, read_number_marker, remove_file_if_present,
+};
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::name::OutputName;
 use respare_types::Rank;
@@ -28,12 +30,14 @@ const COPIED_DIRECTORY: &str = "copied";
 const MOVED_EXTENSION: &str = "moved";
 /// Of a marker with the inode number of the original, under that of the copy.
 const ORIGINAL_EXTENSION: &str = "original";
+/// Of a marker with the inode number of the copy, under that of the original.
+const COPY_EXTENSION: &str = "copy";
 /// The most descriptors that fit into a reply; those that remain fail [`Workspace::check_reader`].
 const MAX_DESCRIPTOR_COUNT: usize = 512;
 const COMPARISON_BYTES: usize = 1 << 20;
 
 impl Workspace {
-    pub fn get_copy_marker_path(&self, inode: u64) -> PathBuf {
+    fn get_copy_marker_path(&self, inode: u64) -> PathBuf {
         self.root.join(COPIED_DIRECTORY).join(inode.to_string())
     }
 
@@ -77,8 +81,29 @@ impl Workspace {
             self.replace_marker(&path, name.as_path())?;
         }
         let Some(copy) = self.find_staged(name)? else { return Ok(()) };
+        let path = self.get_copy_marker_path(inode).with_extension(COPY_EXTENSION);
+        self.replace_marker(&path, copy.metadata.ino().to_string())?;
         let path = self.get_copy_marker_path(copy.metadata.ino());
         self.replace_marker(&path.with_extension(ORIGINAL_EXTENSION), inode.to_string())
+    }
+
+    /// Removes the markers of the published file with `inode`, once the working copy `name` is evicted.
+    pub fn remove_copy_markers(&self, name: &OutputName, inode: u64) -> Result<()> {
+        let path = self.get_copy_marker_path(inode);
+        // An input outlives its copy, and another file may have the number by now.
+        if self.find_input(name)?.is_some()
+            || read_marker(&path)?.as_deref() != Some(name.as_path())
+        {
+            return Ok(());
+        }
+        if let Some(copy_inode) = read_number_marker(&path.with_extension(COPY_EXTENSION))? {
+            let marker = self.get_copy_marker_path(copy_inode).with_extension(ORIGINAL_EXTENSION);
+            if read_number_marker(&marker)? == Some(inode) {
+                remove_file_if_present(&marker)?;
+            }
+        }
+        let mut extensions = [COPY_EXTENSION, MOVED_EXTENSION, ""].into_iter();
+        extensions.try_for_each(|extension| remove_file_if_present(&path.with_extension(extension)))
     }
 
     fn replace_marker(&self, path: &Path, value: impl AsRef<Path>) -> Result<()> {

@@ -169,7 +169,8 @@ fn check_ending(history: &History, violations: &mut Violations) {
     let is_consistent = matches!(
         (exit_status, reported),
         (Some(0), Some(JobStatus::Succeeded))
-            | (Some(1 | 2), Some(JobStatus::Failed))
+            // A program that fails gives the job its own status.
+            | (Some(1..), Some(JobStatus::Failed))
             | (Some(3), Some(JobStatus::Unrecoverable))
     );
     violations.require(
@@ -177,7 +178,7 @@ fn check_ending(history: &History, violations: &mut Violations) {
         Promise::Reporting,
         format_args!("the exit status is {exit_status:?}, and the event log says {reported:?}"),
     );
-    if *exit_status == Some(3) {
+    if *exit_status == Some(3) && reported != Some(JobStatus::Failed) {
         let terms = ["stripe", "node", "epoch"];
         let is_report = |line: &str| {
             line.contains("cannot recover") && terms.iter().all(|term| line.contains(term))

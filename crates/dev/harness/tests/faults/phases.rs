@@ -307,20 +307,25 @@ fn kill_after_finalize_and_before_the_exit(setup: Setup) -> Result<()> {
     scenario.finish().map(drop)
 }
 
-/// Pauses worker 1 when it has published some, but not all, of its final files. Returns that worker.
+/// Pauses worker 0 when it has published some, but not all, of the final files. Returns that worker.
 pub fn pause_final_publication(setup: Setup) -> Result<(Scenario, NodeId)> {
     const FILE_COUNT: usize = 2000;
     let setup = setup.with_option("--ranks", 2);
     let setup = setup.with_arguments(&["--final-files", &FILE_COUNT.to_string()]);
     let (mut scenario, cluster) = setup.start_and_save()?;
-    let worker = cluster.list_workers(0)[1];
-    let directory = scenario.get_job().get_output_directory().join("final-1");
+    let worker = cluster.list_workers(0)[0];
+    let directories =
+        ["final-0", "final-1"].map(|name| scenario.get_job().get_output_directory().join(name));
+    let count_files = || directories.iter().flat_map(|path| path.read_dir()).flatten().count();
     scenario.remove_step_delay()?;
-    scenario.wait_until("publishing has begun", |_| Ok(directory.exists().then_some(())))?;
+    // The renames take only milliseconds, so this does not sleep.
+    let deadline = std::time::Instant::now() + respare_harness::TIMEOUT;
+    while count_files() == 0 {
+        ensure!(std::time::Instant::now() < deadline, "publishing has not begun");
+    }
     scenario.pause_nodes(&[worker])?;
     sleep(OBSERVATION_TIME);
-    let published_count = directory.read_dir()?.count();
-    ensure!(published_count < FILE_COUNT, "the pause came after the publication");
+    ensure!(count_files() < 2 * FILE_COUNT, "the pause came after the publication");
     scenario.get_job().skip_events()?;
     Ok((scenario, worker))
 }

@@ -78,7 +78,7 @@ fn an_exit_before_finalize_fails_the_job() -> Result<()> {
     for (status, term) in [(7, "status 7"), (0, "without finaliz")] {
         let (mut scenario, _) = create_setup().start_and_save()?;
         scenario.set_action(Target::Rank(3), Point::Step, Action::Exit(status))?;
-        let result = scenario.wait_for_exit(&[1])?;
+        let result = scenario.wait_for_exit(&[status.max(1)])?;
         assert_eq!(result.count_events(is_event!(RecoveryStarted)), 0);
         check_message(&result, &["rank 3", term])?;
     }
