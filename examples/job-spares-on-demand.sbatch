@@ -6,7 +6,6 @@
 #
 #SBATCH --job-name=ocean
 #SBATCH --nodes=7
-#SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
 #SBATCH --time=12:00:00
 #SBATCH --no-kill
@@ -24,8 +23,7 @@ request='unset $(env | grep -o "^SLURM_[A-Z0-9_]*" | grep -vx SLURM_CONF)
 # shellcheck disable=SC2016
 cancel='scancel --state=PENDING --name="spare-$RESPARE_JOB_ID"'
 
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none --mpi=none --output="$logs/%t-%N.log" \
-    respare agent --ranks 8 --ranks-per-node 2 --output-directory ocean-output --continue \
+respare run --ranks 8 --ranks-per-node 2 --output-directory ocean-output --continue \
     --spares 1 --spare-command "$request" --spare-cancel-command "$cancel" \
     --events "$logs/events.jsonl" "$@" -- \
     respare-ocean --state-size 256KiB --steps "${STEP_COUNT:-100000}" --output-interval 1000 --restart

@@ -63,3 +63,53 @@ An agent cannot mark the job finished on SIGTERM, which also means that one node
 The successor cannot infer the end from silence either, since a suspended job is silent. It asks
 Slurm about the job recorded in `.respare/slurm/owner-JOB`, and then uses the ordinary finish mark,
 which fences the remaining publishers.
+
+## One command
+With `srun respare agent`, one killed agent made a successful job FAILED, the model's output was spread over a
+file per node, and five `srun` options had to be right. `respare run` now calls `srun`. The job must not depend
+on that process, whose host can die or fall silent.
+
+| Way for stdout to reach the launcher | Verdict |
+|---|---|
+| Through `srun`'s own stdout | The tasks block when the batch host is silent (above), and `srun` splits binary frames into lines. |
+| The launcher polls `stdout/rank-N.log` | The files lack the steps, so the order would differ from a local run, and polling 4,096 files loads the metadata server. |
+| A TCP link from each agent, with acknowledgements | Chosen. It also serves a spare that joins, from any Slurm job. |
+
+An agent waits one failure timeout for an acknowledgement, so that text which counts as published has left its
+host. After one miss it stops waiting, queues up to 256 MiB, and writes its events to the log itself. stderr still
+goes through `srun`, from a queue that drops text rather than block.
+
+One step for all agents is the default, although a step per node also survives a quick reboot: Slingshot gives
+each step its own VNI, and 1,000 `srun` processes are a burden on the batch host and on slurmctld.
+
+`SLURM_JOB_NUM_NODES` still counts lost nodes, so a second `respare run` in one script asks `squeue`. Its
+steps also overlap: a step that had lost a node stayed in slurmctld after its `srun` had exited, and the next
+segment waited for its CPUs.
+
+## The ranks' variables
+0.2.0 removed the step's variables, since an MPI that sees them takes the agent's task for its own. Then
+`./model $((SLURM_PROCID / 2))` made every rank member 0. The per-task variables now describe the rank. All five
+tested MPIs start with them; `SLURM_STEP_ID` stays unset, because it is what Open MPI takes for a direct launch.
+`HWLOC_COMPONENTS` reaches only the lower half's environment. Under regions it is no longer set, which costs the
+0.3 to 0.7 s of device discovery that mpi-process-manager.md has measured.
+
+## Choosing the network
+Slurm's NodeAddr is often the management Ethernet.
+
+| Option | Verdict |
+|---|---|
+| Prefer names such as `ib0` and `hsn0` | A guess, and wrong where IP over InfiniBand is not configured on every node. |
+| The `speed` in sysfs | Absent for virtual devices, and a fast link may lead nowhere. Kept as the tie-break, because processors limit the measurement on fast links. |
+| Every node connects to one node on each network; one pair measures | Chosen. It takes 0.15 s per network. |
+
+A node that lacks a network can often reach it through its default route, so a connection counts only from the
+same subnet or an interface of the same name. The test has such a node.
+
+## Failing first
+A program whose MPI is not intercepted ran to its end before it failed. An intercepted rank joins its agent
+before its MPI contacts the process manager, so a contact without a join is the sign. A static program with
+respare's API also calls `MPI_Init` first, so the agent looks for the rank library in the processes of that rank.
+With `--mpi-launcher` the agent sees no contact, and only warns after 30 failure timeouts.
+
+`MPI_Init` shows no progress, and counted as a hang after 30 s. Exempting it would let a job whose ranks cannot
+connect wait forever, so its timeout is 30 times as long instead.

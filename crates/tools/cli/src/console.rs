@@ -3,12 +3,25 @@
 use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use respare_agent::diagnostics::QueuedStderr;
 use respare_types::event::Outcome;
+
+static IS_QUEUED: AtomicBool = AtomicBool::new(false);
+
+/// From now on diagnostics never block. The stderr of an agent can lead to a dead host.
+pub fn queue_diagnostics() {
+    IS_QUEUED.store(true, Relaxed);
+}
 
 /// Prints one line of diagnostics. It is dropped if nobody reads stderr.
 pub fn print_diagnostic(message: &str) {
-    let _ = std::io::stderr().write_all(format!("respare: {message}\n").as_bytes());
+    let line = format!("respare: {message}\n");
+    let _ = match IS_QUEUED.load(Relaxed) {
+        true => QueuedStderr.write_all(line.as_bytes()),
+        false => std::io::stderr().write_all(line.as_bytes()),
+    };
 }
 
 /// Prints the result of a command. If the reader has gone, the exit status is that of SIGPIPE.

@@ -81,7 +81,7 @@ pub fn create_job_record(job: JobId, command: &[OsString]) -> EventRecord {
     let event = Event::JobIdentified {
         job: job.to_string(),
         command: command.iter().map(|word| word.to_string_lossy().into_owned()).collect(),
-        slurm_job: std::env::var("SLURM_JOB_ID").ok().and_then(|text| text.parse().ok()),
+        slurm_job: respare_slurm::read_job_id(),
     };
     EventRecord::create_now(event, None)
 }

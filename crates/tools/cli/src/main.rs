@@ -8,6 +8,7 @@ mod domains;
 mod events;
 mod host;
 mod job_directory;
+mod link;
 mod monitor;
 mod network;
 mod options;
@@ -39,7 +40,7 @@ use tracing_subscriber::fmt::writer::BoxMakeWriter;
 enum Command {
     /// Run the ocean model, kill nodes, and compare its output with an unprotected run.
     Demo(demo::DemoArguments),
-    /// Start a whole cluster on this host and run the job.
+    /// Run the job: on the nodes of a Slurm allocation, or else as a whole cluster on this host.
     Run(run::RunArguments),
     /// Run one node of a multi-host job. Use the same command on every host.
     Agent(agent::AgentArguments),
@@ -76,7 +77,10 @@ fn main() -> ExitCode {
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let filter = EnvFilter::try_from_env("RESPARE_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
     let writer = match command {
-        Command::Agent(_) | Command::LocalAgent => BoxMakeWriter::new(|| QueuedStderr),
+        Command::Agent(_) | Command::LocalAgent => {
+            console::queue_diagnostics();
+            BoxMakeWriter::new(|| QueuedStderr)
+        }
         _ => BoxMakeWriter::new(std::io::stderr),
     };
     tracing_subscriber::fmt()
@@ -91,7 +95,9 @@ fn main() -> ExitCode {
     }
     let result = match command {
         Command::Demo(arguments) => Ok(demo::run_demo(&arguments)),
-        Command::Run(arguments) => run::run_job(arguments),
+        Command::Run(arguments) => {
+            run::run_job(arguments, matches.subcommand_matches("run").expect("it was parsed"))
+        }
         Command::Agent(arguments) => agent::run_node(arguments),
         Command::Verify(arguments) => verify::verify_program(
             &arguments,
@@ -125,8 +131,9 @@ fn main() -> ExitCode {
                 .map_err(Into::into)
         }
     };
-    flush_diagnostics();
-    result.unwrap_or_else(|error| {
+    let exit_code = result.unwrap_or_else(|error| {
         console::report_outcome(&Outcome::Misconfigured(format!("{error:#}")))
-    })
+    });
+    flush_diagnostics();
+    exit_code
 }

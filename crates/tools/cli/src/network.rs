@@ -8,7 +8,7 @@ use anyhow::Context;
 pub struct ListenOptions {
     /// The address to listen on; with `0.0.0.0`, peers use the interface that leads to the seeds.
     /// Without a port, it is that of the first of --seeds, or else a free one
-    /// [default: the interface that leads to the seeds, or Slurm's address of this node].
+    /// [default: the interface that leads to the seeds, or under Slurm the fastest that all nodes share].
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<String>,
     /// Listen on this network interface, such as `ib0`. It carries heartbeats, checkpoints, the
@@ -18,23 +18,23 @@ pub struct ListenOptions {
 }
 
 impl ListenOptions {
-    /// Returns the listener and the address on which peers reach it. `list_peers` gives addresses
-    /// on the job's network, and is called only if the options name no interface.
+    /// Returns the listener and the address on which peers reach it. `choose_ip` gives this host's
+    /// address on the job's network, and is called only if the options name no interface.
     pub fn bind_listener(
         &self,
         default_port: u16,
-        list_peers: impl Fn() -> anyhow::Result<Vec<SocketAddr>>,
+        choose_ip: impl Fn() -> anyhow::Result<IpAddr>,
     ) -> anyhow::Result<(TcpListener, SocketAddr)> {
         let listen_address = match (&self.listen, &self.interface) {
             (Some(text), _) => resolve_address("--listen", text, Some(default_port))?,
             (_, Some(name)) => (find_interface_address(name.trim())?, default_port).into(),
-            (None, None) => (find_own_address(&list_peers()?)?, default_port).into(),
+            (None, None) => (choose_ip()?, default_port).into(),
         };
         let listener = respare_net::bind_listener(listen_address)
             .with_context(|| format!("cannot listen on {listen_address}"))?;
         let mut address = listener.local_addr()?;
         if address.ip().is_unspecified() {
-            address.set_ip(find_own_address(&list_peers()?)?);
+            address.set_ip(choose_ip()?);
         }
         Ok((listener, address))
     }
@@ -74,7 +74,7 @@ pub fn resolve_address(
 
 /// Returns the address of the interface that leads to the seeds. Connecting a UDP socket only
 /// looks up the route.
-fn find_own_address(seeds: &[SocketAddr]) -> anyhow::Result<IpAddr> {
+pub fn find_own_address(seeds: &[SocketAddr]) -> anyhow::Result<IpAddr> {
     let seed = seeds.iter().min_by_key(|seed| seed.ip().is_loopback()).expect("there is a seed");
     // Debian maps a host's own name to 127.0.1.1, which other hosts cannot reach.
     if seed.ip() == IpAddr::from([127, 0, 1, 1]) {

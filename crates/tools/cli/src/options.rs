@@ -33,7 +33,8 @@ pub struct LayoutOptions {
     /// The number of ranks.
     #[arg(long, value_name = "N")]
     pub ranks: u32,
-    /// The ranks on each worker node; the last node may hold fewer.
+    /// The ranks on each worker node; the last node may hold fewer. In a Slurm allocation, the
+    /// default of `run` is --ntasks-per-node, or what leaves nodes for the parity and the spares.
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub ranks_per_node: u32,
     /// The most worker nodes in a stripe. `auto` is 64, or as few as 16 if that keeps the nodes of a

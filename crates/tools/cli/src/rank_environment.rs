@@ -28,8 +28,7 @@ fn find_launch_directory() -> anyhow::Result<PathBuf> {
 
 impl RankEnvironment {
     pub fn new(options: &JobOptions) -> anyhow::Result<Self> {
-        let has_tasks =
-            std::env::var_os("SLURM_JOB_ID").is_some() && options.mpi_launcher.is_none();
+        let has_tasks = respare_slurm::read_job_id().is_some() && options.mpi_launcher.is_none();
         Ok(Self {
             launch_directory: find_launch_directory()?,
             slurm_layout: has_tasks.then(|| options.get_layout()),

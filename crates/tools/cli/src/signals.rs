@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use respare_agent::admin::{AdminRequest, send_request};
 use respare_net::Secret;
-use respare_types::signal::JobSignal;
 use signal_hook::low_level::signal_name;
 
 const STANDARD_SIGNALS: std::ops::Range<i32> = 1..32;
@@ -36,13 +35,12 @@ pub fn format_signal(number: i32) -> String {
 }
 
 /// Asks the agents on the addresses that `list_addresses` gives, in turn, until the job's log has
-/// `signal`.
-pub async fn relay_signal(
+/// `request`.
+pub async fn relay_request(
     secret: Secret,
     list_addresses: impl Fn() -> Vec<SocketAddr>,
-    signal: JobSignal,
+    request: AdminRequest,
 ) {
-    let request = AdminRequest::Signal(signal);
     loop {
         for address in list_addresses() {
             let response = send_request(&secret, address, request);

@@ -186,3 +186,31 @@ fn a_worker_that_shares_its_cpu_is_drained_and_its_slot_only_once() -> Result<()
     assert_eq!(result.count_events(|event| matches!(event, Event::SlowNodeDetected { .. })), 1);
     Ok(())
 }
+
+/// In the end no agent that `respare run` has started is left.
+#[test]
+fn joined_spares_take_over_and_their_stdout_is_complete() -> Result<()> {
+    let print_often =
+        |text: &str| text.replace("--output-interval 1000000", "--output-interval 200");
+    let join_command = print_often(&format_join_command(&get_binary("respare-ocean")));
+    let mut command = create_command(1).with_option("--spare-command", join_command);
+    command.program.truncate(1);
+    let mut job = command.with_arguments(print_often(ARGUMENTS).split(' ')).start()?;
+    for node in 0..4 {
+        wait_for_epochs(&mut job, 3)?;
+        job.signal_node(NodeId(node), Signal::KILL)?;
+        // Only the first four agents have the command.
+        match node {
+            3 => job
+                .wait_for_event(TIMEOUT, |event| matches!(event, Event::NodeFenced { .. }))
+                .map(drop)?,
+            _ => wait_for_node(&mut job, 4 + node)?,
+        }
+    }
+    wait_for_epochs(&mut job, 3)?;
+    let result = stop_job(job)?;
+    let expected = std::fs::read(result.output_directory.join("stdout/rank-0.log"))?;
+    assert!(!expected.is_empty() && result.stdout == expected, "{}", result.stderr);
+    assert_eq!(result.leftover_pids, [0; 0]);
+    Ok(())
+}

@@ -78,6 +78,8 @@ impl JobCommand {
         let get_path = |name| directory.path().join(name);
         let (launcher, arguments) = self.launcher.split_first().context("the launcher is empty")?;
         let mut command = Command::new(launcher);
+        // The job runs on this host, also within a Slurm allocation.
+        command.env_remove("SLURM_JOB_NUM_NODES");
         command.args(arguments).envs(self.environment.iter().cloned());
         for (name, value) in &self.options {
             command.arg(name).args(value);

@@ -1,6 +1,7 @@
-//! What an agent needs under Slurm: its step, its peers, the checks of `--no-kill`, the job's time
+//! What respare needs under Slurm: the allocation, an agent's step, its peers, the checks of `--no-kill`, the job's time
 //! limit, and `srun` as the launcher of MPI ranks.
 
+mod allocation;
 mod command;
 pub mod failure_options;
 pub mod host_list;
@@ -11,5 +12,6 @@ mod shared_file;
 mod step;
 mod task_variables;
 
-pub use step::{SlurmStep, find_leaf_switch, list_step_variables};
+pub use allocation::{Allocation, read_job_id};
+pub use step::{SlurmStep, find_leaf_switch, list_step_variables, read_srun_ip};
 pub use task_variables::list_task_variables;

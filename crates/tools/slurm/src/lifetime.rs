@@ -38,12 +38,11 @@ pub struct TimeLimitWatcher {
 
 impl TimeLimitWatcher {
     /// Runs until the job has accepted the request.
-    pub fn watch_time_limit(mut self) -> anyhow::Result<()> {
-        self.wait_for_margin();
+    pub fn watch_time_limit(self) -> anyhow::Result<()> {
+        wait_for_margin(self.slurm_job_id, self.margin);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let mut request = AdminRequest::Status;
-        let signal = self.signal.map(|number| JobSignal::create_shared(number, true));
-        let stop_request = signal.map_or(AdminRequest::Stop, AdminRequest::Signal);
+        let stop_request = create_stop_request(self.signal);
         loop {
             let response = runtime.block_on(send_request(&self.secret, self.address, request));
             let state = response.ok().and_then(|response| response.state);
@@ -70,27 +69,33 @@ impl TimeLimitWatcher {
             request = next_request;
         }
     }
+}
 
-    /// Queries the end time again after each wait, because a suspension moves it.
-    fn wait_for_margin(&mut self) {
-        loop {
-            let delay = match query_remaining_time(self.slurm_job_id) {
-                Ok(Some(remaining)) => {
-                    let margin =
-                        self.margin.get_or_insert((remaining / 10).min(MAX_DEFAULT_MARGIN));
-                    remaining.saturating_sub(*margin)
-                }
-                Ok(None) => MAX_QUERY_INTERVAL,
-                Err(error) => {
-                    tracing::warn!("cannot read the Slurm job's time limit: {error:#}");
-                    QUERY_RETRY_DELAY
-                }
-            };
-            if delay.is_zero() {
-                return;
+/// Returns the request that is made at the margin. The ranks get `signal` once, whoever makes it.
+pub fn create_stop_request(signal: Option<i32>) -> AdminRequest {
+    let signal = signal.map(|number| JobSignal::create_shared(number, true));
+    signal.map_or(AdminRequest::Stop, AdminRequest::Signal)
+}
+
+/// Returns `margin` before the time limit.
+/// Queries the end time again after each wait, because a suspension moves it.
+pub fn wait_for_margin(slurm_job_id: u32, mut margin: Option<Duration>) {
+    loop {
+        let delay = match query_remaining_time(slurm_job_id) {
+            Ok(Some(remaining)) => {
+                let margin = margin.get_or_insert((remaining / 10).min(MAX_DEFAULT_MARGIN));
+                remaining.saturating_sub(*margin)
             }
-            std::thread::sleep(delay.min(MAX_QUERY_INTERVAL));
+            Ok(None) => MAX_QUERY_INTERVAL,
+            Err(error) => {
+                tracing::warn!("cannot read the Slurm job's time limit: {error:#}");
+                QUERY_RETRY_DELAY
+            }
+        };
+        if delay.is_zero() {
+            return;
         }
+        std::thread::sleep(delay.min(MAX_QUERY_INTERVAL));
     }
 }
 

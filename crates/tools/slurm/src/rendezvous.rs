@@ -10,25 +10,26 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use respare_net::Secret;
 
-use crate::SlurmStep;
 use crate::shared_file::{get_slurm_directory, propose_value, read_value};
 
 const SEED_COUNT: u32 = 3;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+#[derive(Clone)]
 pub struct Rendezvous {
     directory: PathBuf,
     seed_count: u32,
 }
 
 impl Rendezvous {
+    /// `launch_name` is equal for the agents of one launch, and for no others.
     pub fn open(
         output_directory: &Path,
-        step: &SlurmStep,
+        launch_name: &str,
         agent_count: u32,
     ) -> anyhow::Result<Self> {
-        let directory = get_slurm_directory(output_directory).join(step.format_id());
+        let directory = get_slurm_directory(output_directory).join(launch_name);
         std::fs::create_dir_all(&directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(Self { directory, seed_count: agent_count.min(SEED_COUNT) })
@@ -75,11 +76,33 @@ impl Rendezvous {
         Ok(())
     }
 
-    fn propose_value(&self, name: &str, value: &str) -> anyhow::Result<String> {
+    /// Stores `value` unless `name` has one, and returns the stored value.
+    pub fn propose_value(&self, name: &str, value: &str) -> anyhow::Result<String> {
         propose_value(&self.directory.join(name), value)
     }
 
-    fn wait_for_value(&self, name: &str, deadline: Instant) -> anyhow::Result<String> {
+    /// Returns the values whose names start with `prefix`, once there are `count`, or at `deadline`.
+    pub fn collect_values(
+        &self,
+        prefix: &str,
+        count: usize,
+        deadline: Instant,
+    ) -> anyhow::Result<Vec<String>> {
+        let collect = || loop {
+            let entries = std::fs::read_dir(&self.directory)?.flatten();
+            let entries = entries.filter(|entry| {
+                entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes())
+            });
+            let paths = Vec::from_iter(entries.map(|entry| entry.path()));
+            if paths.len() >= count || Instant::now() >= deadline {
+                return paths.iter().map(std::fs::read_to_string).collect::<std::io::Result<_>>();
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        };
+        collect().with_context(|| format!("cannot read {}", self.directory.display()))
+    }
+
+    pub fn wait_for_value(&self, name: &str, deadline: Instant) -> anyhow::Result<String> {
         loop {
             if let Ok(value) = read_value(&self.directory.join(name)) {
                 return Ok(value);

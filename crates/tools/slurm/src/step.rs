@@ -103,6 +103,13 @@ impl SlurmStep {
     }
 }
 
+/// Returns the address on which this node reaches the host of `srun`.
+pub fn read_srun_ip() -> anyhow::Result<std::net::IpAddr> {
+    const NAME: &str = "SLURM_LAUNCH_NODE_IPADDR";
+    let text = std::env::var(NAME).with_context(|| format!("srun has not set {NAME}"))?;
+    text.parse().with_context(|| format!("{NAME} is {text:?}; expected an IP address"))
+}
+
 pub fn list_step_variables() -> Vec<OsString> {
     let has_prefix = |name: &OsString| {
         STEP_VARIABLE_PREFIXES

@@ -21,6 +21,18 @@ pub struct AgentArguments {
     /// A file with the job's secret; the same content on every host. Not needed under srun.
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
+    /// The port on which the `respare run` that has called srun listens.
+    #[arg(long, hide = true)]
+    pub launcher_port: Option<u16>,
+    #[command(flatten)]
+    pub node: NodeOptions,
+    #[command(flatten)]
+    pub job: JobOptions,
+}
+
+/// The options of an agent that has a host to itself. `respare run` passes them on under Slurm.
+#[derive(clap::Args)]
+pub struct NodeOptions {
     #[command(flatten)]
     pub listen: ListenOptions,
     #[command(flatten)]
@@ -39,6 +51,4 @@ pub struct AgentArguments {
     /// Under Slurm, every node of the job starts its agent with an srun of its own.
     #[arg(long)]
     pub step_per_node: bool,
-    #[command(flatten)]
-    pub job: JobOptions,
 }

@@ -1,18 +1,21 @@
 //! Finds the job: through seeds, through the output directory, or among the agents of a Slurm step.
 
 use super::arguments::AgentArguments;
+use super::network_choice::NetworkChooser;
 use crate::monitor::JobLocation;
-use crate::network::resolve_address;
+use crate::network::{find_own_address, resolve_address};
 use crate::secret::read_secret;
 use crate::spares::has_requesting_job_ended;
 use anyhow::{Context, ensure};
 use respare_agent::addresses;
 use respare_agent::admin::AdminRequest;
+use respare_net::Secret;
 use respare_protocol::state::Phase;
 use respare_publisher::{OutputError, check_output_directory};
 use respare_slurm::failure_options::find_missing_options;
 use respare_slurm::rendezvous::Rendezvous;
-use respare_slurm::{SlurmStep, lifetime};
+use respare_slurm::{SlurmStep, lifetime, read_srun_ip};
+use respare_types::JobId;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -27,6 +30,8 @@ pub struct Endpoint {
     pub address: SocketAddr,
     /// The step whose agents start the job, if they found each other through the output directory.
     pub bootstrap_step: Option<SlurmStep>,
+    /// The address of the job's `respare run`, if it has one.
+    pub launcher: Option<SocketAddr>,
 }
 
 pub fn print_warning(warning: &str) {
@@ -74,12 +79,21 @@ impl AgentArguments {
     pub fn discover_job(&self, step: Option<&SlurmStep>) -> anyhow::Result<Endpoint> {
         let directory = &self.job.output_directory;
         if self.join {
-            let seeds = self.wait_for_running_job()?;
+            let (job, seeds) = self.wait_for_running_job()?;
+            let launcher = crate::link::read_address(directory, job)?;
             let secret = read_secret(
                 self.secret_file.as_ref().unwrap_or(&crate::secret::get_secret_path(directory)),
             )?;
-            let (listener, address) = self.listen.bind_listener(0, || Ok(seeds.clone()))?;
-            return Ok(Endpoint { secret, seeds, listener, address, bootstrap_step: None });
+            let (listener, address) =
+                self.node.listen.bind_listener(0, || find_own_address(&seeds))?;
+            return Ok(Endpoint {
+                secret,
+                seeds,
+                listener,
+                address,
+                bootstrap_step: None,
+                launcher,
+            });
         }
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         // An unfinished job may be the one that this agent is meant to join.
@@ -98,8 +112,8 @@ impl AgentArguments {
             seeds.map(|seed| resolve_address("--seeds", seed, None)).collect::<Result<_, _>>()?;
         let first_seed = seeds.first().context("--seeds is empty; give at least one HOST:PORT")?;
         let (listener, address) =
-            self.listen.bind_listener(first_seed.port(), || Ok(seeds.clone()))?;
-        Ok(Endpoint { secret, seeds, listener, address, bootstrap_step: None })
+            self.node.listen.bind_listener(first_seed.port(), || find_own_address(&seeds))?;
+        Ok(Endpoint { secret, seeds, listener, address, bootstrap_step: None, launcher: None })
     }
 
     /// Agrees on seeds and a secret with the other agents of `step`.
@@ -116,19 +130,29 @@ impl AgentArguments {
             "srun started {agent_count} agents, and this layout needs {required_count} before any spare; ask for \
              more --nodes (`respare plan` says how many), or pass --join to add spares to a running job"
         );
-        let rendezvous = Rendezvous::open(directory, step, agent_count)?;
-        rendezvous.share_refusal(step.is_first_task().then_some(|| check_failure_options(step)))?;
+        // With a step per node, only the launcher's port tells the launches of one Slurm job apart.
+        let launch_name = format!("{}-{}", step.format_id(), self.launcher_port.unwrap_or(0));
+        let rendezvous = Rendezvous::open(directory, &launch_name, agent_count)?;
+        let is_checker = match step.is_one_per_node {
+            true => rendezvous.propose_value("checker", &step.node_name)? == step.node_name,
+            false => step.is_first_task(),
+        };
+        rendezvous.share_refusal(is_checker.then_some(|| check_failure_options(step)))?;
         if self.job.allow_continuation {
             lifetime::release_abandoned_output(directory, step)?;
         }
-        let (listener, address) = self.listen.bind_listener(0, || {
+        let secret = secret.map_or_else(|| rendezvous.agree_on_secret(), Ok)?;
+        let (listener, address) = self.node.listen.bind_listener(0, || {
             let name = step
                 .query_node_address()
                 .context("cannot find this node's address; pass --interface")?;
             // The route lookup needs a port, and sends nothing to it.
-            Ok(vec![resolve_address("Slurm's NodeAddr", &name, Some(1))?])
+            let slurm_ip =
+                find_own_address(&[resolve_address("Slurm's NodeAddr", &name, Some(1))?])?;
+            let (secret, node_name) = (Secret::from_bytes(&secret), &step.node_name);
+            NetworkChooser { rendezvous: &rendezvous, secret, agent_count, node_name }
+                .choose_ip(slurm_ip)
         })?;
-        let secret = secret.map_or_else(|| rendezvous.agree_on_secret(), Ok)?;
         let seeds = rendezvous.agree_on_seeds(address, self.job.unrecoverable_timeout)?;
         Ok(Endpoint {
             secret,
@@ -136,11 +160,15 @@ impl AgentArguments {
             listener,
             address,
             bootstrap_step: Some(SlurmStep { task_count: agent_count, ..step.clone() }),
+            launcher: self
+                .launcher_port
+                .map(|port| anyhow::Ok((read_srun_ip()?, port).into()))
+                .transpose()?,
         })
     }
 
-    /// Returns the addresses of the voters, once one of them answers.
-    fn wait_for_running_job(&self) -> anyhow::Result<Vec<SocketAddr>> {
+    /// Returns the job and the addresses of its voters, once one of them answers.
+    fn wait_for_running_job(&self) -> anyhow::Result<(JobId, Vec<SocketAddr>)> {
         let directory = &self.job.output_directory;
         let location = JobLocation::new(directory.clone(), self.secret_file.clone());
         let deadline = Instant::now() + self.job.unrecoverable_timeout;
@@ -148,9 +176,13 @@ impl AgentArguments {
         let check_running = || {
             let view = location.send_request(AdminRequest::Status)?;
             ensure!(!matches!(view.state.phase, Phase::Ended(_)), "the job has ended");
-            Ok(())
+            Ok(view.state.job)
         };
-        while let Err(error) = check_running() {
+        loop {
+            let error = match check_running() {
+                Ok(job) => return Ok((job, addresses::read_addresses(directory)?)),
+                Err(error) => error,
+            };
             ensure!(!has_requesting_job_ended(directory), "the job has ended");
             let cause = format!("{error:#}");
             if reported_cause != cause {
@@ -167,6 +199,5 @@ impl AgentArguments {
             }
             std::thread::sleep(JOIN_POLL_INTERVAL);
         }
-        Ok(addresses::read_addresses(directory)?)
     }
 }

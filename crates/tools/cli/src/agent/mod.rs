@@ -2,6 +2,7 @@
 
 mod arguments;
 mod discovery;
+mod network_choice;
 mod reporter;
 
 use std::path::Path;
@@ -22,9 +23,10 @@ use rustix::thread::CpuSet;
 use crate::binding::{adopt_allocated_cpus, plan_binding};
 use crate::events::EventWriter;
 use crate::host::{HostLoad, divide_host, get_host_name};
+use crate::link::{AgentMessage, LauncherLink};
 use crate::options::NodeSettings;
 use crate::stdin::{Scope, Spool};
-pub use arguments::AgentArguments;
+pub use arguments::{AgentArguments, NodeOptions};
 use discovery::{Endpoint, check_failure_options, print_warning};
 use reporter::{DirectReporter, warn_on_error};
 
@@ -32,7 +34,7 @@ pub const SRUN_SUBCOMMAND: &str = "srun-step";
 
 pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let mut program = arguments.job.validate()?;
-    let step = SlurmStep::from_environment(arguments.step_per_node)?;
+    let step = SlurmStep::from_environment(arguments.node.step_per_node)?;
     // The other agents of a step wait for its first one.
     if !arguments.join && step.as_ref().is_none_or(SlurmStep::is_first_task) {
         arguments.job.complete_killed_publications()?;
@@ -40,9 +42,10 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     arguments.choose_output_directory(step.as_ref())?;
     let options = &arguments.job;
     let layout = options.get_layout();
-    program.mpi.interface = arguments.listen.interface.as_deref().map(|name| name.trim().into());
+    program.mpi.interface =
+        arguments.node.listen.interface.as_deref().map(|name| name.trim().into());
     let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
-    let failure_domain = arguments.domain.find_label(&host_name)?;
+    let failure_domain = arguments.node.domain.find_label(&host_name)?;
     let owns_cpus = step.as_ref().map(|step| adopt_allocated_cpus(step.cpu_count)).transpose()?;
     let load = HostLoad { rank_count: layout.ranks_per_node, member_count: 1, spare_count: 0 };
     let resources = divide_host(options, &load)?;
@@ -57,7 +60,8 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         crate::console::print_diagnostic("the job that requested this spare has ended");
         return Ok(ExitCode::SUCCESS);
     }
-    let Endpoint { secret, seeds, listener, address, bootstrap_step } = endpoint?;
+    let Endpoint { secret, seeds, listener, address, bootstrap_step, launcher: launcher_address } =
+        endpoint?;
     if let Some(step) = step.clone().filter(|step| bootstrap_step.is_none() && step.is_first_task())
     {
         // These agents share no file through which all of them could refuse to start.
@@ -72,12 +76,12 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     }
     // Agents on loopback share their host.
     let owns_cpus = owns_cpus.unwrap_or(!address.ip().is_loopback());
-    let rank_cpus = plan_binding(arguments.bind, layout.ranks_per_node as usize, owns_cpus)?;
-    if let Some(step) = step.filter(|_| arguments.stop_margin != Some(Duration::ZERO)) {
+    let rank_cpus = plan_binding(arguments.node.bind, layout.ranks_per_node as usize, owns_cpus)?;
+    if let Some(step) = step.filter(|_| arguments.node.stop_margin != Some(Duration::ZERO)) {
         let watcher = lifetime::TimeLimitWatcher {
             slurm_job_id: step.job_id,
-            margin: arguments.stop_margin,
-            signal: arguments.stop_signal,
+            margin: arguments.node.stop_margin,
+            signal: arguments.node.stop_signal,
             leaves_if_spare: arguments.join,
             secret: Secret::from_bytes(&secret),
             address,
@@ -92,15 +96,20 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         false => Spool::from_stdin(ram_directory.path(), Scope::Node),
     };
     let stdin = stdin.context("cannot copy stdin")?;
+    let start_link = |address| {
+        LauncherLink::start(Secret::from_bytes(&secret), address, options.failure_timeout)
+    };
     let reporter = Arc::new(DirectReporter {
+        link: launcher_address.map(start_link).transpose()?,
         stdin: (!arguments.join).then(|| stdin.clone()),
         events: Mutex::new(EventWriter::open(options.events.as_deref())?),
         host_name,
         command: options.command.clone(),
         output_directory: options.output_directory.clone(),
         allow_continuation: options.allow_continuation,
-        generated_secret: (bootstrap_step.is_some() && arguments.secret_file.is_none())
-            .then(|| secret.clone()),
+        generated_secret: (bootstrap_step.is_some()
+            && (arguments.secret_file.is_none() || launcher_address.is_some()))
+        .then(|| secret.clone()),
         bootstrap_step: bootstrap_step.clone(),
         job: OnceLock::new(),
         node: OnceLock::new(),
@@ -137,7 +146,12 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let cleanup = crate::run::Cleanup::spawn(ram_directory)?;
     let exit = respare_agent::run_agent(&config, &listener)?;
     drop(cleanup);
+    let link = reporter.link.as_ref();
+    let is_reported = link.is_some_and(|link| link.send_message(&AgentMessage::Exit(exit.clone())));
+    // A launcher that has started this agent prints the result, and has the job's exit status.
+    let is_silent = is_reported && !arguments.join;
     Ok(match exit {
+        AgentExit::JobEnded(_) | AgentExit::GaveUp(_) if is_silent => ExitCode::SUCCESS,
         AgentExit::JobEnded(outcome) => {
             if reporter.job.get().is_some() && reporter.has_reported_end.load(Ordering::Relaxed) {
                 crate::console::report_unpublished_output(&options.output_directory, &outcome);
@@ -182,7 +196,9 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         }
         AgentExit::Interrupted(signal) => {
             reporter.report_interruption(signal);
-            reporter.print_unpublished_path();
+            if !is_silent {
+                reporter.print_unpublished_path();
+            }
             crate::console::get_signal_exit_code(signal)
         }
     })

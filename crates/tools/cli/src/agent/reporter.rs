@@ -1,6 +1,7 @@
-//! Where an agent without a launcher sends its events and its stdout.
+//! Where `respare agent` sends its events and its stdout.
 
 use crate::events::{EventWriter, create_job_record};
+use crate::link::{AgentMessage, LauncherLink, write_address};
 use crate::stdin::Spool;
 use anyhow::Context;
 use respare_agent::Reporter;
@@ -13,8 +14,10 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
 
-/// Writes this node's events to the log, and the published stdout of its ranks to stdout.
+/// Writes this node's events to the log, and the published stdout of its ranks to stdout, unless the
+/// job's launcher takes them.
 pub struct DirectReporter {
+    pub link: Option<LauncherLink>,
     pub events: Mutex<EventWriter>,
     pub host_name: String,
     pub command: Vec<std::ffi::OsString>,
@@ -31,6 +34,10 @@ pub struct DirectReporter {
 }
 
 impl DirectReporter {
+    fn send_to_launcher(&self, message: &AgentMessage) -> bool {
+        self.link.as_ref().is_some_and(|link| link.send_message(message))
+    }
+
     /// The agent cannot know whether the job continues, so it reports only on its own node.
     pub fn report_interruption(&self, signal: i32) {
         if let Some(&node) = self.node.get() {
@@ -66,10 +73,17 @@ impl Reporter for DirectReporter {
         }
         self.has_reported_end
             .fetch_or(matches!(record.event, Event::JobFinished { .. }), Ordering::Relaxed);
-        self.events.lock().expect("no writer panics").write_event(&record);
+        if !self.send_to_launcher(&AgentMessage::from_event(&record)) {
+            self.events.lock().expect("no writer panics").write_event(&record);
+        }
     }
 
     fn report_stdout(&self, update: StdoutUpdate) {
+        // Without the launcher, stdout can lead to its dead host.
+        if let Some(link) = &self.link {
+            link.send_message(&AgentMessage::Stdout(update));
+            return;
+        }
         let mut stdout = std::io::stdout().lock();
         // The same bytes are in `stdout/rank-N.log`, so a closed stdout loses nothing.
         let _ = update
@@ -79,13 +93,21 @@ impl Reporter for DirectReporter {
             .and_then(|()| stdout.flush());
     }
 
+    fn report_final_outcome(&self, outcome: &Outcome) {
+        let message = AgentMessage::FinalOutcome(outcome.clone());
+        self.link.iter().for_each(|link| drop(link.queue_message(&message)));
+    }
+
     fn report_claim(&self, job: JobId) {
-        if self.job.set(job).is_ok() {
+        if self.job.set(job).is_ok() && !self.send_to_launcher(&AgentMessage::Claimed(job)) {
             self.report_event(create_job_record(job, &self.command));
         }
         let directory = &self.output_directory;
         if let Some(step) = &self.bootstrap_step {
             warn_on_error(lifetime::record_owner(directory, job, step));
+            self.link
+                .iter()
+                .for_each(|link| warn_on_error(write_address(directory, job, link.address)));
         }
         if let Some(stdin) = &self.stdin {
             warn_on_error(stdin.save_for_joining_agents(directory).context("cannot save stdin"));

@@ -1,11 +1,22 @@
 //! The command line of `respare run`.
 
+use anyhow::{bail, ensure};
+use clap::ArgMatches;
+use clap::parser::ValueSource;
 use respare_types::Layout;
 
+use crate::agent::NodeOptions;
 use crate::options::JobOptions;
 
 #[derive(clap::Args)]
 pub struct RunArguments {
+    /// Start all nodes on this host, even in a Slurm allocation of several nodes.
+    #[arg(long)]
+    pub(super) local: bool,
+    /// In a Slurm job, add its nodes as spares to the job that runs in the current directory or in
+    /// --output-directory.
+    #[arg(long, conflicts_with_all = ["local", "step_per_node"])]
+    pub(super) join: bool,
     /// Start a new spare for each dead node, as a repair would.
     #[arg(long)]
     pub(super) replace_nodes: bool,
@@ -14,9 +25,42 @@ pub struct RunArguments {
     pub(super) nodes_per_domain: Option<std::num::NonZeroU32>,
     #[command(flatten)]
     pub(super) job: JobOptions,
+    #[command(flatten, next_help_heading = "Under Slurm")]
+    pub(super) node: NodeOptions,
+}
+
+/// The options of `NodeOptions` that mean nothing on one host.
+const HOST_OPTIONS: [&str; 7] = [
+    "listen",
+    "interface",
+    "failure_domain",
+    "failure_domain_file",
+    "failure_domain_from_slurm",
+    "bind",
+    "step_per_node",
+];
+
+pub(super) fn is_option_given(matches: &ArgMatches, id: &str) -> bool {
+    matches.value_source(id) == Some(ValueSource::CommandLine)
 }
 
 impl RunArguments {
+    /// Refuses the options that a cluster on this host would ignore.
+    pub(super) fn check_local_options(&self, matches: &ArgMatches) -> anyhow::Result<()> {
+        if let Some(id) = HOST_OPTIONS.iter().find(|id| is_option_given(matches, id)) {
+            bail!(
+                "--{} needs a Slurm allocation of several nodes, or `respare agent`",
+                id.replace('_', "-")
+            );
+        }
+        let has_stop_option = self.node.stop_margin.is_some() || self.node.stop_signal.is_some();
+        ensure!(
+            !has_stop_option || respare_slurm::read_job_id().is_some(),
+            "--stop-margin and --stop-signal need a Slurm job, whose time limit they refer to"
+        );
+        Ok(())
+    }
+
     /// The coordinator chooses the same stripes, given exactly the nodes of this layout.
     pub(super) fn get_layout(&self) -> Layout {
         self.job.layout.choose_layout(self.job.spares, self.nodes_per_domain)

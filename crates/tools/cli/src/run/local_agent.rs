@@ -15,24 +15,14 @@ use respare_publisher::StdoutUpdate;
 use respare_types::JobId;
 use respare_types::event::{EventRecord, Outcome};
 use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};
-use serde::{Deserialize, Serialize};
 
+use crate::link::AgentMessage;
 use crate::options::{JobOptions, NodeSettings};
 
 pub const LOCAL_AGENT_SUBCOMMAND: &str = "local-agent";
 
 /// The launcher's only message to an agent.
 pub type Assignment = (JobOptions, NodeSettings);
-
-#[derive(Serialize, Deserialize)]
-pub enum AgentMessage {
-    /// An `EventRecord` as JSON.
-    Event(String),
-    Stdout(StdoutUpdate),
-    Claimed(JobId),
-    FinalOutcome(Outcome),
-    Exit(AgentExit),
-}
 
 struct LauncherSocket(Mutex<UnixStream>);
 
@@ -46,9 +36,7 @@ impl LauncherSocket {
 
 impl Reporter for LauncherSocket {
     fn report_event(&self, record: EventRecord) {
-        self.send_message(&AgentMessage::Event(
-            serde_json::to_string(&record).expect("an event is serializable"),
-        ));
+        self.send_message(&AgentMessage::from_event(&record));
     }
 
     fn report_stdout(&self, update: StdoutUpdate) {

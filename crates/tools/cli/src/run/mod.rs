@@ -1,10 +1,12 @@
-//! `respare run`: a whole cluster on this host.
+//! `respare run`: a whole job, in a Slurm allocation or on this host.
 
 mod arguments;
 mod cleanup;
 mod launcher;
 mod local_agent;
+mod observer;
 mod signal_relay;
+mod slurm_launcher;
 
 use std::process::ExitCode;
 use std::sync::mpsc;
@@ -13,15 +15,32 @@ use std::time::Duration;
 use anyhow::Context;
 use respare_publisher::directory::generate_unique_name;
 use respare_publisher::{StdoutMerger, StdoutUpdate, create_spooled_pipe};
+use respare_slurm::Allocation;
+use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
 
 use crate::events::EventWriter;
 pub use arguments::RunArguments;
 pub use cleanup::{CLEANUP_SUBCOMMAND, Cleanup, clean_up_after_launcher};
-use launcher::{Ending, Launcher};
+use launcher::Launcher;
 pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
+use observer::{Ending, JobResult};
 
-pub fn run_job(mut arguments: RunArguments) -> anyhow::Result<ExitCode> {
+pub fn run_job(
+    mut arguments: RunArguments,
+    matches: &clap::ArgMatches,
+) -> anyhow::Result<ExitCode> {
+    let has_ranks_per_node = arguments::is_option_given(matches, "ranks_per_node");
+    if arguments.join {
+        return slurm_launcher::start_spares(has_ranks_per_node);
+    }
+    let allocation = if arguments.local { None } else { Allocation::from_environment(2)? };
+    match &allocation {
+        Some(allocation) => {
+            slurm_launcher::fit_layout(&mut arguments, allocation, has_ranks_per_node)?
+        }
+        None => arguments.check_local_options(matches)?,
+    }
     let program = arguments.job.validate()?;
     arguments.job.complete_killed_publications()?;
     arguments.job.choose_output_directory(&generate_unique_name("run"))?;
@@ -39,8 +58,20 @@ pub fn run_job(mut arguments: RunArguments) -> anyhow::Result<ExitCode> {
     let worker_count = options.get_layout().get_worker_count();
     let printer = std::thread::spawn(move || print_stdout(worker_count, stdout_updates));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (ending, job, final_outcome) = runtime.block_on(async {
-        Launcher::new(&arguments, program, &mut events, stdout_sender)?.run_cluster().await
+    let JobResult { ending, job, final_outcome } = runtime.block_on(async {
+        let Some(allocation) = &allocation else {
+            return Launcher::new(&arguments, program, &mut events, stdout_sender)?
+                .run_cluster()
+                .await;
+        };
+        slurm_launcher::run_in_allocation(
+            &arguments,
+            allocation,
+            has_ranks_per_node,
+            &mut events,
+            stdout_sender,
+        )
+        .await
     })?;
 
     let mut outcome = match &ending {
@@ -83,6 +114,17 @@ pub fn run_job(mut arguments: RunArguments) -> anyhow::Result<ExitCode> {
         Ending::Finished(_) => exit_code,
         Ending::Interrupted(signal) => crate::console::get_signal_exit_code(signal),
     })
+}
+
+fn describe_start(layout: &Layout, node_count: u32) -> String {
+    format!(
+        "starting {} ranks on {node_count} nodes: {} workers, {} parity nodes in {} stripes, {} spares",
+        layout.rank_count,
+        layout.get_worker_count(),
+        layout.get_stripe_count() * layout.parity_count,
+        layout.get_stripe_count(),
+        layout.spare_count,
+    )
 }
 
 const STDOUT_BUFFER_BYTES: usize = 256 << 10;

@@ -4,14 +4,16 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use respare_agent::admin::AdminRequest;
 use respare_agent::signals::{
     USER_SIGNALS, create_job_signal, list_termination_signals, watch_signals,
 };
 use respare_net::Secret;
+use respare_slurm::lifetime;
 use respare_types::signal::SIGTERM;
 use tokio::sync::{mpsc, watch};
 
-use crate::signals::relay_signal;
+use crate::signals::relay_request;
 
 /// In failure timeouts: the time in which the log must accept SIGTERM.
 const TERMINATION_TIMEOUT_FACTOR: u32 = 3;
@@ -52,6 +54,33 @@ impl SignalRelay {
         self.contact.send_replace(Some(contact));
     }
 
+    /// Returns the task that waits for the job to start, and then until its log has `request`.
+    fn create_relay(&self, request: AdminRequest) -> impl Future<Output = Option<()>> + use<> {
+        let mut contact = self.contact.subscribe();
+        async move {
+            let secret = contact.wait_for(Option::is_some).await.ok()?.clone()?.secret;
+            let list_addresses =
+                move || contact.borrow().iter().flat_map(|job| job.addresses.clone()).collect();
+            relay_request(secret, list_addresses, request).await;
+            Some(())
+        }
+    }
+
+    /// Stops the program `margin` before the time limit of the Slurm job, with `signal` if given.
+    pub fn watch_time_limit(
+        &self,
+        slurm_job_id: u32,
+        margin: Option<Duration>,
+        signal: Option<i32>,
+    ) {
+        let relay = self.create_relay(lifetime::create_stop_request(signal));
+        let runtime = tokio::runtime::Handle::current();
+        std::thread::spawn(move || {
+            lifetime::wait_for_margin(slurm_job_id, margin);
+            runtime.spawn(relay);
+        });
+    }
+
     /// Forwards signals until one must end the job without the ranks' help, and returns that one.
     /// It can be cancelled.
     pub async fn wait_for_interruption(&mut self) -> i32 {
@@ -63,14 +92,7 @@ impl SignalRelay {
             if !(USER_SIGNALS.contains(&number) || is_first_termination && has_started) {
                 return number;
             }
-            let (signal, mut contact) = (create_job_signal(number), self.contact.subscribe());
-            let relay = async move {
-                let secret = contact.wait_for(Option::is_some).await.ok()?.clone()?.secret;
-                let list_addresses =
-                    move || contact.borrow().iter().flat_map(|job| job.addresses.clone()).collect();
-                relay_signal(secret, list_addresses, signal).await;
-                Some(())
-            };
+            let relay = self.create_relay(AdminRequest::Signal(create_job_signal(number)));
             let (sender, timeout) = (self.sender.clone(), self.termination_timeout);
             tokio::spawn(async move {
                 if number != SIGTERM {

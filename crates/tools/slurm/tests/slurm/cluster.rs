@@ -202,6 +202,13 @@ impl SlurmCluster {
         self.start_daemon(&format!("slurmd -D -N {node}"))
     }
 
+    /// Stops all processes of `node`, whose peers then get no answer and no end of file.
+    pub fn freeze_node(&self, node: &str) {
+        self.list_node_processes(&[node.into()])
+            .into_iter()
+            .for_each(|pid| _ = kill_process(pid, Signal::STOP));
+    }
+
     /// Stops all processes of `nodes` first, so that none can react to the death of another.
     pub fn kill_nodes(&self, nodes: &[String]) {
         let mut pids = self.list_node_processes(nodes);

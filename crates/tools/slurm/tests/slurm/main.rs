@@ -1,6 +1,7 @@
-//! `respare agent` on a real Slurm, mostly through examples/job.sbatch.
+//! `respare run` and `respare agent` on a real Slurm, mostly through examples/job.sbatch.
 
 mod cluster;
+mod one_command;
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
@@ -86,7 +87,7 @@ fn job_survives_nodes_and_the_batch_host_with_spares_of_a_second_job() -> Result
     assert_eq!(cluster.wait_for_job(&job)?, "CANCELLED", "no script is left to end it");
     assert_eq!(cluster.count_events(|event| matches!(event, Event::RankLost { .. }))?, 0);
     compare_with_reference(&cluster, ".")?;
-    cluster.run_shell("! grep -e 'lacks' logs-*/*.log")?;
+    cluster.run_shell("! grep -e 'respare.*lacks' slurm-*.out")?;
     Ok(())
 }
 
@@ -133,18 +134,14 @@ fn job_under_salloc_survives_its_first_node_being_set_down() -> Result<()> {
     cluster.run_shell("scontrol update NodeName=n0 State=DOWN Reason=service")?;
     wait_for_progress(&cluster, |status| status["spare_count"] == 1)?;
     cluster.run_shell("respare stop --output-directory ocean-output")?;
-    assert_ne!(cluster.wait_for_job("1")?, "CANCELLED");
+    assert_eq!(cluster.wait_for_job("1")?, "COMPLETED");
     compare_with_reference(&cluster, ".").map(drop)
 }
 
 #[test]
 fn job_with_a_step_per_node_survives_a_reboot_that_slurm_has_not_noticed() -> Result<()> {
     let mut cluster = SlurmCluster::start(8, "")?;
-    let job = cluster.run_shell(&format!(
-        "STEP_COUNT={ENDLESS_STEP_COUNT} sbatch --parsable $REPOSITORY/examples/job-step-per-node.sbatch \
-         --checkpoint-interval 300ms --ram-directory {}",
-        cluster.ram_directory.path().display()
-    ))?;
+    let job = submit_example(&cluster, ENDLESS_STEP_COUNT, "", "--step-per-node")?;
     wait_for_progress(&cluster, |status| status["spare_count"] == 2)?;
     cluster.reboot_node("n3")?;
     let log = cluster.get_path(format!("slurm-{job}.out"));
@@ -234,7 +231,7 @@ fn wrong_submissions_are_reported() -> Result<()> {
     wait_for_progress(&cluster, |_| true)?;
     let duplicate = submit_example(&cluster, ENDLESS_STEP_COUNT, "", "")?;
     assert_eq!(cluster.wait_for_job(&duplicate)?, "FAILED");
-    cluster.run_shell(&format!("grep -q 'which is running' logs-{duplicate}/*.log"))?;
+    cluster.run_shell(&format!("grep -q 'which is running' slurm-{duplicate}.out"))?;
     let first_job = wait_for_progress(&cluster, |_| true)?["job"].clone();
 
     // It does take it from a job that has ended, and whose epilog still runs.

@@ -1,0 +1,258 @@
+//! The connection through which an agent that `respare run` did not start itself reports to it.
+//!
+//! The job does not depend on it: an agent waits only briefly for a launcher that does not answer.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc as blocking_mpsc};
+use std::time::Duration;
+
+use anyhow::Context;
+use respare_agent::AgentExit;
+use respare_net::frame::{encode_frame, read_frame, write_frame};
+use respare_net::{Dialer, Endpoint, Secret, Service};
+use respare_publisher::StdoutUpdate;
+use respare_types::JobId;
+use respare_types::event::{EventRecord, Outcome};
+use rustix::net::sockopt;
+use rustix::process::{Signal, getpid, kill_process};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, watch};
+
+/// Beyond this backlog, an agent gives its launcher up.
+const MAX_BACKLOG_BYTES: usize = 256 << 20;
+/// After this much silence, the launcher's kernel probes whether the agent's host is alive.
+const KEEPALIVE_DELAY: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const RECONNECTION_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub enum AgentMessage {
+    /// An `EventRecord` as JSON.
+    Event(String),
+    Stdout(StdoutUpdate),
+    Claimed(JobId),
+    FinalOutcome(Outcome),
+    Exit(AgentExit),
+}
+
+impl AgentMessage {
+    pub fn from_event(record: &EventRecord) -> Self {
+        Self::Event(serde_json::to_string(record).expect("an event is serializable"))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum LauncherMessage {
+    /// The launcher has the oldest message that it had not acknowledged.
+    Acknowledgement,
+    /// The job is over, so the agent must exit.
+    Interruption,
+}
+
+fn get_address_path(output_directory: &Path, job: JobId) -> PathBuf {
+    output_directory.join(format!(".respare/launcher-{job}"))
+}
+
+/// Tells the agents that join `job` where its launcher listens.
+pub fn write_address(
+    output_directory: &Path,
+    job: JobId,
+    address: SocketAddr,
+) -> anyhow::Result<()> {
+    let path = get_address_path(output_directory, job);
+    crate::secret::write_private_file(&path, address.to_string().as_bytes())
+}
+
+/// Returns `None` if `job` has no launcher.
+pub fn read_address(output_directory: &Path, job: JobId) -> anyhow::Result<Option<SocketAddr>> {
+    let path = get_address_path(output_directory, job);
+    let address = match std::fs::read_to_string(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.map_err(anyhow::Error::from).and_then(|text| Ok(text.parse()?)),
+    };
+    address.map(Some).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The launcher's side.
+pub struct LinkServer {
+    pub address: SocketAddr,
+    /// Each link holds one receiver.
+    interruption: Arc<watch::Sender<bool>>,
+    task: tokio::task::JoinHandle<io::Result<()>>,
+}
+
+impl LinkServer {
+    pub fn start(
+        listener: TcpListener,
+        secret: Secret,
+        messages: &mpsc::UnboundedSender<AgentMessage>,
+    ) -> io::Result<Self> {
+        let address = listener.local_addr()?;
+        let interruption = Arc::new(watch::Sender::new(false));
+        // A link must not keep the queue open.
+        let (source, messages) = (interruption.clone(), messages.downgrade());
+        let endpoint = Endpoint::new(listener, Dialer::new(secret, address));
+        let task = tokio::spawn(endpoint.serve(move |accepted| {
+            tokio::spawn(serve_link(accepted.stream, messages.clone(), source.subscribe()));
+        }));
+        Ok(Self { address, interruption, task })
+    }
+
+    pub fn has_links(&self) -> bool {
+        !self.interruption.is_closed()
+    }
+
+    pub async fn wait_until_unlinked(&self) {
+        self.interruption.closed().await;
+    }
+
+    /// Tells the linked agents to exit, and waits up to `timeout` for that.
+    pub async fn interrupt_agents(&self, timeout: Duration) {
+        self.interruption.send_replace(true);
+        let _ = tokio::time::timeout(timeout, self.wait_until_unlinked()).await;
+        self.task.abort();
+    }
+}
+
+async fn serve_link(
+    stream: std::net::TcpStream,
+    messages: mpsc::WeakUnboundedSender<AgentMessage>,
+    mut interruption: watch::Receiver<bool>,
+) -> io::Result<()> {
+    sockopt::set_socket_keepalive(&stream, true)?;
+    sockopt::set_tcp_keepidle(&stream, KEEPALIVE_DELAY)?;
+    sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
+    let (reader, writer) = TcpStream::from_std(stream)?.into_split();
+    let (mut reader, writer) = (BufReader::new(reader), tokio::sync::Mutex::new(writer));
+    let send_message = async |message| write_frame(&mut *writer.lock().await, &message).await;
+    let receive_messages = async {
+        loop {
+            let message = read_frame(&mut reader).await?;
+            if messages.upgrade().is_none_or(|messages| messages.send(message).is_err()) {
+                return io::Result::Ok(());
+            }
+            send_message(LauncherMessage::Acknowledgement).await?;
+        }
+    };
+    let interrupt_agent = async {
+        let _ = interruption.wait_for(|&is_interrupted| is_interrupted).await;
+        send_message(LauncherMessage::Interruption).await
+    };
+    tokio::try_join!(receive_messages, interrupt_agent).map(drop)
+}
+
+/// A frame, and the channel on which its sender waits for the acknowledgement.
+type Delivery = (Vec<u8>, blocking_mpsc::Sender<()>);
+
+#[derive(Default)]
+struct Backlog {
+    bytes: AtomicUsize,
+    /// Whether the launcher has missed a timeout and not caught up since.
+    is_late: AtomicBool,
+    /// Whether a message was dropped, after which the launcher cannot use later ones.
+    is_abandoned: AtomicBool,
+}
+
+/// The agent's side. The connection closes when the process exits.
+pub struct LauncherLink {
+    pub address: SocketAddr,
+    deliveries: mpsc::UnboundedSender<Delivery>,
+    backlog: Arc<Backlog>,
+    timeout: Duration,
+}
+
+impl LauncherLink {
+    /// `timeout` bounds the wait for an acknowledgement.
+    pub fn start(secret: Secret, address: SocketAddr, timeout: Duration) -> io::Result<Self> {
+        let (deliveries, queue) = mpsc::unbounded_channel();
+        let backlog = Arc::<Backlog>::default();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let carrier = Carrier { queue, unacknowledged: None, backlog: backlog.clone() };
+        let thread = std::thread::Builder::new().name("respare-link".into());
+        thread.spawn(move || runtime.block_on(carrier.carry_messages(secret, address)))?;
+        Ok(Self { address, deliveries, backlog, timeout })
+    }
+
+    /// Returns whether the launcher has the message. If not, it may still get it later.
+    pub fn send_message(&self, message: &AgentMessage) -> bool {
+        let Backlog { bytes, is_late, .. } = &*self.backlog;
+        let acknowledgement = self.queue_message(message);
+        let is_delivered =
+            !is_late.load(Relaxed) && acknowledgement.recv_timeout(self.timeout).is_ok();
+        is_late.fetch_or(!is_delivered && bytes.load(Relaxed) > 0, Relaxed);
+        is_delivered
+    }
+
+    /// Never blocks. Returns the channel of the acknowledgement.
+    pub fn queue_message(&self, message: &AgentMessage) -> blocking_mpsc::Receiver<()> {
+        let Backlog { bytes, is_abandoned, .. } = &*self.backlog;
+        let frame = encode_frame(message).expect("a message fits in a frame");
+        let is_full = bytes.fetch_add(frame.len(), Relaxed) > MAX_BACKLOG_BYTES;
+        let (sender, acknowledgement) = blocking_mpsc::channel();
+        if !(is_abandoned.fetch_or(is_full, Relaxed) || is_full) {
+            // This fails if the launcher is gone.
+            let _ = self.deliveries.send((frame, sender));
+        }
+        acknowledgement
+    }
+}
+
+struct Carrier {
+    queue: mpsc::UnboundedReceiver<Delivery>,
+    /// It is sent again on the next connection. The launcher ignores repeated stdout and decisions.
+    unacknowledged: Option<Delivery>,
+    backlog: Arc<Backlog>,
+}
+
+impl Carrier {
+    /// Runs until the launcher is known to be gone.
+    async fn carry_messages(mut self, secret: Secret, address: SocketAddr) {
+        let dialer = Dialer::new(secret, address);
+        loop {
+            match dialer.connect_address(address, Service::Admin).await {
+                Ok((stream, _)) => _ = self.exchange_frames(stream).await,
+                Err(error) if error.is_peer_gone() => return,
+                Err(_) => tokio::time::sleep(RECONNECTION_DELAY).await,
+            }
+        }
+    }
+
+    async fn exchange_frames(&mut self, stream: TcpStream) -> io::Result<()> {
+        let (mut reader, mut writer) = stream.into_split();
+        let (acknowledger, mut acknowledgements) = mpsc::unbounded_channel();
+        let receive_messages = async {
+            loop {
+                match read_frame(&mut reader).await? {
+                    LauncherMessage::Acknowledgement => _ = acknowledger.send(()),
+                    LauncherMessage::Interruption => kill_process(getpid(), Signal::INT)?,
+                }
+            }
+        };
+        let send_messages = async {
+            loop {
+                if self.unacknowledged.is_none() {
+                    self.unacknowledged = self.queue.recv().await;
+                }
+                let Some((frame, sender)) = &self.unacknowledged else {
+                    return std::future::pending().await;
+                };
+                writer.write_all(frame).await?;
+                acknowledgements.recv().await;
+                if self.backlog.bytes.fetch_sub(frame.len(), Relaxed) == frame.len() {
+                    self.backlog.is_late.store(false, Relaxed);
+                }
+                let _ = sender.send(());
+                self.unacknowledged = None;
+            }
+        };
+        tokio::select! {
+            result = receive_messages => result,
+            result = send_messages => result,
+        }
+    }
+}

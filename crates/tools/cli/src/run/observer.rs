@@ -1,0 +1,215 @@
+//! Collects what the agents report to `respare run`, wherever they run.
+
+use std::collections::HashSet;
+use std::net::TcpListener;
+use std::time::Duration;
+
+use respare_agent::AgentExit;
+use respare_job_control::Cluster;
+use respare_net::Secret;
+use respare_publisher::StdoutUpdate;
+use respare_types::JobId;
+use respare_types::event::{Event, EventRecord, Outcome};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use super::signal_relay::{JobContact, SignalRelay};
+use crate::events::{EventWriter, create_job_record};
+use crate::link::{AgentMessage, LinkServer};
+use crate::options::JobOptions;
+
+pub enum Ending {
+    Finished(Outcome),
+    Interrupted(i32),
+}
+
+/// What is known when no agent is left.
+pub struct JobResult {
+    pub ending: Ending,
+    /// The job that has claimed the output directory.
+    pub job: Option<JobId>,
+    /// The outcome that the job has if all of its output is published.
+    pub final_outcome: Option<Outcome>,
+}
+
+pub enum Observation {
+    /// The job has claimed its output directory.
+    Claimed(JobId),
+    Interrupted(i32),
+    /// The job has ended, and its agents have had their time to exit.
+    ExitTimeout,
+    /// Something else has changed.
+    Progress,
+}
+
+pub struct JobObserver<'a> {
+    options: &'a JobOptions,
+    events: &'a mut EventWriter,
+    stdout: std::sync::mpsc::Sender<StdoutUpdate>,
+    secret: Secret,
+    /// `None` once the agents are being killed, so that the queue closes after the last message.
+    message_sender: Option<mpsc::UnboundedSender<AgentMessage>>,
+    messages: mpsc::UnboundedReceiver<AgentMessage>,
+    pub links: LinkServer,
+    pub signal_relay: SignalRelay,
+    written_sequences: HashSet<u64>,
+    pub job: Option<JobId>,
+    /// The coordinator's decision.
+    pub outcome: Option<Outcome>,
+    final_outcome: Option<Outcome>,
+    /// The view of the first agent that stopped without a decision.
+    fallback_outcome: Option<Outcome>,
+    /// Whether a replacement or a fenced agent has stopped because it found no member of the job.
+    is_job_unreachable: bool,
+    /// Whether an agent has exited with an error of its own.
+    pub has_agent_failed: bool,
+    /// For the report if no agent survives.
+    pub cluster: Cluster,
+    exit_deadline: Option<Instant>,
+}
+
+impl<'a> JobObserver<'a> {
+    /// The agents that are no children of this process connect to `listener`.
+    pub fn start(
+        options: &'a JobOptions,
+        events: &'a mut EventWriter,
+        stdout: std::sync::mpsc::Sender<StdoutUpdate>,
+        secret: Secret,
+        listener: TcpListener,
+    ) -> anyhow::Result<Self> {
+        let (message_sender, messages) = mpsc::unbounded_channel();
+        Ok(Self {
+            options,
+            events,
+            stdout,
+            links: LinkServer::start(listener, secret.clone(), &message_sender)?,
+            signal_relay: SignalRelay::start(options.failure_timeout)?,
+            secret,
+            message_sender: Some(message_sender),
+            messages,
+            written_sequences: HashSet::new(),
+            job: None,
+            outcome: None,
+            final_outcome: None,
+            fallback_outcome: None,
+            is_job_unreachable: false,
+            has_agent_failed: false,
+            cluster: Cluster::default(),
+            exit_deadline: None,
+        })
+    }
+
+    pub fn get_message_sender(&self) -> mpsc::UnboundedSender<AgentMessage> {
+        self.message_sender.clone().expect("agents start only while the job runs")
+    }
+
+    pub fn write_event(&mut self, event: Event) {
+        self.cluster.apply_event(&event);
+        self.events.write_event(&EventRecord::create_now(event, None));
+    }
+
+    /// Returns whether the coordinator has ended the job, or an agent has given it up.
+    pub fn has_outcome(&self) -> bool {
+        self.outcome.is_some() || self.fallback_outcome.is_some() || self.is_job_unreachable
+    }
+
+    /// Returns the time that agents get to exit. After a failure they save the unpublished logs.
+    pub fn get_exit_timeout(&self) -> Duration {
+        self.options.failure_timeout * 3 + Duration::from_secs(1)
+    }
+
+    /// It can be cancelled.
+    pub async fn observe_job(&mut self) -> anyhow::Result<Observation> {
+        let deadline = self.exit_deadline;
+        Ok(tokio::select! {
+            Some(message) = self.messages.recv() => self.handle_message(message)?,
+            number = self.signal_relay.wait_for_interruption() => Observation::Interrupted(number),
+            () = self.links.wait_until_unlinked(), if self.links.has_links() => Observation::Progress,
+            () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                Observation::ExitTimeout
+            }
+        })
+    }
+
+    fn handle_message(&mut self, message: AgentMessage) -> anyhow::Result<Observation> {
+        match message {
+            AgentMessage::Event(json) => self.handle_event(&serde_json::from_str(&json)?),
+            // The printer stops early if stdout is closed.
+            AgentMessage::Stdout(update) => drop(self.stdout.send(update)),
+            AgentMessage::Claimed(job) if self.job.replace(job).is_none() => {
+                self.events.write_event(&create_job_record(job, &self.options.command));
+                return Ok(Observation::Claimed(job));
+            }
+            AgentMessage::FinalOutcome(outcome) => self.final_outcome = Some(outcome),
+            AgentMessage::Exit(AgentExit::JobEnded(outcome)) => {
+                self.outcome = Some(outcome);
+                let deadline = Instant::now() + self.get_exit_timeout();
+                self.exit_deadline.get_or_insert(deadline);
+            }
+            // An agent outside the job knows neither the lost nodes nor the saved epoch.
+            AgentMessage::Exit(AgentExit::GaveUp(outcome))
+                if self.job.is_some()
+                    && (matches!(outcome, Outcome::Misconfigured(_))
+                        || outcome == Outcome::describe_unreachable_job()) =>
+            {
+                self.is_job_unreachable = true;
+            }
+            AgentMessage::Exit(AgentExit::GaveUp(outcome)) => {
+                self.fallback_outcome.get_or_insert(outcome);
+            }
+            AgentMessage::Claimed(_) | AgentMessage::Exit(_) => {}
+        }
+        Ok(Observation::Progress)
+    }
+
+    fn handle_event(&mut self, record: &EventRecord) {
+        let is_new = record.sequence.is_none_or(|sequence| self.written_sequences.insert(sequence));
+        // `job_finished` is written last, when stdout is complete.
+        if !is_new || matches!(record.event, Event::JobFinished { .. }) {
+            return;
+        }
+        self.cluster.apply_event(&record.event);
+        self.events.write_event(record);
+        // A voter can report its address after the coordinator has named it.
+        if matches!(record.event, Event::VotersChanged { .. } | Event::NodeStarted { .. })
+            && !self.cluster.voters.is_empty()
+        {
+            let voters = self.cluster.voters.iter().filter_map(|node| self.cluster.nodes.get(node));
+            let addresses = voters.filter_map(|voter| voter.address).collect();
+            self.signal_relay.set_contact(JobContact { secret: self.secret.clone(), addresses });
+        }
+    }
+
+    /// Call it when no agent is left, with the signal that has interrupted the job, if any.
+    pub async fn conclude_job(
+        mut self,
+        interruption: anyhow::Result<Option<i32>>,
+    ) -> anyhow::Result<JobResult> {
+        self.message_sender = None;
+        while let Some(message) = self.messages.recv().await {
+            self.handle_message(message)?;
+        }
+        let ending = match (self.outcome.take(), interruption?) {
+            (Some(outcome), _) => Ending::Finished(outcome),
+            (None, Some(signal)) => Ending::Interrupted(signal),
+            (None, None) => Ending::Finished(
+                self.fallback_outcome.take().unwrap_or_else(|| self.describe_loss()),
+            ),
+        };
+        Ok(JobResult { ending, job: self.job, final_outcome: self.final_outcome })
+    }
+
+    fn describe_loss(&self) -> Outcome {
+        let nodes = self.cluster.list_members(0);
+        if nodes.is_empty() && self.has_agent_failed {
+            return Outcome::Misconfigured(
+                "the agents cannot start; their errors are above".into(),
+            );
+        }
+        let cause = match self.is_job_unreachable {
+            true => "no member of the job answers",
+            false => "every node of the job has died",
+        };
+        Outcome::describe_loss(0, &nodes, self.options.layout.parity, cause, self.cluster.saved)
+    }
+}

@@ -1,0 +1,180 @@
+//! The Slurm allocation in which `respare run` starts its agents.
+
+use std::ffi::OsString;
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+use respare_types::Layout;
+
+use crate::command::{query_job, run_slurm_command};
+use crate::list_step_variables;
+
+/// Slurm numbers the batch script and the shell of `salloc` from here on.
+const FIRST_SPECIAL_STEP_ID: u32 = 0xffff_fff0;
+/// They size the program's tasks. `srun` would apply them to the agents, and programs read them.
+const TASK_SIZE_VARIABLES: [&str; 7] = [
+    "SLURM_CPUS_PER_TASK",
+    "SRUN_CPUS_PER_TASK",
+    "SLURM_TRES_PER_TASK",
+    "SLURM_GPUS_PER_TASK",
+    "SLURM_NTASKS_PER_CORE",
+    "SLURM_NTASKS_PER_SOCKET",
+    "SLURM_NTASKS_PER_GPU",
+];
+
+pub struct Allocation {
+    pub node_count: u32,
+    /// In Slurm's notation, such as `n[1-4]`.
+    node_list: String,
+    /// The `--ntasks-per-node` of the job, if it is above 1, which would describe the agents.
+    tasks_per_node: Option<u32>,
+    /// The ranks for which the smallest node has CPUs.
+    max_ranks_per_node: u32,
+}
+
+fn read_number(name: &str) -> Option<u32> {
+    std::env::var(name).ok()?.parse().ok()
+}
+
+/// Returns `None` outside a Slurm job.
+pub fn read_job_id() -> Option<u32> {
+    read_number("SLURM_JOB_ID")
+}
+
+/// Returns the smallest count in a list such as `72(x2),36`.
+fn parse_smallest_count(list: &str) -> Option<u32> {
+    list.split(',').filter_map(|item| item.split('(').next()?.parse().ok()).min()
+}
+
+fn count_required_nodes(layout: &Layout, spare_count: u32) -> u32 {
+    layout.get_member_count() + layout.get_extra_voter_count().max(spare_count)
+}
+
+impl Allocation {
+    /// Returns `None` unless this process runs in the script or the shell of a job that has asked for
+    /// at least `min_node_count` nodes.
+    pub fn from_environment(min_node_count: u32) -> anyhow::Result<Option<Self>> {
+        if read_number("SLURM_STEP_ID").is_some_and(|id| id < FIRST_SPECIAL_STEP_ID) {
+            let task_count = read_number("SLURM_STEP_NUM_TASKS").unwrap_or(1);
+            ensure!(
+                task_count == 1,
+                "srun has started {task_count} copies of `respare run`, and each would run the whole \
+                 job; remove srun, since respare calls it itself, or pass --local"
+            );
+            return Ok(None);
+        }
+        let is_large_enough = read_number("SLURM_JOB_NUM_NODES") >= Some(min_node_count);
+        let Some(job_id) = read_job_id().filter(|_| is_large_enough) else { return Ok(None) };
+        // The variables still count the nodes that the job has lost.
+        let fields = query_job(job_id, "%D %N")?.unwrap_or_default();
+        let (node_count, node_list) = fields.split_once(' ').with_context(|| {
+            format!("squeue shows no nodes of job {job_id}, which SLURM_JOB_ID names; pass --local to run on this host")
+        })?;
+        let cpu_counts = std::env::var("SLURM_JOB_CPUS_PER_NODE").unwrap_or_default();
+        let cpus_per_task = read_number("SLURM_CPUS_PER_TASK").unwrap_or(1).max(1);
+        Ok(Some(Self {
+            node_count: node_count.parse().context("squeue shows no node count")?,
+            node_list: node_list.into(),
+            tasks_per_node: read_number("SLURM_NTASKS_PER_NODE").filter(|&count| count > 1),
+            max_ranks_per_node: (parse_smallest_count(&cpu_counts).unwrap_or(1) / cpus_per_task)
+                .max(1),
+        }))
+    }
+
+    /// Returns the job's `--ntasks-per-node`, or else the fewest ranks per node that leave nodes for
+    /// the parity and the spares. If the CPUs do not suffice for that, the job has fewer spares.
+    pub fn choose_ranks_per_node(&self, layout: Layout) -> u32 {
+        let fits = |&ranks_per_node: &u32| {
+            count_required_nodes(&Layout { ranks_per_node, ..layout }, layout.spare_count)
+                <= self.node_count
+        };
+        let limit = self.max_ranks_per_node;
+        self.tasks_per_node.or((1..limit).find(fits)).unwrap_or(limit).min(layout.rank_count)
+    }
+
+    pub fn check_layout(&self, layout: &Layout) -> anyhow::Result<()> {
+        let required_count = count_required_nodes(layout, 0);
+        ensure!(
+            required_count <= self.node_count,
+            "the allocation has {} nodes, and {} ranks at {} per node need {required_count} with their \
+             parity nodes, before any spare; ask for --nodes={}, or raise --ranks-per-node",
+            self.node_count,
+            layout.rank_count,
+            layout.ranks_per_node,
+            count_required_nodes(layout, layout.spare_count),
+        );
+        Ok(())
+    }
+
+    /// Returns the `srun` commands that run the words `agent` once on every node.
+    pub fn create_agent_steps(
+        &self,
+        agent: &[OsString],
+        is_step_per_node: bool,
+    ) -> anyhow::Result<Vec<Command>> {
+        let create_step = |node_count: u32, node_name: Option<&str>| {
+            let mut command = Command::new("srun");
+            // Each of the first three keeps Slurm from ending all agents when one is lost.
+            command.args(["--no-kill", "--kill-on-bad-exit=0", "--wait=0"]);
+            command.args(["--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=respare"]);
+            command.args([format!("--nodes={node_count}"), format!("--ntasks={node_count}")]);
+            command
+                .arg("--ntasks-per-node=1")
+                .args(node_name.map(|name| format!("--nodelist={name}")));
+            // Older versions of `srun` lack these options, and ignore the variables.
+            command.env("SLURM_OOM_KILL_STEP", "0").env("SLURM_WHOLE", "1");
+            // An earlier step that has lost a node can hold its CPUs long after its tasks have exited.
+            command.env("SLURM_OVERLAP", "1");
+            let job_variables =
+                ["SLURM_LABELIO", "SLURM_NNODES", "SLURM_JOB_NUM_NODES"].map(Into::into);
+            for name in list_step_variables().into_iter().chain(job_variables) {
+                command.env_remove(name);
+            }
+            command.arg("env");
+            for name in TASK_SIZE_VARIABLES {
+                command.env_remove(name);
+                command.args(std::env::var(name).map(|value| format!("{name}={value}")));
+            }
+            // `env` would take a path with an equals sign for a variable.
+            command.args(["sh", "-c", "exec \"$@\"", "sh"]).args(agent);
+            command
+        };
+        if !is_step_per_node {
+            return Ok(vec![create_step(self.node_count, None)]);
+        }
+        let names = run_slurm_command("scontrol", &["show", "hostnames", &self.node_list])?;
+        Ok(names.lines().map(|name| create_step(1, Some(name))).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranks_leave_nodes_for_parity_and_spares() {
+        let layout = Layout {
+            rank_count: 128,
+            ranks_per_node: 1,
+            stripe_width: 64,
+            parity_count: 2,
+            spare_count: 2,
+        };
+        let choose = |node_count, tasks_per_node, cpu_counts| {
+            let max_ranks_per_node = parse_smallest_count(cpu_counts).unwrap();
+            let allocation = Allocation {
+                node_count,
+                node_list: String::new(),
+                tasks_per_node,
+                max_ranks_per_node,
+            };
+            let ranks_per_node = allocation.choose_ranks_per_node(layout);
+            (ranks_per_node, allocation.check_layout(&Layout { ranks_per_node, ..layout }).is_ok())
+        };
+        assert_eq!(choose(8, None, "64(x8)"), (32, true));
+        assert_eq!(choose(12, None, "64(x12)"), (16, true));
+        assert_eq!(choose(12, Some(32), "64(x12)"), (32, true));
+        assert_eq!(choose(6, None, "64(x2),32(x4)"), (32, true));
+        assert_eq!(choose(4, None, "32(x4)"), (32, false));
+    }
+}
