@@ -69,6 +69,12 @@ dependencies are gone. Libraries with inline calls, Intel MPI's among them, no l
 
 Nothing here has run on Linux 4.18 itself. Other architectures have no filter, and always compare whole files.
 
+## Cray's spool directory
+Cray's PMI writes in `$PALS_SPOOL_DIR`, which the launcher makes for each generation, so no option can name it. The
+agent reads the variable from the rank's environment. Flux sets it to the job's `TMPDIR`, where the program's own
+scratch files must still be saved, so a spool directory that contains `TMPDIR` or a staged directory is not exempt.
+Only a stand-in was tested.
+
 ## Guards that failed open
 | Guard | Fault | Now |
 |---|---|---|

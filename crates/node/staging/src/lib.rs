@@ -25,6 +25,7 @@ mod sealer;
 mod segments;
 mod server;
 mod service;
+mod spool_directory;
 mod step_files;
 mod temporary;
 #[cfg(test)]

@@ -1,10 +1,11 @@
 //! Decides whether a path of the program is staged. The innermost known directory decides.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::{env, fs};
 
 use respare_output_client::open_files::{
@@ -73,6 +74,8 @@ pub struct UnstagedDirectories {
     temporary: Vec<PathBuf>,
     memory: Vec<PathBuf>,
     caches: Vec<PathBuf>,
+    /// See `spool_directory.rs`.
+    spools: Mutex<BTreeSet<PathBuf>>,
 }
 
 impl UnstagedDirectories {
@@ -90,7 +93,22 @@ impl UnstagedDirectories {
         let temporary = TEMPORARY_DIRECTORIES.map(PathBuf::from).into_iter();
         let temporary = temporary.chain([env::temp_dir()]);
         let (unprotected, temporary) = (resolve_all(unprotected), resolve_all(temporary));
-        Self { unprotected, temporary, memory, caches: resolve_all(caches) }
+        Self {
+            unprotected,
+            temporary,
+            memory,
+            caches: resolve_all(caches),
+            spools: Mutex::default(),
+        }
+    }
+
+    pub fn add_spool(&self, directory: PathBuf) {
+        self.spools.lock().expect("no holder panics").insert(directory);
+    }
+
+    fn is_spooled(&self, path: &Path) -> bool {
+        let spools = self.spools.lock().expect("no holder panics");
+        !spools.is_empty() && path.ancestors().any(|directory| spools.contains(directory))
     }
 
     /// Lists the directories in which images save files.
@@ -125,6 +143,7 @@ impl UnstagedDirectories {
     /// Returns whether `path` belongs to MPI, Python or respare.
     fn is_library_file(&self, path: &Path) -> bool {
         self.is_mpi_session(path)
+            || self.is_spooled(path)
             || path.iter().any(|name| name == PYTHON_CACHE_DIRECTORY || name == HIDDEN_DIRECTORY)
     }
 }
@@ -357,6 +376,7 @@ impl Workspace {
         let temporary_match = find_longest_match(&unstaged.temporary, &path);
         let staged_match = launch_match.max(output_match);
         if (unstaged.is_mpi_session(&path) && temporary_match >= staged_match)
+            || unstaged.is_spooled(&path)
             || path.iter().any(|component| component == PYTHON_CACHE_DIRECTORY)
         {
             return Location::Unstaged(path, Policy::Unprotected);

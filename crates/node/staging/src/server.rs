@@ -46,6 +46,7 @@ const MAX_LOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub enum Command {
     StartGeneration { plan: GenerationPlan, ranks: Range<u32> },
     AddClient { client_id: u32, client: Box<Client> },
+    AddSpoolDirectory(PathBuf),
     Seal { epoch: Epoch, is_final: bool },
     Discard { epoch: Epoch },
     Publish { epoch: Epoch, worker_index: u32, record: Vec<u8> },
@@ -224,6 +225,7 @@ impl Server {
                     (self.on_event)(OutputEvent::Published { epoch });
                 }
             }
+            (Command::AddSpoolDirectory(path), _) => self.unstaged_directories.add_spool(path),
             (Command::ReportPanic, _) => (self.on_event)(OutputEvent::Panicked),
             (Command::FinishSealing(result), _) => (self.on_event)(result?),
             (Command::Seal { epoch, is_final }, Some(timeline)) => {

@@ -24,6 +24,7 @@ use rustix::event::EventfdFlags;
 
 use crate::client::Client;
 use crate::server::{Command, Server};
+use crate::spool_directory::find_spool_directory;
 
 const PRELOAD_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
 
@@ -94,6 +95,8 @@ pub struct OutputService {
     preload: Option<(PreloadLibrary, [(&'static str, OsString); 4])>,
     /// The value of `UNPROTECTED_DIRECTORIES_VARIABLE`.
     unprotected_list: OsString,
+    /// The output directory, and the launch directory if that is staged.
+    staged_directories: Vec<PathBuf>,
     generation: Generation,
     is_resumed: bool,
     client_count: u32,
@@ -112,6 +115,8 @@ impl OutputService {
             config.unprotected_directories.iter().flat_map(|path| path.canonicalize());
         // The agent checks the paths in a directory whose name has the separator.
         let unprotected_list = std::env::join_paths(unprotected_list).unwrap_or_default();
+        let staged_directories =
+            launch_directory.iter().chain([&directory.root]).cloned().collect();
         let preload = match launch_directory.clone() {
             Some(launch_directory) => Some((
                 PreloadLibrary::create(PRELOAD_LIBRARY)?,
@@ -149,6 +154,7 @@ impl OutputService {
             socket_name,
             preload,
             unprotected_list,
+            staged_directories,
             generation: Generation(0),
             is_resumed: false,
             client_count: 0,
@@ -174,7 +180,13 @@ impl OutputService {
         command.env(respare_rank_ipc::environment::STDOUT_INODE, stdout_inode.to_string());
         command.env(SOCKET_VARIABLE, &self.socket_name);
         command.env(CLIENT_VARIABLE, self.client_count.to_string());
-        command.env(UNPROTECTED_DIRECTORIES_VARIABLE, &self.unprotected_list);
+        let mut unprotected_list = self.unprotected_list.clone();
+        if let Some(spool) = find_spool_directory(command, &self.staged_directories) {
+            unprotected_list.push(if unprotected_list.is_empty() { "" } else { ":" });
+            unprotected_list.push(&spool);
+            self.sender.send(Command::AddSpoolDirectory(spool));
+        }
+        command.env(UNPROTECTED_DIRECTORIES_VARIABLE, unprotected_list);
         if let Some((library, variables)) = &self.preload {
             library.add_to_command(command);
             command.envs(variables.clone());

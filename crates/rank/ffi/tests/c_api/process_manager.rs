@@ -107,6 +107,29 @@ fn site_launcher_runs_for_each_generation(family: Family) -> Result<()> {
     check_failure(&result, 1, "--mpi-launcher, which ended with exit status: 1")
 }
 
+/// Stands in for PALS, which makes a directory for each launch, and for Cray's PMI and MPI.
+#[test]
+fn mpi_writes_in_the_spool_directory_of_the_launcher() -> Result<()> {
+    let spools = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let (workspace, mut command) = create_job(Family::OpenMpi)?;
+    let script = r#"set -e; cd "$PALS_SPOOL_DIR"; echo $$ > new.$$; mv new.$$ pmi_attribs; cd "$OLDPWD"
+                    OMPI_MCA_btl_vader_backing_directory=$PALS_SPOOL_DIR exec "$@""#;
+    command.program.insert(0, workspace.write_script(script)?.into());
+    let launcher = format!(
+        "env PALS_SPOOL_DIR=$(mktemp -d -p {}) {} $RESPARE_RANK_COUNT",
+        spools.path().display(),
+        Family::OpenMpi.get_launcher()
+    );
+    let command = command.with_option("--mpi-launcher", launcher);
+    let reference = command.clone().with_option("--checkpoint-interval", "never").run(TIMEOUT)?;
+    workspace.run_under_kills(&command)?.check_identical(&reference)?;
+    // A staged file of a restored generation would not be there.
+    let directories = std::fs::read_dir(&spools)?.flatten();
+    let used_count = directories.filter(|it| it.path().join("pmi_attribs").exists()).count();
+    assert!(used_count >= 3, "only {used_count} launches have written pmi_attribs");
+    Ok(())
+}
+
 #[test]
 fn reduction_order_is_constant_and_that_of_mpiexec() -> Result<()> {
     for mpi in Mpi::ALL {
