@@ -41,7 +41,7 @@ and silently get the old file. Code that only reads inline still does, and the m
 | Blocked SIGSYS | The wrappers of `sigprocmask`, `pthread_sigmask` and `sigaction` drop it from masks. An inline change under a raw mask kills the process, still before the call. |
 | The program's own handler | libgfortran and bash install one. It is kept aside, and gets every SIGSYS that is not the filter's. |
 | Children before their constructors | Another library's constructor can run first. The handler is therefore installed by the resolver of an indirect function, during relocation. An `LD_AUDIT` library runs even earlier, and dies if it writes a file. |
-| Children without the library | A static tool dies when it opens a file for writing. The `wait` functions see SIGSYS and end the job. This narrows what a static tool in an unprotected directory may do. A ptrace helper could pass its calls, and was not built. |
+| Children without the library | A static tool dies when it opens a file for writing. The `wait` functions see SIGSYS and end the job. This narrows what a static tool in an unprotected directory may do. Valgrind is such a tool. A ptrace helper could pass its calls, and was not built. |
 | The lower half | It runs with signals blocked and another thread pointer, and patches its libc itself. Its address window is the same in every process, so the filter exempts it, but only where addresses are not randomized. MPI's inline calls are thus trusted; its calls of libc are staged as before. |
 | Images | The filter exists before the first audit of kernel state, so it is no change. Linux 4.18 does not show the number of filters, so a filter of the program is noticed by trapping `seccomp` and `prctl`. |
 | Speculation | Kernels before 5.16 turn on SSBD and STIBP for a process with a filter. `SECCOMP_FILTER_FLAG_SPEC_ALLOW` (4.17) prevents that. |
@@ -79,6 +79,7 @@ Only a stand-in was tested.
 | Guard | Fault | Now |
 |---|---|---|
 | Mapped inputs | The check ran only when the same process made the first copy, so `chmod`, a rename or another process passed. A mapped path that is not UTF-8 made the parser fail, which counted as no mapping. | Mappings are checked like read-only descriptors: at cuts, at `munmap` and at exit. Markers follow renames. |
+| Links in `/proc` | No path in `/proc` or `/dev` was sent to the agent, so `/dev/fd/3` and `/proc/self/cwd/NAME` changed inputs. | `process_links.c` follows them first. |
 | `/proc/PID/fd` | An unreadable list counted as empty. | Only for a process that has exited. |
 | Dependencies of `dlopen` | Checked at the next call of the loader, perhaps after wrong results were published. | Also at each cut and in `_exit`. |
 | Undo log | Any error of `lstat` counted as absent, so a rollback deleted the file. | `path_status.rs` lists the errors that mean something. |

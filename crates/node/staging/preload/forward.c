@@ -419,12 +419,30 @@ static enum forward_result resolve_call(struct message *message, const char **pa
     return call_agent(message, path);
 }
 
+/* Like `resolve_call`, for a path that `may_have_process_link`. */
+__attribute__((noinline)) static enum forward_result
+resolve_process_link(struct message *message, const char **path, enum call_kind kind, int flags) {
+    char expanded[PATH_MAX];
+    const char *link = *path, *actual_path = expanded;
+    redirect_process(message, &link);
+    bool changes_target = kind == CALL_OPEN ? flags & (O_ACCMODE | O_TRUNC) && !(flags & O_NOFOLLOW)
+                                            : kind == CALL_CHANGE_ATTRIBUTES && !(flags & AT_SYMLINK_NOFOLLOW);
+    if (expand_process_link(link, changes_target, expanded)) {
+        enum forward_result status = resolve_call(message, &actual_path, kind, AT_FDCWD, flags);
+        if (actual_path != expanded) *path = actual_path;
+        if (actual_path != expanded || status != FORWARD_PROCEED) return status;
+    }
+    return resolve_call(message, path, kind, AT_FDCWD, flags);
+}
+
 enum forward_result forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags) {
     message->is_input = false;
     /* glibc makes some of these calls where they trap, also on threads that it has made itself. */
     if (kind == CALL_CHANGE_ATTRIBUTES) unblock_filter_signal();
-    enum forward_result status = resolve_call(message, path, kind, directory, flags);
+    enum forward_result status = *path && may_have_process_link(*path)
+                                     ? resolve_process_link(message, path, kind, flags)
+                                     : resolve_call(message, path, kind, directory, flags);
     bool is_write = kind == CALL_OPEN && (flags & O_ACCMODE) != O_RDONLY;
     if (status == FORWARD_PROCEED && is_write && !message->is_input) log_unstaged_write(directory, *path);
     return status;
@@ -486,13 +504,20 @@ void check_failed_change(int descriptor) {
     errno = saved_errno;
 }
 
+/* `put_path` for one end of a rename or a link. */
+static int put_pair_path(struct message *message, int directory, const char *path) {
+    char expanded[may_have_process_link(path) ? PATH_MAX : 1];
+    if (sizeof expanded == PATH_MAX && expand_process_link(path, false, expanded)) path = expanded;
+    return put_path(message, directory, path, true, false);
+}
+
 enum forward_result forward_pair(enum call_kind kind, int source_directory, const char *source,
                           int target_directory, const char *target, unsigned flags) {
     DECLARE_MESSAGE(message);
     if (!source || !target || !*source || !*target || !start_request(&message, kind))
         return FORWARD_PROCEED;
-    int source_status = put_path(&message, source_directory, source, true, false);
-    int target_status = put_path(&message, target_directory, target, true, false);
+    int source_status = put_pair_path(&message, source_directory, source);
+    int target_status = put_pair_path(&message, target_directory, target);
     if (source_status < 0 || target_status < 0) return fail_for_length();
     if (!source_status && !target_status) return FORWARD_PROCEED;
     if (kind == CALL_RENAME) put_integer(&message, flags);

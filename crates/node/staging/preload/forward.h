@@ -129,6 +129,10 @@ enum caller {
 /* Stages and logs a system call with 6 `arguments`, which it may change. */
 long call_for(enum caller caller, long number, long *arguments);
 
+/* Defined in process_links.c. The second returns whether it has written the path of a named file. */
+bool may_have_process_link(const char *path);
+bool expand_process_link(const char *path, bool follows_last_link, char expanded[PATH_MAX]);
+
 /* Defined in mappings.c. */
 void record_read_only_mapping(void *address, size_t size);
 void check_read_only_mappings(void);

@@ -40,6 +40,18 @@ fn calls_inside_glibc_and_through_syscall_are_staged() {
 }
 
 #[test]
+fn links_of_proc_lead_to_staged_files() {
+    for script in [
+        "echo reopened >> /dev/fd/3; cat input",
+        "chmod 600 /proc/$$/fd/3; echo first > /proc/self/cwd/new; cat /proc/self/cwd/new",
+        "mkdir /proc/self/cwd/tree; mv /proc/self/cwd/input /proc/self/cwd/tree; ls tree; \
+         cat /proc/self/root$PWD/tree/input",
+    ] {
+        check_scripts(&[&format!("exec 3< input; {script}")], false);
+    }
+}
+
+#[test]
 fn inline_change_is_refused_before_the_call() {
     let ways = "open create truncate rename link unlink mkdir symlink chmod utimensat mknod";
     for way in ways.split(' ') {
