@@ -35,12 +35,15 @@ Wrong guesses:
 
 ## Mappings without a descriptor
 
-Darshan closes its log after `mmap`. A `multiprocessing` lock is a semaphore that has lost its name too.
+Darshan closes its log after `mmap`; with 3.6.0, linked and preloaded, 4 ranks and 3 node kills, no epoch was
+refused, and each rank's log counted exactly its 600 writes.
+ A `multiprocessing` lock is a semaphore that has lost its name too.
 `/proc/self/map_files` needs a privilege, and keeping a hidden descriptor for each `mmap` would release POSIX locks
 when it is closed. Saving only the mapped pages misses what `mremap` can still reach. So the cut uses `mremap` itself,
 with an old length of 0, to get a second mapping up to the end of the file.
 
-glibc's `shm_open` and `sem_open` open their files by internal calls, which the agent did not see. They are replaced.
+glibc's `shm_open` and `sem_open` open their files by internal calls, which the agent did not see. They were
+replaced at first; the [redirected entries of glibc](system-call-filter.md) made that unnecessary.
 
 ## Process ids
 
@@ -74,6 +77,13 @@ So the number differs between plain runs too, and no reproducible result can con
 though, and already without a failure, because publication copies the file. A number derived from the name would be
 constant, but would hide from a log handler that its file was rotated. Carrying an id in each file's output record would
 be exact; it was not built.
+
+## Inode numbers in one place
+
+Two layers replaced the `stat` family: one in Rust for restores, and one in C for working copies, which missed `statx`
+and `__xstat`. The Rust layer cannot serve regions or other architectures. The C library is absent under
+`--no-stage-relative-paths`, and cannot be loaded there, since it installs the seccomp filter. So `identity.c` now does
+both jobs, and is built a second time, alone, for that option.
 
 ## Directory listings
 

@@ -1,4 +1,4 @@
-//! Compiles the library that is preloaded into ranks; `service.rs` embeds it.
+//! Compiles the libraries of which a rank preloads one; `service.rs` embeds them.
 
 use std::path::PathBuf;
 
@@ -22,11 +22,16 @@ const SOURCES: [&str; 15] = [
 
 fn main() {
     println!("cargo::rerun-if-changed=preload");
+    compile_library("preload.so", &SOURCES);
+    compile_library("unstaged.so", &["preload/identity.c"]);
+}
+
+fn compile_library(name: &str, sources: &[&str]) {
     let output_directory = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     let mut command =
         cc::Build::new().std("gnu11").opt_level(2).debug(false).get_compiler().to_command();
-    command.args(["-shared", "-s", "-D_GNU_SOURCE", "-U_FORTIFY_SOURCE"]).args(SOURCES);
-    command.arg("-o").arg(output_directory.join("preload.so")).arg("-ldl");
+    command.args(["-shared", "-s", "-D_GNU_SOURCE", "-U_FORTIFY_SOURCE"]).args(sources);
+    command.arg("-o").arg(output_directory.join(name)).arg("-ldl");
     let status = command.status().expect("cannot run the C compiler");
-    assert!(status.success(), "compiling {SOURCES:?} ended with {status}");
+    assert!(status.success(), "compiling {sources:?} ended with {status}");
 }

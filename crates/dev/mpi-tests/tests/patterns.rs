@@ -69,6 +69,14 @@ test_every_mpi!(state_that_ranks_share, |mpi| {
     compile_patterns(mpi, "shared_state.c", &[])?.check_restores()
 });
 
+#[test]
+fn inode_numbers_continue_without_staging() -> Result<()> {
+    let mut program = compile_patterns(Mpi::OpenMpi4, "kernel_state.c", &["-fopenmp"])?;
+    let script = r#"shift; exec "$0" run --no-stage-relative-paths "$@""#;
+    program.launcher = ["sh", "-c", script].map(Into::into).into();
+    program.with_argument("inode_of_memory_file").check_restores()
+}
+
 /// Each generation sees the clocks of a host with another uptime.
 #[test]
 fn clocks_continue_on_another_host() -> Result<()> {

@@ -2,6 +2,8 @@
 #ifndef RESPARE_FORWARD_H
 #define RESPARE_FORWARD_H
 
+#include "identity.h"
+
 #include <fcntl.h>
 #include <limits.h>
 #include <stdbool.h>
@@ -106,13 +108,6 @@ void check_mappings(void);
 /* Ends the job. The three strings together complete "rank N ...". Returns -1 with errno set. */
 int refuse_process(const char *start, const char *middle, const char *end);
 #define UNSTAGED_REMEDY "pass --no-stage-relative-paths to run without the protection of files"
-
-/* Defined in identity.c. `actual_path` is what the agent has made of `path`. */
-struct stat;
-void record_identity(const char *path, const char *actual_path, const struct stat *status);
-void keep_identity(const char *path, const char *actual_path, int descriptor);
-void apply_identity(struct stat *status);
-void drop_identity(int descriptor);
 
 /* Defined in system_calls.c. `call_unstaged` and `call_for` return as `syscall` does. */
 typedef long system_call_function(long number, ...);

@@ -13,6 +13,7 @@
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/types.h>
 #include <unistd.h>
 
@@ -83,14 +84,6 @@ WRAP_BOTH(int, truncate, (text path, off_t length), (path, (note_unlogged_writes
 
 WRAP_BOTH(int, statfs, (text path, void *result), (path, result), INSPECT)
 WRAP_BOTH(int, statvfs, (text path, void *result), (path, result), INSPECT)
-WRAP(int, statx, (int at, text path, int flags, unsigned mask, void *result),
-     (at, path, flags, mask, result), INSPECT_AT)
-/* Programs built with glibc before 2.33 call these instead of stat. */
-WRAP_BOTH(int, __xstat, (int version, text path, void *result), (version, path, result), INSPECT)
-WRAP_BOTH(int, __lxstat, (int version, text path, void *result), (version, path, result),
-          INSPECT_LINK)
-WRAP_BOTH(int, __fxstatat, (int version, int at, text path, void *result, int flags),
-          (version, at, path, result, flags), INSPECT_AT)
 WRAP(int, access, (text path, int mode), (path, mode), INSPECT)
 WRAP(int, eaccess, (text path, int mode), (path, mode), INSPECT)
 WRAP(int, euidaccess, (text path, int mode), (path, mode), INSPECT)
@@ -235,43 +228,36 @@ __attribute__((noinline)) static void stat_listed_directory(int descriptor, stru
 /* Returns `status`, the outcome of a call that has read `result` from `descriptor`. */
 static int finish_descriptor_stat(int status, int descriptor, struct stat *result) {
     int saved_errno = errno;
-    if (status == 0) apply_identity(result);
     if (status == 0 && S_ISDIR(result->st_mode)) stat_listed_directory(descriptor, result);
     errno = saved_errno;
     return status;
 }
 
-static int stat_at(int at, text path, void *result, int flags) {
+int read_path_status(int at, text path, void *bytes, int flags) {
     text original_path = path;
+    struct stat *result = bytes;
     FORWARD(int, INSPECT_AT);
     int outcome = stat_unstaged(at, path, result, flags);
-    if (outcome == 0) record_identity(original_path, path, result), apply_identity(result);
+    if (outcome == 0)
+        record_identity(original_path, path, result->st_mode, (struct file_id){result->st_dev, result->st_ino});
     return path && *path ? outcome : finish_descriptor_stat(outcome, at, result);
 }
 
-int stat_target(text path, void *result) { return stat_at(AT_FDCWD, path, result, 0); }
-
-int stat_link(text path, void *result) {
-    return stat_at(AT_FDCWD, path, result, AT_SYMLINK_NOFOLLOW);
+int read_descriptor_status(int descriptor, void *result) {
+    return finish_descriptor_stat(call_unstaged(SYS_fstat, descriptor, result), descriptor, result);
 }
 
-#define DEFINE_STATS(suffix)                                                                       \
-    DEFINE(int, stat##suffix, (text path, void *result)) { return stat_target(path, result); }     \
-    DEFINE(int, lstat##suffix, (text path, void *result)) { return stat_link(path, result); }      \
-    DEFINE(int, fstatat##suffix, (int at, text path, void *result, int flags)) {                   \
-        return stat_at(at, path, result, flags);                                                   \
-    }                                                                                              \
-    DEFINE(int, fstat##suffix, (int file, void *result)) {                                         \
-        int status = NEXT(fstat##suffix) ? NEXT(fstat##suffix)(file, result)                       \
-                                         : syscall(SYS_fstat, file, result);                       \
-        return finish_descriptor_stat(status, file, result);                                       \
-    }                                                                                              \
-    DEFINE(int, __fxstat##suffix, (int version, int file, void *result)) {                         \
-        return finish_descriptor_stat(NEXT(__fxstat##suffix)(version, file, result), file, result);\
-    }
+DECLARE(int, statx, (int at, text path, int flags, unsigned mask, void *result));
 
-DEFINE_STATS()
-DEFINE_STATS(64)
+int read_extended_status(int at, text path, int flags, unsigned mask, void *bytes) {
+    text original_path = path;
+    struct statx *result = bytes;
+    FORWARD(int, INSPECT_AT);
+    if (NEXT(statx)(at, path, flags, mask, result) != 0) return -1;
+    struct file_id id = {makedev(result->stx_dev_major, result->stx_dev_minor), result->stx_ino};
+    record_identity(original_path, path, result->stx_mode, id);
+    return 0;
+}
 
 /* Makes `glob` list directories through this library. glob_t and glob64_t have the same layout. */
 #define WRAP_GLOB(name)                                                                            \

@@ -27,6 +27,8 @@ use crate::server::{Command, Server};
 use crate::spool_directory::find_spool_directory;
 
 const PRELOAD_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
+/// Its part that an image needs even if no path is staged.
+const UNSTAGED_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/unstaged.so"));
 
 #[derive(Clone)]
 pub struct OutputConfig {
@@ -92,7 +94,7 @@ pub struct OutputService {
     thread: Option<JoinHandle<()>>,
     socket_name: String,
     /// The library that forwards paths, and the variables with the directories that it must know.
-    preload: Option<(PreloadLibrary, [(&'static str, OsString); 4])>,
+    preload: (PreloadLibrary, Vec<(&'static str, OsString)>),
     /// The value of `UNPROTECTED_DIRECTORIES_VARIABLE`.
     unprotected_list: OsString,
     /// The output directory, and the launch directory if that is staged.
@@ -118,9 +120,9 @@ impl OutputService {
         let staged_directories =
             launch_directory.iter().chain([&directory.root]).cloned().collect();
         let preload = match launch_directory.clone() {
-            Some(launch_directory) => Some((
+            Some(launch_directory) => (
                 PreloadLibrary::create(PRELOAD_LIBRARY)?,
-                [
+                vec![
                     (LAUNCH_DIRECTORY_VARIABLE, launch_directory.into()),
                     (OUTPUT_DIRECTORY_VARIABLE, directory.root.clone().into()),
                     (OUTSIDE_FLAG_VARIABLE, directory.get_outside_flag_path().into()),
@@ -129,8 +131,8 @@ impl OutputService {
                         std::env::temp_dir().canonicalize().unwrap_or_default().into(),
                     ),
                 ],
-            )),
-            None => None,
+            ),
+            None => (PreloadLibrary::create(UNSTAGED_LIBRARY)?, Vec::new()),
         };
         let (commands, receiver) = mpsc::channel();
         let wakeup =
@@ -187,10 +189,9 @@ impl OutputService {
             self.sender.send(Command::AddSpoolDirectory(spool));
         }
         command.env(UNPROTECTED_DIRECTORIES_VARIABLE, unprotected_list);
-        if let Some((library, variables)) = &self.preload {
-            library.add_to_command(command);
-            command.envs(variables.clone());
-        }
+        let (library, variables) = &self.preload;
+        library.add_to_command(command);
+        command.envs(variables.clone());
         self.sender
             .send(Command::AddClient { client_id: self.client_count, client: client.into() });
         Ok(stdout.into())

@@ -40,9 +40,10 @@ pub struct SuspendedProcess {
 }
 
 /// A device and an inode number.
-pub type FileId = (u64, u64);
+pub type FileId = [u64; 2];
 
 /// The kernel's numbers of an open file at a cut, and after its restore.
+#[repr(C)]
 #[derive(Clone, Copy, Debug)]
 pub struct InodeChange {
     pub old: FileId,

@@ -160,6 +160,13 @@ static void run_inode_of_closed_file(void) {
     FOR_EACH_STEP CHECK(!stat(path, &status) && status.st_ino == first.st_ino && status.st_dev == first.st_dev);
 }
 
+static void run_inode_of_memory_file(void) {
+    struct stat first, status;
+    int file = memfd_create("inode", 0);
+    CHECK(!fstat(file, &first));
+    FOR_EACH_STEP CHECK(!fstat(file, &status) && status.st_ino == first.st_ino);
+}
+
 static void pass_lines(int reader, int writer) {
     FOR_EACH_STEP {
         char bytes[LINE_BYTES / 2];
@@ -533,7 +540,7 @@ int main(int argc, char **argv) {
     ADD_PATTERN(wait_ended_by_handler), ADD_PATTERN(writer_thread), ADD_PATTERN(openmp);
     ADD_PATTERN(descriptors_before_mpi), ADD_PATTERN(redirected_streams);
     ADD_PATTERN(priority), ADD_PATTERN(locale_lock);
-    ADD_PATTERN(generated_file_at_its_end), ADD_PATTERN(inode_of_closed_file);
+    ADD_PATTERN(generated_file_at_its_end), ADD_PATTERN(inode_of_closed_file), ADD_PATTERN(inode_of_memory_file);
     for (int is_temporary = 0; is_temporary < 2; is_temporary++) {
         add_pattern(format_text("long_listing-%d", is_temporary), run_long_listing, is_temporary, 0, 0);
         add_pattern(format_text("overwritten_code-%d", is_temporary), run_overwritten_code, is_temporary, 0, 0);

@@ -365,3 +365,13 @@ fn write_to_a_file_that_was_sealed_by_a_link_stays_staged() {
     node.publish(2, node.seal(2));
     assert_eq!(node.read_output("data"), "\0".repeat(100_000) + "more\n");
 }
+
+#[test]
+fn restored_files_keep_their_inode_numbers_and_no_other_file_gets_them() {
+    let tools = tempfile::tempdir().unwrap();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/identity.c");
+    run_natively(tools.path(), &format!("cc -D_GNU_SOURCE {source} -ldl -o identity"));
+    let script = tools.path().join("identity").display().to_string();
+    let result = Node::start().launch_rank(0, true, &script).wait_with_output().unwrap();
+    assert!(result.status.success(), "{}", String::from_utf8_lossy(&result.stderr));
+}

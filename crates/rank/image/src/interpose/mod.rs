@@ -42,7 +42,6 @@ mod identity;
 mod inodes;
 mod listings;
 mod lock_owners;
-mod shared_memory;
 mod sockets;
 mod streams;
 mod unsupported;
@@ -140,6 +139,9 @@ fn get_errno() -> c_int {
 /// Runs once when the process becomes a rank, before any thread is suspended.
 pub(crate) fn initialize() {
     lock_owners::find_loader_state();
+    if inodes::find_library().is_none() {
+        unsupported::record_obstacle("has removed one of respare's libraries from LD_PRELOAD");
+    }
     if streams::replace_transfers().is_none() {
         unsupported::record_obstacle(
             "cannot replace the functions with which stdio reads and writes",

@@ -149,7 +149,7 @@ impl NamedFile {
                 // The program has replaced or removed the file, and that is not published yet.
                 let is_visible = || {
                     let metadata = fs::metadata(&first.path);
-                    metadata.is_ok_and(|entry| (entry.dev(), entry.ino()) == first.get_inode())
+                    metadata.is_ok_and(|entry| [entry.dev(), entry.ino()] == first.get_inode())
                 };
                 if is_published && !is_visible() {
                     return Ok(None);

@@ -83,7 +83,7 @@ impl OpenDescriptor {
     }
 
     fn get_inode(&self) -> FileId {
-        (self.status.st_dev, self.status.st_ino)
+        get_file_id(&self.status)
     }
 
     fn get_type(&self) -> FileType {
@@ -198,15 +198,15 @@ impl Description {
         let shared = self.numbers.iter().find_map(|(number, _)| {
             let (shared, shared_status) = inherited.get(number)?;
             let flags = fcntl_getfl(shared).ok()? ^ self.get_flags();
-            let is_same = is_same_inode(shared_status, &status);
+            let is_same = get_file_id(shared_status) == get_file_id(&status);
             (is_same && !flags.intersects(OFlags::ACCMODE | OFlags::PATH)).then_some(shared)
         });
         self.install_at_offset(shared.unwrap_or(&file))
     }
 }
 
-fn is_same_inode(first: &Stat, second: &Stat) -> bool {
-    (first.st_dev, first.st_ino) == (second.st_dev, second.st_ino)
+fn get_file_id(status: &Stat) -> FileId {
+    [status.st_dev, status.st_ino]
 }
 
 /// The descriptors that the new process has inherited, by their original numbers.
@@ -346,7 +346,7 @@ impl OpenFiles {
         let descriptions = self.objects.iter().flat_map(|(_, descriptions)| descriptions);
         let find_change = |description: &Description| {
             let status = rustix::fs::fstat(description.get_descriptor())?;
-            Ok(InodeChange { old: description.file_id, new: (status.st_dev, status.st_ino) })
+            Ok(InodeChange { old: description.file_id, new: get_file_id(&status) })
         };
         descriptions.map(find_change).collect()
     }
@@ -387,7 +387,7 @@ fn group_by_object(descriptors: &[OpenDescriptor]) -> Result<Vec<Vec<&OpenDescri
     let mut groups: Vec<Vec<&OpenDescriptor>> = Vec::new();
     let mut group_indices = HashMap::new();
     for descriptor in descriptors {
-        let (device, mut inode) = descriptor.get_inode();
+        let [device, mut inode] = descriptor.get_inode();
         if descriptor.get_type() == FileType::Socket
             && NameServiceLink::recognize(descriptor).is_none()
         {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::content::read_bytes;
 use super::{Content, InodeKey, Placement, ScratchFile};
 use crate::descriptors::file::{FileVersion, SavedPath};
-use crate::descriptors::{InheritedDescriptors, is_same_inode, reopen_descriptor};
+use crate::descriptors::{InheritedDescriptors, get_file_id, reopen_descriptor};
 use crate::error::{Context, Error};
 use crate::ownership::open_directly;
 use crate::ranks::{RankGroup, get_host_id};
@@ -38,7 +38,7 @@ pub struct RestoredFiles<'a> {
 }
 
 fn read_file_id(file: &OwnedFd) -> io::Result<FileId> {
-    Ok(rustix::fs::fstat(file).map(|status| (status.st_dev, status.st_ino))?)
+    Ok(get_file_id(&rustix::fs::fstat(file)?))
 }
 
 fn change_mode(handle: &OwnedFd, mode: u32) -> io::Result<()> {
@@ -183,8 +183,9 @@ impl ScratchFile {
             !self.needs_new_inode
                 && path.open_directly(OFlags::RDONLY).ok().and_then(is_equal) == Some(true)
         };
-        let is_inherited =
-            |status| inherited.values().any(|(_, other)| is_same_inode(other, &status));
+        let is_inherited = |status| {
+            inherited.values().any(|(_, other)| get_file_id(other) == get_file_id(&status))
+        };
         if has_equal_file() {
             return Ok(());
         } else if rustix::fs::stat(path.as_path()).is_ok_and(is_inherited)
@@ -230,8 +231,8 @@ impl ScratchFile {
             self.add_seals(handle, SealFlags::all())?;
             change_mode(handle, self.mode)?;
         }
-        let new = (status.st_dev, status.st_ino);
-        Ok(self.device.map(|device| InodeChange { old: (device, self.key.1), new }))
+        let new = get_file_id(&status);
+        Ok(self.device.map(|device| InodeChange { old: [device, self.key.1], new }))
     }
 }
 
