@@ -99,6 +99,24 @@ fn direct_open_is_refused() -> Result<()> {
 }
 
 #[test]
+fn stale_dependency_of_a_plugin_is_refused_before_any_publication() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let program = workspace.compile_program("cc", "stale_dependency.c")?;
+    let command = workspace.create_job(program, 1)?;
+    let script = "echo 'int value = 1;' | cc -xc - -shared -o libvalue.so
+                  echo 'int value = 2;' | cc -xc - -shared -o new.so
+                  cc -shared -Wl,--no-as-needed,-rpath,'$ORIGIN' -L. -lvalue -o libplugin.so";
+    let mut shell = std::process::Command::new("sh");
+    run_command(shell.args(["-ec", script]).current_dir(workspace.get_path("launch")))?;
+    for snapshot in ["image", "regions"] {
+        let result = command.clone().with_option("--snapshot", snapshot).run(TIMEOUT)?;
+        check_failure(&result, 2, "libvalue.so, which the job has written")?;
+        assert!(!result.output_directory.join("result").exists(), "{snapshot}");
+    }
+    Ok(())
+}
+
+#[test]
 fn path_in_output_directory_never_changes_an_input() -> Result<()> {
     let workspace = Workspace::create()?;
     let output = workspace.get_path("output");
