@@ -57,6 +57,7 @@ starts, so one that ended before the next cut appeared in neither. A `pwrite` to
 its new time, and the stores were never published: 24 of 64 random fault runs, with exit status 0. Each reading
 of the log now lists the shared mappings, and the next interval counts those files as changed. The phase tests
 had missed it because they used regions; each now also runs under images, with a workload that maps its files.
+With the fix taken out again, all 8 of those tests that were tried failed.
 
 ## Inline system calls
 The scanner of this section and the next was replaced by a seccomp filter; see system-call-filter.md.
