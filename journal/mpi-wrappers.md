@@ -59,6 +59,7 @@ A rank that waits in a blocking collective for hours still prevents cuts. For th
 rank in `MPI_Barrier`, the first 256 synchronizing collectives of each communicator are preceded by an
 `MPI_Ibarrier` that counts only when it completes. Broadcasts and gathers get none: a program that
 wrongly relies on their not synchronizing works under `mpiexec`, and would hang.
+[Later work](waiting-in-collectives.md) covers those too.
 
 ## Draining
 

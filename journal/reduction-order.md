@@ -38,3 +38,14 @@ its sums can differ from those of a plain run with the default setting.
 The pins first were defaults, so a site's module file could bring the wrong bits back. Now the agent
 overwrites them, the lower half sets them again after any wrapper script, and a rank with regions, whose
 MPI has started by then, refuses a changed value.
+
+## Why the first four collectives still differ
+Two ways to match `mpiexec` there were examined in the source of MPICH 5.0.2, and neither was built.
+
+- Keep the counter in the image, and set the threshold through `MPI_T` before each call. There are two
+  counters, one on the communicator and one on its node's part. A call adds 0, 1 or 2 to one of them, by
+  the layout, the size, the operation and two tuning files that a site can replace. The wrappers would
+  have to copy that selection for each release.
+- Leave the threshold alone, and repeat a communicator's first calls after a restore. The library's
+  constructors, including the runtime's own, run collectives on the parent. One missed call would make a
+  restored run differ from an uninterrupted one, which is worse than the present difference.

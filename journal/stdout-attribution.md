@@ -45,3 +45,17 @@ at call 1,024. Earlier calls miss the target, by about 0.4 ms in total.
 ## Large output
 300 MiB from one rank with no checkpoint takes 2.8-4.3 s from start to exit; the rank itself prints at
 350-410 MB/s. The bytes are copied several times, into fresh memory. This path was not optimized.
+
+## Collectives of several threads
+Every collective of all ranks began a step, whichever thread called it. With a second thread on its own
+communicator, the step of a line depended on timing, and merged stdout differed between two runs.
+
+| Option | Why not |
+|---|---|
+| No steps under `MPI_THREAD_MULTIPLE` | mpi4py asks for that level, and all but rank 0 would print only at the end. |
+| Only the main thread's collectives | Under `omp single` the calling thread changes from run to run. |
+| A step count per thread | A pipe does not tell which thread has written. |
+
+Chosen: a communicator begins steps if the main thread has called its first blocking collective. The
+step of an epoch still counts all collectives, since it must be equal on all ranks. A thread that prints
+while another runs the collectives of such a communicator still races with it.
