@@ -52,6 +52,11 @@ test_every_mpi!(unsupported_call_fails_by_name, |mpi| compile_variant(
 )?
 .check_refusal("MPI_Open_port"));
 
+#[test]
+fn session_without_mpi_init_fails_by_name() -> Result<()> {
+    compile_variant(Mpi::Mpich4, "session.c", "session", &[])?.check_refusal("MPI_Session_init")
+}
+
 fn check_fortran_interface(mpi: Mpi, definition: &str) -> Result<()> {
     let options = [definition, "-fallow-argument-mismatch", "-w"];
     Program::compile(mpi, &get_program_path("interfaces.F90"), &options)?.check_restores()

@@ -12,8 +12,8 @@ use respare_image::{fail_unsupported, is_enabled, patch_function_entries};
 use crate::library::Library;
 use crate::lifecycle;
 
-/// `MPI_Init` ignores the last two arguments.
-type Initializer = unsafe extern "C" fn(usize, usize, c_int, *mut c_int) -> c_int;
+/// A function with fewer parameters ignores the other arguments.
+type Initializer = unsafe extern "C" fn(usize, usize, usize, usize) -> c_int;
 
 const SINGLE_THREAD_LEVEL: c_int = 0;
 
@@ -74,25 +74,30 @@ fn prepare_initializer(name: &CStr) -> Initializer {
     }
 }
 
+/// A session can begin before `MPI_Init`, and would start the library without the wrappers.
+fn prepare_session(name: &CStr) -> Initializer {
+    if is_enabled() {
+        fail_unsupported("calls MPI_Session_init, which process images do not support");
+    }
+    prepare_initializer(name)
+}
+
 macro_rules! define_initializers {
-    ($($name:ident, $symbol:literal;)*) => {$(
+    ($($name:ident, $symbol:literal, $prepare:ident;)*) => {$(
         #[unsafe(no_mangle)]
-        pub(crate) unsafe extern "C" fn $name(
-            argument_count: usize,
-            arguments: usize,
-            required_level: c_int,
-            provided_level: *mut c_int,
-        ) -> c_int {
-            let initializer = prepare_initializer($symbol);
+        unsafe extern "C" fn $name(first: usize, second: usize, third: usize, fourth: usize) -> c_int {
+            let initializer = $prepare($symbol);
             // SAFETY: the arguments are the application's.
-            unsafe { initializer(argument_count, arguments, required_level, provided_level) }
+            unsafe { initializer(first, second, third, fourth) }
         }
     )*};
 }
 
 define_initializers! {
-    MPI_Init, c"MPI_Init";
-    PMPI_Init, c"PMPI_Init";
-    MPI_Init_thread, c"MPI_Init_thread";
-    PMPI_Init_thread, c"PMPI_Init_thread";
+    MPI_Init, c"MPI_Init", prepare_initializer;
+    PMPI_Init, c"PMPI_Init", prepare_initializer;
+    MPI_Init_thread, c"MPI_Init_thread", prepare_initializer;
+    PMPI_Init_thread, c"PMPI_Init_thread", prepare_initializer;
+    MPI_Session_init, c"MPI_Session_init", prepare_session;
+    PMPI_Session_init, c"PMPI_Session_init", prepare_session;
 }
