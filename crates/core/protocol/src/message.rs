@@ -26,6 +26,17 @@ pub enum Message {
     Refuse { reason: String },
     /// A message between members of `job`.
     Member { job: JobId, message: MemberMessage },
+    /// An update that reaches the members of a large group through each other.
+    Relay(Relay),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay {
+    pub job: JobId,
+    pub leader: Peer,
+    pub update: Update,
+    /// The nodes to which the receiver must pass it on.
+    pub recipients: Vec<Peer>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

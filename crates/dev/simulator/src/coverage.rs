@@ -76,6 +76,7 @@ pub enum Mark {
     RebuiltShardReportedLost,
     VoterAddedAfterCompaction,
     StartRefusedWithoutSeeds,
+    UpdateRelayed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

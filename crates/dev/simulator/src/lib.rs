@@ -7,12 +7,14 @@
 mod checker;
 mod coverage;
 mod injector;
+mod load;
 mod model;
 mod runner;
 mod scenario;
 mod simulation;
 
 pub use coverage::{Coverage, Mark};
+pub use load::{Load, measure_loads};
 pub use runner::{Summary, Violation, run_schedule, run_schedules};
 pub use scenario::{Focus, Scenario};
 

@@ -32,6 +32,8 @@ pub(crate) enum Profile {
 pub enum Focus {
     Everything,
     Start,
+    /// The same with 17 to 80 workers, whose updates are relayed.
+    LargeStart,
     End,
     /// Starts without a shared directory, with enough late agents for a second group.
     SecondGroup,
@@ -82,7 +84,7 @@ pub(crate) fn choose_time(random: &mut Rng, maximum: Time) -> Time {
 impl Scenario {
     pub fn generate(seed: u64, focus: Focus) -> Self {
         let random = &mut Rng::with_seed(seed);
-        let layout = generate_layout(random, seed);
+        let layout = generate_layout(random, seed, focus);
         let profile = match random.u32(..20) {
             0 => Profile::FaultFree,
             1..=12 => Profile::WithinTolerance,
@@ -147,7 +149,7 @@ impl Scenario {
         use Mark::*;
         self.triggers = match focus {
             Focus::Everything | Focus::Compaction => return self,
-            Focus::Start | Focus::SecondGroup => {
+            Focus::Start | Focus::LargeStart | Focus::SecondGroup => {
                 vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished]
             }
             Focus::End => vec![RanksFinished, JobEnded],
@@ -169,7 +171,7 @@ impl Scenario {
     }
 }
 
-fn generate_layout(random: &mut Rng, seed: u64) -> Layout {
+fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
     if seed.is_multiple_of(LARGEST_JOB_PERIOD) {
         let (stripe_width, parity_count, spare_count) = (16, 2, 16);
         return Layout {
@@ -181,6 +183,7 @@ fn generate_layout(random: &mut Rng, seed: u64) -> Layout {
         };
     }
     let worker_count = match random.u32(..1000) {
+        _ if focus == Focus::LargeStart => random.u32(17..=80),
         0 => random.u32(33..=128),
         1..=30 => random.u32(9..=32),
         _ => random.u32(1..=8),

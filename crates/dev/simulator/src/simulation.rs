@@ -167,10 +167,7 @@ impl<'a> Simulation<'a> {
         }
         self.schedule_periodic_fault();
         while self.agent_count + self.pending_start_count > 0 {
-            let entry = self.context.queue.pop().expect("an agent always has a pending poll");
-            self.context.now = entry.key.0.0;
-            self.checker.check_deadline(self.context.now);
-            self.handle_event(entry.event);
+            self.handle_next_event();
         }
         self.context.coverage.record_mark(self.checker.check_result());
         Summary {
@@ -181,6 +178,13 @@ impl<'a> Simulation<'a> {
             coverage: self.context.coverage,
             violations: Vec::new(),
         }
+    }
+
+    pub fn handle_next_event(&mut self) {
+        let entry = self.context.queue.pop().expect("an agent always has a pending poll");
+        self.context.now = entry.key.0.0;
+        self.checker.check_deadline(self.context.now);
+        self.handle_event(entry.event);
     }
 
     pub fn schedule_start(&mut self, time: Time, host: HostIndex) {

@@ -62,3 +62,8 @@ fn no_epoch_supersedes_one_whose_publication_has_failed() {
 fn a_group_without_a_quorum_of_the_seeds_does_not_run_the_job_again() {
     check_scenario(run_schedules(1..1500, Focus::SecondGroup), Mark::StartRefusedWithoutSeeds);
 }
+
+#[test]
+fn a_large_job_starts_although_the_nodes_that_relay_its_updates_fail() {
+    check_scenario(run_schedules(1..150, Focus::LargeStart), Mark::UpdateRelayed);
+}

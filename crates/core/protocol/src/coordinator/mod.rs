@@ -81,6 +81,7 @@ pub(crate) struct Coordinator {
     /// A node that keeps joining and failing must not prolong the wait for further nodes.
     max_member_count: usize,
     member_count_timer: ChangeTimer<usize>,
+    admission_timer: ChangeTimer<usize>,
     /// The time for which the start has waited for a quorum of the seeds.
     seed_timer: ChangeTimer<()>,
     epoch_timers: EpochTimers,

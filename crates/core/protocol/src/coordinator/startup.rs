@@ -12,7 +12,16 @@ use crate::seeds::{BOOTSTRAP_SEED_COUNT, SeedSet};
 use crate::state::Phase;
 
 impl Coordinator {
-    pub(super) fn decide_admission(&mut self, View { state, .. }: View) -> Option<Entry> {
+    pub(super) fn decide_admission(&mut self, View { state, now, .. }: View) -> Option<Entry> {
+        // Each admission goes to every member, so a large group that forms admits in batches.
+        let member_count = state.members.len();
+        if state.is_relayed()
+            && self.admission_timer.get_elapsed(member_count, now)
+                < state.config.get_heartbeat_interval()
+            && member_count + self.candidates.len() < state.config.expected_node_count as usize
+        {
+            return None;
+        }
         let mut candidates: Vec<_> = std::mem::take(&mut self.candidates).into_values().collect();
         candidates.retain(|candidate| {
             let incarnation = &candidate.peer.incarnation;

@@ -1,14 +1,16 @@
 //! The leader's communication: it sends committed entries to every member and probes suspects.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use respare_types::{Incarnation, Peer};
 
+use super::relay::{RecentRelays, forward_relay};
 use super::replica::Replica;
 use super::{Action, Context, PeriodicTimer};
-use crate::JobState;
 use crate::coordinator::{Coordinator, View};
-use crate::message::{Announcement, JoinRequest, MemberMessage, Message, Queries};
+use crate::message::{Announcement, JoinRequest, MemberMessage, Message, Queries, Relay};
+use crate::{Entry, JobState};
 
 pub(super) struct Leadership {
     pub coordinator: Coordinator,
@@ -16,6 +18,7 @@ pub(super) struct Leadership {
     recipients: BTreeMap<Incarnation, Peer>,
     broadcast_index: u64,
     broadcast_queries: Option<Queries>,
+    recent_relays: RecentRelays,
     probe_timer: PeriodicTimer,
     announcement_timer: PeriodicTimer,
 }
@@ -27,6 +30,7 @@ impl Leadership {
             recipients: get_member_peers(state),
             broadcast_index: state.index,
             broadcast_queries: None,
+            recent_relays: RecentRelays::default(),
             probe_timer: PeriodicTimer::default(),
             announcement_timer: PeriodicTimer::default(),
         }
@@ -59,8 +63,18 @@ impl Leadership {
         peer: Peer,
         applied_index: u64,
     ) {
-        let update =
+        let mut update =
             replica.create_update(self.coordinator.term, applied_index, self.coordinator.queries);
+        if replica.state.is_relayed()
+            && self.recent_relays.is_on_its_way(peer.incarnation, applied_index, context.clock.now)
+        {
+            // A node that has no state yet would answer an empty update with another `Join`.
+            if applied_index == 0 {
+                return;
+            }
+            (update.state, update.first_index) = (None, applied_index + 1);
+            update.entries.clear();
+        }
         context.send_to_member(replica.state.job, peer, MemberMessage::Update(update));
     }
 
@@ -72,7 +86,10 @@ impl Leadership {
             return;
         }
         let previous = std::mem::replace(&mut self.recipients, get_member_peers(state));
-        for (incarnation, &peer) in &self.recipients {
+        if state.is_relayed() {
+            self.relay_changes(context, replica, &previous);
+        }
+        for (incarnation, &peer) in self.recipients.iter().filter(|_| !state.is_relayed()) {
             let applied_index =
                 if previous.contains_key(incarnation) { self.broadcast_index } else { 0 };
             if peer != context.config.peer {
@@ -87,6 +104,34 @@ impl Leadership {
         }
         self.coordinator.detector.update_members(state, context.clock.now);
         (self.broadcast_index, self.broadcast_queries) = (state.index, queries);
+    }
+
+    /// `previous` has the members of the last broadcast.
+    fn relay_changes<S>(
+        &mut self,
+        context: &mut Context<S>,
+        replica: &Replica,
+        previous: &BTreeMap<Incarnation, Peer>,
+    ) {
+        let (state, leader) = (&replica.state, context.config.peer);
+        let members = self.recipients.keys().copied();
+        let new_members = Vec::from_iter(members.filter(|member| !previous.contains_key(member)));
+        let create_update =
+            |index| replica.create_update(self.coordinator.term, index, self.coordinator.queries);
+        let mut update = create_update(self.broadcast_index);
+        // An entry that overtakes an earlier relay is dropped, and the leader would repeat it.
+        let is_placement = |entry: &Arc<Entry>| matches!(**entry, Entry::Place { .. });
+        if !new_members.is_empty() || update.entries.iter().any(is_placement) {
+            update = create_update(0);
+        }
+        let recipients = self.recipients.values().copied().filter(|&peer| peer != leader).collect();
+        forward_relay(context, &Relay { job: state.job, leader, update, recipients });
+        self.recent_relays.record_relay(
+            state,
+            self.broadcast_index,
+            new_members,
+            context.clock.now,
+        );
     }
 
     /// Addresses each suspect again, and asks the voters whether they reach it.

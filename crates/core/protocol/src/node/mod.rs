@@ -5,6 +5,7 @@ mod leadership;
 mod links;
 mod membership;
 mod participant;
+mod relay;
 mod replica;
 mod services;
 #[cfg(test)]
@@ -151,6 +152,7 @@ struct Context<S> {
     fault: Option<String>,
     /// The entries of the seed list that lead to this node.
     own_seeds: SeedSet,
+    visit_count: u64,
 }
 
 impl<S> Context<S> {
@@ -207,6 +209,7 @@ impl<S: Clone> Node<S> {
             actions: Vec::new(),
             is_terminated: false,
             fault: None,
+            visit_count: 0,
         };
         Self { context, stage: Stage::Discovery(Discovery::default()), poll_interval }
     }
@@ -221,6 +224,13 @@ impl<S: Clone> Node<S> {
             self.context.fault.get_or_insert(fault);
             return;
         }
+        let input = match input {
+            Input::Message { sender, message } => {
+                let (sender, message) = relay::unwrap_relay(&mut self.context, sender, message);
+                Input::Message { sender, message }
+            }
+            input => input,
+        };
         // A seed's address can differ from the one that its agent advertises.
         if let Input::Message { sender, message: Message::Join(request) } = &input
             && *sender == self.context.config.peer
@@ -260,6 +270,11 @@ impl<S: Clone> Node<S> {
 
     pub fn get_poll_interval(&self) -> Duration {
         self.poll_interval
+    }
+
+    /// Returns the work of this node's decisions: the sum of their member counts.
+    pub fn get_visit_count(&self) -> u64 {
+        self.context.visit_count
     }
 
     /// Returns this node's replica, once it has joined a job.

@@ -20,6 +20,9 @@ pub(super) struct Voter {
     consensus: Consensus,
     tick_timer: PeriodicTimer,
     decision_timer: PeriodicTimer,
+    decided_at: Duration,
+    /// Whether a member has said something since then that can change a decision.
+    has_news: bool,
     /// The last sender of a Raft message, which this node's replica may not list yet.
     last_sender: Option<Peer>,
     /// While the leader is known to be gone, when this voter campaigns next.
@@ -32,6 +35,14 @@ fn get_campaign_stagger(state: &JobState) -> Duration {
     state.config.get_tick_interval() / 5
 }
 
+/// Returns the time after a decision in which reports cause no other. A decision for each report
+/// would be quadratic work, which matters only in a large job.
+fn get_decision_spacing(state: &JobState) -> Duration {
+    const SMALL_MEMBER_COUNT: u32 = 64;
+    const TIME_PER_MEMBER: Duration = Duration::from_micros(5);
+    TIME_PER_MEMBER * (state.members.len() as u32).saturating_sub(SMALL_MEMBER_COUNT)
+}
+
 impl Voter {
     pub fn new(consensus: Consensus) -> Self {
         Self {
@@ -39,6 +50,8 @@ impl Voter {
             consensus,
             tick_timer: PeriodicTimer::default(),
             decision_timer: PeriodicTimer::default(),
+            decided_at: Duration::ZERO,
+            has_news: false,
             last_sender: None,
             campaign_at: None,
             proposed_at: Duration::ZERO,
@@ -48,6 +61,11 @@ impl Voter {
     /// A decision takes time linear in the node count, so it is made only after a change or a tick.
     pub fn request_decision(&mut self) {
         self.decision_timer = PeriodicTimer::default();
+    }
+
+    /// Requests a decision for a member's message, after [`get_decision_spacing`].
+    pub fn record_news(&mut self) {
+        self.has_news = true;
     }
 
     pub fn receive_message(&mut self, sender: Peer, bytes: &[u8]) {
@@ -71,11 +89,19 @@ impl Voter {
             coordinator.detector.record_heard(sender, context.clock.now);
         }
         if coordinator.record_report(sender, received, context.clock.real_now) {
-            self.request_decision();
+            self.record_news();
         }
     }
 
     pub fn get_poll_interval(&self, state: &JobState, has_leader: bool) -> Duration {
+        let interval = self.get_idle_interval(state, has_leader);
+        match self.has_news && self.leadership.is_some() {
+            true => interval.min(get_decision_spacing(state)),
+            false => interval,
+        }
+    }
+
+    fn get_idle_interval(&self, state: &JobState, has_leader: bool) -> Duration {
         let tick_interval = state.config.get_tick_interval();
         match state.config.checkpoint_interval {
             _ if !has_leader => get_campaign_stagger(state),
@@ -179,7 +205,11 @@ impl Voter {
         prober: &Prober,
     ) -> bool {
         let (state, clock) = (&*replica.state, context.clock);
-        let decision_interval = self.get_poll_interval(state, true);
+        let decision_interval = self.get_idle_interval(state, true);
+        if self.has_news && clock.now - self.decided_at >= get_decision_spacing(state) {
+            self.has_news = false;
+            self.request_decision();
+        }
         let Some(leadership) = &mut self.leadership else { return false };
         let leader = context.get_incarnation();
         // A copy, because the probes below borrow the context mutably.
@@ -200,6 +230,8 @@ impl Voter {
         {
             return false;
         }
+        context.visit_count += state.members.len() as u64;
+        (self.decided_at, self.has_news) = (clock.now, false);
         let queries = leadership.coordinator.queries;
         let Some(entry) = leadership.coordinator.decide_entry(view) else {
             return queries != leadership.coordinator.queries;

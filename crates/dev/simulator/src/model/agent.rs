@@ -16,7 +16,7 @@ use super::services::Slowness;
 use super::shard::ShardHandle;
 use super::supervisor::Supervisor;
 use crate::simulation::{AgentEvent, Event, Simulation};
-use crate::{HostIndex, Mark, Scenario, Time};
+use crate::{HostIndex, Load, Mark, Scenario, Time};
 
 pub struct Host {
     pub agent: Option<Box<Agent>>,
@@ -26,6 +26,8 @@ pub struct Host {
     /// The incarnations that crashed here.
     pub lost_senders: Vec<Incarnation>,
     pub slowness: Option<Slowness>,
+    /// Counted only if the scenario serializes its messages.
+    pub load: Load,
     /// The job that owns this host's output directory. Host 0 has the shared directory.
     directory_owner: Option<JobId>,
     clock_rate: f64,
@@ -54,6 +56,7 @@ impl Host {
             paused_until: 0,
             lost_senders: Vec::new(),
             slowness: None,
+            load: Load::default(),
             directory_owner: None,
             clock_rate: 1.0 + scenario.max_clock_skew * (2.0 * random.f64() - 1.0),
         }
@@ -178,6 +181,7 @@ impl Simulation<'_> {
             Message::Announce(other) if other.job != state.job && !other.is_established => {
                 Mark::FormingGroupsMet
             }
+            Message::Relay(_) => Mark::UpdateRelayed,
             _ => return,
         };
         self.context.record_mark(mark, host);

@@ -73,6 +73,11 @@ impl Simulation<'_> {
         if context.scenario.serializes_messages {
             let bytes = postcard::to_stdvec(&packet.message).expect("a message is serializable");
             packet.message = postcard::from_bytes(&bytes).expect("a message is deserializable");
+            for host in [get_host_index(packet.sender.incarnation), packet.host] {
+                let load = &mut self.hosts[host].load;
+                load.message_count += 1;
+                load.byte_count += bytes.len() as u64;
+            }
         }
         let is_unreliable = context.now < self.network.unreliable_until;
         let copy_count = if is_unreliable { context.random.usize(..3) } else { 1 };

@@ -173,7 +173,7 @@ impl<S: Clone> Membership<S> {
                     && let Some(leadership) = &mut voter.leadership
                 {
                     leadership.handle_join(context, &self.replica, request);
-                    voter.request_decision();
+                    voter.record_news();
                 }
             }
             Message::Announce(other) if other.job != state.job => {
