@@ -73,8 +73,8 @@ const BUGS: &[PlantedBug] = &[
     PlantedBug {
         name: "a node skips the generation check of a rank's failure",
         file: "node/participant/ranks.rs",
-        original: "ranks.generation == generation",
-        replacement: "(ORIGINAL || PLANTED)",
+        original: "ranks.generation == generation\n                    && ranks.failure",
+        replacement: "(ranks.generation == generation || PLANTED) && ranks.failure",
         violation: "P2: the job stopped",
     },
     PlantedBug {
