@@ -17,8 +17,9 @@ use crate::{Accepted, ConnectError, Secret, Service};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Beyond this many unauthenticated connections, the oldest one is closed.
-const MAX_PENDING_HANDSHAKES: usize = 1024;
+/// Beyond this many unauthenticated connections, the oldest one is closed. All nodes of a job of
+/// 1,024 workers can dial a seed at once.
+const MAX_PENDING_HANDSHAKES: usize = 2048;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// All nodes of a job can dial a new leader at once.
 const LISTEN_BACKLOG: i32 = 4096;

@@ -73,6 +73,19 @@ async fn message_reaches_only_its_recipient() {
 }
 
 #[tokio::test]
+async fn equal_contributions_arrive_once() {
+    let (exchanges, _servers) = start_workers(&[0; 280]);
+    let calls = exchanges.iter().map(|exchange| {
+        exchange.allgather_distinct("key", vec![(exchange.get_worker_index() / 139) as u8])
+    });
+    for result in join_all(calls).await {
+        let mut values = result.unwrap().concat();
+        values.sort_unstable();
+        assert_eq!(values, [0, 1, 2]);
+    }
+}
+
+#[tokio::test]
 async fn cancelled_call_does_not_disturb_the_next_key() {
     let (exchanges, _servers) = start_workers(&[0, 0, 0]);
     let incomplete = exchanges[1].allgather("cancelled", vec![1]);

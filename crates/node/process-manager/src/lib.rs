@@ -13,6 +13,8 @@ mod launcher;
 mod manager;
 mod pmi;
 mod pmix;
+#[cfg(test)]
+mod scaling_tests;
 
 pub use applications::{Application, ApplicationError, parse_applications};
 pub use cleanup::remove_orphaned_segments;

@@ -7,7 +7,7 @@
 mod link;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use crate::{Accepted, Dialer, Service};
 pub use bytes::Bytes;
@@ -21,6 +21,15 @@ use self::link::{Contributions, Link};
 const ARITY: u32 = 16;
 /// Marks the index in a contribution as that of its only recipient, instead of its sender.
 const RECIPIENT_FLAG: u32 = 1 << 31;
+/// Replaces the sender's index in a contribution that travels only once, however many workers make it.
+const DISTINCT_TAG: u32 = RECIPIENT_FLAG - 1;
+
+/// What one worker has sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub message_count: u64,
+    pub byte_count: u64,
+}
 
 /// The connection to a neighbor in the tree has failed. Only a new generation repairs it.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -41,6 +50,7 @@ struct Tree {
     workers: Vec<Peer>,
     parent: OnceCell<Link>,
     children: Vec<SetOnce<Link>>,
+    traffic: Mutex<Traffic>,
 }
 
 fn get_child_indexes(worker_index: u32, worker_count: usize) -> Range<u32> {
@@ -69,8 +79,16 @@ impl Exchange {
     ) -> Self {
         let children =
             get_child_indexes(worker_index, workers.len()).map(|_| SetOnce::new()).collect();
-        let parent = OnceCell::new();
-        Self(Arc::new(Tree { dialer, generation, worker_index, workers, parent, children }))
+        let (parent, traffic) = Default::default();
+        Self(Arc::new(Tree {
+            dialer,
+            generation,
+            worker_index,
+            workers,
+            parent,
+            children,
+            traffic,
+        }))
     }
 
     pub fn get_generation(&self) -> Generation {
@@ -83,6 +101,10 @@ impl Exchange {
 
     pub fn get_workers(&self) -> &[Peer] {
         &self.0.workers
+    }
+
+    pub fn get_traffic(&self) -> Traffic {
+        *self.0.traffic.lock().expect("no holder panics")
     }
 
     /// Returns the indexes of the workers to which this worker connects.
@@ -123,22 +145,46 @@ impl Exchange {
         data: Vec<u8>,
         messages: Vec<(u32, Vec<u8>)>,
     ) -> Result<Vec<Bytes>, ExchangeError> {
+        let messages = messages.into_iter().map(|(index, data)| (index | RECIPIENT_FLAG, data));
+        let contributions = [(self.0.worker_index, data)].into_iter().chain(messages);
+        self.exchange_contributions(
+            key,
+            contributions.map(|(tag, data)| (tag, data.into())).collect(),
+        )
+        .await
+    }
+
+    /// Like [`Self::allgather`], and returns each distinct `data` once. Use it for what most workers
+    /// know alike.
+    pub async fn allgather_distinct(
+        &self,
+        key: &str,
+        data: Vec<u8>,
+    ) -> Result<Vec<Bytes>, ExchangeError> {
+        self.exchange_contributions(key, vec![(DISTINCT_TAG, data.into())]).await
+    }
+
+    async fn exchange_contributions(
+        &self,
+        key: &str,
+        mut contributions: Contributions,
+    ) -> Result<Vec<Bytes>, ExchangeError> {
         let tree = &*self.0;
         // Connect first, so that the handshake overlaps the wait for the children.
         let parent = match get_parent_index(tree.worker_index) {
             Some(index) => Some(tree.parent.get_or_try_init(|| tree.connect(index)).await?),
             None => None,
         };
-        let mut contributions: Contributions = vec![(tree.worker_index, data.into())];
-        contributions.extend(
-            messages.into_iter().map(|(index, data)| (index | RECIPIENT_FLAG, data.into())),
-        );
         for child in &tree.children {
             contributions.extend(child.wait().await.receive(key).await?);
         }
+        if contributions[0].0 == DISTINCT_TAG {
+            contributions.sort_unstable();
+            contributions.dedup();
+        }
         match parent {
             Some(parent) => {
-                parent.send(parent.encode_message(key, &contributions)?);
+                tree.send_frame(parent, parent.encode_message(key, &contributions)?);
                 contributions = parent.receive(key).await?;
             }
             None => contributions.sort_unstable_by_key(|(worker_index, _)| *worker_index),
@@ -153,7 +199,7 @@ impl Exchange {
             let encode = || child.encode_message(key, &needed.cloned().collect());
             let frame = shared_frame.take().map_or_else(encode, Ok)?;
             shared_frame = (!has_messages).then(|| frame.clone());
-            child.send(frame);
+            tree.send_frame(child, frame);
         }
         contributions
             .retain(|&(tag, _)| tag < RECIPIENT_FLAG || tag == tree.worker_index | RECIPIENT_FLAG);
@@ -162,6 +208,13 @@ impl Exchange {
 }
 
 impl Tree {
+    fn send_frame(&self, link: &Link, frame: Bytes) {
+        let mut traffic = self.traffic.lock().expect("no holder panics");
+        traffic.message_count += 1;
+        traffic.byte_count += frame.len() as u64;
+        link.send(frame);
+    }
+
     async fn connect(&self, worker_index: u32) -> Result<Link, ExchangeError> {
         let service =
             Service::Worker { generation: self.generation, source_worker_index: self.worker_index };

@@ -88,29 +88,37 @@ fn remove_old_ranks(
 static KNOWN_WORKERS: Mutex<BTreeMap<Incarnation, Vec<u32>>> = Mutex::new(BTreeMap::new());
 
 /// The hosts of one generation.
-struct Hosts {
+pub(crate) struct Hosts {
     addresses: BTreeSet<u32>,
     filter: Vec<SockFilter>,
     policy: Vec<u32>,
 }
 
 /// Exchanges the addresses of this host, and of the workers that have left, with all workers.
-async fn exchange_hosts(exchange: &Exchange, is_local: bool) -> io::Result<Hosts> {
+pub(crate) async fn exchange_hosts(exchange: &Exchange, is_local: bool) -> io::Result<Hosts> {
     let interfaces = if is_local { Vec::new() } else { if_addrs::get_if_addrs()? };
     let own_addresses: Vec<u32> =
         interfaces.iter().map(|interface| fold_address(&interface.ip())).collect();
     let workers = exchange.get_workers();
     let mut former_workers = KNOWN_WORKERS.lock().unwrap().clone();
     workers.iter().for_each(|worker| drop(former_workers.remove(&worker.incarnation)));
-    let data = postcard::to_stdvec(&(own_addresses, former_workers)).map_err(io::Error::other)?;
-    let contributions = exchange.allgather("mpi-start", data).await.map_err(io::Error::other)?;
+    let own_data = postcard::to_stdvec(&own_addresses).map_err(io::Error::other)?;
+    let former_data = postcard::to_stdvec(&former_workers).map_err(io::Error::other)?;
+    let results = tokio::try_join!(
+        exchange.allgather("mpi-start", own_data),
+        exchange.allgather_distinct("former-workers", former_data),
+    );
+    let (contributions, former_lists) = results.map_err(io::Error::other)?;
     let (mut addresses, mut known_workers) = (BTreeSet::new(), KNOWN_WORKERS.lock().unwrap());
-    for (worker, data) in workers.iter().zip(contributions) {
-        let (worker_addresses, former_workers): (Vec<u32>, BTreeMap<Incarnation, Vec<u32>>) =
+    for data in former_lists {
+        let former_workers: BTreeMap<Incarnation, Vec<u32>> =
             postcard::from_bytes(&data).map_err(io::Error::other)?;
+        known_workers.extend(former_workers);
+    }
+    for (worker, data) in workers.iter().zip(contributions) {
+        let worker_addresses: Vec<u32> = postcard::from_bytes(&data).map_err(io::Error::other)?;
         addresses.extend(&worker_addresses);
         known_workers.insert(worker.incarnation, worker_addresses);
-        known_workers.extend(former_workers);
     }
     let known_addresses = known_workers.values().flatten().copied().collect();
     let policy = encode_job_policy(&addresses, &known_addresses);

@@ -159,3 +159,25 @@ fn start_library(
     local_ranks.clone().try_for_each(|rank| library.register_client(namespace, rank))?;
     library.get_address(namespace, local_ranks.start)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With several applications every rank is described, which is the largest registration.
+    #[test]
+    fn libpmix_accepts_a_job_of_32768_ranks() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = crate::scaling_tests::create_layout(1024);
+        let setup = Setup {
+            library: "libpmix.so.2".into(),
+            namespace: "respare-1@0".into(),
+            directory: directory.path().into(),
+            layout,
+            application_ends: vec![layout.rank_count / 2, layout.rank_count],
+            worker_index: layout.get_worker_count() - 1,
+        };
+        let (sender, _upcalls) = mpsc::unbounded_channel();
+        assert!(start_library(&setup, sender).unwrap().ip().is_loopback());
+    }
+}
