@@ -115,7 +115,9 @@ impl Ranks {
     pub fn fail_process(&mut self, index: usize, kind: RankFailureKind, events: &mut Events) {
         self.processes[index].stage = Stage::Dead;
         let rank = Rank(self.processes[index].rank);
-        let ending = Some(ProgramEnding { exit_status: 42, has_finalized: false });
+        // A failure that the supervisor or the process manager reports has no exit status.
+        let ending =
+            (rank.0 % 4 != 1).then_some(ProgramEnding { exit_status: 42, has_finalized: false });
         let failure = RankFailure { rank, kind, description: format!("was {kind:?}"), ending };
         events.push(RankEvent::RankFailed { generation: self.plan.generation, failure });
     }
