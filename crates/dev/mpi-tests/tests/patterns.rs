@@ -147,6 +147,17 @@ fn closed_files_in_a_cache() -> Result<()> {
 }
 
 #[test]
+fn open_input_outside_the_launch_directory_survives_its_replacement() -> Result<()> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    for index in 0..48 {
+        std::fs::write(directory.path().join(format!("replaced-{index}")), "old")?;
+    }
+    let mut program = compile_patterns(Mpi::Mpich5, "replaced_inputs.c", &[])?;
+    program.variables.push(("FILE_DIRECTORY", directory.path().into()));
+    program.run_under_kills().map(drop)
+}
+
+#[test]
 fn random_directory_of_a_wrapper_script() -> Result<()> {
     let script = r#"#!/bin/sh -e
 SCRATCH_DIRECTORY=$(mktemp -d -p "$SCRATCH_DIRECTORY")
@@ -180,8 +191,13 @@ echo "rank $rank has ended"
 
 #[test]
 fn changed_input_fails_the_restore_by_name() -> Result<()> {
-    let program =
+    ["output", "."].into_iter().try_for_each(check_changed_input)
+}
+
+fn check_changed_input(output_directory: &str) -> Result<()> {
+    let mut program =
         compile_patterns(Mpi::OpenMpi4, "files.c", &["-lz"])?.with_argument("getline-input");
+    program.options.push(("--output-directory", output_directory.into()));
     std::fs::write(program.get_path("throttled"), [])?;
     let command = program.create_job()?;
     let mut job = command.start()?;

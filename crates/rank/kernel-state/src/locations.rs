@@ -2,13 +2,16 @@
 
 use std::env;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use respare_output_client::open_files::STAGING_MARKER;
 use respare_output_client::protocol::{
     LAUNCH_DIRECTORY_VARIABLE, OUTPUT_DIRECTORY_VARIABLE, UNPROTECTED_DIRECTORIES_VARIABLE,
 };
 use respare_rank_ipc::environment;
+
+/// The kernel takes the times of files from a coarse clock.
+const MAX_TIMESTAMP_LAG: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -60,6 +63,16 @@ impl Locations {
         let stream_inodes = [environment::STDOUT_INODE, environment::STDERR_INODE]
             .map(|name| env::var(name).ok()?.parse().ok());
         Self { directories, stream_inodes, first_start_time }
+    }
+
+    pub fn is_older_than_job(&self, modification_time: SystemTime) -> bool {
+        modification_time + MAX_TIMESTAMP_LAG < self.first_start_time
+    }
+
+    /// Returns whether publication can replace the input at `path`, which is then outside the
+    /// launch directory.
+    pub fn is_published_in_place(&self, path: &Path) -> bool {
+        self.directories.iter().all(|(directory, _)| !path.starts_with(directory))
     }
 
     pub fn classify_path(&self, path: &Path) -> Location {

@@ -135,6 +135,12 @@ impl NamedFile {
     ) -> Result<Option<Self>, Obstacle> {
         let first = group[0];
         let mut path = SavedPath::new(&first.path);
+        // If not, the program has replaced or removed the file, and that is not published yet.
+        let is_visible = || {
+            let metadata = fs::metadata(&first.path);
+            metadata.is_ok_and(|entry| [entry.dev(), entry.ino()] == first.get_inode())
+        };
+        let version = FileVersion::new(&first.status);
         let origin = match locations.classify_path(&first.path) {
             _ if first.get_type() == FileType::CharacterDevice => {
                 let device = first.status.st_rdev;
@@ -146,18 +152,21 @@ impl NamedFile {
             _ if !is_linked(first) => return Ok(None),
             Location::NodeLocal => return Ok(None),
             Location::Output { is_published } => {
-                // The program has replaced or removed the file, and that is not published yet.
-                let is_visible = || {
-                    let metadata = fs::metadata(&first.path);
-                    metadata.is_ok_and(|entry| [entry.dev(), entry.ino()] == first.get_inode())
-                };
                 if is_published && !is_visible() {
                     return Ok(None);
                 }
                 let needs_working_copy = !is_published || !locks.is_empty();
-                return Ok(Some(Self { path, origin: Origin::Output { needs_working_copy } }));
+                if needs_working_copy
+                    || !locations.is_older_than_job(version.get_modification_time())
+                {
+                    return Ok(Some(Self { path, origin: Origin::Output { needs_working_copy } }));
+                }
+                Origin::Input(version)
             }
-            Location::Input => Origin::Input(FileVersion::new(&first.status)),
+            Location::Input if locations.is_published_in_place(&first.path) && !is_visible() => {
+                return Ok(None);
+            }
+            Location::Input => Origin::Input(version),
             Location::Unprotected => Origin::Unprotected,
             Location::Generated => {
                 path = SavedPath::new(&translate_generated_path(first)?);

@@ -3,8 +3,7 @@
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{OFlags, Stat};
 
@@ -16,9 +15,6 @@ use crate::descriptors::{OpenDescriptor, SharedMapping};
 use crate::error::{Context, Obstacle};
 use crate::locations::{Location, Locations};
 use crate::ranks::RankGroup;
-
-/// The kernel takes the times of files from a coarse clock.
-const MAX_TIMESTAMP_LAG: Duration = Duration::from_millis(10);
 
 /// A scratch file whose content is not read yet.
 pub(super) struct ListedFile {
@@ -128,8 +124,8 @@ impl<'a> ScratchTable<'a> {
         }
         if is_named && file.names.iter().all(|name| name.as_path() != path) {
             file.names.push(SavedPath::new(path));
-            listed.is_input = file.version.get_modification_time() + MAX_TIMESTAMP_LAG
-                < self.locations.first_start_time;
+            listed.is_input =
+                self.locations.is_older_than_job(file.version.get_modification_time());
         }
         if source.get_preference() > listed.source.get_preference() {
             listed.source = source;
@@ -142,6 +138,7 @@ impl<'a> ScratchTable<'a> {
         &mut self,
         group: &[&OpenDescriptor],
         locks: &[&Lock],
+        temporary_paths: &[PathBuf],
     ) -> Result<usize, Obstacle> {
         let first = group[0];
         let reader = group.iter().find(|descriptor| {
@@ -154,8 +151,10 @@ impl<'a> ScratchTable<'a> {
         let mut index = 0;
         for descriptor in group {
             let (path, status) = (&descriptor.path, &descriptor.status);
+            // Elsewhere the name is staged, and the program has replaced or removed this file.
             let is_named = is_linked(descriptor)
-                && !matches!(self.locations.classify_path(path), Location::Output { .. });
+                && (temporary_paths.contains(path)
+                    || self.locations.classify_path(path) == Location::NodeLocal);
             let number = reader.unwrap_or(&first).number;
             let source = Source::Descriptor { number, is_readable: reader.is_some() };
             index = self.add_file(path, status.st_ino, Some(status), is_named, source);

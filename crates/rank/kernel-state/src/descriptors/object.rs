@@ -1,0 +1,159 @@
+//! Finds the object behind each group of descriptors, and selects the code for its kind.
+
+use std::collections::HashMap;
+use std::io;
+
+use respare_output_client::stdin::is_job_stdin;
+use rustix::fs::{FileType, OFlags};
+use serde::{Deserialize, Serialize};
+
+use super::directory::Directory;
+use super::events::{self, EventObject};
+use super::file::NamedFile;
+use super::huge_page_file::HugePageFile;
+use super::name_service::NameServiceLink;
+use super::pipe::{self, Pipe};
+use super::scratch::{RestoredFiles, ScratchTable};
+use super::socket::{self, SocketPair};
+use super::stdin::Stdin;
+use super::{
+    CaptureContext, Description, InheritedDescriptors, LASTING_FLAGS, OpenDescriptor, locks,
+};
+use crate::error::{Context, Obstacle};
+use crate::locations::Locations;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Object {
+    /// The pipe to the agent: 0 for stdout, 1 for stderr.
+    Stream(usize),
+    Stdin(Stdin),
+    File(NamedFile),
+    /// The index among the scratch files.
+    ScratchFile(usize),
+    Directory(Directory),
+    Pipe(Pipe),
+    SocketPair(SocketPair),
+    Event(EventObject),
+    HugePageFile(HugePageFile),
+    NameService(NameServiceLink),
+}
+
+/// Groups the descriptors of each inode, and those of both ends of a socket pair.
+pub fn group_by_object(
+    descriptors: &[OpenDescriptor],
+) -> Result<Vec<Vec<&OpenDescriptor>>, Obstacle> {
+    let mut groups: Vec<Vec<&OpenDescriptor>> = Vec::new();
+    let mut group_indices = HashMap::new();
+    for descriptor in descriptors {
+        let [device, mut inode] = descriptor.get_inode();
+        if descriptor.get_type() == FileType::Socket
+            && NameServiceLink::recognize(descriptor).is_none()
+        {
+            inode = inode.min(socket::find_peer_inode(descriptor)?);
+        } else if events::is_event_object(descriptor) {
+            // All of these share one inode.
+            let is_same = |other: &&OpenDescriptor| {
+                other.path == descriptor.path
+                    && other.shares_description(descriptor).unwrap_or(true)
+            };
+            inode = descriptors.iter().find(is_same).unwrap_or(descriptor).number as u64;
+        }
+        let index = *group_indices.entry((device, inode)).or_insert(groups.len());
+        groups.resize_with(groups.len().max(index + 1), Vec::new);
+        groups[index].push(descriptor);
+    }
+    Ok(groups)
+}
+
+pub fn capture_descriptions(group: &[&OpenDescriptor]) -> Result<Vec<Description>, Obstacle> {
+    let mut descriptions: Vec<(&OpenDescriptor, Description)> = Vec::new();
+    'descriptors: for &descriptor in group {
+        let entry = (descriptor.number, descriptor.flags.contains(OFlags::CLOEXEC));
+        for (first, description) in &mut descriptions {
+            if first.shares_description(descriptor).context("compare two descriptors")? {
+                description.numbers.push(entry);
+                continue 'descriptors;
+            }
+        }
+        let description = Description {
+            numbers: vec![entry],
+            file_id: descriptor.get_inode(),
+            flags: (descriptor.flags & LASTING_FLAGS).bits(),
+            offset: descriptor.offset,
+            locks: locks::capture_locks(descriptor)?,
+        };
+        descriptions.push((descriptor, description));
+    }
+    Ok(descriptions.into_iter().map(|(_, description)| description).collect())
+}
+
+pub fn capture_object(
+    group: &[&OpenDescriptor],
+    descriptions: &[Description],
+    context: &CaptureContext<'_>,
+    scratch_table: &mut ScratchTable<'_>,
+) -> Result<Object, Obstacle> {
+    let (first, locations) = (group[0], context.locations);
+    let locks: Vec<_> = descriptions.iter().flat_map(|description| &description.locks).collect();
+    if events::is_event_object(first) {
+        return EventObject::capture(first, context.descriptors).map(Object::Event);
+    } else if let Some(link) = NameServiceLink::recognize(first) {
+        return Ok(Object::NameService(link));
+    } else if let Some(file) = HugePageFile::capture(first, !locks.is_empty())? {
+        return Ok(Object::HugePageFile(file));
+    }
+    match first.get_type() {
+        _ if is_job_stdin(first) => Stdin::capture(first).map(Object::Stdin),
+        FileType::RegularFile if context.temporary_paths.contains(&first.path) => scratch_table
+            .add_descriptors(group, &locks, context.temporary_paths)
+            .map(Object::ScratchFile),
+        FileType::RegularFile | FileType::CharacterDevice => {
+            match NamedFile::capture(group, &locks, locations)? {
+                Some(file) => Ok(Object::File(file)),
+                None => scratch_table
+                    .add_descriptors(group, &locks, context.temporary_paths)
+                    .map(Object::ScratchFile),
+            }
+        }
+        FileType::Directory => Directory::capture(group, &locks, locations).map(Object::Directory),
+        FileType::Fifo if first.path.is_absolute() => Err(first.refuse("a named pipe")),
+        FileType::Fifo => {
+            let inode = Some(first.status.st_ino);
+            match locations.stream_inodes.iter().position(|&stream| stream == inode) {
+                Some(index) => Ok(Object::Stream(index)),
+                None => Pipe::capture(group).map(Object::Pipe),
+            }
+        }
+        FileType::Socket => SocketPair::capture(group).map(Object::SocketPair),
+        _ => Err(first.refuse("whose kind cannot be saved")),
+    }
+}
+
+pub fn restore_object(
+    object: &Object,
+    descriptions: &[Description],
+    inherited: &InheritedDescriptors,
+    scratch_files: &RestoredFiles<'_>,
+    locations: &Locations,
+) -> io::Result<()> {
+    match object {
+        Object::Stream(index) => {
+            pipe::restore_stream(locations.stream_inodes[*index], descriptions, inherited)
+        }
+        Object::Stdin(stdin) => stdin.restore(descriptions, inherited),
+        Object::File(file) => file.restore(descriptions, inherited),
+        Object::ScratchFile(index) => descriptions.iter().try_for_each(|description| {
+            let file = scratch_files.open_file(*index, description.get_flags())?;
+            description
+                .install_file(file.expect("an image holds each open scratch file"), inherited)
+        }),
+        Object::Directory(directory) => directory.restore(descriptions),
+        Object::Pipe(pipe) => pipe.restore(descriptions),
+        Object::SocketPair(pair) => pair.restore(descriptions),
+        Object::HugePageFile(file) => file.restore(descriptions),
+        Object::NameService(link) => {
+            descriptions.iter().try_for_each(|description| description.install(link.create()?))
+        }
+        Object::Event(event) => descriptions[0].install(event.create()?),
+    }
+}

@@ -1,0 +1,197 @@
+//! Saves and restores all descriptors, file mappings and temporary files of a rank, in the order
+//! that these and the other ranks need.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::AsRawFd;
+
+use respare_image_abi::InodeChange;
+use respare_image_abi::placeholders::{RESERVED_NUMBERS, open_placeholder};
+use rustix::fs::OFlags;
+use rustix::io::DupFlags;
+use serde::{Deserialize, Serialize};
+
+use super::mappings::SavedMapping;
+use super::object::{
+    Object, capture_descriptions, capture_object, group_by_object, restore_object,
+};
+use super::scratch::{self, RestoredFiles, ScratchFile, ScratchTable};
+use super::temporary::{self, TemporaryEntry};
+use super::{
+    CaptureContext, Description, InheritedDescriptors, OpenDescriptor, get_file_id, locks,
+};
+use crate::error::{Context, Error, Obstacle};
+use crate::locations::Locations;
+use crate::ownership::{ExclusiveAccess, borrow_descriptor, close_descriptor, install_descriptor};
+use crate::ranks::RankGroup;
+use crate::{FileUses, run_with_listed_memory_files};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenFiles {
+    objects: Vec<(Object, Vec<Description>)>,
+    mappings: Vec<SavedMapping>,
+    temporary_entries: Vec<TemporaryEntry>,
+    scratch_files: Vec<ScratchFile>,
+    /// Whether any rank has scratch files, so that all restore them together.
+    is_collective: bool,
+}
+
+impl OpenFiles {
+    /// All ranks call it or [`Self::skip_capture`] at each cut.
+    pub fn capture(
+        files: &FileUses<'_>,
+        locations: &Locations,
+        ranks: RankGroup<'_>,
+    ) -> Result<Self, Obstacle> {
+        let mut listing = Self::list_files(files, locations, ranks);
+        let has_scratch_files = listing.as_ref().is_ok_and(|(open_files, table)| {
+            !table.is_empty() || !open_files.temporary_entries.is_empty()
+        });
+        if !ranks.is_any_set(has_scratch_files) {
+            return listing.map(|(open_files, _)| open_files);
+        }
+        // Until now, a thread of another rank could change these files.
+        if has_scratch_files && ranks.is_connected() {
+            listing = Self::list_files(files, locations, ranks);
+        }
+        let listing = listing.inspect_err(|_| scratch::exchange_nothing(ranks));
+        let result = listing.and_then(|(open_files, table)| {
+            Ok(Self { scratch_files: table.read_files(ranks)?, is_collective: true, ..open_files })
+        });
+        // No rank may continue while another still reads a file.
+        ranks.wait_for_ranks();
+        result
+    }
+
+    /// Takes the part in [`Self::capture`] of a rank that saves no image.
+    pub fn skip_capture(ranks: RankGroup<'_>) {
+        if ranks.is_any_set(false) {
+            scratch::exchange_nothing(ranks);
+            ranks.wait_for_ranks();
+        }
+    }
+
+    /// Returns all but the content of the scratch files.
+    fn list_files<'a>(
+        files: &FileUses<'_>,
+        locations: &'a Locations,
+        ranks: RankGroup<'_>,
+    ) -> Result<(Self, ScratchTable<'a>), Obstacle> {
+        let access = ExclusiveAccess::acquire()?;
+        let mut table = ScratchTable::new(locations, ranks);
+        let mut descriptors = Vec::new();
+        for (number, status) in access.list_application_descriptors().context("list descriptors")? {
+            let descriptor = OpenDescriptor::inspect(number, status);
+            let descriptor = descriptor.context(format_args!("inspect descriptor {number}"))?;
+            let unavailable_numbers = access.get_unavailable_numbers();
+            if unavailable_numbers.contains(&number) {
+                let (first, last) = (unavailable_numbers.start, unavailable_numbers.end - 1);
+                return Err(descriptor.refuse(&format!("but MPI needs numbers {first} to {last}")));
+            } else if descriptor.flags.contains(OFlags::ASYNC) {
+                return Err(descriptor.refuse("which sends signals (O_ASYNC)"));
+            }
+            descriptors.push(descriptor);
+        }
+        let temporary_paths = files.temporary_paths;
+        let context = CaptureContext { descriptors: &descriptors, temporary_paths, locations };
+        let mut objects = Vec::new();
+        for group in group_by_object(&descriptors)? {
+            let descriptions = capture_descriptions(&group)?;
+            let object = capture_object(&group, &descriptions, &context, &mut table)?;
+            objects.push((object, descriptions));
+        }
+        let capture_mapping = |mapping| SavedMapping::capture(mapping, &context, &mut table);
+        let mut mappings: Vec<_> =
+            files.mappings.iter().map(capture_mapping).collect::<Result<_, _>>()?;
+        let capture_private =
+            |mapping| SavedMapping::capture_private(mapping, &context, &mut table);
+        mappings.extend(files.private_mappings.iter().filter_map(capture_private));
+        let temporary_entries = temporary::capture_entries(temporary_paths, &mut table)?;
+        let scratch_files = Vec::new();
+        Ok((
+            Self { objects, mappings, temporary_entries, scratch_files, is_collective: false },
+            table,
+        ))
+    }
+
+    /// Returns the new inodes of the files.
+    pub fn restore(
+        &self,
+        locations: &Locations,
+        ranks: RankGroup<'_>,
+    ) -> Result<Vec<InodeChange>, Error> {
+        let ranks = RankGroup(ranks.0.filter(|_| self.is_collective));
+        let inherited = self.occupy_numbers().context("restore the descriptor numbers")?;
+        let mut scratch_files = run_with_listed_memory_files(|| {
+            temporary::restore_entries(&self.temporary_entries)?;
+            RestoredFiles::create(&self.scratch_files, &inherited)
+        })?;
+        ranks.wait_for_ranks();
+        run_with_listed_memory_files(|| temporary::announce_files(&self.temporary_entries));
+        scratch_files.open_held_files(ranks)?;
+        for (object, descriptions) in &self.objects {
+            let number = descriptions[0].numbers[0].0;
+            restore_object(object, descriptions, &inherited, &scratch_files, locations)
+                .context(format_args!("restore descriptor {number}"))?;
+        }
+        self.mappings.iter().try_for_each(|mapping| mapping.restore(&scratch_files))?;
+        ranks.wait_for_ranks();
+        let mut inode_changes = scratch_files.finish()?;
+        inode_changes
+            .extend(self.list_inode_changes().context("inspect the restored descriptors")?);
+        // Closing any descriptor of a file releases the POSIX locks on it.
+        drop(inherited);
+        for (object, descriptions) in &self.objects {
+            let number = descriptions[0].numbers[0].0;
+            if let Object::Event(event) = object {
+                event
+                    .restore_targets(descriptions[0].get_descriptor())
+                    .context(format_args!("restore the epoll set of descriptor {number}"))?;
+            }
+            for description in descriptions {
+                locks::restore_locks(description.get_descriptor(), &description.locks)
+                    .context(format_args!("restore a lock of descriptor {number}"))?;
+            }
+        }
+        Ok(inode_changes)
+    }
+
+    fn list_inode_changes(&self) -> io::Result<Vec<InodeChange>> {
+        let descriptions = self.objects.iter().flat_map(|(_, descriptions)| descriptions);
+        let find_change = |description: &Description| {
+            let status = rustix::fs::fstat(description.get_descriptor())?;
+            Ok(InodeChange { old: description.file_id, new: get_file_id(&status) })
+        };
+        descriptions.map(find_change).collect()
+    }
+
+    /// Opens all saved numbers, so that no temporary descriptor takes one, and closes the others.
+    fn occupy_numbers(&self) -> io::Result<InheritedDescriptors> {
+        let access = ExclusiveAccess::acquire().map_err(io::Error::other)?;
+        let descriptions = self.objects.iter().flat_map(|(_, descriptions)| descriptions);
+        let numbers = descriptions.flat_map(|description| &description.numbers);
+        let numbers: std::collections::BTreeSet<_> = numbers.map(|&(number, _)| number).collect();
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+        let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
+        rustix::process::setrlimit(rustix::process::Resource::Nofile, limit)?;
+        let current: HashMap<_, _> = access.list_application_descriptors()?.into_iter().collect();
+        let open_numbers = crate::proc_file::list_descriptor_numbers(RESERVED_NUMBERS)?;
+        let placeholder = open_placeholder()?;
+        for &number in numbers.iter().filter(|number| !current.contains_key(number)) {
+            if open_numbers.binary_search(&number).is_ok() {
+                return Err(io::Error::other(format!("MPI has taken the number {number}")));
+            } else if number != placeholder.as_raw_fd() {
+                install_descriptor(&placeholder, number, DupFlags::CLOEXEC)?;
+            }
+        }
+        if numbers.contains(&placeholder.as_raw_fd()) {
+            std::mem::forget(placeholder);
+        }
+        let mut inherited = HashMap::new();
+        for (&number, &status) in &current {
+            inherited.insert(number, (borrow_descriptor(number).try_clone_to_owned()?, status));
+        }
+        current.into_keys().filter(|number| !numbers.contains(number)).for_each(close_descriptor);
+        Ok(inherited)
+    }
+}
