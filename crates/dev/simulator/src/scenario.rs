@@ -37,6 +37,8 @@ pub enum Focus {
     End,
     /// Starts without a shared directory, with enough late agents for a second group.
     SecondGroup,
+    /// Killed ranks and agents, whose peers exit with an error.
+    DeadPeer,
     /// Long jobs, whose voters compact their logs.
     Compaction,
 }
@@ -151,6 +153,13 @@ impl Scenario {
             Focus::Everything | Focus::Compaction => return self,
             Focus::Start | Focus::LargeStart | Focus::SecondGroup => {
                 vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished]
+            }
+            Focus::DeadPeer => {
+                self.program.is_coupled = true;
+                self.program.reaction_to_dead_peer = Some(RankFailureKind::Errored);
+                (self.profile, self.fault_kinds) =
+                    (Profile::WithinTolerance, vec![Crash, FaultKind::KillRank]);
+                return self;
             }
             Focus::End => vec![RanksFinished, JobEnded],
         };

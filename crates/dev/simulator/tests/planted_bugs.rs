@@ -99,13 +99,6 @@ const BUGS: &[PlantedBug] = &[
         violation: "a rank has passed the cut",
     },
     PlantedBug {
-        name: "an error exit fails the job without a probe",
-        file: "coordinator/recovery.rs",
-        original: "failure.kind != RankFailureKind::Killed",
-        replacement: "ORIGINAL && !PLANTED",
-        violation: "P2: the job stopped",
-    },
-    PlantedBug {
         name: "the job succeeds before its output is published",
         file: "coordinator/recovery.rs",
         original: "report.published == state.get_saved_epoch()",
@@ -177,14 +170,35 @@ const BUGS: &[PlantedBug] = &[
     },
 ];
 
-/// Bugs that only `--focus second-group` reaches often enough.
-const SECOND_GROUP_BUGS: &[PlantedBug] = &[PlantedBug {
-    name: "a minority of the seeds starts the job without a shared directory",
-    file: "coordinator/startup.rs",
-    original: "seeds.is_quorum(bootstrap_seeds.len())",
-    replacement: "ORIGINAL || PLANTED",
-    violation: "runs beside job",
-}];
+/// Bugs that only a `--focus` reaches often enough.
+const FOCUSED_BUGS: &[(&str, PlantedBug)] = &[
+    (
+        "dead-peer",
+        PlantedBug {
+            name: "an error exit fails the job without a probe",
+            file: "coordinator/recovery.rs",
+            original: "failure.kind != RankFailureKind::Killed",
+            replacement: "ORIGINAL && !PLANTED",
+            violation: "P2: the job stopped",
+        },
+    ),
+    (
+        "second-group",
+        PlantedBug {
+            name: "a minority of the seeds starts the job without a shared directory",
+            file: "coordinator/startup.rs",
+            original: "seeds.is_quorum(bootstrap_seeds.len())",
+            replacement: "ORIGINAL || PLANTED",
+            violation: "runs beside job",
+        },
+    ),
+];
+
+/// Returns every bug with its focus.
+fn list_bugs() -> impl Iterator<Item = (&'static str, &'static PlantedBug)> {
+    let focused = FOCUSED_BUGS.iter().map(|(focus, bug)| (*focus, bug));
+    BUGS.iter().map(|bug| ("everything", bug)).chain(focused)
+}
 
 fn copy_directory(source: &Path, destination: &Path) {
     fs::create_dir_all(destination).unwrap();
@@ -222,7 +236,7 @@ fn build_mutated_simulator() -> PathBuf {
         fs::copy(repository.join(name), root.join(name)).unwrap();
     }
     let source_directory = root.join("crates/core/protocol/src");
-    BUGS.iter().chain(SECOND_GROUP_BUGS).for_each(|bug| plant_bug(&source_directory, bug));
+    list_bugs().for_each(|(_, bug)| plant_bug(&source_directory, bug));
     let library = fs::read_to_string(source_directory.join("lib.rs")).unwrap()
         + "static PLANTED_BUG: std::sync::LazyLock<String> = \
            std::sync::LazyLock::new(|| std::env::var(\"PLANTED_BUG\").unwrap());";
@@ -263,9 +277,7 @@ fn every_planted_bug_is_caught() {
         println!("{}: {violation:?}", bug.name);
         violation.is_none()
     };
-    let missed = BUGS.iter().filter(|bug| is_missed(bug, "everything"));
-    let missed =
-        missed.chain(SECOND_GROUP_BUGS.iter().filter(|bug| is_missed(bug, "second-group")));
-    let missed = Vec::from_iter(missed.map(|bug| bug.name));
+    let missed = list_bugs().filter(|&(focus, bug)| is_missed(bug, focus));
+    let missed = Vec::from_iter(missed.map(|(_, bug)| bug.name));
     assert_eq!(missed, [""; 0]);
 }
