@@ -51,6 +51,13 @@ heading, because `wall time 0.5` would then excuse an `energy` on the next line.
 A result that varies between plain runs, and directly continues such a table in all these respects, is listed as a timing.
 MOM6's `benchmark` case on 4 ranks then passed 3 of 3 times, with no pattern.
 
+## Files outside the launch directory
+
+When jobs began to publish such files where they lead, each run of `verify` overwrote the user's `RESTART -> /scratch/...`,
+read its predecessor's files, and compared none of them. Refusing those writes again would reject ordinary run directories,
+and copying the files after each run would still overwrite them. So `verify` creates a directory in each run's output that
+stands for `/`. The real files are then inputs, exactly as the launch directory is under `--output-directory`.
+
 ## What can still pass
 
 A wrong value is accepted, and listed, if its own label names CPU time, wall time, memory or a process

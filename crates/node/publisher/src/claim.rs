@@ -215,7 +215,7 @@ fn remove_tombstoned_directories(directory: &OutputDirectory, retired: &Path) ->
     names.sort();
     for name in names.iter().rev() {
         // The name of a removed input is absent, and a directory can hold the user's own files.
-        let path = directory.root.join(name);
+        let path = directory.resolve_name(name);
         let _ = nfs::use_current_entry(&path, || fs::remove_dir(&path));
     }
     Ok(())
@@ -229,7 +229,7 @@ fn apply_directory_attributes(directory: &OutputDirectory, retired: &Path) -> Re
     }
     markers.sort_by(|(_, left), (_, right)| right.cmp(left));
     for (attributes, name) in markers {
-        let path = directory.root.join(name);
+        let path = directory.resolve_name(&name);
         let result = nfs::use_current_entry(&path, || attributes.apply(&File::open(&path)?));
         // The program has removed the directory, or another caller has made it unreadable.
         let result = result.tolerate(ErrorKind::NotFound).tolerate(ErrorKind::PermissionDenied);

@@ -54,6 +54,8 @@ pub struct OutputDirectory {
     /// ended can create nothing.
     pub staging: PathBuf,
     pub job_id: JobId,
+    /// The directory that stands for `/` when outside names are published.
+    outside_root: PathBuf,
 }
 
 impl OutputDirectory {
@@ -62,7 +64,9 @@ impl OutputDirectory {
         nfs::detect_mount(path);
         let staging = path.join(HIDDEN_DIRECTORY).join(format!("staging-{job_id}"));
         let root = find_launch_directory(path).unwrap_or(path).into();
-        Self { root, state_root: path.into(), staging, job_id }
+        let capture = Some(get_capture_path(path)).filter(|capture| is_present(capture));
+        let outside_root = capture.unwrap_or("/".into());
+        Self { root, state_root: path.into(), staging, job_id, outside_root }
     }
 
     pub fn get_hidden_path(&self, name: impl AsRef<Path>) -> PathBuf {
@@ -111,7 +115,12 @@ impl OutputDirectory {
         if name.is_outside() && !nfs::is_used() {
             nfs::detect_mount(name.as_path());
         }
-        self.root.join(name.as_path())
+        self.resolve_name(name.as_path())
+    }
+
+    /// Returns where the name with the path `name` is published.
+    pub(crate) fn resolve_name(&self, name: &Path) -> PathBuf {
+        name.strip_prefix("/").map_or(self.root.join(name), |rest| self.outside_root.join(rest))
     }
 
     /// Creates the missing ancestors of `path` below the staging directory.
@@ -129,6 +138,12 @@ impl OutputDirectory {
         self.create_staging_parents(path)?;
         create().map(drop).context("create", path)
     }
+}
+
+/// Returns a path in the output directory `path`. If that is a directory when a job starts, the job
+/// publishes outside names below it, and only reads the files that they name.
+pub fn get_capture_path(path: &Path) -> PathBuf {
+    path.join(HIDDEN_DIRECTORY).join("captured")
 }
 
 /// Returns the launch directory if `path` is a job directory.

@@ -107,7 +107,7 @@ impl PublishingLock {
                 if name.starts_with(INTENT_PREFIX)
                     && let Some(name) = read_marker(&entry)?
                 {
-                    self.detach_file(&self.directory.root.join(name))?;
+                    self.detach_file(&self.directory.resolve_name(&name))?;
                     reach_fault_point()?;
                 } else if name.starts_with(REMOTE_PREFIX)
                     && let Some(remote_work) = read_marker(&entry)?

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use respare_job_control::{Event, EventRecord, Job, JobCommand, JobResult, Role, Signal};
+use respare_publisher::directory::get_capture_path;
 use respare_types::Step;
 use respare_types::event::Outcome;
 use respare_types::ranks::SnapshotKind;
@@ -19,6 +20,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Epochs per kill, so that a kill falls near its planned position in the run.
 const EPOCHS_PER_KILL: u32 = 3;
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
+/// The directory in a run's output with the files that it wrote outside the launch directory.
+const OUTSIDE_DIRECTORY_NAME: &str = "(outside)";
 
 /// Starts the runs. Each publishes to the same path, since a program can print its working directory.
 pub struct Runner<'a> {
@@ -46,8 +49,12 @@ impl<'a> Runner<'a> {
     /// Starts the program and ends it at its first saved epoch. Returns `None` if it exits before.
     pub fn probe_snapshot_kind(&self) -> anyhow::Result<Option<SnapshotKind>> {
         (self.settings.report_progress)("starting the program to find its kind of snapshot");
-        let mut job = self.command.start()?;
+        let output_directory = self.directory.join("probe");
+        let mut job = start_captured_job(self.command.clone(), &output_directory)?;
         let record = job.wait_for_event(Duration::MAX, |event| get_snapshot_kind(event).is_some());
+        drop(job);
+        // The caller's cleanup removes what a read-only directory of the program keeps.
+        _ = fs::remove_dir_all(output_directory);
         Ok(record.ok().and_then(|record| get_snapshot_kind(&record.event)))
     }
 
@@ -133,19 +140,28 @@ impl<'a> Runner<'a> {
         let interval =
             interval.map_or("never".to_owned(), |time| format!("{}ms", time.as_millis()));
         let current_directory = self.directory.join("current");
-        let mut command = self.command.clone().with_option("--checkpoint-interval", interval);
-        command.output_directory = Some(current_directory.clone());
-        let mut job = command.start()?;
+        let command = self.command.clone().with_option("--checkpoint-interval", interval);
+        let mut job = start_captured_job(command, &current_directory)?;
         inject_faults(&mut job)?;
         let result = job.wait(Duration::MAX)?;
         let output_directory = self.directory.join(format!("{}-{kind}", self.run_count));
-        // A job that is refused creates no directory.
-        fs::create_dir_all(&current_directory)?;
+        let captured = get_capture_path(&current_directory);
+        if captured.read_dir()?.next().is_some() {
+            fs::rename(captured, current_directory.join(OUTSIDE_DIRECTORY_NAME))?;
+        }
         fs::rename(current_directory, &output_directory)?;
         fs::write(output_directory.with_extension("stderr"), &result.stderr)
             .with_context(|| format!("cannot write to {}", self.directory.display()))?;
         Ok(Run { output_directory, result })
     }
+}
+
+/// Starts a job that publishes all of its files in `output_directory`, wherever the program writes
+/// them. So every run has the same inputs, and none changes the user's files.
+fn start_captured_job(command: JobCommand, output_directory: &Path) -> anyhow::Result<Job> {
+    fs::create_dir_all(get_capture_path(output_directory))
+        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    JobCommand { output_directory: Some(output_directory.into()), ..command }.start()
 }
 
 fn get_snapshot_kind(event: &Event) -> Option<SnapshotKind> {

@@ -177,6 +177,34 @@ fn kills_reject_a_wrong_restore_beside_timings() {
 }
 
 #[test]
+fn kills_compare_files_outside_the_launch_directory_and_leave_the_originals() {
+    let parent = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [launch, scratch] = ["launch", "scratch"].map(|name| parent.path().join(name));
+    fs::create_dir(&launch).unwrap();
+    fs::create_dir_all(scratch.join("old")).unwrap();
+    fs::write(scratch.join("means-1.bin"), "earlier!").unwrap();
+    fs::write(scratch.join("old/restart"), "restart").unwrap();
+    std::os::unix::fs::symlink(scratch.join("means-1.bin"), launch.join("means-1.bin")).unwrap();
+    let script = r#"[ "$RESPARE_RANK" = 1 ] || rm -rf ../scratch/old; exec "$0" 400 slow "$1""#;
+    for (defect, expected_status, expected_text) in
+        [("none", 0, "\nOK:"), ("forget-counter", 1, "/scratch/means-1.bin, from byte")]
+    {
+        let output = Command::new(get_binary("respare"))
+            .args("verify --snapshot=regions --method=kill --restores=3 --ranks=2".split(' '))
+            .args(["--", "sh", "-c", script])
+            .args([MODEL.as_os_str(), defect.as_ref()])
+            .current_dir(&launch)
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stdout).contains(expected_text), "{output:?}");
+        assert_eq!(fs::read_to_string(scratch.join("means-1.bin")).unwrap(), "earlier!");
+        assert_eq!(fs::read_to_string(scratch.join("old/restart")).unwrap(), "restart");
+        assert_eq!(fs::read_dir(&scratch).unwrap().count(), 2);
+    }
+}
+
+#[test]
 fn kills_give_advice_for_each_cause() {
     let options = "--method kill --restores 2";
     check_report(options, "200 slow random", 1, "Fix the random seeds");
