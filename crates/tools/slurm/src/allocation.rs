@@ -1,6 +1,7 @@
 //! The Slurm allocation in which `respare run` starts its agents.
 
 use std::ffi::OsString;
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
@@ -106,10 +107,12 @@ impl Allocation {
         Ok(())
     }
 
-    /// Returns the `srun` commands that run the words `agent` once on every node.
+    /// Returns the `srun` commands that run the words `agent` once on every node. Each agent
+    /// reads `stdin_file` if it is given, and otherwise the stdin of its `srun`.
     pub fn create_agent_steps(
         &self,
         agent: &[OsString],
+        stdin_file: Option<&Path>,
         is_step_per_node: bool,
     ) -> anyhow::Result<Vec<Command>> {
         let create_step = |node_count: u32, node_name: Option<&str>| {
@@ -135,8 +138,11 @@ impl Allocation {
                 command.env_remove(name);
                 command.args(std::env::var(name).map(|value| format!("{name}={value}")));
             }
-            // `env` would take a path with an equals sign for a variable.
-            command.args(["sh", "-c", "exec \"$@\"", "sh"]).args(agent);
+            match stdin_file {
+                Some(path) => command.args(["sh", "-c", r#"exec "$@" < "$0""#]).arg(path),
+                None => command.args(["sh", "-c", r#"exec "$@""#, "sh"]),
+            };
+            command.args(agent);
             command
         };
         if !is_step_per_node {

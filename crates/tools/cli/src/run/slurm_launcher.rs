@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use respare_publisher::StdoutUpdate;
 use respare_publisher::directory::generate_unique_name;
 use respare_slurm::Allocation;
 use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempPath;
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
@@ -20,6 +22,8 @@ use super::arguments::RunArguments;
 use super::observer::{JobObserver, JobResult, Observation};
 use crate::console::print_diagnostic;
 use crate::events::EventWriter;
+use crate::options::JobOptions;
+use crate::stdin::Spool;
 
 const SRUN_ERROR: &str = "cannot run srun; add Slurm's commands to PATH";
 /// The time in which `srun` ends by itself after its last task.
@@ -60,8 +64,16 @@ pub fn start_spares(has_ranks_per_node: bool) -> anyhow::Result<ExitCode> {
     let allocation = allocation
         .context("--join needs a Slurm allocation; elsewhere use `respare agent --join`")?;
     ensure!(has_ranks_per_node, "--join needs the --ranks-per-node of the running job");
-    let mut steps = allocation.create_agent_steps(&create_agent_command(Vec::new())?, false)?;
+    let mut steps =
+        allocation.create_agent_steps(&create_agent_command(Vec::new())?, None, false)?;
     Err(steps[0].exec()).context(SRUN_ERROR)
+}
+
+/// Copies stdin to `path` if it is a file or a finished pipe, and returns whether it is. Several
+/// `srun` processes would each forward a part of it.
+fn share_stdin(options: &JobOptions, path: &Path) -> anyhow::Result<bool> {
+    let ram_directory = options.create_ram_directory()?;
+    Ok(Spool::copy_finished_stdin(ram_directory.path(), path)?)
 }
 
 /// Runs the job. Returns when its steps have ended.
@@ -77,8 +89,9 @@ pub async fn run_in_allocation(
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     // The job's own file can belong to a running job, until this one has claimed the directory.
-    let secret_path =
-        tempfile::TempPath::try_from_path(directory.join(generate_unique_name("secret")))?;
+    let create_path = |name| TempPath::try_from_path(directory.join(generate_unique_name(name)));
+    let (secret_path, stdin_path) = (create_path("secret")?, create_path("stdin")?);
+    let has_stdin_file = share_stdin(options, &stdin_path).context("cannot copy stdin")?;
     crate::secret::write_private_file(&secret_path, &secret)?;
     // Like `srun`, it listens on every interface.
     let listener = bind_listener((Ipv6Addr::UNSPECIFIED, 0).into())
@@ -106,8 +119,14 @@ pub async fn run_in_allocation(
         &respare_types::Layout { spare_count: allocation.node_count - used_count, ..layout },
         allocation.node_count,
     ));
+    // Any other stdin is a pipe that stays open, so the job ends if rank 0 reads it.
+    let (stdin_reader, _stdin_writer) = std::io::pipe()?;
+    let stdin_file = has_stdin_file.then_some(&*stdin_path);
     let mut steps = Vec::new();
-    for command in allocation.create_agent_steps(&agent, arguments.node.step_per_node)? {
+    for mut command in
+        allocation.create_agent_steps(&agent, stdin_file, arguments.node.step_per_node)?
+    {
+        command.stdin(stdin_reader.try_clone()?);
         steps.push(Command::from(command).spawn().context(SRUN_ERROR)?);
     }
 

@@ -82,8 +82,32 @@ impl Spool {
         Self::create(source, ram_directory, Scope::Node)
     }
 
+    /// Copies this process's stdin to `path`, and returns true, if it is a file or a finished pipe.
+    pub fn copy_finished_stdin(ram_directory: &Path, path: &Path) -> io::Result<bool> {
+        let source = io::stdin().as_fd().try_clone_to_owned()?.into();
+        let (spool, copier) = Self::copy_start(source, ram_directory, Scope::Node)?;
+        if copier.is_none() {
+            io::copy(&mut File::open(spool.get_data_path())?, &mut File::create(path)?)?;
+        }
+        Ok(copier.is_none())
+    }
+
     /// Starts to copy `source`.
     pub fn create(source: File, ram_directory: &Path, scope: Scope) -> io::Result<Self> {
+        let (spool, copier) = Self::copy_start(source, ram_directory, scope)?;
+        if let Some(mut copier) = copier {
+            let copy = move || super::failure::exit_on_error(copier.copy_on_demand());
+            thread::Builder::new().name("stdin".into()).spawn(copy)?;
+        }
+        Ok(spool)
+    }
+
+    /// Copies what `source` has at the start. Returns the copier for the rest, if there is more.
+    fn copy_start(
+        source: File,
+        ram_directory: &Path,
+        scope: Scope,
+    ) -> io::Result<(Self, Option<Copier>)> {
         let mut spool = Self {
             directory: ram_directory.join("stdin"),
             scope,
@@ -106,11 +130,7 @@ impl Spool {
         } else if !is_complete {
             spool.description = UNFINISHED_DESCRIPTION.into();
         }
-        if !is_complete {
-            let copy = move || super::failure::exit_on_error(copier.copy_on_demand());
-            thread::Builder::new().name("stdin".into()).spawn(copy)?;
-        }
-        Ok(spool)
+        Ok((spool, (!is_complete).then_some(copier)))
     }
 
     /// Stores stdin for [`Self::from_running_job`], in place of an earlier job's.

@@ -52,7 +52,7 @@ const WRAPPER: &str = r#"sh -c 'echo $SLURMD_NODENAME > "$0/hosts-$SLURM_PROCID"
 fn job_that_loses_a_node_completes_with_its_stdout_and_runs_a_second_segment() -> Result<()> {
     let cluster = SlurmCluster::start(7, "CPUs=4")?;
     let script = format!(
-        "$RUN --no-stage-relative-paths -- {WRAPPER}\n$RUN --step-per-node -- ./model handlers"
+        "$RUN --no-stage-relative-paths -- {WRAPPER}\nseq 3 | $RUN --step-per-node -- sh -c 'xargs -r echo input; exec ./model handlers'"
     );
     let job = submit_script(&cluster, "--nodes=7 --cpus-per-task=2", &script)?;
     wait_for_text(&cluster, &job, "all ranks have 0 signals", 1)?;
@@ -70,6 +70,7 @@ fn job_that_loses_a_node_completes_with_its_stdout_and_runs_a_second_segment() -
         ("4 ranks on 7 nodes: 2 workers", 1),
         ("4 ranks on 6 nodes: 2 workers", 1),
         ("checkpoints use the network", 2),
+        ("input 1 2 3\n", 1),
         ("rank 3 digest", 2),
         ("job finished: succeeded", 2),
     ] {
@@ -127,7 +128,11 @@ fn job_has_the_status_of_its_program_and_gets_signals() -> Result<()> {
 #[test]
 fn cancelled_job_publishes_what_the_program_writes_in_its_handler() -> Result<()> {
     let cluster = SlurmCluster::start(6, "CPUs=2")?;
-    let job = submit_script(&cluster, "--nodes=6", "exec $RUN -- ./model handlers")?;
+    let job = submit_script(
+        &cluster,
+        "--nodes=6",
+        r#"$RUN -- sh -c 'trap "" TERM; ./model handlers; sleep 3'"#,
+    )?;
     wait_for_text(&cluster, &job, "all ranks have 0 signals", 1)?;
     cluster.run_shell(&format!("scancel {job}"))?;
     assert_eq!(cluster.wait_for_job(&job)?, "CANCELLED");
