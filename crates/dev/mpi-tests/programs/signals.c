@@ -28,6 +28,13 @@ static void run_handlers(void) {
     compute_until_termination();
 }
 
+static void count_as_termination(int number) { counts[SIGTERM]++; }
+
+static void run_until_usr2(void) {
+    signal(SIGUSR2, count_as_termination);
+    compute_until_termination();
+}
+
 static void run_no_handlers(void) { compute_until_termination(); }
 
-MAIN(VARIANT(handlers), VARIANT(no_handlers))
+MAIN(VARIANT(handlers), VARIANT(until_usr2), VARIANT(no_handlers))

@@ -161,7 +161,8 @@ impl SlurmCluster {
         Ok(count)
     }
 
-    /// Returns the daemons of `nodes`, which hold their logs open, and the processes of their jobs.
+    /// Returns the daemons of `nodes`, which hold their logs open, and the processes of their jobs,
+    /// youngest first.
     fn list_node_processes(&self, nodes: &[String]) -> Vec<Pid> {
         let logs: Vec<_> =
             nodes.iter().map(|node| FDTarget::Path(self.get_path(format!("{node}.log")))).collect();
@@ -185,7 +186,11 @@ impl SlurmCluster {
                     .is_some_and(|name| nodes.iter().any(|node| name == node.as_str()))
         };
         let processes = all_processes().into_iter().flatten().flatten();
-        processes.filter(is_on_node).filter_map(|process| Pid::from_raw(process.pid)).collect()
+        let mut statuses =
+            Vec::from_iter(processes.filter(is_on_node).flat_map(|process| process.stat()));
+        // The kernel sends SIGHUP and SIGCONT to stopped processes whose parent is killed first.
+        statuses.sort_by_key(|status| std::cmp::Reverse((status.starttime, status.pid)));
+        statuses.iter().filter_map(|status| Pid::from_raw(status.pid)).collect()
     }
 
     /// Restarts the slurmd of `node` with no jobs. The old processes are frozen, so their peers get

@@ -109,7 +109,7 @@ fn job_has_the_status_of_its_program_and_gets_signals() -> Result<()> {
     // The margin begins 5 seconds after the start.
     for sbatch_options in ["--nodes=6 --time=10", "--nodes=1 --time=10"] {
         let script =
-            "$RUN --stop-margin 595s --stop-signal TERM -- sh -c './model handlers; exit 42'";
+            "$RUN --stop-margin 595s --stop-signal USR2 -- sh -c './model until_usr2; exit 42'";
         let (status, log) = run_script(sbatch_options, script)?;
         assert!(status == "ExitCode=42:0" && log.contains("rank 3 digest"), "{status}: {log}");
     }
