@@ -82,6 +82,9 @@ goes through `srun`, from a queue that drops text rather than block.
 One step for all agents is the default, although a step per node also survives a quick reboot: Slingshot gives
 each step its own VNI, and 1,000 `srun` processes are a burden on the batch host and on slurmctld.
 
+The agents read stdin from a copy in the job's directory. `srun` forwarded it at first, but with a step per node
+each `srun` would take a part of it.
+
 `SLURM_JOB_NUM_NODES` still counts lost nodes, so a second `respare run` in one script asks `squeue`. Its
 steps also overlap: a step that had lost a node stayed in slurmctld after its `srun` had exited, and the next
 segment waited for its CPUs.
