@@ -29,8 +29,10 @@ struct translation {
     } slots[];
 };
 
-/* Null before the first restore. A suspended thread can still use an earlier one, so none is freed. */
-static struct translation *_Atomic current_translation;
+/* Restores use the two tables in turn. A suspended thread can still read any earlier one, so none is
+ * unmapped. */
+static struct translation *translations[2];
+static _Atomic unsigned restore_count;
 
 /* A race between threads can only make a tool see two identities. */
 static struct {
@@ -73,7 +75,8 @@ static struct slot *add_slot(struct translation *table, struct file_id id) {
     return slot;
 }
 
-static struct file_id translate_id(struct translation *table, struct file_id id) {
+static struct file_id translate_id(struct file_id id) {
+    struct translation *table = translations[restore_count % 2];
     if (!table) return id;
     const struct slot *slot = find_slot(table, id);
     if (slot->is_restored) return slot->shown_id;
@@ -82,18 +85,22 @@ static struct file_id translate_id(struct translation *table, struct file_id id)
 }
 
 int respare_apply_inode_changes(const struct inode_change *changes, size_t count) {
-    size_t capacity = 3 * count + 1;
-    struct translation *table = mmap(NULL, sizeof *table + capacity * sizeof *table->slots,
-                                     PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (table == MAP_FAILED) return -1;
-    table->capacity = capacity;
+    struct translation *table = translations[(restore_count + 1) % 2];
+    if (!table || table->capacity <= 3 * count) {
+        size_t capacity = 4 * count + 1;
+        table = mmap(NULL, sizeof *table + capacity * sizeof *table->slots, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        if (table == MAP_FAILED) return -1;
+        table->capacity = capacity;
+    }
+    memset(table->slots, 0, table->capacity * sizeof *table->slots);
     for (const struct inode_change *change = changes; change < changes + count; change++) {
         struct slot *slot = add_slot(table, change->new);
         slot->is_restored = true;
-        slot->shown_id = translate_id(current_translation, change->old);
+        slot->shown_id = translate_id(change->old);
         add_slot(table, slot->shown_id)->is_taken = true;
     }
-    current_translation = table;
+    translations[++restore_count % 2] = table;
     return 0;
 }
 
@@ -107,7 +114,7 @@ static uint64_t hash_path(text path) {
 void record_identity(text path, text actual_path, unsigned mode, struct file_id id) {
     if (path == actual_path || !S_ISREG(mode)) return;
     identity.path_hash = strstr(actual_path, STAGING_MARKER) ? 0 : hash_path(path);
-    identity.id = translate_id(current_translation, id);
+    identity.id = translate_id(id);
 }
 
 void keep_identity(text path, text actual_path, int descriptor) {
@@ -125,21 +132,21 @@ void drop_identity(int descriptor) {
     if (descriptor == identity.descriptor) identity.descriptor = -1;
 }
 
-static struct file_id get_shown_id(struct translation *table, struct file_id id) {
+static struct file_id get_shown_id(struct file_id id) {
     struct stat copy;
     bool is_copy = identity.descriptor >= 0 && syscall(SYS_fstat, identity.descriptor, &copy) == 0 &&
                    is_same_id(id, (struct file_id){copy.st_dev, copy.st_ino});
-    return is_copy ? identity.original_id : translate_id(table, id);
+    return is_copy ? identity.original_id : translate_id(id);
 }
 
 /* Returns the result of `call`, and repeats it if a restore has happened meanwhile. After a success,
  * it sets `shown_id` from the kernel's `device` and `inode`, and evaluates `store`. */
 #define RETURN_WITH_SHOWN_ID(call, device, inode, store)                                           \
     for (;;) {                                                                                     \
-        struct translation *table = current_translation;                                           \
+        unsigned first_count = restore_count;                                                      \
         if (call != 0) return -1;                                                                  \
-        struct file_id shown_id = get_shown_id(table, (struct file_id){device, inode});            \
-        if (table == current_translation) return store, 0;                                         \
+        struct file_id shown_id = get_shown_id((struct file_id){device, inode});                   \
+        if (first_count == restore_count) return store, 0;                                         \
     }
 
 #define RETURN_STATUS(call)                                                                        \
