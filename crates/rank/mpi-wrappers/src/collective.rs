@@ -15,7 +15,8 @@ use crate::{arrival, call_real, communicator, cut};
 #[inline(always)]
 pub(crate) fn record_collective(state: &mut State, sequence: Handle) {
     state.negotiator.count_collective(sequence);
-    if !state.negotiator.outbox.is_empty() {
+    // Sending can make progress. The next call that serves the cut sends what is left.
+    if !state.negotiator.outbox.is_empty() && state.duplicated_communicators.is_empty() {
         cut::send_outbox(state);
     }
 }
