@@ -9,6 +9,8 @@
 //! - the leader's coordinator compares the job state with the latest reports, and proposes the next
 //!   entry.
 
+#![forbid(unsafe_code)]
+
 mod config;
 mod consensus;
 mod coordinator;

@@ -1,5 +1,7 @@
 //! Plain data shared by the crates of respare. This crate performs no I/O.
 
+#![forbid(unsafe_code)]
+
 pub mod event;
 mod identifiers;
 pub mod interval;

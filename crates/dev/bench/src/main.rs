@@ -1,5 +1,7 @@
 //! `respare-bench`: measures jobs from outside, through `respare run` and its event log.
 
+#![forbid(unsafe_code)]
+
 mod fault;
 mod fencing;
 mod figures;

@@ -10,6 +10,8 @@
 //!
 //! `$SCRATCH_DIRECTORY` is an empty temporary directory for one run.
 
+#![forbid(unsafe_code)]
+
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;

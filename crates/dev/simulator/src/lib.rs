@@ -4,6 +4,8 @@
 //! the agent, the network, the supervisor and the data plane. The injector causes faults, and the
 //! checker panics when a promise is violated.
 
+#![forbid(unsafe_code)]
+
 mod checker;
 mod coverage;
 mod injector;

@@ -1,5 +1,7 @@
 //! Runs a range of schedules, or replays one.
 
+#![forbid(unsafe_code)]
+
 use std::process::ExitCode;
 
 use clap::Parser;

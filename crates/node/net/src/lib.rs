@@ -1,5 +1,7 @@
 //! Authenticated TCP connections between agents. One listening port serves every component.
 
+#![forbid(unsafe_code)]
+
 mod endpoint;
 pub mod exchange;
 pub mod frame;

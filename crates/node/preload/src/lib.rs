@@ -1,5 +1,7 @@
 //! Preloads a shared library into child processes from a memfd, so that it needs no installation.
 
+#![forbid(unsafe_code)]
+
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;

@@ -1,5 +1,7 @@
 //! The cost and risk of a job, from its layout, its hardware and its failure rate.
 
+#![forbid(unsafe_code)]
+
 mod checkpoint;
 mod failure_count;
 mod loss;

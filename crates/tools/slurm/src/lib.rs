@@ -1,6 +1,8 @@
 //! What respare needs under Slurm: the allocation, an agent's step, its peers, the checks of `--no-kill`, the job's time
 //! limit, and `srun` as the launcher of MPI ranks.
 
+#![forbid(unsafe_code)]
+
 mod allocation;
 mod command;
 pub mod failure_options;

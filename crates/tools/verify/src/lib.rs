@@ -4,6 +4,8 @@
 //! killing nodes, which works for every kind of snapshot. [`stepping`] restores at chosen checkpoint
 //! calls and compares the registered state too, so it can name a region that differs.
 
+#![forbid(unsafe_code)]
+
 mod compare;
 pub mod kills;
 mod report;
