@@ -1,7 +1,9 @@
-/* Usage: restart_rotation CYCLE_COUNT ENDING. Continues from the cycle that RESTART/pointer names. In
+/* Usage: restart_rotation CYCLE_COUNT ENDING [THROTTLE_FILE].
+ * Continues from the cycle that RESTART/pointer names. In
  * each cycle every rank writes RESTART/restart.CYCLE.RANK, rank 0 replaces the pointer and creates
  * RESTART/ready.CYCLE, and the previous cycle's files are removed. ENDING is success, exit, abort,
- * crash, or an absolute path that rank 0 writes after MPI_Finalize. */
+ * crash, or an absolute path that rank 0 writes after MPI_Finalize. It runs further cycles while
+ * THROTTLE_FILE exists. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -59,7 +61,12 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     const char *ending = argv[2];
     int first_cycle = read_last_cycle(rank) + 1;
-    for (int cycle = first_cycle; cycle < first_cycle + atoi(argv[1]); cycle++) run_cycle(cycle, rank);
+    for (int cycle = first_cycle;; cycle++) {
+        int is_due = cycle < first_cycle + atoi(argv[1]) || (argc > 3 && access(argv[3], F_OK) == 0);
+        MPI_Bcast(&is_due, 1, MPI_INT, 0, MPI_COMM_WORLD);
+        if (!is_due) break;
+        run_cycle(cycle, rank);
+    }
     if (rank == 1) printf("started at cycle %d\n", first_cycle);
     fflush(stdout);
     MPI_Barrier(MPI_COMM_WORLD);

@@ -11,6 +11,7 @@
 //! `$SCRATCH_DIRECTORY` is an empty temporary directory for one run.
 
 #![forbid(unsafe_code)]
+pub mod rotation;
 
 use std::ffi::OsString;
 use std::fs::{self, File};

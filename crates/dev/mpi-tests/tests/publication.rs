@@ -2,16 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use respare_driver::{Event, Job, Rank, Signal, get_binary, poll_until};
+use respare_mpi_tests::rotation::{check_all_states, watch_restart_directory};
 use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path};
-use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use tempfile::TempDir;
 
 const RANK_COUNT: u32 = 4;
@@ -107,50 +105,10 @@ impl Model {
         ensure!(names.len() == RANK_COUNT as usize + 2, "RESTART holds {names:?}");
         self.check_restart(cycle)
     }
-
-    fn watch_restart_directory(&self) -> Result<OwnedFd> {
-        let descriptor = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
-        let flags = WatchFlags::MOVED_TO | WatchFlags::MOVED_FROM;
-        inotify::add_watch(&descriptor, self.get_path("RESTART"), flags)?;
-        Ok(descriptor)
-    }
 }
 
 fn list_names(directory: &Path) -> Result<BTreeSet<String>> {
     fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
-}
-
-/// Replays every state that `RESTART` has had. A marker must have its files, and once there is a pointer
-/// the newest complete restart of the time of its last replacement must stay.
-fn check_all_states(watch: &OwnedFd) -> Result<()> {
-    let mut buffer = [MaybeUninit::uninit(); 4096];
-    let mut reader = inotify::Reader::new(watch, &mut buffer);
-    let (mut names, mut pointed_cycle, mut event_count) = (BTreeSet::<String>::new(), None, 0);
-    while let Ok(event) = reader.next() {
-        let name = event.file_name().context("events were lost")?.to_str()?.to_owned();
-        let is_added = event.events().contains(ReadFlags::MOVED_TO);
-        _ = if is_added { names.insert(name.clone()) } else { names.remove(&name) };
-        let is_complete = |cycle: &u32| {
-            (0..RANK_COUNT).all(|rank| names.contains(&format!("restart.{cycle}.{rank}")))
-        };
-        if name == "pointer" {
-            pointed_cycle = Some(
-                (1..1000)
-                    .rev()
-                    .find(is_complete)
-                    .with_context(|| format!("a pointer precedes its files: {names:?}"))?,
-            );
-        }
-        let ready_cycles =
-            names.iter().filter_map(|name| name.strip_prefix("ready.")?.parse().ok());
-        ensure!(
-            ready_cycles.chain(pointed_cycle).all(|cycle| is_complete(&cycle)),
-            "after {name}: {names:?}"
-        );
-        event_count += 1;
-    }
-    ensure!(event_count > RANK_COUNT, "only {event_count} files were published");
-    Ok(())
 }
 
 fn check_endings(mpi: Mpi) -> Result<()> {
@@ -228,7 +186,7 @@ fn paths_outside_the_launch_directory_are_published_where_they_lead() -> Result<
 /// Kills each worker in turn as soon as a new pointer appears, which is in the middle of a publication.
 fn check_publication_under_kills(model: &Model, last_cycle: u32) -> Result<()> {
     const CYCLE_COUNT: u32 = 60;
-    let watch = model.watch_restart_directory()?;
+    let watch = watch_restart_directory(&model.get_path("RESTART"))?;
     let mut job = model.start_job(CYCLE_COUNT, "100ms")?;
     for rank in [0, 2, 0] {
         let pointer = model.read_pointer();
@@ -249,7 +207,7 @@ fn check_publication_under_kills(model: &Model, last_cycle: u32) -> Result<()> {
     }
     job.wait(TIMEOUT)?.check_success()?;
     model.check_final_files(last_cycle + CYCLE_COUNT)?;
-    check_all_states(&watch)
+    check_all_states(&watch, RANK_COUNT)
 }
 
 #[test]
@@ -274,6 +232,7 @@ fn interrupted_job_leaves_a_complete_restart() -> Result<()> {
         model.create_command(&[], 0, "success").output()?;
         let cycle = model.read_pointer().context("no pointer")?;
         model.check_restart(cycle)?;
+        // The signal may have come before the program wrote the marker, which it later removes.
         fs::write(model.get_path(&format!("RESTART/ready.{cycle}")), "")?;
     }
     Ok(())
@@ -320,5 +279,18 @@ fn closed_file_is_published_without_a_copy() -> Result<()> {
         "{output:?}, {metadata:?}"
     );
     ensure!((metadata.len(), metadata.nlink()) == (4 << 20, 1), "{metadata:?}");
+    Ok(())
+}
+
+#[test]
+fn output_path_leads_through_a_link_in_the_launch_directory() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let target = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    symlink(target.path(), directory.path().join("final-0"))?;
+    let mut command = Command::new(get_binary("respare"));
+    command.args(["run", "--ranks", "1", "--"]).arg(get_binary("respare-workload"));
+    command.args(["--steps", "3", "--final-files", "2"]);
+    let output = command.current_dir(&directory).stdin(Stdio::null()).output()?;
+    ensure!(output.status.success() && list_names(target.path())?.len() == 2, "{output:?}");
     Ok(())
 }

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use respare_driver::{Event, Mpi, Signal, compare_directories, get_binary, list_published_files};
+use respare_mpi_tests::get_program_path;
+use respare_mpi_tests::rotation::{check_all_states, watch_restart_directory};
 use respare_site::{
     EXPORT_DIRECTORY, Host, MOUNT_DIRECTORY, NfsServer, ServerFileSystem, SiteJob, VirtualMachine,
     get_guest_binary, run_script,
@@ -13,6 +15,7 @@ use respare_site::{
 
 const WORKLOAD: &str = "respare-file-workload";
 const MPI_PROGRAM: &str = "open_files";
+const ROTATION_PROGRAM: &str = "restart_rotation";
 /// It exists until the last fault is over.
 const THROTTLE_FILE: &str = "/tmp/throttled";
 const RANK_COUNT: u8 = 3;
@@ -25,7 +28,7 @@ const JOB_OPTIONS: &str = "--parity 1 --spares 2 --checkpoint-interval 300ms --f
 fn run_with_faults(hosts: &[Host], name: &str, command: &str) -> Result<PathBuf> {
     let exported = Path::new(EXPORT_DIRECTORY).join(name);
     let path = exported.display();
-    run_script(&format!("mkdir {path}; echo input > {path}/input; chown -R nobody {path}"))?;
+    run_script(&format!("mkdir -p {path}; echo input > {path}/input; chown -hR nobody {path}"))?;
     let arguments = format!("--ranks {RANK_COUNT} {JOB_OPTIONS} {command}");
     let arguments = Vec::from_iter(arguments.split(' '));
     fs::write(THROTTLE_FILE, [])?;
@@ -111,11 +114,37 @@ fn check_mpi_program(hosts: &[Host]) -> Result<()> {
     Ok(())
 }
 
-fn compile_mpi_program(directory: &Path) -> Result<PathBuf> {
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("programs/open_files.c");
-    let program = directory.join(MPI_PROGRAM);
+/// `RESTART` links to a second mount, and a worker dies right after each commit, as it publishes.
+fn check_restart_rotation(hosts: &[Host]) -> Result<()> {
+    let restarts = Path::new(EXPORT_DIRECTORY).join("scratch");
+    run_script(&format!(
+        "cd {EXPORT_DIRECTORY}; mkdir rotation scratch; chown nobody scratch; mkdir -p /mnt/scratch
+         ln -s /mnt/scratch rotation/RESTART"
+    ))?;
+    for host in hosts {
+        host.run_as_root(&format!("mount --bind {MOUNT_DIRECTORY}/scratch /mnt/scratch"))?;
+    }
+    let watch = watch_restart_directory(&restarts)?;
+    let program = get_guest_binary(ROTATION_PROGRAM);
+    run_with_faults(
+        hosts,
+        "rotation",
+        &format!("{} 3 success {THROTTLE_FILE}", program.display()),
+    )?;
+    let cycle: u32 = fs::read_to_string(restarts.join("pointer"))?.trim().parse()?;
+    for rank in 0..RANK_COUNT {
+        let bytes = fs::read(restarts.join(format!("restart.{cycle}.{rank}")))?;
+        ensure!(bytes == vec![cycle as u8; 256 << 10], "restart {cycle} of rank {rank} differs");
+    }
+    let names = run_script(&format!("ls -A {}", restarts.display()))?;
+    ensure!(names.lines().count() == usize::from(RANK_COUNT) + 2, "RESTART holds {names}");
+    check_all_states(&watch, RANK_COUNT.into())
+}
+
+fn compile_mpi_program(directory: &Path, source: &Path) -> Result<PathBuf> {
+    let program = directory.join(source.file_stem().unwrap_or_default());
     let status = Mpi::OpenMpi4.create_c_compiler().arg(source).arg("-o").arg(&program).status()?;
-    ensure!(status.success(), "compiling {MPI_PROGRAM} ended with {status}");
+    ensure!(status.success(), "compiling {} ended with {status}", source.display());
     Ok(program)
 }
 
@@ -126,7 +155,14 @@ fn run_on_nfs(file_system: ServerFileSystem, options: &str, checks: &[Check]) ->
     let directory = tempfile::tempdir()?;
     let files = match VirtualMachine::is_guest() {
         true => Vec::new(),
-        false => vec![get_binary(WORKLOAD), compile_mpi_program(directory.path())?],
+        false => vec![
+            get_binary(WORKLOAD),
+            compile_mpi_program(
+                directory.path(),
+                &Path::new(env!("CARGO_MANIFEST_DIR")).join("programs/open_files.c"),
+            )?,
+            compile_mpi_program(directory.path(), &get_program_path("restart_rotation.c"))?,
+        ],
     };
     VirtualMachine { files, ..VirtualMachine::default() }.run_test(|| {
         let server = NfsServer::start(file_system)?;
@@ -148,6 +184,11 @@ fn open_and_shared_files_survive_faults_on_nfs_3_with_whole_second_timestamps() 
 #[test]
 fn open_and_shared_files_survive_faults_on_nfs_4_1() -> Result<()> {
     run_on_nfs(ServerFileSystem::Xfs, "vers=4.1", &[check_mpi_program, check_file_workload])
+}
+
+#[test]
+fn restarts_on_a_second_mount_are_published_in_order_on_nfs_3() -> Result<()> {
+    run_on_nfs(ServerFileSystem::Ext4WithSmallInodes, "vers=3", &[check_restart_rotation])
 }
 
 #[test]

@@ -3,10 +3,12 @@
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown, fchown};
 use std::path::Path;
 
-use rustix::fs::{Timespec, Timestamps, UTIME_OMIT, futimens};
+use rustix::fs::{
+    Timespec, Timestamps, UTIME_OMIT, XattrFlags, futimens, getxattr, removexattr, setxattr,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::error::IoTolerance;
@@ -103,4 +105,20 @@ pub fn copy_file(source: &Path, target: &Path) -> io::Result<File> {
     io::copy(&mut reader, &mut writer)?;
     nfs::flush_writes(&writer)?;
     Attributes::from_metadata(&reader.metadata()?).apply(&writer).map(|()| writer)
+}
+
+/// Gives the directory `target` what new files inherit from the directory `source`: its group, its default
+/// ACL and its Lustre layout. It omits what the file system lacks or the user may not set.
+pub fn copy_inherited_attributes(source: &Path, target: &Path) {
+    const MAX_VALUE_BYTES: usize = 64 << 10;
+    if let Ok(metadata) = source.metadata() {
+        let _ = chown(target, None, Some(metadata.gid()));
+    }
+    let mut value = vec![0; MAX_VALUE_BYTES];
+    for name in ["system.posix_acl_default", "lustre.lov"] {
+        let _ = match getxattr(source, name, &mut value[..]) {
+            Ok(length) => setxattr(target, name, &value[..length], XattrFlags::empty()),
+            Err(_) => removexattr(target, name),
+        };
+    }
 }

@@ -83,9 +83,12 @@ impl<'a> ChangeWriter<'a> {
     /// Returns whether another writer has changed the file at `path` since the job stopped.
     fn is_superseded(&self, path: &Path) -> Result<bool> {
         let Some(saved_at) = self.saved_at else { return Ok(false) };
-        Ok(find_metadata(path)?.is_some_and(|metadata| {
-            !metadata.is_dir() && get_modification_time(&metadata) > saved_at
-        }))
+        let Some(metadata) = find_metadata(path)?.filter(|metadata| !metadata.is_dir()) else {
+            return Ok(false);
+        };
+        // A time in the future was set, and says nothing.
+        let time = get_modification_time(&metadata);
+        Ok(saved_at < time && time <= (metadata.ctime(), metadata.ctime_nsec()))
     }
 
     fn apply_change(&mut self, Change { name, kind, .. }: &Change) -> Result<()> {

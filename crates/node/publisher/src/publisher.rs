@@ -10,6 +10,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,8 @@ const MAX_MISSING_COUNT: u32 = 8;
 /// within these bounds.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+const WARNING_DELAY: Duration = Duration::from_secs(5);
 
 #[cfg(feature = "fault-injection")]
 pub use crate::faults::reach_fault_point;
@@ -68,10 +71,14 @@ impl Publisher {
     pub fn publish(&mut self, epoch: Epoch, record: &OutputRecord) -> Result<()> {
         let start = record.batches.partition_point(|batch| batch.epoch <= self.published_epoch);
         let batches = &record.batches[start..];
-        match self
-            .publish_files(batches)
-            .and_then(|()| write_logs(&self.directory, record, batches))
-        {
+        // Worker 0 reports the delay of any files, since all workers wait for them.
+        let start_warning = || (!batches.is_empty()).then(|| start_delay_warning(epoch));
+        let warning = (self.worker_index == 0).then(start_warning);
+        let result = self.publish_files(batches).and_then(|()| {
+            let _warning = warning.unwrap_or_else(start_warning);
+            write_logs(&self.directory, record, batches)
+        });
+        match result {
             Err(_) if is_present(&self.directory.get_finished_path()) => return Ok(()),
             result => result?,
         }
@@ -236,6 +243,21 @@ pub fn complete_publication(directory: &OutputDirectory) -> Result<()> {
     });
     // Another caller has completed it, and has ended the job.
     result.or_else(|error| if is_absent(&directory.staging) { Ok(()) } else { Err(error) })
+}
+
+/// Warns unless the result is dropped within [`WARNING_DELAY`].
+fn start_delay_warning(epoch: Epoch) -> mpsc::Sender<()> {
+    let (sender, receiver) = mpsc::channel();
+    // Without the thread, only the warning is missing.
+    let _ = thread::Builder::new().name("publisher".into()).spawn(move || {
+        if receiver.recv_timeout(WARNING_DELAY) == Err(RecvTimeoutError::Timeout) {
+            tracing::warn!(
+                "publishing the output of epoch {epoch} has taken over {WARNING_DELAY:?}; the program \
+                 continues, but the next checkpoint waits for the file system"
+            );
+        }
+    });
+    sender
 }
 
 pub fn remove_sealed_files(directory: &OutputDirectory, batch: &Batch) -> Result<()> {

@@ -6,7 +6,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -22,8 +21,6 @@ use respare_types::{Epoch, Generation};
 
 use crate::server::Command;
 use crate::service::{CommandSender, OutputEvent};
-
-const PUBLICATION_WARNING_DELAY: Duration = Duration::from_secs(5);
 
 pub struct PublishResult {
     publisher: Box<Publisher>,
@@ -100,8 +97,6 @@ impl Background {
                 ))
             });
             drop(bytes);
-            // Worker 0 waits for all others, so it alone reports a delay.
-            let _timer = (worker_index == 0).then(|| start_delay_warning(epoch));
             let record = record
                 .and_then(|record| publisher.publish(epoch, &record).map(|()| Arc::new(record)));
             sender.send(Command::FinishPublishing(PublishResult { publisher, epoch, record }));
@@ -174,21 +169,6 @@ impl Drop for Background {
     fn drop(&mut self) {
         self.is_stopped.store(true, Ordering::Relaxed);
     }
-}
-
-/// Warns unless the result is dropped within [`PUBLICATION_WARNING_DELAY`].
-fn start_delay_warning(epoch: Epoch) -> mpsc::Sender<()> {
-    let (sender, receiver) = mpsc::channel();
-    // Without the thread, only the warning is missing.
-    let _ = thread::Builder::new().name("publisher".into()).spawn(move || {
-        if receiver.recv_timeout(PUBLICATION_WARNING_DELAY) == Err(RecvTimeoutError::Timeout) {
-            tracing::warn!(
-                "publishing the output of epoch {epoch} has taken over {PUBLICATION_WARNING_DELAY:?}; the \
-                 program continues, but the next checkpoint waits for the file system"
-            );
-        }
-    });
-    sender
 }
 
 fn spawn_thread(

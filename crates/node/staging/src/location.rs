@@ -350,6 +350,33 @@ impl Workspace {
         })
     }
 
+    /// Returns the name to which `name`, from `respare_get_output_path`, leads through the links in the
+    /// launch directory. With `--output-directory`, or if its target is not staged, a link stays.
+    pub fn follow_output_links(&self, name: &OutputName) -> Result<OutputName> {
+        let (root, mut has_link) = (&self.directory.root, false);
+        if *root == self.directory.state_root || self.segment_states.contains_key(name) {
+            return Ok(name.clone());
+        }
+        let get_name = |path: &Path| OutputName::from_path(path.strip_prefix(root).unwrap_or(path));
+        let path = resolve_path(root.clone(), name.as_path(), |path, _| {
+            let entry = get_name(path).map(|name| self.find_entry(&name)).transpose()?.flatten();
+            let link = entry.filter(|entry| entry.metadata.is_symlink());
+            has_link |= link.is_some();
+            link.map_or(Ok(None), |link| read_marker(&link.path))
+        })?;
+        let usage = ComponentUse { is_last: true, is_change: true, follows_staged_link: true };
+        let location = match self.classify_path(path) {
+            Location::Unstaged(path, policy) if has_link => {
+                self.classify_outside_path(path, policy, usage)?
+            }
+            location => location,
+        };
+        Ok(match location {
+            Location::Staged { name, .. } if has_link => name,
+            _ => name.clone(),
+        })
+    }
+
     /// Returns the path that the program knows for a working copy or a directory listing.
     fn translate_staging_path(&self, path: &Path) -> Option<PathBuf> {
         let mut components = self.directory.split_staging_path(path)?.1.iter();

@@ -36,6 +36,11 @@ impl Workspace {
                 .is_none_or(|lower| format_version(&lower.metadata) != version))
     }
 
+    pub fn read_origin_length(&self, name: &OutputName) -> Result<Option<u64>> {
+        let origin = read_marker(&self.get_marker_path(name, ORIGIN_SUFFIX))?;
+        Ok(origin.and_then(|origin| origin.file_name()?.to_str()?.split('-').next()?.parse().ok()))
+    }
+
     pub fn remove_origin(&self, name: &OutputName) -> Result<()> {
         let marker = self.get_marker_path(name, ORIGIN_SUFFIX);
         let Some(origin) = read_marker(&marker)? else { return Ok(()) };

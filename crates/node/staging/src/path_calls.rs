@@ -193,6 +193,9 @@ impl Workspace {
         let has_flags = |expected| flags & expected == expected;
         let is_writing = is_write_open(flags);
         let path = match entry {
+            None if has_flags(libc::O_CREAT | libc::O_APPEND) && !has_flags(libc::O_TRUNC) => {
+                self.create_entry(name, false, NameEvent::Open)?
+            }
             None if has_flags(libc::O_CREAT) => {
                 self.create_entry(name, false, NameEvent::Rewrite)?
             }

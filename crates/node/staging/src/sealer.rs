@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
 use respare_publisher::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
-use respare_publisher::directory::{generate_unique_name, read_marker, remove_file_if_present};
+use respare_publisher::directory::{
+    generate_unique_name, read_marker, remove_file_if_present, report_damage,
+};
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
@@ -76,6 +78,7 @@ pub struct Sealer {
     versions: HashMap<OutputName, Version>,
     retentions: HashMap<OutputName, Retention>,
     inline_bytes: u64,
+    published_epoch: Epoch,
 }
 
 impl Sealer {
@@ -90,6 +93,7 @@ impl Sealer {
         usages: &Usages,
         published_epoch: Epoch,
     ) -> Result<()> {
+        self.published_epoch = published_epoch;
         let is_evicted = |name: &OutputName, retention: &mut Retention| {
             if usages.contains_key(name) {
                 retention.last_use = Instant::now();
@@ -155,8 +159,16 @@ impl Sealer {
                     None
                 }
                 Some(entry) => {
-                    history.has_predecessor = self.versions.contains_key(name)
-                        || workspace.find_published(name)?.is_some();
+                    let published = workspace.find_published(name)?;
+                    if !history.is_replaced
+                        && retention
+                            .as_ref()
+                            .is_none_or(|retention| retention.epoch <= self.published_epoch)
+                    {
+                        self.check_sole_writer(workspace, name, &entry, published.as_ref())?;
+                    }
+                    history.has_predecessor =
+                        self.versions.contains_key(name) || published.is_some();
                     self.retentions.extend(
                         retention.map(|retention| (name.clone(), Retention { epoch, ..retention })),
                     );
@@ -187,6 +199,34 @@ impl Sealer {
             && usage.blocks.is_empty()
             && self.versions.get(name).is_none_or(is_unchanged)
             && workspace.is_outdated_copy(name, entry)?)
+    }
+
+    /// Fails if publishing `entry` would discard what another job has added to the `published` file.
+    fn check_sole_writer(
+        &self,
+        workspace: &Workspace,
+        name: &OutputName,
+        entry: &Entry,
+        published: Option<&Entry>,
+    ) -> Result<()> {
+        let Some(published) = published.filter(|published| published.metadata.is_file()) else {
+            return Ok(());
+        };
+        let expected_length = match self.versions.get(name) {
+            Some(Version::File(version)) => version.length,
+            // The copy of a newer input replaces an earlier job's file.
+            _ if workspace.find_input(name)?.is_some() => return Ok(()),
+            _ => workspace.read_origin_length(name)?.unwrap_or(0),
+        };
+        // An open copy that the program only reads is not published.
+        if published.metadata.len() <= expected_length || workspace.is_outdated_copy(name, entry)? {
+            return Ok(());
+        }
+        let reason = format!(
+            "it has grown from {expected_length} to {} bytes while the program writes it too; give each job its own file",
+            published.metadata.len()
+        );
+        Err(report_damage(&published.path, reason))
     }
 
     /// A file that has lived between two seals is a change too, since it delays other removals.
@@ -226,6 +266,9 @@ impl Sealer {
         self.versions.insert(name.clone(), Version::File(version));
         let ranges = split_at_blocks(previous_length..length);
         let content = self.copy_ranges(workspace, &source, ranges, None)?;
+        let modified =
+            Attributes::from_metadata(&source.file.metadata().context("inspect", tail)?).modified;
+        let attributes = Attributes { modified, ..attributes };
         let patch = ChangeKind::Patch { content, previous_length, length, attributes };
         Ok((length > previous_length).then_some(patch))
     }
@@ -388,6 +431,8 @@ pub fn reset_names(workspace: &Workspace, usages: &Usages) -> Result<()> {
             continue;
         }
         let lower = workspace.find_lower(name)?.filter(|lower| lower.metadata.is_file());
+        workspace.remove_origin(name)?;
+        lower.as_ref().map_or(Ok(()), |lower| workspace.record_origin(name, lower))?;
         let restore = || {
             let mut file = reopen_handle(&open_handle(&entry.path)?, true)?;
             file.set_len(0)?;

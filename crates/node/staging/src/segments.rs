@@ -54,6 +54,7 @@ impl Workspace {
         writer: Option<Rank>,
         call: u64,
     ) -> Result<PathBuf> {
+        let name = &self.follow_output_links(name)?;
         let previous = self.segment_states.get(name).copied();
         self.record_access(name, Access::Read)?;
         if previous.is_none_or(|previous| previous.writer != writer) {
@@ -230,6 +231,7 @@ impl Workspace {
         let hole_length =
             read_number_marker(&self.get_segment_path(name, ".tail-start"))?.unwrap_or(0);
         let published = self.directory.get_published_path(name);
+        self.find_published(name)?.map_or(Ok(()), |entry| self.record_origin(name, &entry))?;
         let fill = || {
             let (reader, mut writer) =
                 (open_for_reading(&published)?, File::options().write(true).open(&tail)?);

@@ -27,7 +27,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX, HIDDEN_DIRECTORY};
-use respare_publisher::attributes::{Attributes, copy_file, open_for_reading};
+use respare_publisher::attributes::{
+    Attributes, copy_file, copy_inherited_attributes, open_for_reading,
+};
 use respare_publisher::change_time::ChangeTime;
 use respare_publisher::claim::read_claim_time;
 use respare_publisher::directory::{
@@ -347,13 +349,16 @@ impl Workspace {
                 if mode & OWNER_PERMISSIONS != OWNER_PERMISSIONS {
                     self.create_marker(&self.get_marker_path(name, MODE_SUFFIX), mode.to_string())?;
                 }
-                let permissions = Permissions::from_mode(mode | OWNER_PERMISSIONS);
+                let prepare = |copy: &Path| {
+                    if entry.layer == Layer::Published {
+                        copy_inherited_attributes(&entry.path, copy);
+                    }
+                    fs::set_permissions(copy, Permissions::from_mode(mode | OWNER_PERMISSIONS))
+                };
                 let result =
                     match self.create_remote_directory(name, &entry, &parent_path, is_used)? {
-                        Some(remote) => fs::set_permissions(&remote, permissions)
-                            .and_then(|()| symlink(&remote, &path)),
-                        None => fs::create_dir(&path)
-                            .and_then(|()| fs::set_permissions(&path, permissions)),
+                        Some(remote) => prepare(&remote).and_then(|()| symlink(&remote, &path)),
+                        None => fs::create_dir(&path).and_then(|()| prepare(&path)),
                     };
                 result.tolerate(ErrorKind::AlreadyExists).context("create", &path)?;
             }

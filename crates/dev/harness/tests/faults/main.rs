@@ -76,6 +76,7 @@ mod pauses;
 mod phases;
 mod privileged;
 mod programs;
+mod slow_publication;
 mod unrecoverable;
 
 /// A failure timeout under which SIGSTOP holds a phase open instead of causing a fencing.

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use std::{fs, thread};
 
 use proptest::prelude::*;
@@ -224,9 +224,9 @@ fn next_command_completes_a_killed_publication_and_keeps_newer_files() {
         }
         let is_edited = point_index % 2 == 1;
         if is_edited {
+            // The file system's clock advances in ticks.
+            thread::sleep(Duration::from_millis(20));
             fs::write(root.join("published"), "edited").unwrap();
-            let file = fs::File::open(root.join("published")).unwrap();
-            file.set_modified(SystemTime::now() + Duration::from_secs(5)).unwrap();
         }
         complete_last_publication(root).unwrap();
         assert_eq!(fs::read(root.join("other")).unwrap().len(), 100_000);

@@ -375,3 +375,32 @@ fn restored_files_keep_their_inode_numbers_and_no_other_file_gets_them() {
     let result = Node::start().launch_rank(0, true, &script).wait_with_output().unwrap();
     assert!(result.status.success(), "{}", String::from_utf8_lossy(&result.stderr));
 }
+
+#[test]
+fn lines_that_another_job_appends_are_not_overwritten() {
+    for is_existing in [false, true] {
+        let mut node = Node::start();
+        let path = node.output_directory.join("log");
+        if is_existing {
+            fs::write(&path, "old\n").unwrap();
+        }
+        node.launch_rank(0, true, "echo own >> log").wait().unwrap();
+        fs::write(&path, "old\nother\n").unwrap();
+        node.service.seal(respare_types::Epoch(1), true);
+        let event = node.receive_event();
+        assert!(
+            matches!(&event, OutputEvent::RoundFailed { message, .. } if message.contains("to 10 bytes")),
+            "{event:?}"
+        );
+    }
+}
+
+#[test]
+fn new_file_inherits_the_group_of_its_published_directory() {
+    let mut node = Node::start();
+    run_natively(&node.output_directory, "mkdir project; chgrp 4321 project; chmod g+s project");
+    node.launch_rank(0, true, "echo > project/result").wait().unwrap();
+    node.publish(1, node.seal(1));
+    let metadata = node.output_directory.join("project/result").metadata().unwrap();
+    assert_eq!(std::os::unix::fs::MetadataExt::gid(&metadata), 4321);
+}

@@ -1,10 +1,11 @@
 //! A job whose output a restore would falsify ends with an error that names the remedy.
 
 use std::path::Path;
+use std::process::Command;
 use std::{env, fs};
 
 use anyhow::Result;
-use respare_driver::{JobCommand, Rank, Signal, get_binary};
+use respare_driver::{JobCommand, Rank, Signal, compare_directories, get_binary};
 use tempfile::TempDir;
 
 use crate::support::{
@@ -29,20 +30,20 @@ fn add_action(command: &JobCommand, action: &str, path: &Path) -> JobCommand {
 }
 
 #[test]
-fn write_outside_staging_is_refused_unless_declared() -> Result<()> {
-    let (workspace, outside) = (Workspace::create()?, create_outside_directory()?);
+fn write_outside_the_launch_directory_has_the_result_of_a_plain_run() -> Result<()> {
+    let workspace = Workspace::create()?;
+    let (outside, plain) = (create_outside_directory()?, create_outside_directory()?);
     let (command, path) = (create_action_job(&workspace)?, outside.path().join("result"));
-    let remedy = format!("--unprotected-directory {}", outside.path().canonicalize()?.display());
-    check_failure(&add_action(&command, "replace", &path).run(TIMEOUT)?, 2, &remedy)?;
-    assert!(!path.exists());
-    fs::write(&path, "input\n")?;
-    for action in ["append", "replace", "hold", "extend", "remove", "rename"] {
-        check_failure(&add_action(&command, action, &path).run(TIMEOUT)?, 2, &remedy)?;
-        assert_eq!(fs::read_to_string(&path)?, "input\n", "{action}");
+    for action in
+        ["replace", "append", "hold", "extend", "remove", "rename", "read-as-fortran", "update"]
+    {
+        let plain_path = plain.path().join("result");
+        fs::write(&path, "input\n").and_then(|()| fs::write(&plain_path, "input\n"))?;
+        add_action(&command, action, &path).run(TIMEOUT)?.check_success()?;
+        let mut plain_command = Command::new(&command.program[0]);
+        run_command(plain_command.arg(action).arg(plain_path).current_dir(workspace.get_path("")))?;
+        assert_eq!(compare_directories(plain.path(), outside.path())?, [""; 0], "{action}");
     }
-    add_action(&command, "read-as-fortran", &path).run(TIMEOUT)?.check_success()?;
-    check_failure(&add_action(&command, "update", &path).run(TIMEOUT)?, 2, &remedy)?;
-    assert_eq!(fs::read_to_string(&path)?, "input\n");
 
     let command = command.with_option("--unprotected-directory", outside.path().display());
     add_action(&command, "hold", &path).run(TIMEOUT)?.check_success()?;

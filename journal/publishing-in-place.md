@@ -1,0 +1,44 @@
+# Publishing where the program wrote, however it ends
+
+## The default directory
+Output went to `respare-output/`, so every job script broke, and a second job was refused.
+
+| Option | Finding |
+|---|---|
+| `--output-directory .` with shared claims | Secret, addresses, stdin, logs and the Slurm rendezvous all need a name before the job has an id. |
+| **A job directory `.respare/NAME`** | It is an ordinary output directory whose files go two levels up. No other code changed, and `--output-directory .respare/NAME` names one of several jobs. |
+
+The name is random for `respare run`, the step under Slurm, and a hash of the seeds otherwise. The last keeps the exclusive
+claim, which stops restarted agents from running a job twice. The price is a nested `.respare/NAME/.respare`.
+
+In place, inputs and published files are one layer, which opened two ways to lose a user's data. Fortran opens a control
+file for writing; the unchanged copy would have been published over the user's edit. And two jobs that append to one log
+would overwrite each other's lines. A marker now records the version from which a copy was made: an unchanged copy is
+dropped, and a file that has grown under a changed copy ends the job. Merging appends is not repeatable after a crash.
+
+## Other file systems
+| Option | Finding |
+|---|---|
+| Stage in the launch directory and copy | Restarts of terabytes would pass through the home quota. It remains as the fallback after `EXDEV`. |
+| A registry of roots, by longest prefix | Two nodes can register nested roots at once, and then disagree about a name. |
+| **A symbolic link in the staged tree** | The first directory on another file system is a link into a staging directory there. Creating it is atomic, and the kernel resolves it. |
+
+Reads outside the launch directory did not reach the agent, and now may have to. Sending all of them would cost a Python
+program thousands of requests at its start. The preloaded library opens a flag file instead, which is empty until the job's
+first outside write; on NFS that open asks the server.
+
+An outside input that is opened for reading and writing got a read-only descriptor, and the first write ended the job. It is
+now copied, like one in the launch directory. That costs more, but cannot fail in the last hour.
+
+## A program that fails
+`exit(42)` and `MPI_Abort` ended the job with status 1, and left the last restart unpublished. Letting the launcher publish
+the working copies would not work for agents, nor survive a node loss. So the log records the failure, the ranks are killed,
+and the usual final epoch follows. A node that dies before its commit rolls back, and the program fails again.
+
+The first failure that the leader sees gives the status, since peers of a dead rank fail too. A failure during a restore is
+not the program's, and publishes nothing. The simulator's checker assumed that all ranks end at one step, and reported 35 of
+3,000 schedules; it now checks each worker's values at its own step.
+
+## Stale handles
+`ESTALE` counted as "absent", so a file that another host had just replaced could be taken for new. Lookups now try again, up
+to 8 times, and then fail.
