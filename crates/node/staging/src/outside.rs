@@ -12,7 +12,7 @@ use respare_publisher::error::{IoContext, Result};
 use respare_publisher::file_system::check_shared_directory;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
-use respare_publisher::remote::find_mount;
+use respare_publisher::remote::{MountId, find_mount};
 use rustix::fs::{Access as Permission, access};
 use rustix::io::Errno;
 
@@ -112,6 +112,13 @@ impl Workspace {
     pub fn check_outside_directory(&self, name: &OutputName) -> Result<()> {
         let path = name.as_path().ancestors().find(|path| name.is_outside() && path.exists());
         path.map_or(Ok(()), |path| check_shared_directory(&self.directory, path))
+    }
+
+    /// Returns the mount on which a plain run has the directory that holds `name`.
+    pub fn find_parent_mount(&self, name: &OutputName) -> Result<MountId> {
+        find_mount(
+            &self.get_launch_directory().join(name.get_parent().unwrap_or_default().as_path()),
+        )
     }
 
     fn get_relative_staged_path(&self, name: &OutputName) -> PathBuf {

@@ -339,6 +339,13 @@ impl Workspace {
     ) -> Result<Reply> {
         self.check_name_conflict(source)?;
         self.check_name_conflict(target)?;
+        if let (Location::Staged { name: source, .. }, Location::Staged { name: target, .. }) =
+            (source, target)
+            && (source.is_outside() || target.is_outside())
+            && self.find_parent_mount(source)? != self.find_parent_mount(target)?
+        {
+            return Err(refuse(libc::EXDEV));
+        }
         let may_replace = match (rename_flags, source, target) {
             (_, Location::Unstaged(..), Location::Unstaged(..)) => return Ok(Reply::Unchanged),
             (Some(0), ..) => true,
