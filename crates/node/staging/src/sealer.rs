@@ -135,6 +135,8 @@ impl Sealer {
             }
             let retention = self.retentions.remove(name);
             let mut history = usage.history;
+            let is_published =
+                retention.as_ref().is_none_or(|retention| retention.epoch <= self.published_epoch);
             let kind = match workspace.find_staged(name)? {
                 Some(Entry { metadata, .. }) if metadata.is_dir() => {
                     self.versions.insert(name.clone(), Version::NoFile);
@@ -152,7 +154,9 @@ impl Sealer {
                         target: target.into_os_string().into_vec(),
                     })
                 }
-                Some(entry) if self.is_outdated(workspace, name, &entry, usage)? => {
+                Some(entry)
+                    if is_published && self.is_outdated(workspace, name, &entry, usage)? =>
+                {
                     if !usage.is_open {
                         self.evict_file(workspace, name)?;
                     }
@@ -160,19 +164,16 @@ impl Sealer {
                 }
                 Some(entry) => {
                     let published = workspace.find_published(name)?;
-                    if !history.is_replaced
-                        && retention
-                            .as_ref()
-                            .is_none_or(|retention| retention.epoch <= self.published_epoch)
-                    {
-                        self.check_sole_writer(workspace, name, &entry, published.as_ref())?;
-                    }
+                    let checked =
+                        published.as_ref().filter(|_| is_published && !history.is_replaced);
+                    let conflict = self.check_sole_writer(workspace, name, checked);
                     history.has_predecessor =
                         self.versions.contains_key(name) || published.is_some();
                     self.retentions.extend(
                         retention.map(|retention| (name.clone(), Retention { epoch, ..retention })),
                     );
-                    self.seal_file(workspace, name, &entry, usage, epoch)?
+                    let kind = self.seal_file(workspace, name, &entry, usage, epoch)?;
+                    kind.map(|kind| conflict.map(|()| kind)).transpose()?
                 }
                 None => match workspace.find_tail(name)? {
                     Some(tail) => self.seal_tail(workspace, name, &tail)?,
@@ -184,7 +185,7 @@ impl Sealer {
         Ok(changes)
     }
 
-    /// Returns whether the program has only read the working copy `entry`, whose original has changed.
+    /// Returns whether the program has only read the working copy `entry`, whose original has since changed.
     fn is_outdated(
         &self,
         workspace: &Workspace,
@@ -192,21 +193,31 @@ impl Sealer {
         entry: &Entry,
         usage: &Usage,
     ) -> Result<bool> {
-        let is_unchanged = |version: &Version| {
-            matches!(version, Version::File(FileVersion { is_changed: false, .. }))
-        };
-        Ok(!usage.history.is_replaced
-            && usage.blocks.is_empty()
-            && self.versions.get(name).is_none_or(is_unchanged)
-            && workspace.is_outdated_copy(name, entry)?)
+        if usage.history.is_replaced || !usage.blocks.is_empty() {
+            return Ok(false);
+        }
+        match self.versions.get(name) {
+            None | Some(Version::File(FileVersion { is_changed: false, .. })) => {
+                workspace.is_outdated_copy(name, entry)
+            }
+            // The write logs show that the copy is as it was published.
+            Some(Version::File(version)) if usage.access == Access::Logged => {
+                let is_version = |Entry { metadata, .. }: &Entry| {
+                    metadata.len() == version.length
+                        && Attributes::from_metadata(metadata) == version.attributes
+                };
+                Ok(is_version(entry)
+                    && !workspace.find_published(name)?.is_some_and(|entry| is_version(&entry)))
+            }
+            _ => Ok(false),
+        }
     }
 
-    /// Fails if publishing `entry` would discard what another job has added to the `published` file.
+    /// Fails if a change of `name` would discard what another job has added to the `published` file.
     fn check_sole_writer(
         &self,
         workspace: &Workspace,
         name: &OutputName,
-        entry: &Entry,
         published: Option<&Entry>,
     ) -> Result<()> {
         let Some(published) = published.filter(|published| published.metadata.is_file()) else {
@@ -218,8 +229,7 @@ impl Sealer {
             _ if workspace.find_input(name)?.is_some() => return Ok(()),
             _ => workspace.read_origin_length(name)?.unwrap_or(0),
         };
-        // An open copy that the program only reads is not published.
-        if published.metadata.len() <= expected_length || workspace.is_outdated_copy(name, entry)? {
+        if published.metadata.len() <= expected_length {
             return Ok(());
         }
         let reason = format!(
