@@ -41,6 +41,7 @@ fn write_outside_the_launch_directory_has_the_result_of_a_plain_run() -> Result<
         fs::write(&path, "input\n").and_then(|()| fs::write(&plain_path, "input\n"))?;
         add_action(&command, action, &path).run(TIMEOUT)?.check_success()?;
         let mut plain_command = Command::new(&command.program[0]);
+        plain_command.env("RESPARE_RANK", "0");
         run_command(plain_command.arg(action).arg(plain_path).current_dir(workspace.get_path("")))?;
         assert_eq!(compare_directories(plain.path(), outside.path())?, [""; 0], "{action}");
     }
