@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use respare_driver::{Event, Job, Rank, Signal, get_binary, poll_until};
+use respare_driver::{Event, Job, Rank, Signal, compare_directories, get_binary, poll_until};
 use respare_mpi_tests::rotation::{check_all_states, watch_restart_directory};
 use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path};
 use tempfile::TempDir;
@@ -292,5 +292,44 @@ fn output_path_leads_through_a_link_in_the_launch_directory() -> Result<()> {
     command.args(["--steps", "3", "--final-files", "2"]);
     let output = command.current_dir(&directory).stdin(Stdio::null()).output()?;
     ensure!(output.status.success() && list_names(target.path())?.len() == 2, "{output:?}");
+    Ok(())
+}
+
+/// The ranks work in a directory on another file system than the job's staging directory.
+#[test]
+fn outside_file_that_all_ranks_hold_open_survives_kills() -> Result<()> {
+    let program = Program::compile(Mpi::OpenMpi4, &get_program_path("files.c"), &[])?;
+    let mut program =
+        program.wrap_in_script("#!/bin/sh\ncd \"$1\" && exec \"$0.wrapped\" file_views\n")?;
+    let [expected, actual] = [(); 2].map(|()| tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")));
+    let (expected, actual, output) = (expected?, actual?, tempfile::tempdir_in("/dev/shm")?);
+    program.arguments = vec![expected.path().into()];
+    program.run_reference()?;
+    program.arguments = vec![actual.path().into()];
+    program.options.push(("--output-directory", output.path().display().to_string()));
+    program.run_under_kills()?;
+    let differences = compare_directories(expected.path(), actual.path())?;
+    ensure!(differences.is_empty() && !list_names(actual.path())?.is_empty(), "{differences:?}");
+    Ok(())
+}
+
+#[test]
+fn open_input_that_the_user_replaces_is_not_restored() -> Result<()> {
+    let mut model = Model::create(Mpi::OpenMpi4)?;
+    fs::write(model.get_path("input"), "old")?;
+    model.program =
+        model.program.wrap_in_script("#!/bin/sh\nexec \"$0.wrapped\" \"$@\" 7< input\n")?;
+    // The file must be older than the job by a tick of the file system's clock.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    let mut job = model.start_job(100_000, "1h")?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::EpochSaved { .. }))?;
+    fs::write(model.get_path("input"), "longer")?;
+    job.signal_rank(Rank(0), Signal::KILL)?;
+    let result = job.wait(TIMEOUT)?;
+    ensure!(
+        !result.status.success() && result.stderr.contains("this input had"),
+        "{}",
+        result.stderr
+    );
     Ok(())
 }

@@ -159,7 +159,13 @@ impl NamedFile {
                 if needs_working_copy
                     || !locations.is_older_than_job(version.get_modification_time())
                 {
-                    return Ok(Some(Self { path, origin: Origin::Output { needs_working_copy } }));
+                    // Where files are published in the launch directory, this is how an input appears.
+                    let origin =
+                        match !needs_working_copy && first.get_type() == FileType::RegularFile {
+                            true => Origin::Input(FileVersion::new(&first.status)),
+                            false => Origin::Output { needs_working_copy },
+                        };
+                    return Ok(Some(Self { path, origin }));
                 }
                 Origin::Input(version)
             }
