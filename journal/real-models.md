@@ -26,7 +26,33 @@ its time. The host had a load of 70 to 130 on 32 cores, so no times are reported
 | Every program of Debian's MPICH was refused for System V IPC. | UCX creates and removes a segment when it is loaded. | A segment is an obstacle only while it exists. |
 | CloverLeaf was refused for a pending signal 33. | The audit saw the signal that suspends threads. | The audit skips it. |
 | ROMS crashed in its last report, even with no kill. | Reserving the address gaps raises `VmPeak` to about 100 TiB, and ROMS reads it into 32 bits. The kernel cannot reset it. | The program gets a copy of `/proc/self/status` in which `VmPeak` equals `VmSize`. Only `open` and `fopen` are covered; not reserving the gaps would be better. |
-| GROMACS's log lacks its list of PCI devices. | respare's default for `HWLOC_COMPONENTS` presumably reaches the program's own hwloc too. | Open. Those 4 lines were left out of the comparison. |
+| GROMACS's log lacks its list of PCI devices. | respare's default for `HWLOC_COMPONENTS` presumably reaches the program's own hwloc too. | Those 4 lines were left out of the comparison. Since 0.3 the default reaches only MPI. |
+
+## MOM6 and ROMS, version 0.3
+
+Both were built with gfortran 12 and Open MPI 4.1, and ran on 4 ranks with files published in place. The host was
+heavily loaded, so no times are reported. Files with timings were left out, and so was the date in ROMS's `history` attribute.
+
+| Trial | Result |
+|---|---|
+| MOM6 `benchmark`, 10 days, 6 worker kills; twice, and once with 4 kills in blocking mode on 2 ranks per node | 26 files and 41 energy lines identical to `mpiexec`'s |
+| ROMS `BENCHMARK`, 600 steps, 6 kills; twice | 5 files and 601 energy lines identical |
+| Two chained MOM6 segments under Slurm with preloaded Darshan and nscd. Only the `srun` line changed, and a worker node died in each. | Both `COMPLETED`; 38 files and 50 energy lines identical; both Darshan logs parse. The first attempt was refused for Darshan's mapped log, whose descriptor is closed; images now save it. |
+| `scancel` in a segment, then the same script again | The periodic restart equals the plain run's, and the next job needs no option. `ocean.stats` is empty, as under `mpiexec`, because MOM6 does not flush it. |
+| MOM6 with a fatal parameter | Status 1 and the same files as under `mpiexec` |
+
+What respare adds between epochs was counted as the difference between two run lengths, with 4 ranks on one node:
+
+| Count | MOM6, 192 steps | ROMS, 60 steps |
+|---|---|---|
+| Page faults under `mpiexec`, and under respare | 200,000 and 204,000 | 93,000 and 93,000 |
+| MPI calls per rank and step | 540 | 2,140 |
+| `sched_yield` under `mpiexec`, and under respare | 0 and 345,000 | 0 and 306,000 |
+| Added calls on files | about 500 | 13,500 `lseek` and `statx`, beside 4,700 writes |
+
+MOM6's faults come from glibc's trimming of the heap, with 50 calls of `brk` per rank and step. The yields are those of
+the wrappers' waiting loop, so their number grows with the host's load. Both models took their first epoch during
+initialization, MOM6 with 14 MiB of state and ROMS with 165 MiB of about 750.
 
 ## Registered regions, version 0.1
 
