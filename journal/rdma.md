@@ -18,6 +18,50 @@ an old rank on another host is untested.
 These did not run on soft-RoCE, even under `mpiexec`: UCX 1.13 (its UD wire-up times out) and `openib`
 (no usable connection manager). libfabric needs a small `FI_UNIVERSE_SIZE` to create its completion queue.
 
+## Turning the caches on again
+0.2 turned every cache off, so each large message registered its buffer. Now the upper half redirects the
+entries of `mmap`, `munmap`, `mremap`, `madvise`, `brk`, `shmat` and `shmdt` in its libc, and watches `syscall`.
+
+| When the lower half is told | Verdict |
+|---|---|
+| In the call | It can come from inside `free`, a signal handler, a forked child or an exiting thread. Each such thread would need a thread of the lower half for its thread-local storage. |
+| Before the next call into the lower half | Chosen. MPI learns of a new buffer only in such a call. It adds four loads to a call. |
+| The same, with one interval for all ranges | Two temporary arrays would invalidate every halo buffer between them. The log has 256 slots instead, and invalidates everything when they are full. |
+
+| How it is told | Verdict |
+|---|---|
+| `ucm_vm_munmap` | UCX only; libfabric exports no such function. |
+| `munmap` of an unaligned address, which fails | Misses the first byte, or invalidates the neighbouring buffer. |
+| `mremap` to length 0, which fails | Chosen. The hooks of both libraries invalidate exactly the old range before the system call. |
+
+Reading the hooks showed a second gap. The lower half's `sbrk` freed pages with a direct system call, so
+MPI's own temporary buffers would have become stale too (`library_buffer` below).
+
+The test program replaces its pages in 12 ways: `munmap`, `mmap` with `MAP_FIXED`, `madvise`, the source and
+the target of `mremap`, another thread, `free` by `munmap` and by `brk`, `syscall`, more ranges than slots,
+MPI's own buffer, and `shmdt`. A build with a switch that removed the forwarding gave the first column.
+
+| Run, once each | Ways that corrupt a message without forwarding | With it |
+|---|---|---|
+| Open MPI 5, UCX 1.22 | 12 of 12 | 0 |
+| MPICH 5, libfabric 2.6 with `memhooks` | 12 of 12 | 0 |
+| Open MPI 5, libfabric 2.6 (`shmdt` not run in this and the following rows) | 11 of 11 | 0 |
+| Open MPI 4, UCX 1.14 and UCX 1.15 | 11 of 11 | 0 |
+| Open MPI 4, UCX 1.13 | 7 of the first 7; then the crash below | 0, after its repair |
+| MPICH 5, libfabric with `userfaultfd` | not run | 0, and 0 for an inline system call |
+
+The committed tests also unmap with an inline system call, and expect the corruption: that shows that the cache is on.
+The gain in speed is not measured, since soft-RoCE under emulation says nothing about an adapter.
+
+With UCX 1.13 the program then crashed in its own heap, also without RDMA. That version replaces `sbrk` in each
+libc by a function with an inline `brk`, so both halves moved the one heap of the process. The seccomp filter now
+denies `brk` to the lower half, whose `malloc` falls back to `mmap`, as it does with later versions. The upper half's
+`sbrk` is redirected too. If a library that is loaded later replaces it again, every call into MPI invalidates
+everything, which is slow but exact.
+
+I first took the timeouts of UCX 1.13 to 1.15 for a limit of soft-RoCE. They are UCX's check of a datagram's
+destination, and `UCX_UD_VERBS_ETH_DGID_CHECK=n` avoids them.
+
 ## A hang in MPI_Finalize
 MPICH over UCX hung at the end of 3 of 5 jobs on soft-RoCE, and of 3 of 4 over TCP; under `mpiexec`, 0 of
 3 and 0 of 6 similar runs. MPICH flushes its endpoints and then blocks in PMI's barrier. The wrappers release

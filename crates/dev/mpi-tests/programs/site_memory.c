@@ -1,12 +1,14 @@
 /* Mappings that a site's configuration brings into a program, and shared anonymous memory. */
 #include "common.h"
 #include <fcntl.h>
+#include <malloc.h>
 #include <netdb.h>
 #include <poll.h>
 #include <pwd.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 
@@ -117,4 +119,19 @@ static void run_huge_pages(void) {
     CHECK(count_mappings("anon_hugepage") >= 2);
 }
 
-MAIN(VARIANT(nscd), VARIANT(sssd), VARIANT(sparse_shared_memory), VARIANT(aliased_memory), VARIANT(huge_pages))
+/* The hooks that MPI installs in its libc must leave the program's heap alone. */
+static void run_moving_heap(void) {
+    enum { BLOCK_BYTES = 4 << 20 };
+    mallopt(M_MMAP_THRESHOLD, 4 * BLOCK_BYTES);
+    FOR_EACH_STEP {
+        int *values = malloc(BLOCK_BYTES);
+        fill_values(values, BLOCK_BYTES / sizeof *values);
+        delay_rank();
+        MPI_Sendrecv_replace(values, LARGE_COUNT, MPI_INT, right, 0, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        CHECK(sbrk(0) == (void *)syscall(SYS_brk, 0L));
+        RECORD(values[step]);
+        free(values);
+    }
+}
+
+MAIN(VARIANT(moving_heap), VARIANT(nscd), VARIANT(sssd), VARIANT(sparse_shared_memory), VARIANT(aliased_memory), VARIANT(huge_pages))

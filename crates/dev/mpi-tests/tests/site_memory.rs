@@ -13,12 +13,17 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use respare_driver::{Event, PosixSession, poll_until};
-use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path};
+use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path, test_every_mpi};
 
 fn compile_variant(variant: &str) -> Result<Program> {
     let program = Program::compile(Mpi::OpenMpi4, &get_program_path("site_memory.c"), &[])?;
     Ok(program.with_argument(variant))
 }
+
+test_every_mpi!(memory_hooks_of_mpi_leave_the_heap_alone, |mpi| {
+    let program = Program::compile(mpi, &get_program_path("site_memory.c"), &[])?;
+    program.with_argument("moving_heap").check_restores()
+});
 
 /// Moves the calling thread and its future children to a mount namespace, and runs `script` there.
 fn mount_privately(script: &str) -> Result<()> {

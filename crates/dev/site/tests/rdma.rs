@@ -17,7 +17,7 @@ const RANK_COUNT: u32 = 2;
 /// A message has 512 KiB, and a packet at most 4 KiB.
 const PACKETS_PER_MESSAGE: u64 = 128;
 
-/// Selects reliable connections, and asks for every registration cache.
+/// Selects reliable connections.
 const UCX_VARIABLES: &[(&str, &str)] = &[
     ("OMPI_MCA_pml", "ucx"),
     ("OMPI_MCA_pml_ucx_tls", "any"),
@@ -26,12 +26,11 @@ const UCX_VARIABLES: &[(&str, &str)] = &[
     ("UCX_TLS", "rc_verbs,ud_verbs,self"),
     ("UCX_NET_DEVICES", "rxe0:1"),
     ("UCX_IB_GID_INDEX", "1"),
-    ("UCX_MEM_EVENTS", "y"),
-    ("UCX_RCACHE_ENABLE", "y"),
-    ("OMPI_MCA_mpi_leave_pinned", "1"),
+    // UCX 1.13 misreads the headers of soft-RoCE, and would drop every datagram.
+    ("UCX_UD_VERBS_ETH_DGID_CHECK", "n"),
 ];
 
-/// Selects the verbs provider, and asks for the cache that hooks keep current.
+/// Selects the verbs provider.
 const LIBFABRIC_VARIABLES: &[(&str, &str)] = &[
     ("MPIR_CVAR_CH4_NETMOD", "ofi"),
     ("MPIR_CVAR_NOLOCAL", "1"),
@@ -41,8 +40,6 @@ const LIBFABRIC_VARIABLES: &[(&str, &str)] = &[
     ("FI_UNIVERSE_SIZE", "4"),
     ("FI_VERBS_INLINE_SIZE", "64"),
     ("FI_OFI_RXM_USE_SRX", "0"),
-    ("FI_MR_CACHE_MONITOR", "memhooks"),
-    ("FI_MR_CACHE_MAX_COUNT", "1024"),
 ];
 
 fn run_with_device(mpi: Mpi, test: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -50,8 +47,12 @@ fn run_with_device(mpi: Mpi, test: impl FnOnce() -> Result<()>) -> Result<()> {
     let program = directory.path().join(PROGRAM);
     if !VirtualMachine::is_guest() {
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("programs/remapped_buffers.c");
-        let status =
-            mpi.create_c_compiler().args(["-O2", "-o"]).arg(&program).arg(source).status()?;
+        let status = mpi
+            .create_c_compiler()
+            .args(["-O2", "-pthread", "-o"])
+            .arg(&program)
+            .arg(source)
+            .status()?;
         ensure!(status.success(), "{PROGRAM} does not compile");
     }
     VirtualMachine { files: vec![program], ..VirtualMachine::default() }.run_test(|| {
@@ -77,7 +78,8 @@ fn create_job(variables: &[(&str, &str)]) -> JobCommand {
     let command = JobCommand::new(get_guest_binary("respare"), get_guest_binary(PROGRAM));
     let command = JobCommand { working_directory: Some("/mnt".into()), ..command }
         .with_variable("HOME", "/tmp")
-        .with_variable("STEP_COUNT", "6")
+        // MPI's own large buffers then come from its heap, which shrinks when they are freed.
+        .with_variable("MALLOC_MMAP_THRESHOLD_", "16000000")
         .with_variable("THROTTLE_FILE", THROTTLE_FILE)
         .with_option("--ranks", RANK_COUNT)
         .with_option("--parity", 1)
@@ -91,6 +93,7 @@ fn create_job(variables: &[(&str, &str)]) -> JobCommand {
 fn check_messages(result: &JobResult, initial_packet_count: u64) -> Result<()> {
     println!("{}", result.stderr);
     result.check_success()?;
+    ensure!(!result.stderr.contains("corrupt message"), "a message is corrupt");
     let stdout = str::from_utf8(&result.stdout)?;
     let count = stdout.trim().strip_prefix("checked messages: ").context(stdout.to_owned())?;
     let (message_count, packet_count) =
@@ -102,16 +105,17 @@ fn check_messages(result: &JobResult, initial_packet_count: u64) -> Result<()> {
     Ok(())
 }
 
-/// Shows that the device and the program expose a stale cache. The hooks of the lower half miss
-/// every `munmap` of the program, as MPI's hooks miss the direct system calls here.
-fn check_stale_cache_corrupts(mpi: Mpi, variables: &[(&str, &str)]) -> Result<()> {
-    let mut command = mpi.create_mpiexec(RANK_COUNT);
-    command.arg(get_guest_binary(PROGRAM)).envs(variables.iter().copied()).current_dir("/tmp");
-    let output =
-        command.envs([("HOME", "/tmp"), ("STEP_COUNT", "6"), ("HIDE_MAPPINGS", "1")]).output()?;
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    ensure!(stderr.contains("corrupt message in step 1"), "expected a corrupt message: {stderr}");
+/// Shows that a cache is on, and that only the forwarding keeps it current: an unmapping that is not
+/// forwarded corrupts the next message, as it does under `mpiexec`.
+fn check_stale_cache_corrupts(variables: &[(&str, &str)]) -> Result<()> {
+    let stderr = create_job(variables).with_variable("METHOD", "inline").run(TIMEOUT)?.stderr;
+    ensure!(stderr.contains("corrupt message after inline in step 1"), "no corruption: {stderr}");
     Ok(())
+}
+
+fn check_job(command: JobCommand) -> Result<()> {
+    let packet_count = read_packet_count()?;
+    check_messages(&command.run(TIMEOUT)?, packet_count)
 }
 
 fn wait_for_later_step(job: &mut Job) -> Result<()> {
@@ -150,22 +154,34 @@ fn run_under_faults(command: &JobCommand) -> Result<JobResult> {
     job.wait(TIMEOUT)
 }
 
-fn check_transport(mpi: Mpi, variables: &[(&str, &str)]) -> Result<()> {
-    run_with_device(mpi, || {
-        check_stale_cache_corrupts(mpi, variables)?;
-        let packet_count = read_packet_count()?;
-        check_messages(&create_job(variables).run(TIMEOUT)?, packet_count)?;
-        let packet_count = read_packet_count()?;
-        check_messages(&run_under_faults(&create_job(variables))?, packet_count)
-    })
+fn check_transport(variables: &[(&str, &str)]) -> Result<()> {
+    check_stale_cache_corrupts(variables)?;
+    check_job(create_job(variables))?;
+    let command = create_job(variables).with_variable("METHOD", "shmdt");
+    check_job(command.with_option("--checkpoint-interval", "never"))?;
+    let packet_count = read_packet_count()?;
+    check_messages(&run_under_faults(&create_job(variables))?, packet_count)
 }
 
 #[test]
 fn remapped_buffers_survive_faults_over_ucx() -> Result<()> {
-    check_transport(Mpi::OpenMpi5, UCX_VARIABLES)
+    run_with_device(Mpi::OpenMpi5, || check_transport(UCX_VARIABLES))
+}
+
+/// UCX 1.13 has a cache in the transport too.
+#[test]
+fn remapped_buffers_are_current_over_an_older_ucx() -> Result<()> {
+    run_with_device(Mpi::OpenMpi4, || {
+        check_stale_cache_corrupts(UCX_VARIABLES)?;
+        check_job(create_job(UCX_VARIABLES))
+    })
 }
 
 #[test]
 fn remapped_buffers_survive_faults_over_libfabric() -> Result<()> {
-    check_transport(Mpi::Mpich5, LIBFABRIC_VARIABLES)
+    run_with_device(Mpi::Mpich5, || {
+        check_transport(LIBFABRIC_VARIABLES)?;
+        let command = create_job(LIBFABRIC_VARIABLES);
+        check_job(command.with_variable("FI_MR_CACHE_MONITOR", "userfaultfd"))
+    })
 }

@@ -6,9 +6,9 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use procfs::process::{MMapPath, Process};
 use procfs::{CpuInfo, Current};
 use respare_coding::compute_checksum;
+use respare_output_client::maps::iterate_entries;
 use rustix::process::{Resource, getrlimit};
 
 /// How the flags start by which glibc and other libraries choose their code.
@@ -62,11 +62,11 @@ pub fn describe_host(libraries: &[PathBuf]) -> io::Result<BTreeMap<String, Strin
 }
 
 fn compute_vdso_checksum() -> io::Result<u64> {
-    let maps = Process::myself().and_then(|process| process.maps()).map_err(io::Error::other)?;
-    let vdso = maps.into_iter().find(|mapping| mapping.pathname == MMapPath::Vdso);
-    let (start, end) = vdso.map_or((0, 0), |mapping| mapping.address);
-    let mut bytes = vec![0; (end - start) as usize];
-    File::open("/proc/self/mem")?.read_exact_at(&mut bytes, start)?;
+    let maps = std::fs::read("/proc/self/maps")?;
+    let vdso = iterate_entries(&maps).find(|entry| entry.name == b"[vdso]");
+    let range = vdso.map_or(0..0, |entry| entry.range);
+    let mut bytes = vec![0; range.len()];
+    File::open("/proc/self/mem")?.read_exact_at(&mut bytes, range.start as u64)?;
     Ok(compute_checksum(&bytes))
 }
 

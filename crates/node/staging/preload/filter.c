@@ -123,6 +123,22 @@ static struct sock_filter *emit_action_rule(struct sock_filter *end) {
     return end;
 }
 
+/* Keeps the lower half from moving the application's heap. The `sbrk` of UCX 1.13 makes the system
+ * call inline; `malloc` then falls back to `mmap`. An address of 0 only queries the end of the heap. */
+static struct sock_filter *emit_heap_rule(struct sock_filter *end) {
+    BRANCH(BPF_JEQ, SYS_brk, 0, 9);
+    LOAD(offsetof(struct seccomp_data, instruction_pointer) + 4);
+    EMIT(BPF_ALU | BPF_RSH | BPF_K, WINDOW_SHIFT);
+    BRANCH(BPF_JEQ, 1, 0, 5);
+    LOAD(LOW_OFFSET(0));
+    BRANCH(BPF_JEQ, 0, 0, 2);
+    LOAD(HIGH_OFFSET(0));
+    BRANCH(BPF_JEQ, 0, 1, 0);
+    RETURN(SECCOMP_RET_ERRNO | ENOMEM);
+    RETURN(SECCOMP_RET_ALLOW);
+    return end;
+}
+
 /* Decides a call that has matched a rule. The static `ldconfig -p` makes a read-only mapping. */
 static struct sock_filter *emit_decision(struct sock_filter *end) {
     LOAD(NUMBER_OFFSET);
@@ -155,6 +171,7 @@ static struct sock_filter *emit_program(struct sock_filter *end) {
     BRANCH(BPF_JEQ, IO_URING_SETUP_NUMBER, 0, 1);
     RETURN(SECCOMP_RET_ERRNO | ENOSYS);
     end = emit_action_rule(end);
+    if (has_fixed_addresses()) end = emit_heap_rule(end);
     struct sock_filter *decision = end + 1;
     for (const struct rule *rule = RULES; rule < RULES + RULE_COUNT; rule++)
         decision += rule->mask ? MAX_RULE_LENGTH : 1;

@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, CString, c_int};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
 
 use respare_rank_ipc::{MonotonicTime, MpiLaunch};
 
@@ -99,6 +100,9 @@ pub trait LowerHalf: Sync {
 
     /// Returns the address of a symbol of the MPI library, or 0.
     fn find_symbol(&self, name: &CStr) -> usize;
+
+    /// Tells the registration caches of MPI that the pages of `range` have been replaced.
+    fn report_unmapping(&self, range: Range<usize>);
 
     /// Loads and initializes MPI, and returns the provided thread level.
     fn initialize_mpi(&self, request: &MpiLaunch) -> c_int;

@@ -24,5 +24,5 @@ pub use interface::{
     ProcessIdChange, SuspendedProcess, compute_process_digest,
 };
 pub use layout::*;
-pub use patch::patch_function_entries;
+pub use patch::{find_jump_target, patch_function_entries};
 pub use readable_pages::find_readable_prefix;

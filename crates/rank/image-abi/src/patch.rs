@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 use crate::PAGE_BYTES;
 use crate::system_call::{check_result, invoke, map_unused_range};
 
+const JUMP_OPCODE: u8 = 0xe9;
 const JUMP_BYTES: usize = 5;
 const TRAMPOLINE_BYTES: usize = 16;
 const SEARCH_STEP_BYTES: usize = 1 << 20;
@@ -42,6 +43,18 @@ pub unsafe fn patch_function_entries(patches: &[(usize, usize)]) -> io::Result<(
     Ok(())
 }
 
+/// Returns the address to which a function has been redirected.
+///
+/// # Safety
+/// `entry` is the address of a function that has 5 bytes.
+pub unsafe fn find_jump_target(entry: usize) -> Option<usize> {
+    // SAFETY: the caller's obligation is the same.
+    let [JUMP_OPCODE, offset @ ..] = (unsafe { (entry as *const [u8; JUMP_BYTES]).read() }) else {
+        return None;
+    };
+    Some((entry + JUMP_BYTES).wrapping_add_signed(i32::from_le_bytes(offset) as isize))
+}
+
 fn find_object(address: usize) -> Option<usize> {
     let mut information = MaybeUninit::<libc::Dl_info>::uninit();
     // SAFETY: `dladdr` fills `information` if it succeeds.
@@ -71,7 +84,7 @@ unsafe fn patch_object(patches: &[(usize, usize)]) -> io::Result<()> {
             }
             let offset = compute_offset(entry, target).ok_or(io::ErrorKind::OutOfMemory)?;
             let [a, b, c, d] = offset.to_le_bytes();
-            (entry as *mut [u8; JUMP_BYTES]).write([0xe9, a, b, c, d]);
+            (entry as *mut [u8; JUMP_BYTES]).write([JUMP_OPCODE, a, b, c, d]);
         }
         set_protection(table, table_bytes, libc::PROT_READ | libc::PROT_EXEC)?;
         set_protection(start, length, libc::PROT_READ | libc::PROT_EXEC)

@@ -21,6 +21,7 @@ mod suspension;
 mod thread_state;
 mod thread_storage;
 mod tile_registers;
+mod unmapping;
 
 pub use cut::{
     MpiLayer, announce_mpi_ready, call_lower_in_step, decline_requested_cut,

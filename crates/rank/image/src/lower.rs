@@ -10,7 +10,7 @@ use respare_image_abi::{CONTROL_BLOCK_ADDRESS, LowerHalf, thread_pointer};
 use respare_rank_ipc::ControlBlock;
 
 use crate::thread_storage::get_thread_storage;
-use crate::{CriticalSection, fail_unsupported};
+use crate::{CriticalSection, fail_unsupported, unmapping};
 
 const MAX_THREAD_COUNT: usize = 4096;
 
@@ -60,7 +60,18 @@ pub unsafe fn call_lower<R>(call: impl FnOnce() -> R) -> R {
         pointer => pointer,
     };
     // SAFETY: the pointer belongs to this thread, and the caller restricts `call`.
-    unsafe { call_with_pointer(lower_pointer, call) }
+    unsafe {
+        call_with_pointer(
+            lower_pointer,
+            #[inline(always)]
+            || {
+                if unmapping::has_pending_ranges() {
+                    unmapping::deliver_pending_ranges();
+                }
+                call()
+            },
+        )
+    }
 }
 
 /// Runs `call` with this thread's pointer in the upper half. It is for callbacks from MPI.

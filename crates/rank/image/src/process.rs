@@ -106,6 +106,8 @@ pub fn start_mpi(
     if cut::is_computing() {
         fail_unsupported("calls MPI_Init after its first checkpoint call; call it before");
     }
+    crate::unmapping::watch_libc()
+        .unwrap_or_else(|error| fail_unsupported(&format!("cannot be split for images: {error}")));
     let mut environment_changes = environment::list_changes();
     // A wrapper script or the program may have changed what the agent has set.
     let pins = REDUCTION_ORDER_VARIABLES.iter().map(|&(name, value)| (name.into(), value.into()));

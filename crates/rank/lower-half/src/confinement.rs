@@ -53,6 +53,12 @@ pub(crate) fn confine_libc() -> io::Result<()> {
     }
 }
 
+/// Returns whether the staging library's filter denies this half the system call `brk`.
+pub(crate) fn is_heap_protected() -> bool {
+    // SAFETY: without the filter, the kernel ignores an address below the heap.
+    unsafe { invoke(libc::SYS_brk, [1]) == NO_MEMORY }
+}
+
 /// Converts the result of a system call to libc's convention.
 fn store_error(result: isize) -> isize {
     if (-4095..0).contains(&result) {
@@ -75,8 +81,8 @@ extern "C" fn move_heap_end(increment: isize) -> isize {
         return store_error(NO_MEMORY);
     }
     if new_page < old_page {
-        // SAFETY: `malloc` has given up these pages.
-        unsafe { invoke(libc::SYS_munmap, [new_page, old_page - new_page]) };
+        // SAFETY: `malloc` has given up these pages. MPI's hooks in libc must see the call.
+        unsafe { libc::munmap(new_page as _, old_page - new_page) };
     }
     HEAP_END.store(new_end, Relaxed);
     old_end as isize

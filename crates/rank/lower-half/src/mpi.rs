@@ -2,6 +2,7 @@
 
 use std::env;
 use std::ffi::{CStr, c_int, c_void};
+use std::ops::Range;
 
 use respare_rank_ipc::MpiLaunch;
 use respare_rank_ipc::environment::{FOREIGN_PMI_VARIABLES, MPI_DEFAULT_PREFIX, PMI_SERVER};
@@ -31,6 +32,13 @@ pub(crate) fn find_symbol(name: &CStr) -> usize {
     unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) as usize }
 }
 
+/// The hooks of UCX and libfabric invalidate the old range of an `mremap` before they make the system
+/// call. The kernel then rejects the new length of 0, and changes nothing.
+pub(crate) fn report_unmapping(range: Range<usize>) {
+    // SAFETY: the call fails.
+    unsafe { libc::mremap(range.start as _, range.len(), 0, 0) };
+}
+
 /// No other thread of the lower half may use the environment.
 pub(crate) fn apply_environment_changes(launch: &MpiLaunch) {
     for (name, value) in &launch.environment_changes {
@@ -58,6 +66,11 @@ fn apply_agent_settings() {
         }
         if env::var_os(PMI_SERVER).is_some() {
             FOREIGN_PMI_VARIABLES.into_iter().for_each(|name| env::remove_var(name));
+        }
+        // With its hooks, UCX 1.13 would move the application's heap.
+        if !crate::confinement::is_heap_protected() {
+            env::set_var("UCX_MEM_EVENTS", "n");
+            env::set_var("UCX_RCACHE_ENABLE", "n");
         }
     }
 }

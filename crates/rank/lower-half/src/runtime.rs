@@ -1,6 +1,7 @@
 //! The lower half's start, and its answers to the upper half's calls.
 
 use std::ffi::{CStr, CString, c_int};
+use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -145,6 +146,10 @@ impl LowerHalf for Runtime {
 
     fn find_symbol(&self, name: &CStr) -> usize {
         mpi::find_symbol(name)
+    }
+
+    fn report_unmapping(&self, range: Range<usize>) {
+        mpi::report_unmapping(range);
     }
 
     fn initialize_mpi(&self, launch: &MpiLaunch) -> c_int {

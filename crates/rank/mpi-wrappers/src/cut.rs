@@ -6,7 +6,7 @@ use crate::abi::{self, RealHandle, Status};
 use crate::negotiation::{Action, Activity, CutPlan, Decision, Message, Obstacle, Tally};
 use crate::predefined::Predefined;
 use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{REQUIRED_VARIABLES, clock, communicator, drain, recreation, request, require_real};
+use crate::{clock, communicator, drain, recreation, request, require_real};
 
 const NEGOTIATION_TAG: i32 = 0;
 /// For messages from a rank to itself, which convert between packed and typed data.
@@ -248,7 +248,7 @@ pub(crate) struct Layer;
 
 impl MpiLayer for Layer {
     fn list_required_variables(&self) -> Vec<(String, String)> {
-        REQUIRED_VARIABLES.iter().map(|&(name, value)| (name.into(), value.into())).collect()
+        crate::required_variables::list_required_variables()
     }
 
     fn make_progress(&self) {

@@ -46,5 +46,3 @@ mod required_variables;
 pub mod state;
 mod topology;
 mod window;
-
-pub use required_variables::REQUIRED_VARIABLES;

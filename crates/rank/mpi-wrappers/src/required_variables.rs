@@ -1,11 +1,13 @@
 //! The settings that make an MPI library safe in the lower half.
 
-/// The lower half does not see the application's `munmap`, `mremap`, `madvise` and `brk`. A cached
-/// registration would then let a network card read or write pages that the address no longer maps.
-/// So every cache that depends on such hooks is off, whatever the user's environment says. The
-/// caches of XPMEM and of PSM2's driver are invalidated by the kernel, and need no setting.
-pub const REQUIRED_VARIABLES: &[(&str, &str)] = &[
+/// A stale registration lets a network adapter read or write pages that an address no longer maps.
+/// The caches of UCX and of libfabric stay on, because tests show that they notice the
+/// unmappings which the upper half forwards. Every other cache that depends on hooks in libc is off,
+/// whatever the environment says. Those of XPMEM and of PSM2's driver are invalidated by the kernel.
+/// Turn one on only with a test like those in journal/rdma.md.
+const REQUIRED_VARIABLES: &[(&str, &str)] = &[
     // Open MPI: without `leave_pinned`, its registration cache keeps only buffers that are in use.
+    // UCX and libfabric then install their own hooks.
     ("OMPI_MCA_memory", "^patcher"),
     ("OMPI_MCA_mpi_leave_pinned", "0"),
     ("OMPI_MCA_mpi_leave_pinned_pipeline", "0"),
@@ -13,16 +15,12 @@ pub const REQUIRED_VARIABLES: &[(&str, &str)] = &[
     // HCOLL's own cache cannot be turned off.
     ("OMPI_MCA_coll_hcoll_enable", "0"),
     ("MPIR_CVAR_ENABLE_HCOLL", "0"),
-    // UCX has one cache from version 1.15 on, and one for each transport before.
-    ("UCX_MEM_EVENTS", "n"),
-    ("UCX_RCACHE_ENABLE", "n"),
-    ("UCX_IB_REG_METHODS", "direct"),
+    // An older UCX has a further cache for the KNEM driver.
     ("UCX_KNEM_RCACHE", "n"),
+    // The lower half does not see the application's calls of a GPU runtime.
     ("UCX_MEMTYPE_CACHE", "n"),
     ("UCX_WARN_UNUSED_ENV_VARS", "n"),
-    // libfabric, under MPICH, Open MPI, Intel MPI and Cray MPICH.
-    ("FI_MR_CACHE_MAX_COUNT", "0"),
-    ("FI_MR_CACHE_MONITOR", "disabled"),
+    // These providers of libfabric have their own caches.
     ("FI_EFA_MR_CACHE_ENABLE", "0"),
     ("PSM3_MR_CACHE_MODE", "0"),
     // MVAPICH 2, and later versions.
@@ -31,3 +29,15 @@ pub const REQUIRED_VARIABLES: &[(&str, &str)] = &[
     // PMIx maps its shared store at an address that its server chooses, outside the lower half.
     ("PMIX_MCA_gds", "hash"),
 ];
+
+const MONITOR_VARIABLE: &str = "FI_MR_CACHE_MONITOR";
+/// The tested ways in which libfabric notices unmappings. The first replaces any other.
+const TESTED_MONITORS: [&str; 3] = ["memhooks", "userfaultfd", "disabled"];
+
+pub(crate) fn list_required_variables() -> Vec<(String, String)> {
+    let monitor = std::env::var(MONITOR_VARIABLE).unwrap_or_default();
+    let tested_monitor = TESTED_MONITORS.into_iter().find(|name| *name == monitor);
+    let monitor_variable = (MONITOR_VARIABLE, tested_monitor.unwrap_or(TESTED_MONITORS[0]));
+    let variables = REQUIRED_VARIABLES.iter().copied().chain([monitor_variable]);
+    variables.map(|(name, value)| (name.into(), value.into())).collect()
+}

@@ -7,6 +7,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use crate::maps::{MapsEntry, iterate_entries};
+
 /// The start of the name of a generation's staging directory; the number follows.
 pub const GENERATION_PREFIX: &str = "generation-";
 /// The subdirectory with a generation's working copies.
@@ -43,14 +45,14 @@ pub struct FileMapping {
 
 /// Lists the mappings of files in process `pid`.
 pub fn list_file_mappings(pid: u32) -> io::Result<Vec<FileMapping>> {
-    let parse_line = |line: &[u8]| {
-        let (fields, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
-        let mut fields = str::from_utf8(fields).ok()?.split(' ');
-        let (is_shared, inode) = (fields.nth(1)?.ends_with('s'), fields.nth(2)?.parse().ok()?);
-        Some(FileMapping { path: OsStr::from_bytes(path).into(), inode, is_shared })
-    };
     let text = fs::read(format!("/proc/{pid}/maps"))?;
-    Ok(text.split(|&byte| byte == b'\n').filter_map(parse_line).collect())
+    let entries = iterate_entries(&text).filter(|entry| entry.name.starts_with(b"/"));
+    let convert_entry = |entry: MapsEntry<'_>| FileMapping {
+        path: entry.get_path().into(),
+        inode: entry.inode,
+        is_shared: entry.is_shared,
+    };
+    Ok(entries.map(convert_entry).collect())
 }
 
 /// Lists the descriptors of process `pid`.

@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use procfs::net::TcpState;
-use procfs::process::{FDTarget, MMapPath, Process};
+use procfs::process::{FDTarget, Process};
+use respare_output_client::open_files::list_file_mappings;
 use rustix::io::Errno;
 use rustix::process::{
     Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open,
@@ -39,11 +40,8 @@ pub(super) fn add_descendants(mut pids: Vec<Pid>) -> Vec<Pid> {
 
 /// Returns the files that `pid` maps, or none if it has exited.
 pub(super) fn list_mapped_files(pid: Pid) -> impl Iterator<Item = PathBuf> {
-    let mappings = open_process(pid).and_then(|process| process.maps().ok());
-    mappings.into_iter().flatten().filter_map(|mapping| match mapping.pathname {
-        MMapPath::Path(path) => Some(path),
-        _ => None,
-    })
+    let mappings = list_file_mappings(pid.as_raw_pid() as u32).unwrap_or_default();
+    mappings.into_iter().map(|mapping| mapping.path)
 }
 
 /// Returns `None` once the process has released its memory and its sockets.
