@@ -25,6 +25,11 @@ because a program without a handler must die as it does under `mpiexec`: one fai
 generation, and for a repeated signal two checkpoint intervals more, which covers the undone work. Using the long
 bound for every signal of a later generation was the first plan; it would have delayed SIGTERM by 20 minutes.
 
+A campaign of 30 runs with kills beside signals then failed once: a new SIGTERM came while the ranks repeated the
+work before their handlers, and killed them. So the long bound also applies after a rollback to the first epoch, and
+behind a signal that still waits. A gap remains if a later epoch precedes the handlers and a new signal arrives
+while that work is repeated. Closing it needs the ranks' handlers in the log, since a spare has never seen them.
+
 ## Who has received it
 Slurm signals all agents, and with `scancel --full` the launcher too, within milliseconds. Numbering the
 signals per agent loses one that is later sent to another agent. A signal now carries its receiver and its

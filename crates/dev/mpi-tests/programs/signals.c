@@ -28,6 +28,11 @@ static void run_handlers(void) {
     compute_until_termination();
 }
 
+static void run_late_handlers(void) {
+    for (int count = 0; count < 600; count++) MPI_Barrier(MPI_COMM_WORLD), usleep(5000);
+    run_handlers();
+}
+
 static void count_as_termination(int number) { counts[SIGTERM]++; }
 
 static void run_until_usr2(void) {
@@ -37,4 +42,4 @@ static void run_until_usr2(void) {
 
 static void run_no_handlers(void) { compute_until_termination(); }
 
-MAIN(VARIANT(handlers), VARIANT(until_usr2), VARIANT(no_handlers))
+MAIN(VARIANT(handlers), VARIANT(late_handlers), VARIANT(until_usr2), VARIANT(no_handlers))

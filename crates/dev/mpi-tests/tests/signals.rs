@@ -124,3 +124,15 @@ fn termination_of_one_node_does_not_reach_the_other_ranks() -> Result<()> {
     ensure!(!job.read_stderr().contains("sending SIGTERM"), "{}", job.read_stderr());
     Ok(())
 }
+
+/// The ranks need longer than the failure timeout to install their handlers again.
+#[test]
+fn signal_during_a_repeated_initialization_waits_for_the_handlers() -> Result<()> {
+    let mut program = compile_variant(Mpi::Mpich5, "late_handlers")?;
+    program.options.push(("--checkpoint-interval", "1h".into()));
+    let mut job = program.create_job()?.start()?;
+    wait_for_signals(&job, 0, 0)?;
+    kill_worker(&mut job)?;
+    signal_launcher(&job, Signal::TERM)?;
+    check_counts(job, "0 0 1")
+}

@@ -86,6 +86,9 @@ struct DeliveryPhase {
 impl Worker {
     pub(crate) fn queue_signal(&mut self, number: i32, handler_timeout: Duration) {
         for rank in &mut self.ranks {
+            // While an earlier signal may still get its handler, so may this one.
+            let timeouts = rank.signals.waiting.iter().map(|&(_, timeout)| timeout);
+            let handler_timeout = timeouts.fold(handler_timeout, Duration::max);
             rank.signals.waiting.push((number, handler_timeout));
         }
     }

@@ -37,7 +37,9 @@ impl JobState {
     pub(crate) fn create_signal_command<S>(&self, index: usize) -> RankCommand<S> {
         let (signal, generation) = self.signals[index];
         // The program may have installed its handler in the work that the rollback has undone.
-        let repeated_time = match generation < self.generation {
+        // That is likely if it has survived this signal before, or repeats its whole initialization.
+        let has_restarted = self.generation.0 > 0 && self.counters.saved_epoch_count < 2;
+        let repeated_time = match generation < self.generation || has_restarted {
             true => 2 * self.get_checkpoint_interval(self.run_time).unwrap_or(UNPROTECTED_INTERVAL),
             false => Duration::ZERO,
         };
