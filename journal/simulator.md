@@ -245,3 +245,13 @@ was rejected, because the next segment's agent on a host can start before the le
 A job also ended as unrecoverable if more than m workers of a stripe died after they had published the final
 epoch, while another stripe was still publishing. That was found by reading. The leader now fences nobody while every worker that
 has yet to publish is alive and has its shard.
+
+| Seeds | Code | Violations |
+|---|---|---|
+| 1,000,000 from 90,000,000 | 3808f4b with the changes above | 0 |
+| 1,000,000 from 91,000,000 | 0ffc229, with signals, program endings and relayed updates | 0 |
+| 750,000 from 92,000,000 | 44a6c38 | 1 |
+
+In seed 92573529 the job never ended, and the last rule above was the cause. The only worker was faulty, but counted as
+publishing, so a voter behind a broken link was not fenced; without that voter's removal, no quorum allowed the worker's. A faulty worker no
+longer counts, and the seed is a test. Two clean millions had missed it.

@@ -67,3 +67,9 @@ fn a_group_without_a_quorum_of_the_seeds_does_not_run_the_job_again() {
 fn a_large_job_starts_although_the_nodes_that_relay_its_updates_fail() {
     check_scenario(run_schedules(1..150, Focus::LargeStart), Mark::UpdateRelayed);
 }
+
+#[test]
+fn a_broken_link_is_fenced_if_the_last_publisher_is_faulty() {
+    let summary = run_schedules(92_573_529..92_573_530, Focus::Everything);
+    check_scenario(summary, Mark::FaultyNodeLeft);
+}

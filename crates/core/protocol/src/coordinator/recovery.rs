@@ -265,6 +265,7 @@ impl Coordinator {
         let mut slots = state.stripes.iter().flat_map(Stripe::get_worker_slots);
         let is_publishing = |worker| {
             !self.detector.get_suspects().contains(&worker)
+                && self.get_fault(worker).is_none()
                 && self.get_report(worker).is_some_and(|it| it.missing_shard_indexes.is_empty())
         };
         state.is_finished()
