@@ -8,6 +8,7 @@ mod corruption;
 pub mod frames;
 pub mod history;
 pub mod network;
+pub mod restart_chain;
 mod sampler;
 mod scenario;
 mod shared_memory;

@@ -13,6 +13,7 @@ use respare_driver::{
     Cluster, Event, JobCommand, JobResult, NodeId, PosixSession, Role, get_binary_directory,
 };
 use respare_types::ranks::CheckpointMode;
+use tempfile::TempDir;
 
 use crate::history::{FaultKind, Files, Reference, get_unix_seconds, read_output};
 use crate::workload::{
@@ -100,10 +101,20 @@ impl Setup {
     }
 
     /// Starts the job and returns at once.
-    pub fn start(self) -> Result<Scenario> {
-        let reference = Reference { files: self.get_reference_files()?, ..self.reference };
+    pub fn start(mut self) -> Result<Scenario> {
+        self.reference.files = self.get_reference_files()?;
         let directory = Trial::create_directory()?;
-        let control = ControlDirectory(directory.path().into());
+        let control_directory = directory.path().to_owned();
+        self.start_without_reference(directory, &control_directory)
+    }
+
+    /// Starts the job with its record in `directory`. It may write to `control_directory` directly.
+    pub fn start_without_reference(
+        self,
+        directory: TempDir,
+        control_directory: &Path,
+    ) -> Result<Scenario> {
+        let (control, reference) = (ControlDirectory(control_directory.into()), self.reference);
         control.write_script(&self.script)?;
         let command = self.command.with_option("--unprotected-directory", control.0.display());
         let trial = Trial::start(&command.with_variable(CONTROL_VARIABLE, &control.0), directory)?;
@@ -120,16 +131,22 @@ impl Setup {
         Ok((scenario, cluster))
     }
 
+    /// Returns `respare run` with only those options that the program can observe.
+    pub fn get_plain_command(&self) -> JobCommand {
+        const RELEVANT_OPTIONS: [&str; 4] =
+            ["--ranks", "--ranks-per-node", "--mpi", "--mpi-launcher"];
+        let mut command = self.command.clone();
+        command.launcher = vec![self.respare.clone().into(), "run".into()];
+        command.options.retain(|name, _| RELEVANT_OPTIONS.contains(&name.as_str()));
+        command
+    }
+
     /// Returns the output of an unprotected `respare run`, which runs once for each program.
     fn get_reference_files(&self) -> Result<Files> {
         type Entry = Arc<OnceLock<Result<Files, String>>>;
         static REFERENCES: Mutex<BTreeMap<String, Entry>> = Mutex::new(BTreeMap::new());
-        const RELEVANT_OPTIONS: [&str; 4] =
-            ["--ranks", "--ranks-per-node", "--mpi", "--mpi-launcher"];
 
-        let mut command = self.command.clone();
-        command.launcher = vec![self.respare.clone().into(), "run".into()];
-        command.options.retain(|name, _| RELEVANT_OPTIONS.contains(&name.as_str()));
+        let command = self.get_plain_command();
         let key = format!("{command:?}");
         let entry =
             Arc::clone(REFERENCES.lock().expect("no holder panics").entry(key).or_default());
@@ -277,6 +294,15 @@ impl Scenario {
     /// Waits for the job's end under the current script, and checks its history.
     pub fn wait_for_exit(self, expected_statuses: &[i32]) -> Result<JobResult> {
         self.trial.finish(&self.reference, expected_statuses)
+    }
+
+    /// See [`Trial::finish_with_check`].
+    pub fn finish_with_check(
+        self,
+        is_interrupted: bool,
+        check: impl FnOnce(&JobResult) -> Result<()>,
+    ) -> Result<JobResult> {
+        self.trial.finish_with_check(is_interrupted, check)
     }
 }
 

@@ -11,7 +11,7 @@ use respare_driver::{
 use respare_types::Layout;
 use tempfile::TempDir;
 
-use crate::checker::{FailureLedger, check_history};
+use crate::checker::{FailureLedger, check_history, check_protocol};
 use crate::corruption::flip_buffer_bits;
 use crate::history::{Fault, FaultKind, History, Reference, Sample, get_unix_seconds, read_output};
 use crate::sampler::Sampler;
@@ -211,18 +211,45 @@ impl Trial {
     pub fn finish(mut self, reference: &Reference, expected_statuses: &[i32]) -> Result<JobResult> {
         self.record_shared_memory();
         self.wait_for_job_exit()?;
+        let result = self.record_end()?;
+        let violations = check_history(&self.history, reference);
+        let mut errors: Vec<_> = violations.iter().take(10).map(ToString::to_string).collect();
+        if !result.status.code().is_some_and(|status| expected_statuses.contains(&status)) {
+            errors.push(format!("{}; expected one of {expected_statuses:?}", result.status));
+        }
+        self.conclude_trial(result, &errors)
+    }
+
+    /// Waits up to `TIMEOUT` for the job's end, and checks its history. `check` decides on the
+    /// output and the exit status. `is_interrupted` says that a signal has ended respare itself.
+    pub fn finish_with_check(
+        mut self,
+        is_interrupted: bool,
+        check: impl FnOnce(&JobResult) -> Result<()>,
+    ) -> Result<JobResult> {
+        self.wait_until("the job exits", |trial| Ok(trial.has_exited()?.then_some(())))?;
+        if is_interrupted {
+            let session = self.get_job().get_session();
+            poll_until(TIMEOUT, || Ok(session.list_processes().is_empty().then_some(())))?;
+        }
+        let result = self.record_end()?;
+        let violations = check_protocol(&self.history, is_interrupted);
+        let mut errors: Vec<_> = violations.iter().take(10).map(ToString::to_string).collect();
+        errors.extend(check(&result).err().map(|error| format!("{error:#}")));
+        self.conclude_trial(result, &errors)
+    }
+
+    fn record_end(&mut self) -> Result<JobResult> {
         let (job, sampler) = self.running.take().expect("the job is running");
         let pids = job.get_session().list_processes();
         self.history.leftovers.extend(pids.into_iter().map(describe_process));
         self.history.samples = sampler.finish();
         let result = job.wait(TIMEOUT)?;
         self.record_result(&result)?;
+        Ok(result)
+    }
 
-        let violations = check_history(&self.history, reference);
-        let mut errors: Vec<_> = violations.iter().take(10).map(ToString::to_string).collect();
-        if !result.status.code().is_some_and(|status| expected_statuses.contains(&status)) {
-            errors.push(format!("{}; expected one of {expected_statuses:?}", result.status));
-        }
+    fn conclude_trial(&mut self, result: JobResult, errors: &[String]) -> Result<JobResult> {
         if !errors.is_empty() {
             fs::rename(result.directory.path(), self.get_directory().join("job"))?;
             bail!("{}", errors.join("\n"));

@@ -31,6 +31,8 @@ pub struct JobCommand {
     pub working_directory: Option<PathBuf>,
     /// The output directory if `options` names none.
     pub output_directory: Option<PathBuf>,
+    /// Omits `--output-directory`, so that files appear where the program wrote them.
+    pub is_in_place: bool,
     /// The parent of the run's temporary directory [default: `TMPDIR`].
     pub temporary_directory: Option<PathBuf>,
     /// The file that the job reads as its stdin [default: `/dev/null`].
@@ -91,10 +93,13 @@ impl JobCommand {
                 default_path
             }
         };
-        let output_directory = resolve_path(
-            "--output-directory",
-            self.output_directory.clone().unwrap_or_else(|| get_path("output")),
-        );
+        let output_directory = match self.is_in_place {
+            true => self.working_directory.clone().unwrap_or_else(|| ".".into()),
+            false => resolve_path(
+                "--output-directory",
+                self.output_directory.clone().unwrap_or_else(|| get_path("output")),
+            ),
+        };
         let event_log = EventLog::new(resolve_path("--events", get_path("events.jsonl")));
         command.arg("--").args(&self.program);
         let stdin = File::open(self.stdin.as_deref().unwrap_or(Path::new("/dev/null")))?;

@@ -39,6 +39,13 @@ struct Options {
     /// Runs this executable, compiled from `programs/mpi-workload.c`, under process images.
     #[arg(long, value_name = "PATH", conflicts_with = "program")]
     mpi_workload: Option<PathBuf>,
+    /// Runs this executable, compiled from `programs/restart-chain.c`, and ends each job in a
+    /// random way: by success, a failure of the program or a signal.
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["program", "mpi_workload", "drains"])]
+    restart_chain: Option<PathBuf>,
+    /// Passes `--output-directory` in every run of `--restart-chain`.
+    #[arg(long, requires = "restart_chain")]
+    no_default_output: bool,
     /// The name prefix of output files that the program rewrites instead of extending them.
     #[arg(long = "rewritten", value_name = "PREFIX")]
     rewritten_prefixes: Vec<String>,
@@ -52,10 +59,14 @@ struct Options {
 
 fn create_setup(options: &Options) -> Result<Setup> {
     let respare: PathBuf = std::env::current_exe()?.with_file_name("respare");
+    let find_program = |path: &PathBuf| {
+        path.canonicalize().with_context(|| format!("cannot find {}", path.display()))
+    };
     if let Some(path) = &options.mpi_workload {
-        let path =
-            path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
-        return Ok(Setup::from_mpi_workload(&respare, &path));
+        return Ok(Setup::from_mpi_workload(&respare, &find_program(path)?));
+    }
+    if let Some(path) = &options.restart_chain {
+        return Ok(Setup::from_program(&respare, &find_program(path)?));
     }
     let Some((program, arguments)) = options.program.split_first() else {
         return Ok(Setup::from_workload(respare.parent().context("the path has no parent")?));
@@ -89,6 +100,8 @@ fn main() -> Result<ExitCode> {
         job_options,
         has_partitions: options.partitions,
         has_drains: options.drains,
+        has_endings: options.restart_chain.is_some(),
+        has_default_output: !options.no_default_output,
     };
 
     let totals = Mutex::new(Totals::default());

@@ -21,7 +21,7 @@ use crate::history::{AgentExit, Fault, History, Reference};
 
 /// How much later than its decision an event can be stamped while the leader stays the same. An
 /// epoch counts as opened after a fault only if `epoch_started` is later by more than this.
-const EVENT_DELAY_SECONDS: f64 = 0.5;
+pub(crate) const EVENT_DELAY_SECONDS: f64 = 0.5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -77,11 +77,8 @@ enum Entry<'a> {
 
 /// Returns every violation in `history`, given the correct output `reference`.
 pub fn check_history(history: &History, reference: &Reference) -> Vec<Violation> {
-    let mut violations = Violations::default();
-    check_repeated_events(&history.events, &mut violations);
+    let mut violations = Violations(check_protocol(history, false));
     let timeline = merge_timeline(&history.faults, &history.events);
-    epochs::check_epochs(history, &timeline, &mut violations);
-    failures::check_failures(history, &timeline, &mut violations);
     output::check_output(history, reference, &mut violations);
     if reference.has_step_lines {
         publication::check_publication_times(history, &timeline, &mut violations);
@@ -89,8 +86,29 @@ pub fn check_history(history: &History, reference: &Reference) -> Vec<Violation>
     if reference.is_mpi_workload {
         images::check_images(history, &timeline, &mut violations);
     }
-    processes::check_processes(history, &timeline, &mut violations);
-    check_ending(history, &mut violations);
+    violations.0
+}
+
+/// Returns the violations that do not depend on the program's output. `is_interrupted` says that a
+/// signal has ended respare itself, which then need not report an outcome.
+pub fn check_protocol(history: &History, is_interrupted: bool) -> Vec<Violation> {
+    let mut violations = Violations::default();
+    check_repeated_events(&history.events, &mut violations);
+    let timeline = merge_timeline(&history.faults, &history.events);
+    epochs::check_epochs(history, &timeline, &mut violations);
+    failures::check_failures(history, &timeline, &mut violations);
+    let leftovers = &history.leftovers;
+    // Only `respare run` promises to clean up after SIGKILL.
+    let has_killed_agents = is_interrupted && history.command.contains("respare-test-cluster");
+    violations.require(
+        leftovers.is_empty() || has_killed_agents,
+        Promise::Cleanup,
+        format_args!("{leftovers:?} remain"),
+    );
+    if !is_interrupted {
+        processes::check_processes(history, &timeline, &mut violations);
+        check_ending(history, &mut violations);
+    }
     violations.0
 }
 
@@ -137,12 +155,7 @@ fn remove_leader_timings(event: &Event) -> Event {
 }
 
 fn check_ending(history: &History, violations: &mut Violations) {
-    let History { exit_status, leftovers, stderr, .. } = history;
-    violations.require(
-        leftovers.is_empty(),
-        Promise::Cleanup,
-        format_args!("{leftovers:?} remain"),
-    );
+    let History { exit_status, stderr, .. } = history;
     let verdicts = history.events.iter().filter_map(|record| match record.event {
         Event::JobFinished { status, .. } => Some(status),
         _ => None,

@@ -55,9 +55,9 @@ pub(super) fn check_processes(
     let job_status = if has_succeeded { Some(0) } else { history.exit_status };
     for AgentExit { pid, status } in exits {
         let is_justified = match status {
+            Some(_) if status == job_status && status != Some(0) => true,
             None | Some(129..) => faults.contains(&(pid, FaultKind::Kill)),
             Some(0) => has_succeeded || faults.contains(&(pid, FaultKind::Drain)),
-            _ if status == job_status => true,
             // An agent that never joined or was cut off reports its own view.
             Some(2 | 3) if !member_pids.contains(&pid) => true,
             Some(3) if is_end_unrecorded && faults.contains(&(pid, FaultKind::Pause)) => true,

@@ -1,5 +1,7 @@
 //! One job with a random layout and random, overlapping faults.
 
+mod ending_record;
+mod endings;
 mod schedule;
 
 use std::collections::BTreeMap;
@@ -27,6 +29,10 @@ pub struct SoakConfig {
     pub has_partitions: bool,
     /// Whether some faults are `respare drain` commands.
     pub has_drains: bool,
+    /// Whether the program is `programs/restart-chain.c`, and each run ends in a random way.
+    pub has_endings: bool,
+    /// Whether some runs with endings omit `--output-directory`.
+    pub has_default_output: bool,
 }
 
 /// Runs the schedule of `seed`.
@@ -49,6 +55,9 @@ pub fn run_schedule(config: &SoakConfig, seed: u64) -> Result<Counts> {
         setup = setup.with_agents(&["--namespaces", "--node-count", &node_count]);
     } else if random.random_bool(0.6) {
         setup = setup.with_flag("--replace-nodes");
+    }
+    if config.has_endings {
+        return endings::run_ending(config, setup, random);
     }
     let scenario = setup.start()?;
     let directory = scenario.get_directory().display().to_string();

@@ -35,8 +35,8 @@ struct Outage {
 
 pub(super) struct Schedule<'a> {
     config: &'a SoakConfig,
-    random: StdRng,
-    scenario: Scenario,
+    pub random: StdRng,
+    pub scenario: Scenario,
     severity: Severity,
     outages: Vec<Outage>,
     killed: Vec<NodeId>,
@@ -68,9 +68,7 @@ impl<'a> Schedule<'a> {
                 self.scenario.remove_step_delay()?;
             }
             self.wait_for_trigger()?;
-            if !self.scenario.has_exited()? {
-                self.inject_fault()?;
-            }
+            self.inject_fault_if_running()?;
         }
         let is_lost = self.severity == Severity::CertainLoss && self.kill_beyond_tolerance()?;
         if self.severity != Severity::Unlimited
@@ -80,9 +78,7 @@ impl<'a> Schedule<'a> {
             // These nodes never return, so `respare run` has to end them.
             self.outages.clear();
         }
-        while !self.outages.is_empty() {
-            self.wait_for_trigger()?;
-        }
+        self.end_outages()?;
 
         self.scenario.remove_step_delay()?;
         // Another program than the workload can have finished before the loss.
@@ -110,8 +106,20 @@ impl<'a> Schedule<'a> {
         Ok(self.counts)
     }
 
+    pub fn into_parts(self) -> (Scenario, Counts) {
+        (self.scenario, self.counts)
+    }
+
+    /// Waits until every pause and partition has ended.
+    pub fn end_outages(&mut self) -> Result<()> {
+        while !self.outages.is_empty() {
+            self.wait_for_trigger()?;
+        }
+        Ok(())
+    }
+
     /// Waits for a random time or for a few more events, and ends the outages that are due.
-    fn wait_for_trigger(&mut self) -> Result<()> {
+    pub fn wait_for_trigger(&mut self) -> Result<()> {
         let (timeout, event_count) = match self.random.random_range(0..4) {
             0 => (Duration::from_micros(self.random.random_range(0..20_000)), usize::MAX / 2),
             1 => (Duration::from_millis(self.random.random_range(0..1500)), usize::MAX / 2),
@@ -163,12 +171,17 @@ impl<'a> Schedule<'a> {
         self.config.has_partitions && survivor_count == 0
     }
 
-    fn inject_fault(&mut self) -> Result<()> {
+    pub fn inject_fault_if_running(&mut self) -> Result<()> {
+        if self.scenario.has_exited()? {
+            return Ok(());
+        }
         let cluster = self.scenario.read_cluster()?;
         let mut nodes = self.list_healthy_nodes(&cluster);
         if self.random.random_bool(0.25) {
             nodes.sort_by_key(|node| Some(*node) != cluster.leader);
-        } else if self.config.setup.reference.is_mpi_workload && self.random.random_bool(0.6) {
+        } else if (self.config.setup.reference.is_mpi_workload || self.config.has_endings)
+            && self.random.random_bool(0.6)
+        {
             // Only the fault of a worker causes a restore.
             nodes.sort_by_key(|node| cluster.nodes[node].ranks.is_empty());
         }

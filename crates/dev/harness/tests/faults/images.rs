@@ -42,6 +42,8 @@ fn run_schedules(mpi: Mpi, seeds: Range<u64>) -> Result<()> {
         job_options: vec![("--ranks".into(), "4".into())],
         has_partitions: false,
         has_drains: true,
+        has_endings: false,
+        has_default_output: false,
     };
     let mut recovery_count = 0;
     for seed in seeds {
