@@ -45,7 +45,13 @@ fn describe_process(pid: u32) -> String {
 /// Returns the directories in `.respare`, which hold staged or unpublished output.
 fn list_hidden_directories(output_directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(output_directory.join(".respare")).into_iter().flatten().flatten();
-    entries.map(|entry| entry.path()).filter(|path| path.is_dir()).collect()
+    let directories = entries.map(|entry| entry.path()).filter(|path| path.is_dir());
+    // The job directory of agents stays, with the ranks' logs.
+    let expand_job_directory = |path: PathBuf| match path.join(".respare").is_dir() {
+        true => list_hidden_directories(&path),
+        false => vec![path],
+    };
+    directories.flat_map(expand_job_directory).collect()
 }
 
 /// A job under observation. Unless `finish` accepts it, its record stays in `get_directory`.

@@ -107,6 +107,15 @@ impl SiteJob {
         agent.with_context(|| format!("node {node} has exited"))?.signal_group(pid, signal)
     }
 
+    /// Signals every agent that still runs, as a batch system does. SIGKILL also hits the ranks.
+    pub fn signal_agents(&self, signal: Signal) {
+        for agent in &self.agents {
+            let pids =
+                if signal == Signal::KILL { agent.list_processes() } else { vec![agent.get_pid()] };
+            pids.into_iter().for_each(|pid| _ = agent.signal_process(pid, signal));
+        }
+    }
+
     fn get_exit_statuses(&self) -> Result<Option<Vec<ExitStatus>>> {
         self.agents.iter().map(PosixSession::get_exit_status).collect()
     }

@@ -76,6 +76,7 @@ mod pauses;
 mod phases;
 mod privileged;
 mod programs;
+mod random_endings;
 mod slow_publication;
 mod unrecoverable;
 
