@@ -19,7 +19,8 @@ pub enum OutputError {
     FinishedJob { path: PathBuf, job_id: JobId },
     #[error(
         "the output directory {} belongs to job {job_id}, which is running or was killed; choose \
-         another --output-directory, or remove this one once that job has ended",
+         another --output-directory, or once that job has ended, remove only .respare in it and \
+         pass --continue",
         path.display()
     )]
     UnfinishedJob { path: PathBuf, job_id: JobId },
