@@ -4,6 +4,60 @@ The promises were checked with `respare-soak` by someone who had written none of
 used virtual machines with 8 cores and up to 11 concurrent jobs, mostly at load averages of 30-60. Each
 job ran within one machine. The simulated schedules are in [simulator.md](simulator.md).
 
+## The check of endings and of the order of files
+
+The checker wrote none of the product, except one error message. The runs shared 32 cores, at load averages of 15-100.
+
+### The promises, and how `respare-soak --restart-chain` checks each
+
+| Promise | Source | Check |
+|---|---|---|
+| P1, P3, P4; no process or shared memory remains | Brief, guarantees.md | The history, as before. |
+| Files appear in the program's order, across nodes | Design, output.md | An observer polls every 0.2 ms: the pointer never goes back and names a complete restart, a marker follows its data, and markers come in order. |
+| However a job ends, its files are a crash state | Design | After the next command, every file is explained by one step of the program. That command must read the same restart. |
+| The exit status is the program's | Interface, running.md | 0, 42, 7, 143, 138 and 130, also from every agent. |
+| A program's end publishes all that it wrote | output.md | The diagnostics, and the files and stdout of the last step that it reported outside the job. |
+| P5; an interruption leaves the last saved epoch | Brief, output.md | The pointer is at least the step that was complete 0.5 s before that epoch began. After SIGKILL, the epoch before it counts. |
+| Nothing runs ahead | guarantees.md | No rank repeats a step that the pointer has named. |
+| A signal is delivered once, also across a rollback | running.md | Each rank logs its count of SIGUSR1. A fault follows each signal within 0.1 s. |
+| Files appear where the program wrote them | Interface | 60% of the runs have no `--output-directory`. |
+
+It does not cover paths that lead to another file system, concurrent jobs, shared scratch files, the system call filter or
+Slurm. The observer can miss a state that lasts less than its interval, and SIGKILL hits a publication only by chance.
+`nfs_endings` runs four endings on NFS, each after a node loss.
+
+### Whether it can fail
+
+Unit tests damage a directory in 18 ways. Release 0.2.0 failed each of its first 13 runs: 4 by the observer, 2 by
+the exit status, and 7 because SIGUSR1 never arrived. The rules on lost steps, repeated steps and duplicate signals
+have not been seen to fail.
+
+### Runs
+
+Each seed ran once. On e8587cd, 13 of 89 runs failed, all by the two wrong expectations below. On 44a6c38, none of 140 failed: 70 with
+Open MPI, 30 with MPICH, and 40 with MPICH and `--partitions`.
+
+### Findings
+
+| Finding | Now |
+|---|---|
+| Ready markers are visible before the pointer that the program renamed before them, in most runs. Only the pointer's last version in an epoch is published, and that follows them. | Open: it is weaker than the rule of the design. The soak counts it, and requires the order once publication has ended. Closing it needs every version of a replaced file. |
+| After SIGKILL, `--continue` is refused, and so are agents with the same seeds and no `--output-directory`. | Documented, since a killed job looks like one that is cut off. The first version of the check expected success; it now follows the manual. |
+| That refusal advised removing the output directory, which holds the only results. | It names `.respare`. |
+| The job directory of agents remains after a success. | Documented. The old rule took it for staged output, and now looks inside it. |
+
+### Changed tests since 0.2
+
+| Change | As strict? |
+|---|---|
+| `plan`: spares exceed the expected failures by 2 standard deviations instead of 3; 3 spares are an input instead of a result; the cost is computed from the model's own constants | No. The Monte Carlo tests and a search over spare counts cover the first two in another way. |
+| The planted bug "an error exit fails the job without a probe" runs with `--focus dead-peer` | No: the default schedules need not find it any more. |
+| `chained_job_continues_...` expects a failed program's output to be published | Right, but no test now expects the last unpublished lines on stderr. |
+| The checker accepts any status from 1 with `failed`, and status 3 with it needs no report | No, but each test still names its statuses. |
+| The simulator does not compare the steps of ranks in the last epoch of a failed program | Justified: they are killed at different steps. |
+| The log of a Slurm job must not match `respare.*lacks` instead of `lacks` | Narrower, on a file that now holds other output too. |
+| Statuses 7, 9 and 42 instead of 1; outside writes equal a plain run; SIGUSR2 and SIGTERM are forwarded; obstacles that became exact have successors; phases under images | Yes. |
+
 ## The check of process images
 
 The checker again wrote none of the product, except the three fixes below. All runs were on one machine with

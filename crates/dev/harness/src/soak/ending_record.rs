@@ -140,7 +140,7 @@ impl EndingRecord<'_> {
             Some(Event::RecoveryStarted { generation, .. }) => generation.0,
             _ => 0,
         };
-        let start = self.step_starts.last().filter(|start| start.generation >= generation.into());
+        let start = self.step_starts.last().filter(|start| start.generation >= generation);
         start.map_or(0, |start| start.step - 1).max(self.get_saved_step())
     }
 
