@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::LaunchRecord;
 
-/// Changes with every change of these messages or of the control block.
+/// Changes whenever a program that is linked to the previous library would misread these messages
+/// or the control block. A field that is added in padding or at the end needs no new version.
 pub const LINK_VERSION: u32 = 3;
 
 /// Identifies a process that the supervisor has launched, or a descendant of it.
