@@ -131,6 +131,12 @@ the marker directory first, and a rank that finds it gone removes its new segmen
 33 runs of the 6 tests then left nothing. One of them failed on segments that were already marked for
 destruction and still mapped by an exiting thread; the test now ignores that state.
 
+One test later failed once, with Open MPI, while other jobs ran on the host. Every Open MPI job probes
+`shm_open` with the same names. The library wrote no marker if `access` found the name, and then passed
+`O_CREAT` on, so it created an unmarked segment if the other job removed its own in between. With a second
+thread that probes the name, 9,982 of 20,000 segments had no marker. Now an existing name is opened without
+`O_CREAT`, and none lacks one. That this race caused the one failure is inferred, since its log was not kept.
+
 Still open: a rank that is killed between creating a segment and its check of the directory, after the
 agent has read the markers between the two preceding calls; and a SIGKILL of every process of a job,
 the cleanup process included.

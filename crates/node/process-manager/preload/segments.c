@@ -87,8 +87,15 @@ int shm_open(const char *name, int flags, mode_t mode) {
     const char *file_name = name + strspn(name, "/");
     char path[PATH_MAX];
     snprintf(path, sizeof path, SEGMENT_DIRECTORY "%s", file_name);
-    if (!(flags & O_CREAT) || !find_segment_name(path) || access(path, F_OK) == 0)
-        return NEXT(shm_open)(name, flags, mode);
+    if (!(flags & O_CREAT) || !find_segment_name(path)) return NEXT(shm_open)(name, flags, mode);
+    /* All Open MPI jobs of a host probe the same names, so an existing segment can be removed at
+     * any moment. No call that can create it may precede the marker. */
+    if (flags & O_EXCL) {
+        if (access(path, F_OK) == 0) return errno = EEXIST, -1;
+    } else {
+        int descriptor = NEXT(shm_open)(name, flags & ~O_CREAT, mode);
+        if (descriptor >= 0 || errno != ENOENT) return descriptor;
+    }
     update_marker(CREATE_MARKER, file_name, FILE_SUFFIX);
     int descriptor = NEXT(shm_open)(name, flags, mode);
     if (descriptor >= 0) remove_late_file(path);

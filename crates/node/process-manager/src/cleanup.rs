@@ -97,7 +97,24 @@ fn remove_system_v_segment(key: libc::key_t, creator_pid: libc::pid_t) {
 
 #[cfg(test)]
 mod tests {
+    use std::process::Command;
+
     use super::*;
+
+    #[test]
+    fn segment_whose_name_another_job_probes_gets_a_marker() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let program = directory.path().join("program");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/preload/test_segments.c");
+        let arguments = [source, "-pthread", "-ldl", "-o"];
+        assert!(Command::new("cc").args(arguments).arg(&program).status()?.success());
+        let output = Command::new(&program)
+            .arg(format!("respare-test-probe-{}", std::process::id()))
+            .env(MARKER_DIRECTORY_VARIABLE, directory.path())
+            .output()?;
+        assert_eq!(String::from_utf8_lossy(&output.stdout), "0 segments had no marker\n");
+        Ok(())
+    }
 
     #[test]
     fn recorded_segment_is_removed_after_its_agent_was_killed() {
