@@ -47,8 +47,10 @@ impl LiveMemory {
             .take_while(|(end_offset, range)| end_offset - range.len() < offset + output.len())
             .take(libc::UIO_MAXIOV as usize)
             .map(|(end_offset, range)| {
-                let iov_len = range.len().min(end_offset - offset);
-                libc::iovec { iov_base: (range.end - iov_len) as *mut _, iov_len }
+                // The kernel pins every page of a range, also those beyond the end of `output`.
+                let start = range.end - range.len().min(end_offset - offset);
+                let end = range.end - end_offset.saturating_sub(offset + output.len());
+                libc::iovec { iov_base: start as *mut _, iov_len: end - start }
             })
             .collect();
         let local = libc::iovec { iov_base: output.as_mut_ptr().cast(), iov_len: output.len() };

@@ -30,7 +30,8 @@ pub struct TransferRequest<S> {
     pub base_shards: Vec<(u32, S)>,
     /// For a rebuild, the stripe digest in the log, which the manifests must match.
     pub expected_digest: Option<u64>,
-    /// For an encoding beside the running program, the time over which to spread its traffic.
+    /// For an encoding beside the running program, the least time over which to spread its
+    /// traffic. `None` is full speed.
     pub paced_duration: Option<Duration>,
 }
 

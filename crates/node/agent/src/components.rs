@@ -8,10 +8,11 @@ use respare_net::{Accepted, Dialer};
 use respare_protocol::{Input, JobState};
 use respare_shard::{BufferPool, Shard};
 use respare_supervisor::{Supervisor, SupervisorConfig};
-use respare_transfer::{TransferConfig, TransferEngine};
+use respare_transfer::{JobClock, TransferConfig, TransferEngine};
 use respare_types::Epoch;
 use respare_types::event::Role;
 use respare_types::ranks::RankCommand;
+use respare_types::transfer::TransferCommand;
 
 use crate::config::AgentConfig;
 use crate::diagnostics::queue_text;
@@ -25,6 +26,7 @@ const MAX_EARLY_CONNECTION_COUNT: usize = 8192;
 
 pub(crate) struct Components<'a> {
     pub transfer_engine: TransferEngine,
+    clock: JobClock,
     config: &'a AgentConfig,
     dialer: Dialer,
     inbox: Inbox,
@@ -38,9 +40,11 @@ pub(crate) struct Components<'a> {
 
 impl<'a> Components<'a> {
     pub fn spawn(config: &'a AgentConfig, dialer: Dialer, inbox: Inbox) -> io::Result<Self> {
-        let pool = BufferPool::new();
+        let (pool, clock) = (BufferPool::new(), JobClock::default());
         let transfer_config = TransferConfig {
             thread_count: config.resources.transfer_thread_count,
+            sliced_thread_count: config.resources.sliced_thread_count,
+            clock: clock.clone(),
             socket_buffer_bytes: config.resources.socket_buffer_bytes,
             max_encoding_rate: config.max_encoding_rate,
         };
@@ -61,6 +65,7 @@ impl<'a> Components<'a> {
         let (supervisor, early_connections, reserved_for) = (None, Vec::new(), None);
         Ok(Self {
             transfer_engine,
+            clock,
             config,
             dialer,
             inbox,
@@ -70,6 +75,25 @@ impl<'a> Components<'a> {
             early_connections,
             reserved_for,
         })
+    }
+
+    /// A background encoding also corrects the clock of its slices, but does not wait for that.
+    pub fn send_transfer_command(&self, state: &JobState, command: TransferCommand<Arc<Shard>>) {
+        let (clock, dialer) = (self.clock.clone(), self.dialer.clone());
+        // The last holder is a parity node, whose CPUs are free to answer at once.
+        if matches!(&command, TransferCommand::Start(request) if request.paced_duration.is_some())
+            && let Some(holder) = state.stripes[0].get_holders().last()
+            && let Some(reference) = state.members.get(&holder).map(|member| member.peer)
+            && reference.address.ip() != dialer.get_local_peer().address.ip()
+        {
+            tokio::spawn(tokio::time::timeout(self.config.job.failure_timeout, async move {
+                let result = clock.synchronize_with(&dialer, reference).await;
+                result.unwrap_or_else(|error| {
+                    tracing::debug!("cannot read the job's clock: {error}")
+                });
+            }));
+        }
+        self.transfer_engine.send(command);
     }
 
     pub fn send_rank_command(&mut self, state: &JobState, command: RankCommand<Arc<Shard>>) {

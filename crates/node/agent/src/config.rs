@@ -84,6 +84,8 @@ pub struct HostResources {
     pub is_oversubscribed: bool,
     pub copy_thread_count: usize,
     pub transfer_thread_count: usize,
+    /// The data-plane threads of an encoding beside the running program.
+    pub sliced_thread_count: usize,
     pub socket_buffer_bytes: usize,
     /// The soft limit on open files that the user had set, which ranks get.
     pub open_file_limit: Option<u64>,

@@ -12,6 +12,7 @@ use respare_protocol::{
     Action, Input, JobState, Node, NodeConfig, Request, SpeedProbe, Termination,
 };
 use respare_shard::{Shard, run_in_background};
+use respare_transfer::JobClock;
 use respare_types::event::{Event, EventRecord};
 use respare_types::interval::compute_background_cost;
 use respare_types::ranks::RankEvent;
@@ -195,6 +196,10 @@ impl EventLoop<'_> {
                     let deadline = self.config.job.unrecoverable_timeout;
                     tokio::spawn(timeout(deadline, serve_exchange(accepted.stream)));
                 }
+                Service::Clock => {
+                    let deadline = self.config.job.failure_timeout;
+                    tokio::spawn(timeout(deadline, JobClock::serve_time(accepted.stream)));
+                }
                 Service::Admin => {
                     let deadline = self.config.job.unrecoverable_timeout;
                     tokio::spawn(timeout(
@@ -297,7 +302,10 @@ impl EventLoop<'_> {
                     let state = self.node.get_state().expect("only a member commands ranks");
                     self.components.send_rank_command(state, command);
                 }
-                Action::Transfer(command) => self.components.transfer_engine.send(command),
+                Action::Transfer(command) => {
+                    let state = self.node.get_state().expect("only a member has transfers");
+                    self.components.send_transfer_command(state, command);
+                }
                 Action::RequestSpare { job, request } => self.request_spare(job, request),
                 Action::MeasureSpeed(probe) => self.measure_speed(probe),
                 Action::Emit { event, sequence } => {

@@ -7,7 +7,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use respare_types::{Incarnation, JobId, Peer};
-use tokio::net::{TcpListener, TcpStream};
+use rustix::net::sockopt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::AbortHandle;
 
 use crate::handshake::{Introduction, authenticate_client, introduce_client};
@@ -99,7 +100,7 @@ impl Dialer {
         let Identity { secret, peer, job } = &*self.0;
         let introduction = Introduction { client: *peer, job: job.get().copied(), server, service };
         let attempt = async {
-            let mut stream = TcpStream::connect(address).await?;
+            let mut stream = create_socket(address, service)?.connect(address).await?;
             // Dialing a closed local port can connect the socket to itself.
             if stream.local_addr()? == stream.peer_addr()? {
                 return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
@@ -120,6 +121,19 @@ impl Dialer {
             tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt).await.map_err(io::Error::from)??;
         Ok(Accepted { peer: client, service, stream: stream.into_std()? })
     }
+}
+
+/// BBR transmits from timers, between the data plane's slices, and a connection that has started
+/// with it keeps them. Reno is the one other algorithm that every user may select.
+fn create_socket(address: SocketAddr, service: Service) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    if service == Service::Transfer
+        && !address.ip().is_loopback()
+        && sockopt::tcp_congestion(&socket)?.starts_with("bbr")
+    {
+        sockopt::set_tcp_congestion(&socket, "reno")?;
+    }
+    Ok(socket)
 }
 
 /// Accepts authenticated connections for one incarnation.

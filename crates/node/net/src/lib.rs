@@ -28,6 +28,8 @@ pub enum Service {
     Rank { generation: Generation, source: Rank, destination: Rank },
     /// An exchange between the supervisors of two workers.
     Worker { generation: Generation, source_worker_index: u32 },
+    /// Requests for the node's time, by which the data planes align their slices.
+    Clock,
 }
 
 /// An incoming connection that has passed the handshake.

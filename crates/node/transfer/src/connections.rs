@@ -110,9 +110,7 @@ impl Connections {
     /// Waits until the receiver has verified all data, and keeps the connection.
     pub async fn finish_outgoing(&self, mut stream: Stream) -> Result<()> {
         stream.expect_reply(Reply::Verified).await?;
-        if stream.is_paced {
-            stream.set_pacing_rate(None)?;
-        }
+        stream.stop_slicing()?;
         self.sent_bytes.fetch_add(stream.sent_bytes, Ordering::Relaxed);
         if let Ok(socket) = stream.socket.into_std() {
             self.lock_state().idle_outgoing.entry(stream.remote.peer).or_default().push(socket);
@@ -143,6 +141,7 @@ impl Connections {
 
     /// Confirms that all data is verified, and keeps the connection.
     pub async fn finish_incoming(self: &Arc<Self>, mut stream: Stream) -> Result<()> {
+        stream.stop_slicing()?;
         stream.write_reply(Reply::Verified).await?;
         if let Ok(socket) = stream.socket.into_std() {
             self.watch_incoming(stream.remote.peer, socket);

@@ -8,12 +8,12 @@ use respare_shard::{
 };
 use respare_types::transfer::TransferError;
 
+use crate::lane::Lane;
 use crate::layout::ShardLayout;
 use crate::reducer::allocate_block_buffer;
 use crate::result_memory::ResultMemory;
 use crate::roles::BaseShard;
 use crate::selection::Method;
-use crate::session::Lane;
 use crate::stream::{Result, Stream};
 use crate::wire::{CHECKSUM_BYTES, Outline, decode_checksums};
 
@@ -79,6 +79,7 @@ impl Destination {
                 Method::Retain => get_base(lane).read_segment(index, length, &mut scratch)?,
                 Method::Clear => &ZERO_SEGMENT[..length],
             };
+            lane.wait_for_time().await;
             self.memory.write_segment(index, segment, compute_checksum(segment));
             tokio::task::coop::consume_budget().await;
         }

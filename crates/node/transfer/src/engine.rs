@@ -18,7 +18,9 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use crate::clock::JobClock;
 use crate::connections::Connections;
+use crate::lane_thread::CpuSelector;
 use crate::layout::IndexedShard;
 use crate::plan::split_range;
 use crate::session::{Completion, convert_join_error, join_tasks, run_transfer};
@@ -33,6 +35,9 @@ const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(50);
 pub struct TransferConfig {
     /// At least 1 is used. A transfer runs on as many threads as its smallest source has.
     pub thread_count: usize,
+    /// The same for an encoding in slices, which costs least with a thread for each CPU.
+    pub sliced_thread_count: usize,
+    pub clock: JobClock,
     /// The most that all lanes together ask for as socket buffers, in each direction. The kernel
     /// drops packets once the sockets of a host exceed `net.ipv4.tcp_mem`.
     pub socket_buffer_bytes: usize,
@@ -43,7 +48,13 @@ pub struct TransferConfig {
 
 impl Default for TransferConfig {
     fn default() -> Self {
-        Self { thread_count: 1, socket_buffer_bytes: usize::MAX, max_encoding_rate: None }
+        Self {
+            thread_count: 1,
+            sliced_thread_count: 1,
+            clock: JobClock::default(),
+            socket_buffer_bytes: usize::MAX,
+            max_encoding_rate: None,
+        }
     }
 }
 
@@ -62,7 +73,8 @@ impl TransferEngine {
         dialer: Dialer,
         on_end: impl Fn(TransferEnded<Arc<Shard>>) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let threads = (0..config.thread_count.max(1)).map(|_| RuntimeThread::spawn());
+        let thread_count = config.thread_count.max(config.sliced_thread_count).max(1);
+        let threads = (0..thread_count).map(|_| RuntimeThread::spawn());
         let threads = threads.collect::<io::Result<Vec<_>>>()?;
         let runtimes: Vec<_> = threads.iter().map(|thread| thread.runtime.clone()).collect();
         let connections = Connections::new(dialer, runtimes[0].clone());
@@ -71,6 +83,7 @@ impl TransferEngine {
             config,
             pool: Arc::new(Mutex::new(pool)),
             connections: Arc::clone(&connections),
+            cpu_selector: CpuSelector::default(),
             runtimes,
         };
         threads[0].runtime.spawn(resources.execute_commands(receiver, on_end));
@@ -125,6 +138,7 @@ pub(crate) struct Resources {
     /// Locked during an allocation, so that one of a cancelled transfer ends before the next begins.
     pool: Arc<Mutex<BufferPool>>,
     pub connections: Arc<Connections>,
+    pub cpu_selector: CpuSelector,
     /// The first one also runs `execute_commands`.
     pub runtimes: Vec<Handle>,
 }

@@ -11,10 +11,15 @@
 //! Both ends of a stream derive its contents from the same plan, so data needs no framing. A stream
 //! waits only for its own receiver, a reducer only for its streams, and a destination for nobody,
 //! so there is no cycle and no deadlock. Socket buffers bound the bytes in flight.
+//!
+//! An encoding beside the running program has a lane on every CPU, and runs in `slices`.
 
+mod clock;
 mod connections;
 mod destination;
 mod engine;
+mod lane;
+mod lane_thread;
 mod layout;
 mod pacing;
 mod plan;
@@ -24,8 +29,10 @@ mod roles;
 mod selection;
 mod sender;
 mod session;
+mod slices;
 mod stream;
 mod survey;
 mod wire;
 
+pub use clock::JobClock;
 pub use engine::{TransferConfig, TransferEngine};

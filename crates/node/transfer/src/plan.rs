@@ -97,16 +97,21 @@ impl Plan {
         &self.layouts[position]
     }
 
-    /// Returns the bytes of the segments on all streams of `sender`.
-    pub fn get_sent_bytes(&self, sender: usize) -> usize {
-        self.loads[sender].sent as usize
+    /// Returns the bytes of the segments that the busiest source sends.
+    pub fn get_max_sent_bytes(&self) -> usize {
+        self.loads.iter().map(|load| load.sent as usize).max().unwrap_or(0)
     }
 
-    /// Returns the bytes of the segments on the stream from `sender` to `receiver`.
-    pub fn count_stream_bytes(&self, sender: usize, receiver: usize, lane: usize) -> usize {
-        let (reducer, position) =
-            if receiver < self.chunks.len() { (receiver, sender) } else { (sender, receiver) };
-        self.iterate_chunks(reducer, lane).map(|chunk| self.count_bytes(position, chunk)).sum()
+    /// Returns the bytes of the segments on all streams of `sender` on `lane`.
+    pub fn count_lane_bytes(&self, sender: usize, lane: usize) -> usize {
+        let receivers = (0..self.layouts.len()).filter(|&receiver| receiver != sender);
+        let count_stream_bytes = |receiver| {
+            let (reducer, position) =
+                if receiver < self.chunks.len() { (receiver, sender) } else { (sender, receiver) };
+            let chunks = self.iterate_chunks(reducer, lane);
+            chunks.map(|chunk| self.count_bytes(position, chunk)).sum::<usize>()
+        };
+        receivers.map(count_stream_bytes).sum()
     }
 
     pub fn get_method(&self, index: usize) -> Method {

@@ -4,10 +4,10 @@ use memmap2::MmapMut;
 use respare_coding::{CodingMatrix, SEGMENT_BYTES, compute_checksum};
 use respare_types::transfer::TransferError;
 
+use crate::lane::Lane;
 use crate::plan::BLOCK_SEGMENTS;
 use crate::roles::LocalSource;
 use crate::selection::Method;
-use crate::session::Lane;
 use crate::stream::{Result, Stream};
 use crate::wire::{CHECKSUM_BYTES, decode_checksums, encode_checksums};
 
@@ -42,7 +42,10 @@ pub async fn reduce_chunks(
     mut inputs: Vec<Stream>,
     mut outputs: Vec<Stream>,
 ) -> Result<()> {
-    let Lane { session, plan, index } = *lane;
+    let Lane { session, plan, index, .. } = *lane;
+    // The order of `send_inputs_in_turn`.
+    inputs.rotate_left(source.position);
+    inputs.reverse();
     for output in &mut outputs {
         if index == 0 && session.roles.get_worker_index(output.position).is_none() {
             output.write_bytes(&encode_checksums(&source.outlined_checksums)).await?;
@@ -64,8 +67,10 @@ pub async fn reduce_chunks(
     let (mut received, mut scratch, mut delta) = (allocate_block_buffer()?, Vec::new(), Vec::new());
     for block in plan.list_blocks(source.position, index) {
         let find_slot = |index| block.partition_point(|&other| other < index);
+        lane.wait_for_time().await;
         accumulator.clear_slots(block.len());
         for (index, _) in plan.iterate_segments(source.position, block) {
+            lane.wait_for_time().await;
             let segment = if is_delta(index) {
                 source.compute_delta(index, &mut delta, &mut scratch)?;
                 &delta
@@ -81,6 +86,7 @@ pub async fn reduce_chunks(
             let mut bytes = &mut received[..segments.clone().map(count_bytes).sum()];
             input.read_bytes(bytes).await?;
             for (index, length) in segments {
+                lane.wait_for_time().await;
                 let entry = bytes.split_off_mut(..count_bytes((index, length)));
                 let (segment, trailer) = entry.expect("the lengths add up").split_at(length);
                 let checksum = decode_checksums(trailer).next().or_else(|| checksums.next());
@@ -89,11 +95,14 @@ pub async fn reduce_chunks(
             }
         }
         for (output, row) in outputs.iter_mut().zip(&mut accumulator.rows) {
+            lane.wait_for_time().await;
             let bytes = pack_result(row, plan.iterate_segments(output.position, block));
             output.write_bytes(bytes).await?;
         }
         // Lets this lane's senders refill their sockets, on which the other reducers wait.
-        tokio::task::yield_now().await;
+        if lane.slicer.is_none() {
+            tokio::task::yield_now().await;
+        }
     }
 
     for input in inputs {

@@ -6,13 +6,56 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use respare_coding::compute_checksum;
 use respare_types::transfer::TransferError;
 
+use crate::lane::Lane;
 use crate::roles::LocalSource;
 use crate::selection::Method;
-use crate::session::Lane;
 use crate::stream::{Result, Stream};
 use crate::wire::encode_checksums;
 
+/// Sends all inputs of one reducer, as fast as it reads them.
 pub async fn send_inputs(lane: &Lane<'_>, source: &LocalSource, mut stream: Stream) -> Result<()> {
+    let indexes = send_checksums(lane, source, &mut stream).await?;
+    Sender::new(lane, source).send_segments(&mut stream, indexes).await?;
+    lane.session.connections.finish_outgoing(stream).await
+}
+
+/// Sends one block to each reducer in turn, starting with the next position. The reducers read in
+/// the matching order, so each has one sender at a time, and its inputs do not wait long.
+///
+/// The least pair of a round and a distance that is unfinished anywhere has both of its ends ready,
+/// so this order cannot deadlock either.
+pub async fn send_inputs_in_turn(
+    lane: &Lane<'_>,
+    source: &LocalSource,
+    mut streams: Vec<Stream>,
+) -> Result<()> {
+    streams.rotate_left(source.position);
+    let mut blocks = Vec::new();
+    for stream in &mut streams {
+        send_checksums(lane, source, stream).await?;
+        blocks.push(lane.plan.list_blocks(stream.position, lane.index));
+    }
+    let mut sender = Sender::new(lane, source);
+    for round in 0..blocks.iter().map(Vec::len).max().unwrap_or(0) {
+        for (stream, blocks) in streams.iter_mut().zip(&blocks) {
+            let Some(block) = blocks.get(round) else { continue };
+            let indexes =
+                lane.plan.iterate_segments(source.position, block).map(|(index, _)| index);
+            sender.send_segments(stream, indexes.collect()).await?;
+        }
+    }
+    for stream in streams {
+        lane.session.connections.finish_outgoing(stream).await?;
+    }
+    Ok(())
+}
+
+/// Sends the checksums that precede the segments on `stream`, and returns the segments' indexes.
+async fn send_checksums(
+    lane: &Lane<'_>,
+    source: &LocalSource,
+    stream: &mut Stream,
+) -> Result<Vec<usize>> {
     let (plan, shard) = (lane.plan, &source.shard);
     let chunks = plan.iterate_chunks(stream.position, lane.index);
     let segments = chunks.flat_map(|chunk| plan.iterate_segments(source.position, chunk));
@@ -20,36 +63,52 @@ pub async fn send_inputs(lane: &Lane<'_>, source: &LocalSource, mut stream: Stre
     let encoded = indexes.iter().filter(|&&index| plan.get_method(index) == Method::Encode);
     let checksums = Vec::from_iter(encoded.map(|&index| shard.get_segment(index).get_checksum()));
     stream.write_bytes(&encode_checksums(&checksums)).await?;
+    Ok(indexes)
+}
 
-    let (mut scratch, mut delta) = (Vec::new(), Vec::new());
-    // Adjacent segments of one file are sent with one call.
-    let mut pending: Option<(BorrowedFd, Range<usize>)> = None;
-    for index in indexes {
-        let segment = shard.get_segment(index);
-        let is_delta = plan.get_method(index) == Method::Delta;
-        let location = segment.part.locate_in_file(segment.start).filter(|_| !is_delta);
-        if let Some(((file, offset), (pending_file, range))) = location.zip(pending.as_mut())
-            && (file.as_raw_fd(), offset) == (pending_file.as_raw_fd(), range.end)
-        {
-            range.end += segment.get_length();
-            continue;
+struct Sender<'a> {
+    lane: &'a Lane<'a>,
+    source: &'a LocalSource,
+    scratch: Vec<u8>,
+    delta: Vec<u8>,
+}
+
+impl<'a> Sender<'a> {
+    fn new(lane: &'a Lane<'a>, source: &'a LocalSource) -> Self {
+        Self { lane, source, scratch: Vec::new(), delta: Vec::new() }
+    }
+
+    async fn send_segments(&mut self, stream: &mut Stream, indexes: Vec<usize>) -> Result<()> {
+        let Self { lane, source, scratch, delta } = self;
+        // Adjacent segments of one file are sent with one call.
+        let mut pending: Option<(BorrowedFd, Range<usize>)> = None;
+        for index in indexes {
+            let segment = source.shard.get_segment(index);
+            let is_delta = lane.plan.get_method(index) == Method::Delta;
+            let location = segment.part.locate_in_file(segment.start).filter(|_| !is_delta);
+            if let Some(((file, offset), (pending_file, range))) = location.zip(pending.as_mut())
+                && (file.as_raw_fd(), offset) == (pending_file.as_raw_fd(), range.end)
+            {
+                range.end += segment.get_length();
+                continue;
+            }
+            if let Some((file, range)) = pending.take() {
+                stream.write_file(file, range).await?;
+            }
+            if let Some((file, offset)) = location {
+                pending = Some((file, offset..offset + segment.get_length()));
+            } else if is_delta {
+                source.compute_delta(index, delta, scratch)?;
+                delta.extend(compute_checksum(delta).to_le_bytes());
+                stream.write_bytes(delta).await?;
+            } else {
+                let bytes = segment.read_unverified(scratch);
+                stream.write_bytes(bytes.map_err(|_| TransferError::LocalShardCorrupt)?).await?;
+            }
         }
-        if let Some((file, range)) = pending.take() {
+        if let Some((file, range)) = pending {
             stream.write_file(file, range).await?;
         }
-        if let Some((file, offset)) = location {
-            pending = Some((file, offset..offset + segment.get_length()));
-        } else if is_delta {
-            source.compute_delta(index, &mut delta, &mut scratch)?;
-            delta.extend(compute_checksum(&delta).to_le_bytes());
-            stream.write_bytes(&delta).await?;
-        } else {
-            let bytes = segment.read_unverified(&mut scratch);
-            stream.write_bytes(bytes.map_err(|_| TransferError::LocalShardCorrupt)?).await?;
-        }
+        Ok(())
     }
-    if let Some((file, range)) = pending {
-        stream.write_file(file, range).await?;
-    }
-    lane.session.connections.finish_outgoing(stream).await
 }

@@ -5,23 +5,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::{OptionFuture, try_join_all};
-use futures::stream::{FuturesUnordered, TryStreamExt};
-use futures::{FutureExt, try_join};
+use futures::try_join;
 use respare_coding::SEGMENT_BYTES;
 use respare_shard::Shard;
 use respare_types::transfer::{TransferError, TransferRequest, combine_manifest_digests};
 use tokio::task::{JoinError, JoinSet};
 
+use crate::clock::JobClock;
 use crate::connections::Connections;
 use crate::destination::Destination;
 use crate::engine::Resources;
+use crate::lane::{LaneStreams, run_lane};
 use crate::layout::ShardLayout;
 use crate::pacing::Pacing;
 use crate::plan::{BLOCK_SEGMENTS, Plan};
-use crate::reducer::reduce_chunks;
 use crate::roles::{LocalSource, Roles};
-use crate::sender::send_inputs;
-use crate::stream::{Result, Stream};
+use crate::stream::Result;
 use crate::survey::{Survey, survey_segments};
 use crate::wire::{Introduction, Opening, Outline, StreamKey};
 
@@ -34,23 +33,11 @@ const MIN_STREAM_BUFFER_BYTES: usize = 64 << 10;
 pub struct Session {
     pub roles: Roles,
     pub connections: Arc<Connections>,
-    pacing: Option<Pacing>,
+    pub pacing: Option<Pacing>,
+    pub clock: JobClock,
+    /// The CPUs to which a source deals out its sliced lanes.
+    pub lane_cpus: Vec<usize>,
     stream_buffer_bytes: usize,
-}
-
-#[derive(Clone, Copy)]
-pub struct Lane<'a> {
-    pub session: &'a Session,
-    pub plan: &'a Plan,
-    pub index: usize,
-}
-
-/// The local ends of one lane's streams, each list in the order of positions.
-struct LaneStreams {
-    to_reducers: Vec<Stream>,
-    to_destinations: Vec<Stream>,
-    inputs: Vec<Stream>,
-    results: Vec<Stream>,
 }
 
 pub struct Completion {
@@ -72,11 +59,18 @@ pub async fn run_transfer(
         .retain_peers(&roles.participants.iter().map(|entry| entry.peer).collect::<Vec<_>>());
     let pacing =
         Pacing::choose(request, resources.config.max_encoding_rate, connections.get_local_peer());
+    let config = &resources.config;
+    let thread_count = pacing.map_or(config.thread_count, |_| config.sliced_thread_count).max(1);
     let lane_buffer_bytes = MAX_LANE_BUFFER_BYTES
         .max(roles.source_count * PREFERRED_STREAM_BUFFER_BYTES)
-        .min(resources.config.socket_buffer_bytes / resources.runtimes.len());
+        .min(config.socket_buffer_bytes / thread_count);
     let stream_buffer_bytes = MIN_STREAM_BUFFER_BYTES.max(lane_buffer_bytes / roles.source_count);
-    let session = Arc::new(Session { roles, connections, pacing, stream_buffer_bytes });
+    let is_sliced_source = pacing.is_some() && roles.source.is_some();
+    let lane_cpus =
+        if is_sliced_source { resources.cpu_selector.select_cpus() } else { Vec::new() };
+    let clock = config.clock.clone();
+    let session =
+        Arc::new(Session { roles, connections, pacing, clock, lane_cpus, stream_buffer_bytes });
     let roles = &session.roles;
 
     let outlines = roles.source.iter().flat_map(|source| source.outlines.clone()).collect();
@@ -84,7 +78,7 @@ pub async fn run_transfer(
     let survey = OptionFuture::from(survey).await.transpose()?.unwrap_or_default();
     let changed_bytes =
         roles.source.as_ref().map_or(0, |source| survey.count_changed_bytes(&source.shard));
-    let introduction = Introduction { thread_count: resources.runtimes.len(), outlines, survey };
+    let introduction = Introduction { thread_count, outlines, survey };
     let (mut first_streams, mut introductions) = session.open_lane(0, introduction).await?;
     let started_at = Instant::now();
     let surveys = introductions.values_mut().map(|entry| std::mem::take(&mut entry.survey));
@@ -125,9 +119,7 @@ pub async fn run_transfer(
                 Some(streams) => streams,
                 None => session.open_lane(index, Introduction::default()).await?.0,
             };
-            Lane { session: &session, plan: &plan, index }
-                .run(streams, destination.as_deref())
-                .await
+            run_lane(&session, &plan, index, streams, destination.as_deref()).await
         };
         lanes.spawn_on(lane, runtime);
     }
@@ -279,36 +271,5 @@ impl Session {
             streams.collect()
         });
         Ok((LaneStreams { to_reducers, to_destinations, inputs, results }, introductions))
-    }
-}
-
-impl Lane<'_> {
-    async fn run(&self, streams: LaneStreams, destination: Option<&Destination>) -> Result<()> {
-        let LaneStreams { mut to_reducers, mut to_destinations, inputs, results } = streams;
-        let tasks = FuturesUnordered::new();
-        if let Some(source) = &self.session.roles.source {
-            if let Some(pacing) = self.session.pacing {
-                for stream in to_reducers.iter_mut().chain(&mut to_destinations) {
-                    let rate = pacing.compute_stream_rate(
-                        self.plan,
-                        source.position,
-                        stream.position,
-                        self.index,
-                    );
-                    stream.set_pacing_rate(Some(rate))?;
-                }
-            }
-            to_reducers
-                .into_iter()
-                .for_each(|stream| tasks.push(send_inputs(self, source, stream).boxed()));
-            tasks.push(reduce_chunks(self, source, inputs, to_destinations).boxed());
-        }
-        if let Some(destination) = destination {
-            results
-                .into_iter()
-                .for_each(|stream| tasks.push(destination.receive_results(self, stream).boxed()));
-            tasks.push(destination.fill_local_segments(self).boxed());
-        }
-        tasks.try_collect().await
     }
 }

@@ -3,7 +3,8 @@
 use std::fmt::Display;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 
 use respare_coding::compute_checksum;
 use respare_net::frame::{encode_frame, read_frame};
@@ -14,12 +15,15 @@ use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 
+use crate::slices::{Slicer, Traffic};
 use crate::wire::{CHECKSUM_BYTES, Reply, decode_checksums};
 
 pub type Result<T> = std::result::Result<T, TransferError>;
 
 /// A short queue of unsent data is cheaper per byte, and does not limit the bytes in flight.
 pub const MAX_UNSENT_BYTES: u32 = 64 << 10;
+/// With its headers, a packet for segmentation offload has at most 64 KiB.
+const MAX_PACKET_BYTES: usize = 65_000;
 
 pub struct Stream {
     pub socket: TcpStream,
@@ -27,49 +31,72 @@ pub struct Stream {
     /// The position of `remote` in the transfer.
     pub position: usize,
     pub sent_bytes: u64,
-    pub is_paced: bool,
+    slicing: Option<Slicing>,
+}
+
+struct Slicing {
+    slicer: Arc<Slicer>,
+    traffic: Traffic,
+    /// The length of a write that the kernel passes to the device as one full packet.
+    packet_bytes: usize,
 }
 
 impl Stream {
     pub fn new(socket: TcpStream, remote: Participant, position: usize) -> Self {
-        Self { socket, remote, position, sent_bytes: 0, is_paced: false }
+        Self { socket, remote, position, sent_bytes: 0, slicing: None }
     }
 
     pub fn create_error(&self, cause: impl Display) -> TransferError {
         create_stream_error(self.remote, cause)
     }
 
-    /// Makes the kernel space the packets of this connection. `None` removes the limit.
-    pub fn set_pacing_rate(&mut self, bytes_per_second: Option<u64>) -> Result<()> {
-        self.is_paced = bytes_per_second.is_some();
-        // A paced stream cannot make up for time in which its queue was empty.
-        let max_unsent_bytes = if self.is_paced { i32::MAX as u32 } else { MAX_UNSENT_BYTES };
-        SockRef::from(&self.socket)
-            .set_tcp_notsent_lowat(max_unsent_bytes)
-            .map_err(|error| self.create_error(error))?;
-        let bytes_per_second = bytes_per_second.unwrap_or(u64::MAX);
-        let (socket, value) = (self.socket.as_raw_fd(), (&raw const bytes_per_second).cast());
-        let length = size_of::<u64>() as libc::socklen_t;
-        // SAFETY: `value` points to `length` readable bytes.
-        match unsafe {
-            libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, value, length)
-        } {
-            0 => Ok(()),
-            _ => Err(self.create_error(io::Error::last_os_error())),
-        }
+    /// Confines the reads and writes of this stream to the slices of `slicer`.
+    pub fn start_slicing(&mut self, slicer: &Arc<Slicer>, traffic: Traffic) -> Result<()> {
+        let segment_bytes =
+            SockRef::from(&self.socket).tcp_mss().map_err(|error| self.create_error(error))?;
+        let packet_bytes = MAX_PACKET_BYTES.min(slicer.get_quota_bytes().unwrap_or(0.0) as usize);
+        let packet_bytes = (packet_bytes / segment_bytes as usize).max(1) * segment_bytes as usize;
+        self.slicing = Some(Slicing { slicer: Arc::clone(slicer), traffic, packet_bytes });
+        // The quota keeps the queue short, and a slice cannot wait for it to drain.
+        self.limit_unsent_bytes(i32::MAX as u32)
     }
 
-    pub async fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        self.sent_bytes += bytes.len() as u64;
-        self.socket.write_all(bytes).await.map_err(|error| self.create_error(error))
+    pub fn stop_slicing(&mut self) -> Result<()> {
+        self.slicing.take().map_or(Ok(()), |_| self.limit_unsent_bytes(MAX_UNSENT_BYTES))
+    }
+
+    fn limit_unsent_bytes(&self, max_bytes: u32) -> Result<()> {
+        let result = SockRef::from(&self.socket).set_tcp_notsent_lowat(max_bytes);
+        result.map_err(|error| self.create_error(error))
+    }
+
+    /// Waits until some of `length` bytes may be sent, and returns how many.
+    async fn admit_bytes(&mut self, mut length: usize) -> usize {
+        if let Some(Slicing { slicer, traffic, packet_bytes }) = &self.slicing {
+            length = length.min(*packet_bytes);
+            slicer.wait_for_quota(*traffic, length).await;
+        }
+        self.sent_bytes += length as u64;
+        length
+    }
+
+    pub async fn write_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let (head, tail) = bytes.split_at(self.admit_bytes(bytes.len()).await);
+            self.socket.write_all(head).await.map_err(|error| self.create_error(error))?;
+            bytes = tail;
+        }
+        Ok(())
     }
 
     /// Sends `range` of `file` without a copy. The pages must not change before `Reply::Verified`.
     pub async fn write_file(&mut self, file: BorrowedFd<'_>, range: Range<usize>) -> Result<()> {
-        self.sent_bytes += range.len() as u64;
-        let (mut offset, end) = (range.start as u64, range.end as u64);
-        while offset < end {
-            let count = (end - offset) as usize;
+        let (mut offset, mut admitted_end) = (range.start as u64, range.start as u64);
+        while offset < range.end as u64 {
+            if offset == admitted_end {
+                admitted_end += self.admit_bytes(range.end - offset as usize).await as u64;
+            }
+            let count = (admitted_end - offset) as usize;
             let send = || match rustix::fs::sendfile(&self.socket, file, Some(&mut offset), count)?
             {
                 0 => Err(io::Error::other("a local file is shorter than its manifest")),
@@ -81,8 +108,29 @@ impl Stream {
         Ok(())
     }
 
-    pub async fn read_bytes(&mut self, bytes: &mut [u8]) -> Result<()> {
-        self.socket.read_exact(bytes).await.map(drop).map_err(|error| self.create_error(error))
+    pub async fn read_bytes(&mut self, mut bytes: &mut [u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let length =
+                self.read_some_bytes(bytes).await.map_err(|error| self.create_error(error))?;
+            bytes = &mut bytes[length..];
+        }
+        Ok(())
+    }
+
+    async fn read_some_bytes(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        if let Some(Slicing { slicer, .. }) = &self.slicing {
+            self.socket.readable().await?;
+            // Each read sends an acknowledgement, which costs as much as copying a packet.
+            if (rustix::io::ioctl_fionread(&self.socket)? as usize) < bytes.len() {
+                slicer.wait_for_next_slice().await;
+            } else {
+                slicer.wait_for_time().await;
+            }
+        }
+        match self.socket.read(bytes).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            length => Ok(length),
+        }
     }
 
     pub async fn write_message(&mut self, message: &impl Serialize) -> Result<()> {

@@ -16,7 +16,12 @@ const EXCESSIVE_DURATION: Option<Duration> = END_TIMEOUT.checked_mul(100);
 
 /// Returns 3 workers and 2 parity nodes on `host_count` loopback addresses.
 fn start_stripe(host_count: u8, max_encoding_rate: Option<NonZeroU64>) -> Stripe {
-    let config = TransferConfig { thread_count: 2, max_encoding_rate, ..TransferConfig::default() };
+    let config = TransferConfig {
+        thread_count: 2,
+        sliced_thread_count: 3,
+        max_encoding_rate,
+        ..TransferConfig::default()
+    };
     let start_node = |index: u8| {
         let address = SocketAddr::from(([127, 0, 0, 1 + index % host_count], 0));
         let listener = bind_listener(address).unwrap();
@@ -39,7 +44,6 @@ fn encode_stripe(stripe: &mut Stripe, paced_duration: Option<Duration>) -> Durat
 fn spreads_an_encoding_between_hosts_but_not_a_rebuild() {
     let mut stripe = start_stripe(5, None);
     let duration = encode_stripe(&mut stripe, Some(Duration::from_secs(2)));
-    // The kernel does not pace a connection's first 10 packets.
     assert!(duration > Duration::from_secs(1), "the encoding took {duration:?}");
     let rebuild = Request { paced_duration: EXCESSIVE_DURATION, ..stripe.create_rebuild(&[0]) };
     stripe.check_shard(0, stripe.run_transfer(&rebuild)[0].shard.as_ref().unwrap());

@@ -22,6 +22,8 @@ const MAX_DEFAULT_TRANSFER_THREAD_COUNT: usize = 12;
 /// The measured file descriptors of an agent: its own, and those for each local rank.
 const AGENT_DESCRIPTOR_COUNT: u64 = 80;
 const RANK_DESCRIPTOR_COUNT: u64 = 8;
+/// Those of a lane's runtime. It also has a connection to and from each member of the stripe.
+const LANE_DESCRIPTOR_COUNT: u64 = 4;
 
 /// What runs on this host.
 pub struct HostLoad {
@@ -34,7 +36,8 @@ pub struct HostLoad {
 /// Returns one node's share, and raises this process's limit on open files as far as it goes.
 pub fn divide_host(options: &JobOptions, load: &HostLoad) -> anyhow::Result<HostResources> {
     let limit = getrlimit(Resource::Nofile);
-    check_descriptor_limit(&options.get_layout(), limit.maximum.unwrap_or(u64::MAX))?;
+    let max_lane_count =
+        count_possible_lanes(&options.get_layout(), limit.maximum.unwrap_or(u64::MAX))?;
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
 
     let available_bytes =
@@ -52,22 +55,27 @@ pub fn divide_host(options: &JobOptions, load: &HostLoad) -> anyhow::Result<Host
     let usable_bytes = (available_bytes - overhead_bytes) as f64 * (1.0 - MEMORY_RESERVE_FRACTION);
     let cpu_count = std::thread::available_parallelism()?.get();
     let cpu_share = cpu_count as f64 / f64::from(load.member_count);
-    let default_thread_count = (cpu_share as usize).clamp(1, MAX_DEFAULT_TRANSFER_THREAD_COUNT);
+    let lane_count = (cpu_share as usize).min(max_lane_count).max(1);
+    let choose_thread_count = |default| options.transfer_threads.map_or(default, usize::from);
     Ok(HostResources {
         memory_budget_bytes: options.node_memory.unwrap_or((usable_bytes / share_count) as u64),
         cpu_share,
         is_oversubscribed: load.rank_count as usize > cpu_count,
         copy_thread_count: (cpu_count / load.rank_count.max(1) as usize)
             .clamp(1, MAX_COPY_THREAD_COUNT),
-        transfer_thread_count: options.transfer_threads.map_or(default_thread_count, usize::from),
+        transfer_thread_count: choose_thread_count(
+            lane_count.min(MAX_DEFAULT_TRANSFER_THREAD_COUNT),
+        ),
+        sliced_thread_count: choose_thread_count(lane_count),
         socket_buffer_bytes: (available_bytes as f64 * SOCKET_BUFFER_FRACTION / share_count)
             as usize,
         open_file_limit: limit.current,
     })
 }
 
-/// An agent that cannot open a connection resembles a node that keeps failing, and reports nothing.
-fn check_descriptor_limit(layout: &Layout, hard_limit: u64) -> anyhow::Result<()> {
+/// Returns how many lanes of the data plane fit within `hard_limit` open files. An agent that cannot
+/// open a connection resembles a node that keeps failing, and reports nothing.
+fn count_possible_lanes(layout: &Layout, hard_limit: u64) -> anyhow::Result<usize> {
     // The coordinator has a connection to every node.
     let required_count = AGENT_DESCRIPTOR_COUNT
         + RANK_DESCRIPTOR_COUNT * u64::from(layout.ranks_per_node.min(layout.rank_count))
@@ -76,7 +84,8 @@ fn check_descriptor_limit(layout: &Layout, hard_limit: u64) -> anyhow::Result<()
         hard_limit >= required_count,
         "Too many open files: an agent of this job needs at least {required_count}, and the hard limit is {hard_limit}; raise `ulimit -Hn`"
     );
-    Ok(())
+    let stripe_size = layout.get_stripe_workers(0).len() as u64 + u64::from(layout.parity_count);
+    Ok(((hard_limit - required_count) / (2 * stripe_size + LANE_DESCRIPTOR_COUNT)) as usize)
 }
 
 pub fn get_host_name() -> String {

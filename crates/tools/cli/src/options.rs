@@ -130,7 +130,7 @@ pub struct JobOptions {
     /// The memory for the state and snapshots of one node [default: its share of what is available].
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub node_memory: Option<u64>,
-    /// The data-plane threads of one node [default: its CPUs, at most 12].
+    /// The data-plane threads of one node [default: its CPUs; at most 12 for a rebuild].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub transfer_threads: Option<u16>,
     /// The most that a node sends while it encodes, such as `2GB/s` [default: just below the

@@ -14,9 +14,10 @@ fn runs_beside_program(open: &OpenEpoch) -> bool {
 }
 
 impl JobState {
-    /// Returns the time over which the open epoch spreads its encoding; `None` is full speed.
+    /// Returns the least time over which the open epoch spreads its encoding; `None` is full speed.
     pub(crate) fn get_paced_duration(&self) -> Option<Duration> {
-        self.open.filter(runs_beside_program).and(self.encoding_pacer.get_paced_duration())
+        let duration = self.encoding_pacer.get_paced_duration().unwrap_or_default();
+        self.open.filter(runs_beside_program).map(|_| duration)
     }
 
     /// Returns whether no transfer is planned, so that every node can encode.

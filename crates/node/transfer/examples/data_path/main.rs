@@ -78,6 +78,8 @@ fn start_stripe(options: &Options, network: &Network, nodes: Range<usize>) -> St
     let worker_count = nodes.len() - options.parity;
     let config = TransferConfig {
         thread_count: options.threads,
+        sliced_thread_count: options.threads,
+        clock: Default::default(),
         socket_buffer_bytes: options.socket_buffer_size.0 as usize,
         max_encoding_rate: options.max_encoding_rate.and_then(|rate| NonZeroU64::new(rate.0)),
     };

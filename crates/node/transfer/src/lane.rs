@@ -1,0 +1,113 @@
+//! One lane of a transfer on one node: its senders, its reducer and its receivers of results.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, TryStreamExt};
+
+use crate::destination::Destination;
+use crate::lane_thread::ThreadBinding;
+use crate::plan::Plan;
+use crate::reducer::reduce_chunks;
+use crate::sender::{send_inputs, send_inputs_in_turn};
+use crate::session::Session;
+use crate::slices::{Slicer, Traffic};
+use crate::stream::{Result, Stream};
+
+type Task<'a> = BoxFuture<'a, Result<()>>;
+
+#[derive(Clone, Copy)]
+pub struct Lane<'a> {
+    pub session: &'a Session,
+    pub plan: &'a Plan,
+    pub index: usize,
+    /// `None` at full speed.
+    pub slicer: Option<&'a Slicer>,
+}
+
+/// The local ends of one lane's streams, each list in the order of positions.
+pub struct LaneStreams {
+    pub to_reducers: Vec<Stream>,
+    pub to_destinations: Vec<Stream>,
+    pub inputs: Vec<Stream>,
+    pub results: Vec<Stream>,
+}
+
+pub async fn run_lane(
+    session: &Session,
+    plan: &Plan,
+    index: usize,
+    mut streams: LaneStreams,
+    destination: Option<&Destination>,
+) -> Result<()> {
+    let Some(pacing) = session.pacing else {
+        let lane = Lane { session, plan, index, slicer: None };
+        return FuturesUnordered::from_iter(lane.list_tasks(streams, destination))
+            .try_collect()
+            .await;
+    };
+    let position = session.roles.source.as_ref().map(|source| source.position);
+    let slicer = Arc::new(Slicer::new(pacing.create_schedule(plan, position, index)));
+    for stream in streams.to_reducers.iter_mut().chain(&mut streams.inputs) {
+        stream.start_slicing(&slicer, Traffic::Inputs)?;
+    }
+    for stream in streams.to_destinations.iter_mut().chain(&mut streams.results) {
+        stream.start_slicing(&slicer, Traffic::Results)?;
+    }
+    let cpu = session.lane_cpus.iter().cycle().nth(index);
+    let _binding = cpu.copied().map(ThreadBinding::bind_to_cpu);
+    let lane = Lane { session, plan, index, slicer: Some(&slicer) };
+    slicer.run_in_slices(&session.clock, join_in_order(lane.list_tasks(streams, destination))).await
+}
+
+/// Polls every unfinished task each time, in their order. Ends at the first error.
+async fn join_in_order(mut tasks: Vec<Task<'_>>) -> Result<()> {
+    poll_fn(|context| {
+        let mut result = Ok(());
+        tasks.retain_mut(|task| match task.poll_unpin(context) {
+            Poll::Ready(task_result) => {
+                result = std::mem::replace(&mut result, Ok(())).and(task_result);
+                false
+            }
+            Poll::Pending => true,
+        });
+        if result.is_ok() && !tasks.is_empty() { Poll::Pending } else { Poll::Ready(result) }
+    })
+    .await
+}
+
+impl Lane<'_> {
+    /// Precedes an operation on about one segment.
+    pub async fn wait_for_time(&self) {
+        if let Some(slicer) = self.slicer {
+            slicer.wait_for_time().await;
+        }
+    }
+
+    /// The senders come first, so that the link is busy while a slice reduces.
+    fn list_tasks<'a>(
+        &'a self,
+        LaneStreams { to_reducers, to_destinations, inputs, results }: LaneStreams,
+        destination: Option<&'a Destination>,
+    ) -> Vec<Task<'a>> {
+        let mut tasks = Vec::new();
+        if let Some(source) = &self.session.roles.source {
+            match self.slicer {
+                Some(_) => tasks.push(send_inputs_in_turn(self, source, to_reducers).boxed()),
+                None => tasks.extend(
+                    to_reducers.into_iter().map(|stream| send_inputs(self, source, stream).boxed()),
+                ),
+            }
+            tasks.push(reduce_chunks(self, source, inputs, to_destinations).boxed());
+        }
+        if let Some(destination) = destination {
+            let receive_results = |stream| destination.receive_results(self, stream).boxed();
+            tasks.extend(results.into_iter().map(receive_results));
+            tasks.push(destination.fill_local_segments(self).boxed());
+        }
+        tasks
+    }
+}
