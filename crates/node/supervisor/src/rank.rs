@@ -192,11 +192,6 @@ impl RankProcess {
         let (control, control_file) = SharedControlBlock::create()?;
         let (pipe_reader, pipe_writer) = io::pipe()?;
         let pid = connection.pid;
-        let cpus = rustix::thread::sched_getaffinity(rustix::process::Pid::from_raw(pid as i32))?;
-        if let Some(cpu) = (0..rustix::thread::CpuSet::MAX_CPU).find(|&cpu| cpus.is_set(cpu)) {
-            let mut blocks = respare_rank_ipc::BLOCKS_BY_CPU.lock().expect("no holder panics");
-            blocks.insert(cpu, SharedControlBlock::map(&control_file)?.into());
-        }
         let sender = connection.serve(self.identity, context.inputs.clone());
         let rank_count = context.config.layout.rank_count;
         sender.send(

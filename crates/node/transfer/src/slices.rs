@@ -69,41 +69,16 @@ impl Slicer {
     pub async fn run_in_slices<T>(&self, clock: &JobClock, work: impl Future<Output = T>) -> T {
         let SliceSchedule { max_time, quota_bytes, .. } = self.schedule;
         let (mut work, mut mean_time) = (pin!(work), max_time);
-        // The designs under comparison: `gang`, `unaligned`, `after-wait` and `in-wait`.
-        let design = std::env::var("RESPARE_SLICES").unwrap_or_default();
-        let offset = if design == "unaligned" {
-            &raw const self.state as u128 * 2_654_435_761 % 1_000_003
-        } else {
-            0
-        };
-        let blocks = || respare_rank_ipc::BLOCKS_BY_CPU.lock().expect("no holder panics");
-        let rank = blocks().get(&rustix::thread::sched_getcpu()).cloned();
-        let rank = rank.filter(|_| design.ends_with("-wait") && quota_bytes.is_some());
-        let (request, period) = (1 + u32::from(design == "in-wait"), self.schedule.period);
-        let (mut previous_start, mut has_short_steps) = (Instant::now(), true);
         loop {
-            let (started_at, period_count, share) = match &rank {
-                None => {
-                    let (started_at, period_count) = self.sleep_until_slice(clock, offset);
-                    (started_at, period_count, 1.0)
-                }
-                // A rank in a long step, or one that makes no MPI call, gets slices from a timer.
-                Some(rank) => {
-                    let timeout = if has_short_steps { 8 * period } else { period - max_time };
-                    has_short_steps = rank.wait_for_slice(request, timeout);
-                    let elapsed = std::mem::replace(&mut previous_start, Instant::now()).elapsed();
-                    (previous_start, 1, elapsed.div_duration_f64(period).min(1.0))
-                }
-            };
+            let (started_at, period_count) = self.sleep_until_slice(clock);
             let time_limit = mean_time.mul_f64(TIME_LIMIT_FACTOR);
             let time_limit = time_limit.clamp(max_time.mul_f64(MIN_TIME_FRACTION), max_time);
             {
                 let mut state = self.lock_state();
                 state.slice_index += 1;
                 state.credit_bytes = state.credit_bytes.min(0.0)
-                    + quota_bytes.unwrap_or(f64::INFINITY) * f64::from(period_count) * share;
-                state.deadline =
-                    quota_bytes.map(|_| started_at + time_limit.mul_f64(share) * period_count);
+                    + quota_bytes.unwrap_or(f64::INFINITY) * f64::from(period_count);
+                state.deadline = quota_bytes.map(|_| started_at + time_limit * period_count);
             }
             loop {
                 // Lets the runtime read which sockets are ready.
@@ -117,16 +92,16 @@ impl Slicer {
                 }
             }
             // A longer slice was preempted.
-            let time = (started_at.elapsed().div_f64(share) / period_count).min(2 * time_limit);
+            let time = (started_at.elapsed() / period_count).min(2 * time_limit);
             mean_time = (mean_time * (MEAN_SLICE_COUNT - 1) + time) / MEAN_SLICE_COUNT;
         }
     }
 
     /// Returns the start of the next slice, and the number of periods for which it works. The start
     /// is the common one, so that a thread that wakes a little late still ends with the others.
-    fn sleep_until_slice(&self, clock: &JobClock, offset: u128) -> (Instant, u32) {
+    fn sleep_until_slice(&self, clock: &JobClock) -> (Instant, u32) {
         let period = self.schedule.period;
-        let phase = (clock.read_nanoseconds() + offset) % period.as_nanos();
+        let phase = clock.read_nanoseconds() % period.as_nanos();
         let delay = period - Duration::from_nanos(phase as u64);
         let planned_start = Instant::now() + delay;
         std::thread::sleep(delay);

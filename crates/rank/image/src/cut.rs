@@ -157,7 +157,6 @@ pub fn report_waiting(is_waiting: bool) {
     if crate::thread_storage::get_thread_storage().is_lower_main_thread.load(Relaxed) {
         control.set_waiting(is_waiting);
     }
-    control.grant_slice(is_waiting);
     if !is_waiting {
         control.record_progress();
     }

@@ -4,15 +4,12 @@
 //! `next_call`. All four accesses are sequentially consistent, so at least one side sees the other's
 //! store: either the rank stops, or the supervisor learns that the rank has entered the call.
 
-use rustix::thread::futex;
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsFd, OwnedFd};
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use respare_types::Generation;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
@@ -45,11 +42,6 @@ pub struct ControlBlock {
     progress_count: AtomicU64,
     /// Images: the sends and collectives that the rank has begun.
     operation_count: AtomicU64,
-    /// A futex on which the lane of the rank's CPU waits for its next slice: 1 asks to be woken at
-    /// the end of a wait in MPI, 2 at its start.
-    slice_request: AtomicU32,
-    /// The time stamp counter before which the rank ignores `slice_request`.
-    slice_cycle: AtomicU64,
 }
 
 impl ControlBlock {
@@ -133,27 +125,6 @@ impl ControlBlock {
         self.has_stop_flag.load(Acquire) || self.get_next_call() > 0
     }
 
-    /// For the rank: lets a waiting lane run its slice now.
-    #[inline]
-    pub fn grant_slice(&self, is_waiting: bool) {
-        if self.slice_request.load(Relaxed) == 1 + u32::from(is_waiting)
-            && read_cycle_count() >= self.slice_cycle.load(Relaxed)
-        {
-            self.slice_request.store(0, Release);
-            let _ = futex::wake(&self.slice_request, futex::Flags::empty(), 1);
-        }
-    }
-
-    /// For the lane: returns whether the rank has granted a slice within `timeout`.
-    pub fn wait_for_slice(&self, request: u32, timeout: std::time::Duration) -> bool {
-        const MIN_GAP_CYCLES: u64 = 400_000;
-        self.slice_cycle.store(read_cycle_count() + MIN_GAP_CYCLES, Relaxed);
-        self.slice_request.store(request, Release);
-        let timeout = timeout.try_into().ok();
-        let _ = futex::wait(&self.slice_request, futex::Flags::empty(), request, timeout.as_ref());
-        self.slice_request.swap(0, Acquire) == 0
-    }
-
     pub fn record_exit(&self) {
         self.is_exiting.store(true, Release);
     }
@@ -162,15 +133,6 @@ impl ControlBlock {
         self.is_exiting.load(Acquire)
     }
 }
-
-fn read_cycle_count() -> u64 {
-    // SAFETY: every x86-64 processor has the instruction.
-    unsafe { std::arch::x86_64::_rdtsc() }
-}
-
-/// In an agent, the blocks of the ranks by the first CPU of each.
-pub static BLOCKS_BY_CPU: Mutex<BTreeMap<usize, Arc<SharedControlBlock>>> =
-    Mutex::new(BTreeMap::new());
 
 /// A mapping of a [`ControlBlock`].
 #[derive(Debug)]

@@ -12,7 +12,7 @@ mod region_table;
 mod socket;
 
 pub use connection::{AgentAddress, AgentConnection};
-pub use control_block::{BLOCKS_BY_CPU, ControlBlock, NO_LIMIT, SharedControlBlock};
+pub use control_block::{ControlBlock, NO_LIMIT, SharedControlBlock};
 pub use image::{ImageTrailer, LaunchRecord, MpiLaunch};
 pub use image_functions::ImageFunctions;
 pub use mapping_cache::{MappingCache, choose_copy_thread_count};
