@@ -35,7 +35,15 @@ have not been seen to fail.
 ### Runs
 
 Each seed ran once. On e8587cd, 13 of 89 runs failed, all by the two wrong expectations below. On 44a6c38, none of 140 failed: 70 with
-Open MPI, 30 with MPICH, and 40 with MPICH and `--partitions`.
+Open MPI, 30 with MPICH, and 40 with MPICH and `--partitions`. On 681486e, none of 60 failed, and `nfs_endings` passed.
+
+With `--partitions`, nodes have separate addresses and so encode in slices. None of these runs failed:
+
+| Build | `--restart-chain` | `--mpi-workload` | Default workload |
+|---|---|---|---|
+| 44a6c38, before the slices | see above | 12 | |
+| The first version of the slices | 24 | 24 | 36 |
+| 4297e6d | 15 | 12 | 18 |
 
 ### Findings
 
