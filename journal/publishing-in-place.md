@@ -42,3 +42,22 @@ not the program's, and publishes nothing. The simulator's checker assumed that a
 ## Stale handles
 `ESTALE` counted as "absent", so a file that another host had just replaced could be taken for new. Lookups now try again, up
 to 8 times, and then fail.
+
+## Appends between a seal and its publication
+The check for another writer ran only at the seal. The publisher then renamed a small log over the other writer's lines, or
+wrote at an offset and truncated the file.
+
+| Option | Finding |
+|---|---|
+| Compare the length again before the rename | It leaves a window, and the rename detaches the other writer's descriptor. Kept for files without `O_APPEND`. |
+| Patch every file that has only grown | A restart that spans two epochs would be written three times. |
+| Merge both writers' lines | Not repeatable after a crash, and the working copy would differ from the published file. |
+| **Patch files that were opened with `O_APPEND`, with `O_APPEND`** | The kernel never overwrites, and the position after the write shows another writer. A new file is published with a link, which fails if the name exists. |
+
+A repeated patch finds its own bytes in the file, and compares them. That would take an equal line of another job for its own,
+so only a publisher that has taken the lock from a predecessor does so, and only for its first epoch.
+
+## A name that changes its type
+An epoch has one change per name, so a file's name cannot become a directory before the removal is published. The call failed with
+`EPERM`, which a script can ignore; it now ends the job. Publishing both steps needs the removals below a directory to precede its
+replacement, against the delay of removals, and lookups that do not follow a published link; that is not built.

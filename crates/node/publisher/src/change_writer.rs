@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 
 use respare_coding::compute_checksum;
 
-use crate::attributes::{Attributes, copy_file, open_for_reading, open_handle, reopen_handle};
+use crate::appends::{Appender, report_growth};
+use crate::attributes::{Attributes, copy_file, open_for_reading, open_handle};
 use crate::directory::{
     OWNER_PERMISSIONS, OutputDirectory, find_metadata, list_directory, remove_file_if_present,
     rename_path, report_damage, sync_path,
@@ -91,7 +92,7 @@ impl<'a> ChangeWriter<'a> {
         Ok(saved_at < time && time <= (metadata.ctime(), metadata.ctime_nsec()))
     }
 
-    fn apply_change(&mut self, Change { name, kind, .. }: &Change) -> Result<()> {
+    fn apply_change(&mut self, Change { name, kind, history }: &Change) -> Result<()> {
         let path = self.directory.get_published_path(name);
         let parent = name.get_parent().unwrap_or_default();
         match kind {
@@ -103,11 +104,36 @@ impl<'a> ChangeWriter<'a> {
             _ if self.is_superseded(&path)? => Ok(()),
             ChangeKind::Replace { content, attributes } => {
                 self.change_directory(&parent)?;
+                let length = content.extents.iter().map(|extent| extent.length).sum();
+                if let Some(base_length @ 1..) = history.base_length
+                    && let Some(metadata) = find_metadata(&path)?
+                    && metadata.len() > base_length
+                    && !(self.lock.may_repeat_changes && metadata.len() == length)
+                {
+                    return self.reject_growth(&path, base_length);
+                }
+                let is_new_log = history.is_appended && history.base_length == Some(0);
                 self.lock.use_temporary_path(&path, self.prepared_paths.get(name), |temporary| {
                     if self.prepared_paths.get(name).is_none_or(|prepared| prepared != temporary) {
                         self.write_file(content, attributes, temporary).context("write", &path)?;
                     }
                     reach_fault_point()?;
+                    if is_new_log {
+                        // Unlike a rename, a link keeps a file that another writer has just created.
+                        let link = || fs::hard_link(temporary, &path);
+                        let result =
+                            nfs::use_current_entry(&path, link).tolerate(ErrorKind::AlreadyExists);
+                        // NFS can report a failure of a link that it has made.
+                        let find_inode =
+                            |path| find_metadata(path).map(|entry| entry.map(|entry| entry.ino()));
+                        if result.context("create", &path)?.is_none()
+                            && find_inode(&path)? != find_inode(temporary)?
+                        {
+                            self.patch_file(name, content, 0, length, attributes)?;
+                            sync_path(&path)?;
+                        }
+                        return remove_file_if_present(temporary);
+                    }
                     rename_path(temporary, &path)?;
                     // A rename between two links to one file leaves both.
                     content.get_file_name().map_or(Ok(()), |_| remove_file_if_present(temporary))
@@ -135,6 +161,19 @@ impl<'a> ChangeWriter<'a> {
                 self.lock.remove_entry(&self.directory.get_tombstone_path(name))
             }
         }
+    }
+
+    /// Fails because another writer has extended `path` beyond `expected_length`. After the job has
+    /// stopped, it only warns, so that the other changes of the epoch are published.
+    fn reject_growth(&self, path: &Path, expected_length: u64) -> Result<()> {
+        let length = find_metadata(path)?.map_or(0, |metadata| metadata.len());
+        let error = report_growth(path, expected_length, length);
+        if self.saved_at.is_none() {
+            return Err(error);
+        }
+        let directory = self.directory.state_root.display();
+        tracing::warn!("{error}; the job's version of that file stays below {directory}");
+        Ok(())
     }
 
     fn remove_old_file(&mut self, Change { name, kind, .. }: &Change) -> Result<()> {
@@ -247,24 +286,36 @@ impl<'a> ChangeWriter<'a> {
                 format!("expected a file of {previous_length} bytes, found {}", metadata.len());
             return Err(report_damage(path, reason));
         }
-        // A patch that was begun leaves a length within these bounds.
-        if metadata.len() > previous_length.max(length) && self.is_superseded(path)? {
-            return Ok(());
-        }
         self.lock.write_in_place(name, || {
-            let file = reopen_handle(&handle, true).context("open the published file", path)?;
+            let mut appender = Appender::open(path, &handle)?;
+            let initial_length = appender.get_initial_length();
+            let is_extended = length > previous_length;
+            let mut is_sole_writer =
+                initial_length <= previous_length || self.lock.may_repeat_changes && is_extended;
             // Appended records precede the header that counts them.
-            for is_appended in [true, false] {
-                let is_selected = |extent: &Extent| {
-                    is_appended == (extent.offset + extent.length > previous_length)
-                };
-                read_verified(self.directory, path, content, is_selected, |offset, bytes| {
-                    reach_fault_point()?;
-                    file.write_all_at(bytes, offset).context("write", path)
-                })?;
+            let is_appended = |extent: &Extent| extent.offset + extent.length > previous_length;
+            read_verified(self.directory, path, content, is_appended, |offset, bytes| {
+                reach_fault_point()?;
+                let old_count = previous_length.saturating_sub(offset);
+                is_sole_writer = is_sole_writer
+                    && appender.append_bytes(offset + old_count, &bytes[old_count as usize..])?;
+                Ok(())
+            })?;
+            // A change of only the attributes discards no bytes of another writer.
+            let is_old = |extent: &Extent| extent.offset < previous_length;
+            if !is_sole_writer && (length != previous_length || content.extents.iter().any(is_old))
+            {
+                return self.reject_growth(path, previous_length);
             }
+            let file = appender.into_file()?;
+            read_verified(self.directory, path, content, is_old, |offset, bytes| {
+                reach_fault_point()?;
+                let old_count = (previous_length - offset).min(bytes.len() as u64);
+                file.write_all_at(&bytes[..old_count as usize], offset).context("write", path)
+            })?;
             reach_fault_point()?;
-            let result = file.set_len(length).and_then(|()| nfs::flush_writes(&file));
+            let result = if length < previous_length { file.set_len(length) } else { Ok(()) };
+            let result = result.and_then(|()| nfs::flush_writes(&file));
             // Only its owner can set the attributes of a file that others may write.
             let result =
                 result.and_then(|()| attributes.apply(&file).tolerate(ErrorKind::PermissionDenied));

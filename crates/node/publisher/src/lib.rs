@@ -4,10 +4,11 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `completion`, `file_system`, `last_message` |
-//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `publishing_lock`, `remote` |
+//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `appends`, `publishing_lock`, `remote` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
 //! | File operations that all hosts see alike | `directory`, `attributes`, `nfs`, `change_time` |
 
+pub mod appends;
 pub mod attributes;
 pub mod change_time;
 mod change_writer;

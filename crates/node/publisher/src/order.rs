@@ -25,6 +25,8 @@ pub struct Stamp {
 pub enum NameEvent {
     /// Writes may follow.
     Open,
+    /// Like `Open`, with `O_APPEND`, so other processes may append to the file too.
+    Append,
     /// Like `Open`, after the old content is discarded.
     Rewrite,
     Close,
@@ -50,6 +52,11 @@ pub struct History {
     pub is_replaced: bool,
     /// Whether the name has existed before the epoch. The sealer sets it.
     pub has_predecessor: bool,
+    /// Whether any call has opened the file for appending.
+    pub is_appended: bool,
+    /// The length of the version that the program has changed without discarding it. Bytes beyond it
+    /// belong to another writer. The sealer sets it.
+    pub base_length: Option<u64>,
 }
 
 fn get_first(left: Option<u64>, right: Option<u64>) -> Option<u64> {
@@ -58,7 +65,7 @@ fn get_first(left: Option<u64>, right: Option<u64>) -> Option<u64> {
 
 impl History {
     pub fn add_event(&mut self, event: NameEvent, stamp: Stamp) {
-        let is_open = matches!(event, NameEvent::Open | NameEvent::Rewrite);
+        let is_open = matches!(event, NameEvent::Open | NameEvent::Append | NameEvent::Rewrite);
         let completion = (!is_open).then_some(stamp);
         let is_removal = event == NameEvent::Remove;
         self.merge(&Self {
@@ -72,7 +79,8 @@ impl History {
                 event,
                 NameEvent::Rewrite | NameEvent::Replace | NameEvent::Remove
             ),
-            has_predecessor: false,
+            is_appended: event == NameEvent::Append,
+            ..Self::default()
         });
     }
 
@@ -85,6 +93,7 @@ impl History {
         self.last_open = self.last_open.max(other.last_open);
         self.last_completion = self.last_completion.max(other.last_completion);
         self.is_replaced |= other.is_replaced;
+        self.is_appended |= other.is_appended;
     }
 
     /// Records that a process holds the file open for writing at the seal.

@@ -23,8 +23,9 @@ use respare_types::Epoch;
 
 use crate::attributes::copy_file;
 use crate::directory::{
-    OutputDirectory, find_metadata, generate_unique_name, is_present, list_directory, read_marker,
-    read_number_marker, remove_file_if_present, remove_tree_if_present, rename_path, sync_path,
+    HIDDEN_DIRECTORY, OutputDirectory, find_metadata, generate_unique_name, is_present,
+    list_directory, read_marker, read_number_marker, remove_file_if_present,
+    remove_tree_if_present, rename_path, sync_path,
 };
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::name::OutputName;
@@ -35,6 +36,7 @@ use crate::remote::{MountId, find_mount};
 const PROGRESS_NAME: &str = "published";
 const MAX_PEEK_COUNT: u32 = 16;
 const INTENT_PREFIX: &str = "intent";
+const TEMPORARY_PREFIX: &str = "temporary";
 const REMOTE_PREFIX: &str = "remote";
 
 pub struct PublishingLock {
@@ -42,6 +44,8 @@ pub struct PublishingLock {
     holder: PathBuf,
     work: PathBuf,
     work_directories: Mutex<HashMap<WorkScope, PathBuf>>,
+    /// Whether an earlier holder may have applied a part of the next epoch.
+    pub may_repeat_changes: bool,
 }
 
 /// The paths that one work directory serves.
@@ -92,7 +96,14 @@ impl PublishingLock {
         fs::create_dir(&work).context("create", &work)?;
         let work_directories =
             Mutex::new([(WorkScope::Mount(find_mount(&work)?), work.clone())].into());
-        Ok(Self { directory: directory.clone(), holder, work, work_directories })
+        let may_repeat_changes = !previous.ends_with("holder");
+        Ok(Self {
+            directory: directory.clone(),
+            holder,
+            work,
+            work_directories,
+            may_repeat_changes,
+        })
     }
 
     /// Detaches the files that earlier holders may still write, and removes their work directories.
@@ -170,7 +181,7 @@ impl PublishingLock {
                 entry.insert(work)
             }
         };
-        Ok(work.join(generate_unique_name("temporary")))
+        Ok(work.join(generate_unique_name(TEMPORARY_PREFIX)))
     }
 
     fn create_remote_work(&self, scope: &WorkScope, parent: &Path) -> Result<PathBuf> {
@@ -197,8 +208,9 @@ impl PublishingLock {
         read_progress(&self.holder)
     }
 
-    pub fn set_progress(&self, epoch: Epoch) -> Result<()> {
+    pub fn set_progress(&mut self, epoch: Epoch) -> Result<()> {
         self.write_marker(Path::new(&epoch.to_string()), &self.holder.join(PROGRESS_NAME))?;
+        self.may_repeat_changes = false;
         sync_path(&self.holder)
     }
 
@@ -242,6 +254,12 @@ impl PublishingLock {
         reach_fault_point()?;
         fs::remove_file(&intent).context("remove", &intent)
     }
+}
+
+/// Returns whether `path` has the form of those to which a publisher moves the files that it removes.
+pub fn is_temporary_path(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(TEMPORARY_PREFIX))
+        && path.iter().any(|component| component == HIDDEN_DIRECTORY)
 }
 
 fn remove_work_directory(work: &Path) -> io::Result<()> {

@@ -471,8 +471,10 @@ __attribute__((noinline)) static void report_file_close(int descriptor, bool is_
     char own_path[PATH_MAX];
     read_descriptor_path(descriptor, own_path);
     const char *path = own_path;
-    /* The writers of working copies, and the readers of other files. */
-    if (is_writable != (strstr(path, STAGING_MARKER) != NULL)) return;
+    /* The writers of working copies, and the readers of other files. A publisher moves the files
+     * that it removes to temporary paths in the staging directory. */
+    bool is_staged = strstr(path, STAGING_MARKER) != NULL;
+    if (is_writable ? !is_staged : is_staged && !strstr(path, "/temporary-")) return;
     DECLARE_MESSAGE(message);
     resolve_call(&message, &path, is_writable ? CALL_CLOSE_WRITER : CALL_CLOSE_READER, AT_FDCWD, 0);
 }

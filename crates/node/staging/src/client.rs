@@ -228,7 +228,7 @@ impl Client {
                 if descriptor.is_writable {
                     writable_paths.push(descriptor.path);
                 } else if has_copied_files {
-                    workspace.check_reader(&descriptor.path, self.rank)?;
+                    workspace.check_reader(&descriptor.path, id, self.rank)?;
                 }
             }
             if has_copied_files {

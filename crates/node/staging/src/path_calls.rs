@@ -194,7 +194,7 @@ impl Workspace {
         let is_writing = is_write_open(flags);
         let path = match entry {
             None if has_flags(libc::O_CREAT | libc::O_APPEND) && !has_flags(libc::O_TRUNC) => {
-                self.create_entry(name, false, NameEvent::Open)?
+                self.create_entry(name, false, NameEvent::Append)?
             }
             None if has_flags(libc::O_CREAT) => {
                 self.create_entry(name, false, NameEvent::Rewrite)?
@@ -241,6 +241,9 @@ impl Workspace {
                 let keeps_content = !has_flags(libc::O_TRUNC);
                 self.check_outside_directory(&name.get_parent().unwrap_or_default())?;
                 match keeps_content {
+                    true if has_flags(libc::O_APPEND) => {
+                        self.record_change(name, Access::Logged, NameEvent::Append)?
+                    }
                     true => self.record_change(name, Access::Logged, NameEvent::Open)?,
                     false => self.record_change(name, Access::Write, NameEvent::Rewrite)?,
                 }

@@ -2,13 +2,16 @@
 //! keep its old content.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::open_files::{list_descriptors, list_file_mappings};
+use respare_output_client::open_files::{
+    DELETED_SUFFIX, list_descriptors, list_file_mappings, parse_path,
+};
 use respare_output_client::protocol::Reply;
 use respare_publisher::attributes::open_for_reading;
 use respare_publisher::change_time::ChangeTime;
@@ -17,6 +20,7 @@ use respare_publisher::directory::{
 };
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::name::OutputName;
+use respare_publisher::publishing_lock::is_temporary_path;
 use respare_types::Rank;
 
 use crate::client::read_status_field;
@@ -170,8 +174,55 @@ impl Workspace {
         Ok(is_changed.then_some(copy_name))
     }
 
-    /// Fails if `path`, which `rank` holds open for reading, has a working copy that has changed.
-    pub fn check_reader(&self, path: &Path, rank: Rank) -> Result<()> {
+    /// Returns the new name of the input that process `process_id` holds open as `path`, if the
+    /// publication of its rename has unlinked it, and the file of that name now differs or is absent.
+    fn find_changed_rename(&self, path: &Path, process_id: u32) -> Result<Option<OutputName>> {
+        let Some(old_path) = path.as_os_str().as_bytes().strip_suffix(DELETED_SUFFIX) else {
+            return Ok(None);
+        };
+        let old_path = Path::new(OsStr::from_bytes(old_path));
+        for descriptor in tolerate_exit(list_descriptors(process_id), process_id)? {
+            let link = PathBuf::from(format!("/proc/{process_id}/fd/{}", descriptor.number));
+            // Another thread can close the descriptor at any time.
+            let Some(Ok(metadata)) = (descriptor.path == path).then(|| link.metadata()) else {
+                continue;
+            };
+            let Some(name) = self.find_new_name(old_path, metadata.ino())? else { continue };
+            let original = Entry { layer: Layer::Input, path: link, metadata };
+            match self.find_entry(&name)?.filter(|entry| entry.metadata.is_file()) {
+                Some(entry) if self.has_same_content(&name, &entry, &original)? => {}
+                _ => return Ok(Some(name)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the name to which the program has renamed the unlinked file with `inode` and `old_path`.
+    /// The first cut after the publication calls it before the markers of that file are evicted.
+    fn find_new_name(&self, old_path: &Path, inode: u64) -> Result<Option<OutputName>> {
+        let mut names = self.renamed_inputs.lock().expect("only the output thread locks it");
+        let key = (old_path.to_owned(), inode);
+        if !names.contains_key(&key)
+            && let Some([name, new_name]) = self.read_copy_names(inode)?
+            && name != new_name
+            // An unlinked working copy can have the inode number of an earlier original.
+            && parse_path(old_path.as_os_str().as_bytes(), None, false).is_none()
+            && (old_path.file_name() == name.as_path().file_name() || is_temporary_path(old_path))
+        {
+            names.insert(key.clone(), new_name);
+        }
+        Ok(names.get(&key).cloned())
+    }
+
+    /// Fails if `path`, which process `process_id` of `rank` holds open for reading, has a working copy
+    /// that has changed.
+    pub fn check_reader(&self, path: &Path, process_id: u32, rank: Rank) -> Result<()> {
+        if let Some(name) = self.find_changed_rename(path, process_id)? {
+            return Err(OutputError::Unprotected(format!(
+                "rank {rank} holds an input open for reading that the job has renamed to \"{name}\", \
+                 and would not see how that file has changed since; close it before the rename"
+            )));
+        }
         let Some(name) = self.find_changed_copy(path)? else { return Ok(()) };
         Err(OutputError::Unprotected(format!(
             "rank {rank} holds {} open for reading, and would not see what another process has \

@@ -12,13 +12,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
+use respare_publisher::appends::report_growth;
 use respare_publisher::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
-use respare_publisher::directory::{
-    generate_unique_name, read_marker, remove_file_if_present, report_damage,
-};
+use respare_publisher::directory::{generate_unique_name, read_marker, remove_file_if_present};
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
+use respare_publisher::order::History;
 use respare_publisher::parallel::process_slices;
 use respare_publisher::record::{BLOCK_BYTES, Change, ChangeKind, Content, Extent, Storage};
 use respare_types::Epoch;
@@ -47,12 +47,20 @@ struct FileVersion {
     attributes: Attributes,
     /// Whether this generation has sealed a change of the file.
     is_changed: bool,
+    /// Whether this generation has opened the file for appending.
+    is_appended: bool,
 }
 
 impl FileVersion {
     fn from_published(metadata: &Metadata) -> Self {
         let attributes = Attributes::from_metadata(metadata);
-        Self { length: metadata.len(), checksums: Vec::new(), attributes, is_changed: false }
+        Self {
+            length: metadata.len(),
+            checksums: Vec::new(),
+            attributes,
+            is_changed: false,
+            is_appended: false,
+        }
     }
 }
 
@@ -164,16 +172,22 @@ impl Sealer {
                 }
                 Some(entry) => {
                     let published = workspace.find_published(name)?;
-                    let checked =
-                        published.as_ref().filter(|_| is_published && !history.is_replaced);
-                    let conflict = self.check_sole_writer(workspace, name, checked);
+                    let max_length = match is_published && !history.is_replaced {
+                        true => self.find_max_length(workspace, name)?,
+                        false => None,
+                    };
                     history.has_predecessor =
                         self.versions.contains_key(name) || published.is_some();
                     self.retentions.extend(
                         retention.map(|retention| (name.clone(), Retention { epoch, ..retention })),
                     );
-                    let kind = self.seal_file(workspace, name, &entry, usage, epoch)?;
-                    kind.map(|kind| conflict.map(|()| kind)).transpose()?
+                    let kind =
+                        self.seal_file(workspace, name, &entry, usage, &mut history, epoch)?;
+                    // The publisher detects growth after this check.
+                    if let Some(max_length) = max_length.filter(|_| kind.is_some()) {
+                        check_sole_writer(workspace, name, max_length)?;
+                    }
+                    kind
                 }
                 None => match workspace.find_tail(name)? {
                     Some(tail) => self.seal_tail(workspace, name, &tail)?,
@@ -213,30 +227,14 @@ impl Sealer {
         }
     }
 
-    /// Fails if a change of `name` would discard what another job has added to the `published` file.
-    fn check_sole_writer(
-        &self,
-        workspace: &Workspace,
-        name: &OutputName,
-        published: Option<&Entry>,
-    ) -> Result<()> {
-        let Some(published) = published.filter(|published| published.metadata.is_file()) else {
-            return Ok(());
-        };
-        let expected_length = match self.versions.get(name) {
-            Some(Version::File(version)) => version.length,
+    /// Returns the length beyond which the published file `name` has bytes of another writer.
+    fn find_max_length(&self, workspace: &Workspace, name: &OutputName) -> Result<Option<u64>> {
+        Ok(match self.versions.get(name) {
+            Some(Version::File(version)) => Some(version.length),
             // The copy of a newer input replaces an earlier job's file.
-            _ if workspace.find_input(name)?.is_some() => return Ok(()),
-            _ => workspace.read_origin_length(name)?.unwrap_or(0),
-        };
-        if published.metadata.len() <= expected_length {
-            return Ok(());
-        }
-        let reason = format!(
-            "it has grown from {expected_length} to {} bytes while the program writes it too; give each job its own file",
-            published.metadata.len()
-        );
-        Err(report_damage(&published.path, reason))
+            _ if workspace.find_input(name)?.is_some() => None,
+            _ => Some(workspace.read_origin_length(name)?.unwrap_or(0)),
+        })
     }
 
     /// A file that has lived between two seals is a change too, since it delays other removals.
@@ -267,12 +265,20 @@ impl Sealer {
             _ => {
                 let published = workspace.directory.get_published_path(name);
                 let metadata = open_handle(&published).and_then(|handle| handle.metadata());
-                FileVersion::from_published(&metadata.context("inspect", &published)?)
+                let version =
+                    FileVersion::from_published(&metadata.context("inspect", &published)?);
+                FileVersion { length: workspace.read_hole_length(name)?, ..version }
             }
         };
         let (previous_length, length) = (previous.length, source.length);
         let attributes = Attributes { modified: None, ..previous.attributes };
-        let version = FileVersion { length, checksums: Vec::new(), attributes, is_changed: true };
+        let version = FileVersion {
+            length,
+            checksums: Vec::new(),
+            attributes,
+            is_changed: true,
+            is_appended: true,
+        };
         self.versions.insert(name.clone(), Version::File(version));
         let ranges = split_at_blocks(previous_length..length);
         let content = self.copy_ranges(workspace, &source, ranges, None)?;
@@ -289,9 +295,12 @@ impl Sealer {
         name: &OutputName,
         entry: &Entry,
         usage: &Usage,
+        history: &mut History,
         epoch: Epoch,
     ) -> Result<Option<ChangeKind>> {
         let mut idle_time = Duration::ZERO;
+        let is_new =
+            !history.has_predecessor || matches!(self.versions.get(name), Some(Version::NoFile));
         let previous = match self.versions.remove(name) {
             Some(Version::NoFile) => None,
             Some(Version::File(version)) => Some(version),
@@ -311,6 +320,10 @@ impl Sealer {
                 _ => None,
             },
         };
+        let base_length = previous.as_ref().map(|previous| previous.length).or(is_new.then_some(0));
+        history.base_length = base_length.filter(|_| !history.is_replaced);
+        history.is_appended |= previous.as_ref().is_some_and(|previous| previous.is_appended);
+        let is_appended = history.is_appended;
         let retention = Retention { epoch, last_use: Instant::now(), idle_time };
         self.retentions.entry(name.clone()).or_insert(retention);
 
@@ -323,12 +336,15 @@ impl Sealer {
             let ranges =
                 find_changed_ranges(&source, &attributes, usage, &published, &mut previous)?;
             if ranges.is_empty() && length == previous.length && attributes == previous.attributes {
-                self.versions.insert(name.clone(), Version::File(previous));
+                self.versions
+                    .insert(name.clone(), Version::File(FileVersion { is_appended, ..previous }));
                 return Ok(None);
             }
             // A replacement is atomic for readers, so it is preferred where it costs about the same.
             // It is required where the program has itself replaced the file.
-            let is_patched = 2 * ranges.len() <= block_count && !usage.history.is_replaced;
+            // It would detach the descriptors through which other writers append.
+            let is_patched =
+                (2 * ranges.len() <= block_count || is_appended) && !history.is_replaced;
             patch = is_patched.then_some((ranges, previous.length));
             checksums = previous.checksums;
         }
@@ -345,7 +361,7 @@ impl Sealer {
         for extent in &content.extents {
             checksums[(extent.offset / BLOCK_BYTES) as usize] = Some(extent.checksum);
         }
-        let version = FileVersion { length, checksums, attributes, is_changed: true };
+        let version = FileVersion { length, checksums, attributes, is_changed: true, is_appended };
         self.versions.insert(name.clone(), Version::File(version));
         Ok(Some(match previous_length {
             Some(previous_length) => {
@@ -392,6 +408,16 @@ impl Sealer {
             Storage::File(file_name)
         };
         Ok(Content { extents, storage })
+    }
+}
+
+/// Fails if another writer has extended the published file `name` beyond `max_length`.
+fn check_sole_writer(workspace: &Workspace, name: &OutputName, max_length: u64) -> Result<()> {
+    match workspace.find_published(name)? {
+        Some(Entry { path, metadata, .. }) if metadata.is_file() && metadata.len() > max_length => {
+            Err(report_growth(&path, max_length, metadata.len()))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -62,7 +62,11 @@ impl Workspace {
             self.claim_name(name, writer)?;
         }
         let is_append = mode == OutputMode::Append;
-        let event = if mode == OutputMode::Create { NameEvent::Rewrite } else { NameEvent::Open };
+        let event = match mode {
+            OutputMode::Create => NameEvent::Rewrite,
+            OutputMode::Append => NameEvent::Append,
+            OutputMode::Update => NameEvent::Open,
+        };
         self.record_change(name, if is_append { Access::Append } else { Access::Write }, event)?;
         self.histories.segment_names.insert(name.compute_key().into(), name.clone());
         let index = match previous {
@@ -225,11 +229,15 @@ impl Workspace {
         Ok(find_metadata(&path)?.map(|_| path))
     }
 
+    /// Returns the length that the published file had when the tail file of `name` was created.
+    pub fn read_hole_length(&self, name: &OutputName) -> Result<u64> {
+        Ok(read_number_marker(&self.get_segment_path(name, ".tail-start"))?.unwrap_or(0))
+    }
+
     /// Turns the tail file, if any, into the working copy.
     fn fill_tail_hole(&self, name: &OutputName) -> Result<()> {
         let Some(tail) = self.find_tail(name)? else { return Ok(()) };
-        let hole_length =
-            read_number_marker(&self.get_segment_path(name, ".tail-start"))?.unwrap_or(0);
+        let hole_length = self.read_hole_length(name)?;
         let published = self.directory.get_published_path(name);
         self.find_published(name)?.map_or(Ok(()), |entry| self.record_origin(name, &entry))?;
         let fill = || {

@@ -381,7 +381,8 @@ impl Server {
             }
             Operation::Path(PathCall::CloseReader { path }) => {
                 if is_current && workspace.has_copied_files() {
-                    workspace.check_reader(OsStr::from_bytes(&path.path).as_ref(), client.rank)?;
+                    let path = OsStr::from_bytes(&path.path).as_ref();
+                    workspace.check_reader(path, call.process_id, client.rank)?;
                 }
                 Reply::Unchanged
             }

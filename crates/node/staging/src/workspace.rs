@@ -36,9 +36,7 @@ use respare_publisher::directory::{
     OWNER_PERMISSIONS, OutputDirectory, find_metadata, generate_unique_name, list_directory,
     read_attributes_marker, read_marker, read_number_marker, remove_file_if_present, rename_path,
 };
-use respare_publisher::error::{
-    IoContext, IoTolerance, OutputError, Result, refuse, refuse_with_message,
-};
+use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_types::Generation;
@@ -109,6 +107,8 @@ pub struct Workspace {
     pub segment_states: HashMap<OutputName, SegmentState>,
     /// The working copies that were last found to equal their originals.
     pub unchanged_copies: Mutex<HashMap<OutputName, ChangeTime>>,
+    /// The new names of renamed inputs that local processes hold open, by last path and inode number.
+    pub renamed_inputs: Mutex<HashMap<(PathBuf, u64), OutputName>>,
 }
 
 impl Workspace {
@@ -131,6 +131,7 @@ impl Workspace {
             unlogged_writers: BTreeMap::new(),
             segment_states: HashMap::new(),
             unchanged_copies: Mutex::default(),
+            renamed_inputs: Mutex::default(),
         }
     }
 
@@ -292,8 +293,13 @@ impl Workspace {
         // An epoch has one change for each name.
         let published = self.find_published(name)?.map(|entry| entry.metadata.is_dir());
         if self.read_whiteout(name)?.or(published) == Some(!is_directory) {
-            let message = format!("\"{name}\" cannot be a file and a directory in the same job");
-            return Err(refuse_with_message(libc::EPERM, message));
+            // A program that ignored an error number would continue with other files than in a plain run.
+            let [old_kind, new_kind] =
+                if is_directory { ["file", "directory"] } else { ["directory", "file"] };
+            return Err(OutputError::Unprotected(format!(
+                "the program creates the {new_kind} \"{name}\" before its removal of the {old_kind} of \
+                 that name is published; use another name"
+            )));
         }
         Ok(self.get_staged_path(name))
     }

@@ -19,7 +19,7 @@ pub const HIDDEN_DIRECTORY: &str = ".respare";
 pub const STAGING_MARKER: &str = "/.respare/staging-";
 /// Among the working copies, the directory that stands for `/`.
 pub const OUTSIDE_DIRECTORY: &str = ".respare/root";
-const DELETED_SUFFIX: &[u8] = b" (deleted)";
+pub const DELETED_SUFFIX: &[u8] = b" (deleted)";
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct OpenFile {

@@ -1,5 +1,7 @@
 //! The published files equal a model after a crash or a pause at every step of publishing.
 
+use std::io::Write;
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -232,5 +234,73 @@ fn next_command_completes_a_killed_publication_and_keeps_newer_files() {
         assert_eq!(fs::read(root.join("other")).unwrap().len(), 100_000);
         assert_eq!(fs::read(root.join("sub/first")).unwrap().len(), 9);
         assert_eq!(root.join("published").exists(), is_edited);
+    }
+}
+
+/// Appends `OTHER_LINE` to `name` at each fault point of the publication of an append to that file.
+#[test]
+fn bytes_that_another_writer_appends_during_publication_are_kept() {
+    const OTHER_LINE: &[u8] = b"other\n";
+    let append = |name_index| vec![(name_index, Edit::Append { length: 9 })];
+    let cases =
+        [("published", vec![append(0)]), ("other", vec![append(1)]), ("other", vec![append(1); 2])];
+    for (name, script) in cases {
+        for point_index in 0.. {
+            let mut scenario = Scenario::create();
+            for edits in &script {
+                if !scenario.records.is_empty() {
+                    scenario.publish_last().unwrap();
+                    scenario.note_all_published();
+                }
+                scenario.seal_edits(edits);
+            }
+            let path = scenario.directory.root.join(name);
+            let other_path = path.clone();
+            let append_line = move || {
+                let mut file =
+                    fs::File::options().create(true).append(true).open(other_path).unwrap();
+                file.write_all(OTHER_LINE).unwrap();
+                Ok(())
+            };
+            let Some(result) = run_with_fault(point_index, append_line, || scenario.publish_last())
+            else {
+                assert!(point_index > 3);
+                break;
+            };
+            let own_content = &scenario.expected_trees.last().unwrap()[Path::new(name)];
+            let (old_bytes, new_bytes) = own_content.split_at(own_content.len() - 9);
+            let content = fs::read(&path).unwrap();
+            match result {
+                Ok(()) => assert!(content == [own_content, OTHER_LINE].concat(), "{point_index}"),
+                Err(error) => {
+                    assert!(error.to_string().contains("give each job its own file"), "{error}");
+                    let refused = [old_bytes, OTHER_LINE].concat();
+                    assert!(content == refused || content == [&refused, new_bytes].concat());
+                    complete_last_publication(&scenario.directory.root).unwrap();
+                    assert!(fs::read(&path).unwrap() == content, "{point_index}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn next_command_completes_files_that_one_epoch_has_overwritten_twice() {
+    let create_cycle = |length| [0, 2, 1].map(|name_index| (name_index, Edit::Create { length }));
+    for point_index in 0.. {
+        let mut scenario = Scenario::seal_script(&vec![create_cycle(100_000).into()]);
+        scenario.publish_last().unwrap();
+        scenario.seal_edits(&[create_cycle(90_000), create_cycle(9)].concat());
+        if run_with_fault(point_index, crash, || scenario.publish_last()).is_none() {
+            return assert!(point_index > 5);
+        }
+        complete_last_publication(&scenario.directory.root).unwrap();
+        for name in ["published", "sub/first", "other"] {
+            let content = fs::read(scenario.directory.root.join(name)).unwrap();
+            assert!(
+                content == scenario.expected_trees[1][Path::new(name)],
+                "{name} at {point_index}"
+            );
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Programs see and leave the same files as in an ordinary directory, or are refused.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
@@ -403,4 +404,79 @@ fn new_file_inherits_the_group_of_its_published_directory() {
     node.publish(1, node.seal(1));
     let metadata = node.output_directory.join("project/result").metadata().unwrap();
     assert_eq!(std::os::unix::fs::MetadataExt::gid(&metadata), 4321);
+}
+
+#[test]
+fn lines_that_another_job_appends_after_the_seal_are_not_overwritten() {
+    // The other job's line equals this job's, so only the length tells them apart.
+    for old_content in ["", "old\n"] {
+        let mut node = Node::start();
+        let path = node.output_directory.join("log");
+        if !old_content.is_empty() {
+            fs::write(&path, old_content).unwrap();
+        }
+        node.launch_rank(0, true, "echo line >> log").wait().unwrap();
+        let record = node.seal(1);
+        run_natively(&node.output_directory, "echo line >> log");
+        node.service.publish(respare_types::Epoch(1), 0, record);
+        let event = format!("{:?}", node.receive_event());
+        assert!(event.contains("give each job its own file"), "{event}");
+        mark_job_finished(&node.output_directory, JobId(1), &Outcome::Failed(event)).unwrap();
+        for name in ["log", ".respare/unpublished/files/log"] {
+            assert_eq!(node.read_output(name), format!("{old_content}line\n"), "{name}");
+        }
+    }
+}
+
+#[test]
+fn descriptor_of_another_appender_stays_attached_to_the_published_file() {
+    let mut node = Node::start();
+    let path = node.output_directory.join("log");
+    let mut file = fs::File::options().create(true).append(true).open(path).unwrap();
+    file.write_all(b"first\n").unwrap();
+    node.launch_rank(0, true, "echo own >> log").wait().unwrap();
+    node.publish(1, node.seal(1));
+    file.write_all(b"last\n").unwrap();
+    assert_eq!(node.read_output("log"), "first\nown\nlast\n");
+}
+
+#[test]
+fn name_that_changes_its_type_before_a_publication_ends_the_job() {
+    for script in ["touch name; rm name; mkdir name", "mkdir name; rmdir name; touch name"] {
+        check_refusal(&mut Node::start(), script, "\"name\" before its removal");
+    }
+}
+
+#[test]
+fn reader_of_renamed_input_is_refused_only_if_it_misses_a_write() {
+    let append = "echo more >> moved";
+    // The last rank exits, so its descriptor is closed before the cut.
+    let cases =
+        [("true", "read line", false), (append, "read line", true), (append, "exec true", true)];
+    for (command, ending, is_refused) in cases {
+        let mut node = Node::start();
+        // A file in the output directory is published in place. It must be older than the job.
+        fs::write(node.output_directory.join("table"), "old\n").unwrap();
+        run_natively(&node.output_directory, "touch -d tomorrow .respare/job");
+        let script = format!(
+            "exec 3< table; sh -c 'exec 3<&-; mv table moved'; echo >&2; read line; \
+             sh -c 'exec 3<&-; {command}'; echo >&2; {ending}"
+        );
+        let mut rank = node.launch_rank(0, true, &script);
+        rank.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        for epoch in 1..=3 {
+            node.publish(epoch, node.seal(epoch));
+        }
+        assert!(!node.output_directory.join("table").exists());
+        rank.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+        rank.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        if ending == "exec true" {
+            rank.wait().unwrap();
+        }
+        node.service.seal(respare_types::Epoch(4), true);
+        let event = format!("{:?}", node.receive_event());
+        let expected_text = if is_refused { "close it before the rename" } else { "Sealed" };
+        assert!(event.contains(expected_text), "{event}");
+        rank.wait().unwrap();
+    }
 }
