@@ -62,6 +62,18 @@ everything, which is slow but exact.
 I first took the timeouts of UCX 1.13 to 1.15 for a limit of soft-RoCE. They are UCX's check of a datagram's
 destination, and `UCX_UD_VERBS_ETH_DGID_CHECK=n` avoids them.
 
+## Why the caches are off by default
+With the caches on, an inline `munmap` corrupts messages. It does so under `mpiexec` too, but 0.2 was immune.
+These ways to see that call were weighed by argument, and none was built.
+
+| Option | Finding |
+|---|---|
+| A second seccomp filter from `MPI_Init` on, which exempts libc, the loader and the lower half | Children inherit it, and a rule sees only the instruction pointer and the arguments. Without randomization a child's loader, libc or static executable lies where the parent has other libraries. The loader calls `munmap` and `mmap` with `MAP_FIXED` before any handler exists, and would be killed. |
+| A filter for the addresses of a position-independent executable | Safe for children, but allocators with inline calls are usually shared libraries. |
+| Syscall user dispatch | Not inherited, but it needs Linux 5.11 and exempts only one range. |
+| `userfaultfd` events | Exact, and libfabric can use them. Many sites deny them to users, and UCX would need a monitor of ours. |
+| Off, with `RESPARE_REGISTRATION_CACHE=on` as the switch | Chosen. The tests run the inline call with both settings. |
+
 ## A hang in MPI_Finalize
 MPICH over UCX hung at the end of 3 of 5 jobs on soft-RoCE, and of 3 of 4 over TCP; under `mpiexec`, 0 of
 3 and 0 of 6 similar runs. MPICH flushes its endpoints and then blocks in PMI's barrier. The wrappers release

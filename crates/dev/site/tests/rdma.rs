@@ -12,6 +12,7 @@ use respare_site::{VirtualMachine, get_guest_binary, run_script};
 
 const PROGRAM: &str = "remapped_buffers";
 const THROTTLE_FILE: &str = "/tmp/throttled";
+const CACHE_SWITCH: &str = "RESPARE_REGISTRATION_CACHE";
 const TIMEOUT: Duration = Duration::from_secs(400);
 const RANK_COUNT: u32 = 2;
 /// A message has 512 KiB, and a packet at most 4 KiB.
@@ -78,6 +79,7 @@ fn create_job(variables: &[(&str, &str)]) -> JobCommand {
     let command = JobCommand::new(get_guest_binary("respare"), get_guest_binary(PROGRAM));
     let command = JobCommand { working_directory: Some("/mnt".into()), ..command }
         .with_variable("HOME", "/tmp")
+        .with_variable(CACHE_SWITCH, "on")
         // MPI's own large buffers then come from its heap, which shrinks when they are freed.
         .with_variable("MALLOC_MMAP_THRESHOLD_", "16000000")
         .with_variable("THROTTLE_FILE", THROTTLE_FILE)
@@ -111,6 +113,14 @@ fn check_stale_cache_corrupts(variables: &[(&str, &str)]) -> Result<()> {
     let stderr = create_job(variables).with_variable("METHOD", "inline").run(TIMEOUT)?.stderr;
     ensure!(stderr.contains("corrupt message after inline in step 1"), "no corruption: {stderr}");
     Ok(())
+}
+
+/// By default, no cache is on, even if the environment asks MPI for one.
+fn check_inline_unmapping_by_default(variables: &[(&str, &str)]) -> Result<()> {
+    let command = create_job(variables).with_variable(CACHE_SWITCH, "");
+    let command = command.with_variable("UCX_RCACHE_ENABLE", "y");
+    let command = command.with_variable("FI_MR_CACHE_MONITOR", "memhooks");
+    check_job(command.with_variable("METHOD", "inline"))
 }
 
 fn check_job(command: JobCommand) -> Result<()> {
@@ -155,6 +165,7 @@ fn run_under_faults(command: &JobCommand) -> Result<JobResult> {
 }
 
 fn check_transport(variables: &[(&str, &str)]) -> Result<()> {
+    check_inline_unmapping_by_default(variables)?;
     check_stale_cache_corrupts(variables)?;
     check_job(create_job(variables))?;
     let command = create_job(variables).with_variable("METHOD", "shmdt");
@@ -172,6 +183,7 @@ fn remapped_buffers_survive_faults_over_ucx() -> Result<()> {
 #[test]
 fn remapped_buffers_are_current_over_an_older_ucx() -> Result<()> {
     run_with_device(Mpi::OpenMpi4, || {
+        check_inline_unmapping_by_default(UCX_VARIABLES)?;
         check_stale_cache_corrupts(UCX_VARIABLES)?;
         check_job(create_job(UCX_VARIABLES))
     })

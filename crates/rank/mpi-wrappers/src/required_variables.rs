@@ -1,9 +1,8 @@
 //! The settings that make an MPI library safe in the lower half.
 
 /// A stale registration lets a network adapter read or write pages that an address no longer maps.
-/// The caches of UCX and of libfabric stay on, because tests show that they notice the
-/// unmappings which the upper half forwards. Every other cache that depends on hooks in libc is off,
-/// whatever the environment says. Those of XPMEM and of PSM2's driver are invalidated by the kernel.
+/// The caches of UCX and of libfabric follow `CACHE_SWITCH`. Every other cache that depends on hooks
+/// in libc is off, whatever the environment says. Those of XPMEM and of PSM2's driver are invalidated by the kernel.
 /// Turn one on only with a test like those in journal/rdma.md.
 const REQUIRED_VARIABLES: &[(&str, &str)] = &[
     // Open MPI: without `leave_pinned`, its registration cache keeps only buffers that are in use.
@@ -30,14 +29,40 @@ const REQUIRED_VARIABLES: &[(&str, &str)] = &[
     ("PMIX_MCA_gds", "hash"),
 ];
 
+/// With the value `on`, UCX and libfabric keep their caches, which saves a registration for each
+/// large message. It is off by default, because the upper half cannot forward an inline system call
+/// that unmaps a buffer. Turn it on for programs that unmap only through libc (journal/rdma.md).
+const CACHE_SWITCH: &str = "RESPARE_REGISTRATION_CACHE";
+const DISABLED_CACHE_VARIABLES: &[(&str, &str)] = &[
+    // UCX has one cache from version 1.15 on, and one for each transport before.
+    ("UCX_MEM_EVENTS", "n"),
+    ("UCX_RCACHE_ENABLE", "n"),
+    ("UCX_IB_REG_METHODS", "direct"),
+    ("FI_MR_CACHE_MAX_COUNT", "0"),
+    (MONITOR_VARIABLE, "disabled"),
+];
+
 const MONITOR_VARIABLE: &str = "FI_MR_CACHE_MONITOR";
 /// The tested ways in which libfabric notices unmappings. The first replaces any other.
 const TESTED_MONITORS: [&str; 3] = ["memhooks", "userfaultfd", "disabled"];
 
+fn is_cache_requested() -> bool {
+    let value = std::env::var_os(CACHE_SWITCH).unwrap_or_default();
+    match &*value.to_string_lossy().to_lowercase() {
+        "on" | "1" | "y" | "yes" | "true" => true,
+        "" | "off" | "0" | "n" | "no" | "false" => false,
+        _ => respare_image::fail_unsupported(&format!(
+            "has {CACHE_SWITCH}={value:?}; expected on or off"
+        )),
+    }
+}
+
 pub(crate) fn list_required_variables() -> Vec<(String, String)> {
     let monitor = std::env::var(MONITOR_VARIABLE).unwrap_or_default();
     let tested_monitor = TESTED_MONITORS.into_iter().find(|name| *name == monitor);
-    let monitor_variable = (MONITOR_VARIABLE, tested_monitor.unwrap_or(TESTED_MONITORS[0]));
-    let variables = REQUIRED_VARIABLES.iter().copied().chain([monitor_variable]);
-    variables.map(|(name, value)| (name.into(), value.into())).collect()
+    let monitor_variable = [(MONITOR_VARIABLE, tested_monitor.unwrap_or(TESTED_MONITORS[0]))];
+    let cache_variables =
+        if is_cache_requested() { &monitor_variable } else { DISABLED_CACHE_VARIABLES };
+    let variables = REQUIRED_VARIABLES.iter().chain(cache_variables);
+    variables.map(|&(name, value)| (name.into(), value.into())).collect()
 }
