@@ -27,8 +27,12 @@ bound for every signal of a later generation was the first plan; it would have d
 
 A campaign of 30 runs with kills beside signals then failed once: a new SIGTERM came while the ranks repeated the
 work before their handlers, and killed them. So the long bound also applies after a rollback to the first epoch, and
-behind a signal that still waits. A gap remains if a later epoch precedes the handlers and a new signal arrives
-while that work is repeated. Closing it needs the ranks' handlers in the log, since a spare has never seen them.
+behind a signal that still waits. A gap remained if a later epoch preceded the handlers and a new signal arrived
+while that work was repeated. I thought that closing it needed the ranks' handlers in the log, since a spare has never
+seen them. It does not: one rank that dies ends the job, so the spare can always take the long bound. A worker reads
+its ranks' masks when a generation ends, and keeps the short bound for a signal that was neither caught, blocked nor ignored
+at the end of any generation. SIGTERM to a program without a handler is thus delayed only if no worker has that knowledge,
+as in a job with one worker.
 
 ## Who has received it
 Slurm signals all agents, and with `scancel --full` the launcher too, within milliseconds. Numbering the

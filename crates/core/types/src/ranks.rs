@@ -86,6 +86,8 @@ pub enum RankCommand<S> {
     SendSignal {
         number: i32,
         handler_timeout: Duration,
+        /// It is added for a rank that may have had a handler before a rollback.
+        undone_time: Duration,
     },
     /// Publishes the output that the saved `shard` records. Idempotent. A node that takes over
     /// `worker_index` first fences its predecessors.

@@ -33,6 +33,20 @@ static void run_late_handlers(void) {
     run_handlers();
 }
 
+/* Installs the handlers directly after a long step, which no cut can divide. It begins when the file
+ * $GATE_FILE exists, so that the saved epoch is a later one than the first. */
+static void run_handlers_after_long_step(void) {
+    for (int is_open = 0; !is_open; usleep(5000)) {
+        is_open = access(getenv("GATE_FILE"), F_OK) == 0;
+        MPI_Allreduce(MPI_IN_PLACE, &is_open, 1, MPI_INT, MPI_LAND, MPI_COMM_WORLD);
+    }
+    sleep(4);
+    signal(SIGTERM, count_signal);
+    if (rank == 0) fprintf(stderr, "the handler is installed\n");
+    sleep(2);
+    compute_until_termination();
+}
+
 static void count_as_termination(int number) { counts[SIGTERM]++; }
 
 static void run_until_usr2(void) {
@@ -42,4 +56,5 @@ static void run_until_usr2(void) {
 
 static void run_no_handlers(void) { compute_until_termination(); }
 
-MAIN(VARIANT(handlers), VARIANT(late_handlers), VARIANT(until_usr2), VARIANT(no_handlers))
+MAIN(VARIANT(handlers), VARIANT(late_handlers), VARIANT(handlers_after_long_step),
+     VARIANT(until_usr2), VARIANT(no_handlers))

@@ -136,3 +136,41 @@ fn signal_during_a_repeated_initialization_waits_for_the_handlers() -> Result<()
     signal_launcher(&job, Signal::TERM)?;
     check_counts(job, "0 0 1")
 }
+
+/// Saves a second epoch, and returns a job whose next epoch is several failure timeouts away.
+fn start_until_second_epoch(mut program: Program) -> Result<Job> {
+    program.options.push(("--checkpoint-interval", "6s".into()));
+    let mut job = program.create_job()?.start()?;
+    for _ in 0..2 {
+        job.wait_for_event(TIMEOUT, |event| matches!(event, Event::EpochSaved { .. }))?;
+    }
+    Ok(job)
+}
+
+#[test]
+fn new_signal_waits_for_a_handler_that_a_later_epoch_precedes() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let gate_path = directory.path().join("gate");
+    let mut program = compile_variant(Mpi::Mpich5, "handlers_after_long_step")?;
+    program.variables.push(("GATE_FILE", gate_path.clone().into()));
+    let mut job = start_until_second_epoch(program)?;
+    std::fs::write(&gate_path, [])?;
+    let is_installed = || Ok(job.read_stderr().contains("handler is installed").then_some(()));
+    poll_until(TIMEOUT, is_installed)?.context("no handler is installed")?;
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    kill_worker(&mut job)?;
+    signal_launcher(&job, Signal::TERM)?;
+    check_counts(job, "0 0 1")
+}
+
+#[test]
+fn signal_after_a_rollback_does_not_wait_for_a_handler_that_never_existed() -> Result<()> {
+    let mut job = start_until_second_epoch(compile_variant(Mpi::Mpich5, "no_handlers")?)?;
+    kill_worker(&mut job)?;
+    let start_time = std::time::Instant::now();
+    signal_launcher(&job, Signal::TERM)?;
+    let result = job.wait(TIMEOUT)?;
+    assert_eq!(result.status.code(), Some(128 + Signal::TERM.as_raw()), "{}", result.stderr);
+    assert!(start_time.elapsed().as_secs() < 12, "the signal waited for two checkpoint intervals");
+    Ok(())
+}

@@ -94,7 +94,8 @@ impl Worker {
         worker
     }
 
-    fn inherit_ranks(&mut self, previous: Self) {
+    fn inherit_ranks(&mut self, mut previous: Self) {
+        self.inherit_unhandled_signals(&mut previous);
         assert_eq!(previous.plan.worker_index, self.plan.worker_index, "the worker index changed");
         self.stderr_tasks = previous.stderr_tasks;
         self.hang = previous.hang.create_successor();
@@ -180,8 +181,8 @@ impl Worker {
             RankCommand::KillRanks { waits_for_finalized } => {
                 self.start_killing(waits_for_finalized)
             }
-            RankCommand::SendSignal { number, handler_timeout } => {
-                self.queue_signal(number, handler_timeout)
+            RankCommand::SendSignal { number, handler_timeout, undone_time } => {
+                self.queue_signal(number, handler_timeout, undone_time)
             }
             RankCommand::HoldRanks { epoch } => self.hold_ranks(epoch),
             RankCommand::TakeSnapshot { epoch, cut } => self.take_snapshot(epoch, cut),
@@ -473,6 +474,7 @@ impl Worker {
     }
 
     pub fn replace_all_processes(&mut self) {
+        self.record_unhandled_signals();
         self.replaced_processes.extend(self.ranks.iter_mut().flat_map(|rank| rank.process.take()));
     }
 

@@ -29,6 +29,7 @@ impl Worker {
     }
 
     pub(crate) fn start_killing(&mut self, waits_for_finalized: bool) {
+        self.record_unhandled_signals();
         let factor = if waits_for_finalized { FINALIZED_EXIT_FACTOR } else { 0 };
         self.kill_deadline = Some(Instant::now() + self.context.config.failure_timeout * factor);
     }

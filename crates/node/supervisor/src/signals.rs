@@ -16,14 +16,21 @@ pub(crate) struct RankSignals {
     /// Each number, with its `handler_timeout`.
     waiting: Vec<(i32, Duration)>,
     computing_since: Option<Instant>,
+    /// The signals that the rank is known not to have handled at the end of any earlier generation.
+    earlier_unhandled_mask: u64,
+    /// The same for the end of this generation. It is empty if the rank has died before.
+    final_unhandled_mask: u64,
     /// A signal that the rank was sent without having a handler.
     pub fatal_signal: Option<i32>,
 }
 
+fn read_status(pid: u32) -> Option<Status> {
+    Process::new(pid as i32).and_then(|process| process.status()).ok()
+}
+
 /// Returns whether the set that `get_mask` selects from the status of `pid` has signal `number`.
 fn has_signal(pid: u32, number: i32, get_mask: impl Fn(&Status) -> u64) -> bool {
-    let status = Process::new(pid as i32).and_then(|process| process.status());
-    status.is_ok_and(|status| get_mask(&status) >> (number - 1) & 1 != 0)
+    read_status(pid).is_some_and(|status| get_mask(&status) >> (number - 1) & 1 != 0)
 }
 
 /// Signals the rank, and its wrapper script if that has a trap. A script without one would die.
@@ -84,8 +91,46 @@ struct DeliveryPhase {
 }
 
 impl Worker {
-    pub(crate) fn queue_signal(&mut self, number: i32, handler_timeout: Duration) {
+    /// Call it before the processes of the generation are killed.
+    pub(crate) fn record_unhandled_signals(&mut self) {
+        if self.kill_deadline.is_some() {
+            return;
+        }
         for rank in &mut self.ranks {
+            let process = rank.process.as_ref().filter(|process| process.exit_status.is_none());
+            if let Some(status) = process.and_then(|process| read_status(process.get_rank_pid())) {
+                rank.signals.final_unhandled_mask =
+                    !(status.sigcgt | status.sigblk | status.sigign);
+            }
+        }
+    }
+
+    pub(crate) fn inherit_unhandled_signals(&mut self, previous: &mut Self) {
+        previous.record_unhandled_signals();
+        for (rank, old_rank) in self.ranks.iter_mut().zip(&previous.ranks) {
+            rank.signals.earlier_unhandled_mask = old_rank.signals.final_unhandled_mask
+                & previous.get_earlier_unhandled_mask(old_rank);
+        }
+    }
+
+    fn get_earlier_unhandled_mask(&self, rank: &LocalRank) -> u64 {
+        if self.plan.generation.0 == 0 { u64::MAX } else { rank.signals.earlier_unhandled_mask }
+    }
+
+    /// A spare knows no earlier handlers, so its ranks always get `undone_time`. A program without
+    /// a handler still ends soon, because its ranks on the other workers die.
+    pub(crate) fn queue_signal(
+        &mut self,
+        number: i32,
+        handler_timeout: Duration,
+        undone_time: Duration,
+    ) {
+        for index in 0..self.ranks.len() {
+            let mask = self.get_earlier_unhandled_mask(&self.ranks[index]);
+            let was_unhandled = mask >> (number - 1) & 1 != 0;
+            let handler_timeout =
+                if was_unhandled { handler_timeout } else { handler_timeout + undone_time };
+            let rank = &mut self.ranks[index];
             // While an earlier signal may still get its handler, so may this one.
             let timeouts = rank.signals.waiting.iter().map(|&(_, timeout)| timeout);
             let handler_timeout = timeouts.fold(handler_timeout, Duration::max);

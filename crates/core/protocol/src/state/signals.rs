@@ -39,11 +39,12 @@ impl JobState {
         // The program may have installed its handler in the work that the rollback has undone.
         // That is likely if it has survived this signal before, or repeats its whole initialization.
         let has_restarted = self.generation.0 > 0 && self.counters.saved_epoch_count < 2;
-        let repeated_time = match generation < self.generation || has_restarted {
-            true => 2 * self.get_checkpoint_interval(self.run_time).unwrap_or(UNPROTECTED_INTERVAL),
-            false => Duration::ZERO,
+        let interval = self.get_checkpoint_interval(self.run_time).unwrap_or(UNPROTECTED_INTERVAL);
+        let (repeated_time, undone_time) = match generation < self.generation || has_restarted {
+            true => (2 * interval, Duration::ZERO),
+            false => (Duration::ZERO, 2 * interval),
         };
         let handler_timeout = self.config.failure_timeout + repeated_time;
-        RankCommand::SendSignal { number: signal.number, handler_timeout }
+        RankCommand::SendSignal { number: signal.number, handler_timeout, undone_time }
     }
 }
