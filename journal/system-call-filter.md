@@ -29,9 +29,23 @@ to a function that stages the path, if no wrapper has, and sets the mark. So ord
 The handler asks the agent as any wrapper does. A call on an unstaged path proceeds, so sanitizers and respare's
 own Rust code need no exemption. A call on a staged name ends the job before anything has changed.
 
-Staging that call would have been easy, and wrong. Reads cannot be trapped: the loader of a child opens
+Staging that call would have been easy, and wrong. Most reads cannot be trapped: the loader of a child opens
 libraries with the same flags before any handler exists. Code that writes inline would probably read inline too,
-and silently get the old file. Code that only reads inline still does, and the manual says so.
+and silently get the old file.
+
+## Inline reads
+A rule on the instruction pointer could trap reads, but it must hold in every descendant.
+
+| Trapped range | Finding |
+|---|---|
+| All but the parent's loader and libc | A child has them elsewhere, even without randomization, and its loader would be killed. |
+| The first 4 GiB, for executables with fixed addresses | Static tools lie there too, and have no handler. |
+| From `ELF_ET_DYN_BASE` on | Chosen. The kernel loads only position-independent executables that have a loader there, in every address layout, and their code runs after the handler is installed. |
+
+Such a read is staged exactly, and a read-only shared mapping is logged. LeakSanitizer, if it is linked into the
+executable, blocks SIGSYS inline before it reads `/proc`, so `rt_sigprocmask` with `SIG_BLOCK` traps there too.
+`SIG_SETMASK` does not, since Go calls it with every signal blocked. An inline read under such a mask kills the process.
+Libraries and other executables that only read inline still get the old file, and the manual says so.
 
 ## Side effects
 | Concern | Answer |
@@ -62,7 +76,7 @@ dependencies are gone. Libraries with inline calls, Intel MPI's among them, no l
 
 ## What went wrong
 - Trapping every shared file mapping killed the static `ldconfig -p`, which Python runs: it maps glibc's
-  conversion cache. Only writable mappings trap now. An inline read-only mapping of a writable descriptor that is
+  conversion cache. Only writable mappings trap now. A library's inline read-only mapping of a writable descriptor that is
   made writable and removed between two cuts escapes the write log. So does a child from an inline `clone` that
   nobody waits for.
 - With glibc 2.28, `pthread_sigmask` exists only if libpthread is loaded, and the wrapper jumped to address 0.

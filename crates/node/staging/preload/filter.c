@@ -1,5 +1,6 @@
 /* Builds the filter. It traps a call that changes a path, or that changes an open file without being
  * counted as written bytes, unless the call carries PASS_MARK in the unused half of an argument.
+ * It also traps the reads that the code of a position-independent executable makes inline.
  * No rule depends on the addresses of one process, since children inherit the filter. */
 #include "filter.h"
 
@@ -56,7 +57,18 @@ static const struct rule {
     ALWAYS(SYS_removexattr), ALWAYS(SYS_lremovexattr), ALWAYS(SYS_fremovexattr),
     /* clang-format on */
 };
-enum { RULE_COUNT = sizeof RULES / sizeof *RULES, MAX_RULE_LENGTH = 5, MAX_OTHER_LENGTH = 64 };
+enum { RULE_COUNT = sizeof RULES / sizeof *RULES, MAX_RULE_LENGTH = 5, MAX_OTHER_LENGTH = 96 };
+
+/* The calls that take a path, and that no rule traps if they only read. */
+static const uint32_t READING_CALLS[] = {
+    SYS_open,   SYS_openat,    SYS_stat,          SYS_lstat,    SYS_newfstatat, SYS_statx, SYS_access,
+    SYS_faccessat, FACCESSAT2_NUMBER, SYS_readlink, SYS_readlinkat, SYS_getxattr, SYS_listxattr, SYS_chdir,
+};
+enum { READING_CALL_COUNT = sizeof READING_CALLS / sizeof *READING_CALLS };
+/* The upper 32 bits of the addresses at which the kernel loads a position-independent executable that
+ * has a loader: from ELF_ET_DYN_BASE on, with up to 32 random bits of the page number. Its code runs
+ * only after the handler is installed. The loader, libc and static executables lie elsewhere. */
+enum { EXECUTABLE_START = 0x5555, EXECUTABLE_END = 0x6556 };
 
 /* Clears the registers afterwards, so that no later call carries the mark by accident. */
 static long call_kernel(long number, const long arguments[6]) {
@@ -139,13 +151,36 @@ static struct sock_filter *emit_heap_rule(struct sock_filter *end) {
     return end;
 }
 
+/* Traps the call if the executable's own code makes it, and allows it otherwise. */
+enum { EXECUTABLE_DECISION_LENGTH = 5 };
+static struct sock_filter *emit_executable_decision(struct sock_filter *end) {
+    LOAD(offsetof(struct seccomp_data, instruction_pointer) + 4);
+    BRANCH(BPF_JGE, EXECUTABLE_START, 0, 2);
+    BRANCH(BPF_JGE, EXECUTABLE_END, 1, 0);
+    RETURN(SECCOMP_RET_TRAP | FILTER_SIGNAL_CODE);
+    RETURN(SECCOMP_RET_ALLOW);
+    return end;
+}
+
+/* Decides a call that has matched no rule. LeakSanitizer blocks SIGSYS inline, and then reads files. */
+enum { READING_DECISION_LENGTH = READING_CALL_COUNT + 4 + EXECUTABLE_DECISION_LENGTH };
+static struct sock_filter *emit_reading_decision(struct sock_filter *end) {
+    for (int index = 0; index < READING_CALL_COUNT; index++)
+        BRANCH(BPF_JEQ, READING_CALLS[index], READING_CALL_COUNT - index + 3, 0);
+    BRANCH(BPF_JEQ, SYS_rt_sigprocmask, 0, 2);
+    LOAD(LOW_OFFSET(0));
+    BRANCH(BPF_JEQ, SIG_BLOCK, 1, 0);
+    RETURN(SECCOMP_RET_ALLOW);
+    return emit_executable_decision(end);
+}
+
 /* Decides a call that has matched a rule. The static `ldconfig -p` makes a read-only mapping. */
 static struct sock_filter *emit_decision(struct sock_filter *end) {
     LOAD(NUMBER_OFFSET);
-    BRANCH(BPF_JEQ, SYS_mmap, 0, 5);
+    BRANCH(BPF_JEQ, SYS_mmap, 0, 4 + EXECUTABLE_DECISION_LENGTH);
     LOAD(LOW_OFFSET(2));
-    BRANCH(BPF_JSET, PROT_WRITE, 1, 0);
-    RETURN(SECCOMP_RET_ALLOW);
+    BRANCH(BPF_JSET, PROT_WRITE, EXECUTABLE_DECISION_LENGTH, 0);
+    end = emit_executable_decision(end);
     LOAD(HIGH_OFFSET(4));
     EMIT(BPF_JMP | BPF_JA, 1);
     LOAD(HIGH_OFFSET(5));
@@ -188,8 +223,10 @@ static struct sock_filter *emit_program(struct sock_filter *end) {
         BRANCH(BPF_JEQ, rule->value, rule->is_negated ? 0 : distance, rule->is_negated ? distance : 0);
         LOAD(NUMBER_OFFSET);
     }
-    RETURN(SECCOMP_RET_ALLOW);
-    return emit_decision(end);
+    EMIT(BPF_JMP | BPF_JA, 1);
+    /* The rules jump to this instruction. */
+    EMIT(BPF_JMP | BPF_JA, READING_DECISION_LENGTH);
+    return emit_decision(emit_reading_decision(end));
 }
 
 _Static_assert(RULE_COUNT * MAX_RULE_LENGTH <= UINT8_MAX, "a conditional jump must reach the decision");

@@ -44,6 +44,15 @@ static void run_program_action(siginfo_t *information, void *context) {
     raise(SIGSYS);
 }
 
+/* Serves `rt_sigprocmask` with SIG_BLOCK. The return from the handler installs `mask`. */
+static long block_other_signals(uint64_t *mask, const long arguments[6]) {
+    if (arguments[3] != sizeof *mask) return -EINVAL;
+    uint64_t previous_mask = *mask;
+    if (arguments[1]) *mask |= *(uint64_t *)arguments[1] & ~(1ull << (SIGSYS - 1));
+    if (arguments[2]) *(uint64_t *)arguments[2] = previous_mask;
+    return 0;
+}
+
 static void handle_signal(int number, siginfo_t *information, void *context) {
     (void)number;
     if (information->si_code != SECCOMP_SIGNAL_CODE || information->si_errno != FILTER_SIGNAL_CODE)
@@ -51,6 +60,10 @@ static void handle_signal(int number, siginfo_t *information, void *context) {
     greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
     long arguments[] = {registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
                         registers[REG_R10], registers[REG_R8],  registers[REG_R9]};
+    if (information->si_arch == AUDIT_ARCH_X86_64 && information->si_syscall == SYS_rt_sigprocmask) {
+        registers[REG_RAX] = block_other_signals((uint64_t *)&((ucontext_t *)context)->uc_sigmask, arguments);
+        return;
+    }
     int saved_errno = errno;
     long result = information->si_arch == AUDIT_ARCH_X86_64
                       ? call_for(CALLER_INLINE, information->si_syscall, arguments)

@@ -47,8 +47,8 @@ static long call_next(struct call call) {
                                          : call_kernel(call.number, call.arguments);
 }
 
-/* No filter can trap reads, since the loader of a child process makes them before any handler
- * exists. Code that writes without glibc would therefore read the unstaged files. */
+/* No filter can trap a library's reads, since the loader of a child process makes them before any
+ * handler exists. Code that writes without glibc could therefore read the unstaged files. */
 static long refuse_inline_call(text path) {
     return refuse_process("changes ", path, " with a direct system call, which cannot be staged; build "
                           "that code to call glibc, or write to an --unprotected-directory");
@@ -88,7 +88,7 @@ __attribute__((noinline)) static long stage_path(struct call call, int path_inde
     if (is_staged && is_special_node(call, path_index))
         return refuse_process("creates the FIFO, socket or device ", original_path,
                               ", which cannot be staged; create it in an --unprotected-directory");
-    if (is_staged && call.caller == CALLER_INLINE && !is_read(kind, flags))
+    if (is_staged && call.caller == CALLER_INLINE && !is_read(kind, flags) && kind != CALL_CHANGE_DIRECTORY)
         return refuse_inline_call(original_path);
     if (status == FORWARD_DONE) return 0;
     call.arguments[path_index] = (long)path;
@@ -103,7 +103,7 @@ __attribute__((noinline)) static long stage_path(struct call call, int path_inde
 /* Stages `arguments[path_index]`. glibc reads the kernel's files on threads with small stacks. */
 static long call_with_path(struct call call, int path_index, enum call_kind kind, int directory, int flags) {
     text path = (text)call.arguments[path_index];
-    if (call.caller == CALLER_LIBC && path && is_read(kind, flags) &&
+    if (call.caller != CALLER_SYSCALL && path && is_read(kind, flags) &&
         (!*path || strncmp(path, "/proc/", 6) == 0 || strncmp(path, "/sys/", 5) == 0))
         return call_next(call);
     return stage_path(call, path_index, kind, directory, flags);

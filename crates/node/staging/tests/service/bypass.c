@@ -88,6 +88,23 @@ static void use_signals(void) {
     assert(wait(&status) > 0 && status == 0);
 }
 
+/* Prints what inline calls read after changes through glibc. */
+static void read_inline(void) {
+    write_text("input", O_APPEND, "appended\n");
+    assert(mkdir("tree", 0755) == 0 && symlink("../input", "tree/link") == 0);
+    char text[64] = "", target[64] = "";
+    struct stat status;
+    unsigned long all = -1, mask = 0;
+    assert(INLINE(rt_sigprocmask, SIG_BLOCK, &all, NULL, sizeof all) == 0);
+    assert(INLINE(rt_sigprocmask, SIG_BLOCK, NULL, &mask, sizeof mask) == 0 && mask >> (SIGTERM - 1) & 1);
+    assert(read(INLINE(open, "input", O_RDONLY, 0, 0), text, sizeof text) > 0);
+    assert(INLINE(newfstatat, AT_FDCWD, "input", &status, 0) == 0 && INLINE(access, "tree/link", R_OK, 0, 0) == 0);
+    assert(INLINE(readlink, "tree/link", target, sizeof target, 0) > 0);
+    printf("%s %s %ld\n", text, target, (long)status.st_size);
+    assert(rename("input", "tree/moved") == 0 && INLINE(stat, "input", &status, 0, 0) == -ENOENT);
+    assert(INLINE(chdir, "tree", 0, 0, 0) == 0 && INLINE(openat, AT_FDCWD, "moved", O_RDONLY, 0) >= 0);
+}
+
 static char *map_file(const char *path) {
     int file = open(path, O_RDONLY);
     char *mapping = mmap(NULL, 1, PROT_READ, MAP_SHARED, file, 0);
@@ -101,6 +118,7 @@ int main(int count, char **words) {
     if (count < 2) abort();
     WAY("handle") use_libc_handle();
     WAY("attributes") change_attributes();
+    WAY("read") read_inline();
     WAY("signals") use_signals();
     WAY("open") assert(write(INLINE(open, "input", O_WRONLY, 0, 0), "X", 1) == 1);
     WAY("create") INLINE(openat, AT_FDCWD, "new", O_WRONLY | O_CREAT, 0644);

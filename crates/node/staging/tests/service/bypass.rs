@@ -18,7 +18,8 @@ const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/bypass.
 /// The executable of `bypass.c`.
 static PROGRAM: LazyLock<String> = LazyLock::new(|| {
     let directory = env!("CARGO_TARGET_TMPDIR");
-    let script = format!("cc {SOURCE} -pthread -ldl -lrt -o bypass.$$; mv bypass.$$ bypass");
+    let script =
+        format!("cc {SOURCE} -fPIE -pie -pthread -ldl -lrt -o bypass.$$; mv bypass.$$ bypass");
     run_natively(directory.as_ref(), &script);
     format!("{directory}/bypass")
 });
@@ -36,6 +37,13 @@ fn check_early_refusal(preparation: &str, script: &str, expected_text: &str) {
 fn calls_inside_glibc_and_through_syscall_are_staged() {
     for way in ["handle", "attributes", "signals"] {
         check_scripts(&[&format!("{} {way}", *PROGRAM)], false);
+    }
+}
+
+#[test]
+fn inline_reads_of_an_executable_see_staged_files() {
+    for launcher in ["", "setarch -R", "setarch -L"] {
+        check_scripts(&[&format!("{launcher} {} read", *PROGRAM)], false);
     }
 }
 

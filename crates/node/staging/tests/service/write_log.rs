@@ -7,7 +7,7 @@ use crate::Node;
 use crate::overlay::run_natively;
 
 const LOGGED_WAYS: [&str; 5] = ["write", "append", "pwritev", "stream", "reopen"];
-const OTHER_WAYS: [&str; 17] = [
+const OTHER_WAYS: [&str; 18] = [
     "wide",
     "direct",
     "dprintf",
@@ -21,6 +21,7 @@ const OTHER_WAYS: [&str; 17] = [
     "map-briefly",
     "map-before-restore",
     "map-directly",
+    "map-read-only-inline",
     "punch",
     "ftruncate",
     "truncate",
@@ -52,7 +53,7 @@ fn seal_reads_only_logged_blocks_and_misses_no_write() {
     let mut node = Node::start();
     let sources = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service");
     let script = format!(
-        "cc {sources}/writers.c -lrt -ldl -o writers
+        "cc {sources}/writers.c -fPIE -pie -lrt -ldl -o writers
          for name in map punch unknown branch; do
              cc -O2 -shared -fPIC -DVARIANT=$name {sources}/direct_calls.c -o lib$name.so
          done"

@@ -112,6 +112,16 @@ int main(void) {
             mapping[offset] = 6;
             munmap(mapping, FILE_BYTES);
         }
+        WAY("map-read-only-inline") {
+            register long flags __asm__("r10") = MAP_SHARED, descriptor __asm__("r8") = file, start __asm__("r9") = 0;
+            __asm__ volatile("syscall" : "=a"(mapping)
+                             : "0"((long)SYS_mmap), "D"(0L), "S"((long)FILE_BYTES), "d"((long)PROT_READ), "r"(flags),
+                               "r"(descriptor), "r"(start)
+                             : "rcx", "r11", "memory");
+            assert(!mprotect(mapping, FILE_BYTES, PROT_READ | PROT_WRITE));
+            mapping[FILE_BYTES / 2 + 1] = 9;
+            munmap(mapping, FILE_BYTES);
+        }
         WAY("punch") assert(!fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, 9));
         WAY("ftruncate") assert(!ftruncate(file, FILE_BYTES - 300000) && !ftruncate(file, FILE_BYTES));
         WAY("truncate") assert(!truncate("history", FILE_BYTES - 900000) && !truncate("history", FILE_BYTES));
