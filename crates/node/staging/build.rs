@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-const SOURCES: [&str; 15] = [
+const SOURCES: [&str; 16] = [
     "preload/attributes.c",
     "preload/children.c",
     "preload/filter.c",
@@ -12,6 +12,7 @@ const SOURCES: [&str; 15] = [
     "preload/libc_entries.c",
     "preload/libraries.c",
     "preload/mappings.c",
+    "preload/foreign_memory.c",
     "preload/process_links.c",
     "preload/programs.c",
     "preload/system_calls.c",

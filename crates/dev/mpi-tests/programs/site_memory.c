@@ -119,6 +119,32 @@ static void run_huge_pages(void) {
     CHECK(count_mappings("anon_hugepage") >= 2);
 }
 
+/* Keeps a counter in a hugetlbfs file that is closed at every cut. */
+static void run_closed_huge_page_file(void) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/counter.%d", getenv("HUGE_PAGE_DIRECTORY"), rank);
+    FOR_EACH_STEP {
+        int file = open(path, O_RDWR | O_CREAT, 0600);
+        /* Without reserved pages the call fails, but it is refused before. */
+        int *counter = mmap(NULL, HUGE_PAGE_BYTES, WRITABLE, MAP_SHARED, file, 0);
+        if (counter != MAP_FAILED) ++*counter, munmap(counter, HUGE_PAGE_BYTES);
+        CHECK(!close(file));
+        synchronize_ranks();
+    }
+}
+
+/* Opens its own memory for writing, which is allowed, and then that of another rank. */
+static void run_foreign_memory(void) {
+    int own_id = getpid(), other_id;
+    char path[64];
+    snprintf(path, sizeof path, "/proc/%d/mem", own_id);
+    CHECK(!close(open(path, O_RDWR)));
+    MPI_Sendrecv(&own_id, 1, MPI_INT, right, 0, &other_id, 1, MPI_INT, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    snprintf(path, sizeof path, "/proc/%d/task/%d/mem", other_id, other_id);
+    close(open(path, O_RDWR));
+    FOR_EACH_STEP synchronize_ranks();
+}
+
 /* The hooks that MPI installs in its libc must leave the program's heap alone. */
 static void run_moving_heap(void) {
     enum { BLOCK_BYTES = 4 << 20 };
@@ -134,4 +160,5 @@ static void run_moving_heap(void) {
     }
 }
 
-MAIN(VARIANT(moving_heap), VARIANT(nscd), VARIANT(sssd), VARIANT(sparse_shared_memory), VARIANT(aliased_memory), VARIANT(huge_pages))
+MAIN(VARIANT(moving_heap), VARIANT(nscd), VARIANT(sssd), VARIANT(sparse_shared_memory), VARIANT(aliased_memory), VARIANT(huge_pages),
+     VARIANT(closed_huge_page_file), VARIANT(foreign_memory))

@@ -100,15 +100,33 @@ fn anonymous_pages_at_two_addresses_are_refused() -> Result<()> {
 }
 
 #[test]
-fn privileged_heap_of_huge_pages_grows_after_a_restore() -> Result<()> {
-    // The kernel allocates these pages only while a process uses them.
-    let limit_path = "/proc/sys/vm/nr_overcommit_hugepages";
-    let previous_limit = fs::read_to_string(limit_path)?;
-    let mut program = compile_variant("huge_pages")?;
+fn writable_memory_of_another_rank_is_refused() -> Result<()> {
+    let program = compile_variant("foreign_memory")?;
+    program.check_refusal("/mem for writing")?;
+    program.check_refusal("/task/")
+}
+
+fn compile_with_huge_page_directory(variant: &str) -> Result<Program> {
+    let mut program = compile_variant(variant)?;
     mount_privately(
         "mount -t tmpfs tmpfs /mnt && mkdir /mnt/huge && mount -t hugetlbfs none /mnt/huge",
     )?;
     program.variables.push(("HUGE_PAGE_DIRECTORY", "/mnt/huge".into()));
+    Ok(program)
+}
+
+#[test]
+fn privileged_closed_huge_page_file_is_refused() -> Result<()> {
+    compile_with_huge_page_directory("closed_huge_page_file")?
+        .check_refusal("shared mapping of a hugetlbfs file with a name")
+}
+
+#[test]
+fn privileged_heap_of_huge_pages_grows_after_a_restore() -> Result<()> {
+    // The kernel allocates these pages only while a process uses them.
+    let limit_path = "/proc/sys/vm/nr_overcommit_hugepages";
+    let previous_limit = fs::read_to_string(limit_path)?;
+    let program = compile_with_huge_page_directory("huge_pages")?;
     fs::write(limit_path, "256")?;
     let result = program.run_under_kills();
     fs::write(limit_path, previous_limit)?;

@@ -444,6 +444,9 @@ enum forward_result forward_call(struct message *message, const char **path, enu
                                      ? resolve_process_link(message, path, kind, flags)
                                      : resolve_call(message, path, kind, directory, flags);
     bool is_write = kind == CALL_OPEN && (flags & O_ACCMODE) != O_RDONLY;
+    if (status == FORWARD_PROCEED && is_write && is_foreign_memory_path(*path))
+        return refuse_process("opens ", *path, " for writing, which can race with that process's snapshot; "
+                              "use process_vm_writev");
     if (status == FORWARD_PROCEED && is_write && !message->is_input) log_unstaged_write(directory, *path);
     return status;
 }

@@ -128,6 +128,10 @@ long call_for(enum caller caller, long number, long *arguments);
 bool may_have_process_link(const char *path);
 bool expand_process_link(const char *path, bool follows_last_link, char expanded[PATH_MAX]);
 
+/* Defined in foreign_memory.c. The first is for a shared mapping through a writable descriptor. */
+void check_huge_page_mapping(int descriptor);
+bool is_foreign_memory_path(const char *path);
+
 /* Defined in mappings.c. */
 void record_read_only_mapping(void *address, size_t size);
 void check_read_only_mappings(void);

@@ -179,6 +179,7 @@ static int log_mapping(int flags, int file) {
     int access_mode = call_unstaged(SYS_fcntl, file, F_GETFL) & O_ACCMODE;
     /* `mprotect` and `mremap` can later make any part of the file writable. */
     if (flags & MAP_SHARED && access_mode == O_RDWR) {
+        check_huge_page_mapping(file);
         write_log.active_count++;
         log_range(file, 0, FILE_END);
         write_log.active_count--;

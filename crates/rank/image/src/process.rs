@@ -206,9 +206,15 @@ pub(crate) fn is_mpi_finished() -> bool {
     IS_MPI_FINISHED.load(Relaxed)
 }
 
+/// Returns whether this process is a rank with a lower half. The library that stages files calls it.
+#[unsafe(no_mangle)]
+extern "C" fn respare_is_image_rank() -> bool {
+    RANK_PROCESS_ID.load(Relaxed) == get_process_id() && find_lower_half().is_some()
+}
+
 /// Runs when the process calls `exit`.
 pub fn finish_process() {
-    if RANK_PROCESS_ID.load(Relaxed) == get_process_id() && find_lower_half().is_some() {
+    if respare_is_image_rank() {
         get_control_block().record_exit();
         // MPICH 5 says goodbye to its process manager in an exit handler.
         if is_mpi_finished() {
