@@ -138,7 +138,7 @@ fn signal_during_a_repeated_initialization_waits_for_the_handlers() -> Result<()
 }
 
 /// Saves a second epoch, and returns a job whose next epoch is several failure timeouts away.
-fn start_until_second_epoch(mut program: Program) -> Result<Job> {
+fn start_until_second_epoch(program: &mut Program) -> Result<Job> {
     program.options.push(("--checkpoint-interval", "6s".into()));
     let mut job = program.create_job()?.start()?;
     for _ in 0..2 {
@@ -153,7 +153,7 @@ fn new_signal_waits_for_a_handler_that_a_later_epoch_precedes() -> Result<()> {
     let gate_path = directory.path().join("gate");
     let mut program = compile_variant(Mpi::Mpich5, "handlers_after_long_step")?;
     program.variables.push(("GATE_FILE", gate_path.clone().into()));
-    let mut job = start_until_second_epoch(program)?;
+    let mut job = start_until_second_epoch(&mut program)?;
     std::fs::write(&gate_path, [])?;
     let is_installed = || Ok(job.read_stderr().contains("handler is installed").then_some(()));
     poll_until(TIMEOUT, is_installed)?.context("no handler is installed")?;
@@ -165,7 +165,8 @@ fn new_signal_waits_for_a_handler_that_a_later_epoch_precedes() -> Result<()> {
 
 #[test]
 fn signal_after_a_rollback_does_not_wait_for_a_handler_that_never_existed() -> Result<()> {
-    let mut job = start_until_second_epoch(compile_variant(Mpi::Mpich5, "no_handlers")?)?;
+    let mut program = compile_variant(Mpi::Mpich5, "no_handlers")?;
+    let mut job = start_until_second_epoch(&mut program)?;
     kill_worker(&mut job)?;
     let start_time = std::time::Instant::now();
     signal_launcher(&job, Signal::TERM)?;
