@@ -113,3 +113,8 @@ program that needs much of the link itself.
 Each lane asks for socket buffers of 8 MiB / k per stream and direction, at least 512 KiB, and all nodes
 of a host together for at most 2% of its available memory. The kernel caps
 each at `net.core.rmem_max` and `net.core.wmem_max`. On a fast network, raise both to that size.
+
+## Replaced: the kernel's pacing
+
+The kernel's timers transmit on arbitrary CPUs at arbitrary times. Since bb16144 the durations above become a quota of
+bytes per slice, and the first encodings are limited too; see [encoding-slices.md](encoding-slices.md).

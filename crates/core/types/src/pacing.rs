@@ -1,6 +1,6 @@
 //! Chooses the duration over which a background encoding spreads its traffic.
 //!
-//! An unpaced encoding keeps the queue of every link full, and the program's messages wait in it.
+//! An encoding that outruns the link keeps its queue full, and the program's messages wait in it.
 //! The rate of the path is unknown, so the first encodings measure it. The later ones are paced to
 //! take slightly longer than the fastest of those, which leaves the queues empty.
 
@@ -16,7 +16,7 @@ const PROBE_FACTOR: f64 = 0.8;
 const IMPROVEMENT_FACTOR: f64 = 0.95;
 /// Two steady encodings in a row beyond this factor show that the path has become slower.
 const OVERRUN_FACTOR: f64 = 1.25;
-/// Late timers and congestion control make a paced encoding take longer than requested. Steady
+/// Late slices and the end of the pipeline make a paced encoding take longer than requested. Steady
 /// requests are shortened by that lag, up to this fraction of the fastest encoding.
 const MAX_LAG_FACTOR: f64 = 0.1;
 /// The steady encodings between two probes, which find out whether the path has become faster.

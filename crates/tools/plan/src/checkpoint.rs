@@ -22,7 +22,8 @@ impl Scenario {
         let m = f64::from(self.layout.parity_count);
         let encoded_fraction = if m == 0.0 { 0.0 } else { self.changed_fraction };
         let encoded_bytes = self.get_shard_bytes() * encoded_fraction;
-        let encoding_seconds = self.get_transfer_seconds(encoded_bytes, (k + m - 1.0) / k);
+        let traffic_factor = (k + m - 1.0) / k;
+        let encoding_seconds = self.get_transfer_seconds(encoded_bytes, traffic_factor);
         let copy_seconds = self.get_copy_seconds();
         if mode == CheckpointMode::Blocking {
             let modelled = rates::BLOCKING_FACTOR * (encoding_seconds + copy_seconds);
@@ -38,9 +39,12 @@ impl Scenario {
         });
         let modelled = measured_cost.max(copy_seconds + background_seconds.min(encoding_seconds));
         let cost_seconds = self.checkpoint_cost.unwrap_or(modelled);
+        let sent_gigabytes = self.get_gigabytes_per_cpu() * encoded_fraction * traffic_factor;
+        let paced_seconds =
+            (STEADY_FACTOR * encoding_seconds).max(sent_gigabytes * rates::SECONDS_PER_SENT_GB);
         Times {
             stall_seconds: copy_seconds.min(cost_seconds),
-            save_seconds: cost_seconds.max(copy_seconds + STEADY_FACTOR * encoding_seconds),
+            save_seconds: cost_seconds.max(copy_seconds + paced_seconds),
             cost_seconds,
         }
     }

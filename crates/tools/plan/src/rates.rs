@@ -4,12 +4,14 @@
 //! Each is per GB of state per CPU, so a node's CPUs work in parallel.
 
 /// The run time that a background checkpoint loses per GB of state, whether it has changed or not.
-pub const SECONDS_PER_COMPARED_GB: f64 = 0.9;
+pub const SECONDS_PER_COMPARED_GB: f64 = 0.68;
 /// The further run time that it loses per GB that has changed.
-pub const SECONDS_PER_CHANGED_GB: f64 = 3.8;
+pub const SECONDS_PER_CHANGED_GB: f64 = 1.55;
+/// The least time that the slices of a background encoding take per GB that is sent.
+pub const SECONDS_PER_SENT_GB: f64 = 4.3;
 /// The stall of a background checkpoint, and the copy of a restore.
 pub const SECONDS_PER_COPIED_GB: f64 = 0.5;
 /// The CPU time of the data plane per GB that it encodes or decodes, the network stack included.
 pub const CPU_SECONDS_PER_ENCODED_GB: f64 = 0.6;
 /// The cost of a blocking checkpoint over the sum of its link time and its copy time.
-pub const BLOCKING_FACTOR: f64 = 2.8;
+pub const BLOCKING_FACTOR: f64 = 1.25;
