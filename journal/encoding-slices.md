@@ -5,8 +5,9 @@
 
 Unless stated, figures are seconds per epoch in the scale model (8 workers of 3 ranks, 65% changed, links of 390 MB/s
 per CPU through `tbf` with a burst of 512 KB), on virtual machines with 32 Zen 3 vCPUs, one run each. Every table had
-its own machine, so compare within a table. Two whole series were discarded because the hypervisor made the vCPUs wait
-for 55 to 380 s per run; gang slices then cost 0.98-1.06 s and 3808f4b 1.38 s.
+its own machine, so compare within a table. One series, and later a blocking job, were discarded because the hypervisor made
+the vCPUs wait for 55 to 380 s per run; gang slices then cost 0.98-1.06 s and 3808f4b 1.38 s. The tables of designs and changes skip
+the unprotected job: their reference is the step time between epochs, and **their digests were not compared**. All other runs compare them.
 
 ## The roofline
 
@@ -110,5 +111,5 @@ my limit of 130 s, which the new one met by 2 s, so there is no comparison.
 The run times over `mpiexec` in docs/performance.md average 1.12 for MOM6 and 1.04 for ROMS, where 1.01 is the target, and
 checkpoints explain one point. In profiles of 7 s, the model's own code had 65-70% of the samples under respare and 54-67% under
 `mpiexec`; the rest is waiting under both, with `sched_yield` in respare's loop. So the profile attributes nothing. Six
-alternating jobs of 20 s with one epoch were 0-16% slower than `mpiexec`. ROMS was slower than with 3808f4b on three of four machines,
-by 2-17%, and by 2.5% with 24 ranks on a quiet host (two jobs each). The new entry barriers of rooted collectives are a suspect.
+alternating jobs of 20 s with one epoch were between 2% faster and 16% slower than `mpiexec`. ROMS was slower than with 3808f4b on three of four machines,
+by 2-16%, and by 2.5% with 24 ranks on a quiet host (two jobs each). The new entry barriers of rooted collectives are a suspect.
