@@ -305,3 +305,10 @@ death signal with its `getppid` check covers the rest. No path in the code lets 
 cause is an uninterruptible wait in the kernel with SIGKILL pending; that host had stalls of 13-29 s.
 This is inferred, not reproduced: 146 runs with partitions left no process. Records now also hold a
 leftover's pending signals.
+
+## The repeat after the last fixes
+
+Seed 12005 of the MPI workload failed: `incomplete-2` was visible for 0.1 s, with the bytes that `latest-2` had next. The
+workload writes that file and renames it, and with a second MPI thread a cut can fall in between, so the plain program
+could have left that state. The checker now accepts the temporary name if it is empty or holds a correct line, is later
+renamed, and is gone after a successful job.

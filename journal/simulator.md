@@ -255,3 +255,9 @@ has yet to publish is alive and has its shard.
 In seed 92573529 the job never ended, and the last rule above was the cause. The only worker was faulty, but counted as
 publishing, so a voter behind a broken link was not fenced; without that voter's removal, no quorum allowed the worker's. A faulty worker no
 longer counts, and the seed is a test. Two clean millions had missed it.
+
+## Open: seed 94045812
+
+"No epoch was saved for 63 s", on 51407f7. Pauses left the ranks of an uncoupled program 187 steps apart, and a cut waits for
+the slowest rank to reach the fastest one's call. The checker allows for 120 steps. No result is wrong; neither the protocol
+nor the checker was changed.

@@ -1,10 +1,11 @@
 //! What a reader of stdout and of the output directory saw, during the job and after it.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::{Promise, Violations};
 use crate::history::{History, Reference, STDOUT_NAME, Sample};
+use crate::workload::REWRITTEN_PREFIX;
 
 pub(super) fn check_output(history: &History, reference: &Reference, violations: &mut Violations) {
     let final_samples: BTreeMap<_, _> =
@@ -22,6 +23,18 @@ pub(super) fn check_output(history: &History, reference: &Reference, violations:
 
     let mut previous_samples = BTreeMap::new();
     for sample in history.samples.iter().chain(&history.final_samples) {
+        if let Some(target) = find_rename_target(sample, reference) {
+            let is_left = final_samples.contains_key(&sample.path);
+            let is_renamed =
+                final_samples.get(&target).is_some_and(|last| last.last_step >= sample.last_step);
+            violations.require(
+                (sample.length == 0 || is_stdout_line(sample, reference))
+                    && if is_left { !is_success } else { is_renamed },
+                Promise::Publication,
+                format_args!("{sample:?} is wrong, or was not renamed to {target:?}"),
+            );
+            continue;
+        }
         violations.require(
             is_correct_version(sample, reference),
             Promise::Publication,
@@ -49,6 +62,17 @@ fn is_correct_version(sample: &Sample, reference: &Reference) -> bool {
     if !reference.is_rewritten(&sample.path) {
         return sample.is_prefix_of(content);
     }
+    !reference.is_workload || is_stdout_line(sample, reference)
+}
+
+/// Returns the final name of the MPI workload's temporary file. Another thread can take a cut
+/// before the rename, and that epoch publishes the temporary name.
+fn find_rename_target(sample: &Sample, reference: &Reference) -> Option<PathBuf> {
+    let rank = sample.path.to_str()?.strip_prefix("incomplete-")?;
+    reference.is_mpi_workload.then(|| format!("{REWRITTEN_PREFIX}{rank}").into())
+}
+
+fn is_stdout_line(sample: &Sample, reference: &Reference) -> bool {
     let mut lines = reference.files[Path::new(STDOUT_NAME)].split_inclusive(|&byte| byte == b'\n');
-    !reference.is_workload || lines.any(|line| sample.is_equal_to(line))
+    lines.any(|line| sample.is_equal_to(line))
 }
