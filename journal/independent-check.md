@@ -310,5 +310,5 @@ leftover's pending signals.
 
 Seed 12005 of the MPI workload failed: `incomplete-2` was visible for 0.1 s, with the bytes that `latest-2` had next. The
 workload writes that file and renames it, and with a second MPI thread a cut can fall in between, so the plain program
-could have left that state. The checker now accepts the temporary name if it is empty or holds a correct line, is later
+could have left that state. The checker now accepts the temporary name if it is empty or holds a newer line of its rank than `latest-N`, is later
 renamed, and is gone after a successful job.

@@ -7,6 +7,9 @@ use super::{Promise, Violations};
 use crate::history::{History, Reference, STDOUT_NAME, Sample};
 use crate::workload::REWRITTEN_PREFIX;
 
+/// The MPI workload replaces its rewritten file at the multiples of this step.
+const RENAME_INTERVAL_STEPS: u64 = 10;
+
 pub(super) fn check_output(history: &History, reference: &Reference, violations: &mut Violations) {
     let final_samples: BTreeMap<_, _> =
         history.final_samples.iter().map(|sample| (&sample.path, sample)).collect();
@@ -23,12 +26,16 @@ pub(super) fn check_output(history: &History, reference: &Reference, violations:
 
     let mut previous_samples = BTreeMap::new();
     for sample in history.samples.iter().chain(&history.final_samples) {
-        if let Some(target) = find_rename_target(sample, reference) {
+        if let Some((target, lines)) = find_rename_target(sample, reference) {
+            let get_step = |samples: &BTreeMap<&PathBuf, &Sample>| samples.get(&target)?.last_step;
             let is_left = final_samples.contains_key(&sample.path);
-            let is_renamed =
-                final_samples.get(&target).is_some_and(|last| last.last_step >= sample.last_step);
+            let replaced_step = get_step(if is_left { &final_samples } else { &previous_samples });
+            let is_next_version = has_equal_line(lines, sample)
+                && sample.last_step.is_some_and(|step| step % RENAME_INTERVAL_STEPS == 0)
+                && sample.last_step > replaced_step;
+            let is_renamed = get_step(&final_samples) >= sample.last_step.max(Some(0));
             violations.require(
-                (sample.length == 0 || is_stdout_line(sample, reference))
+                (sample.length == 0 || is_next_version)
                     && if is_left { !is_success } else { is_renamed },
                 Promise::Publication,
                 format_args!("{sample:?} is wrong, or was not renamed to {target:?}"),
@@ -62,17 +69,20 @@ fn is_correct_version(sample: &Sample, reference: &Reference) -> bool {
     if !reference.is_rewritten(&sample.path) {
         return sample.is_prefix_of(content);
     }
-    !reference.is_workload || is_stdout_line(sample, reference)
+    !reference.is_workload || has_equal_line(&reference.files[Path::new(STDOUT_NAME)], sample)
 }
 
-/// Returns the final name of the MPI workload's temporary file. Another thread can take a cut
-/// before the rename, and that epoch publishes the temporary name.
-fn find_rename_target(sample: &Sample, reference: &Reference) -> Option<PathBuf> {
+/// Returns the final name of the MPI workload's temporary file, and the stdout of its rank. Another
+/// thread can take a cut before the rename, and that epoch publishes the temporary name.
+fn find_rename_target<'a>(
+    sample: &Sample,
+    reference: &'a Reference,
+) -> Option<(PathBuf, &'a [u8])> {
     let rank = sample.path.to_str()?.strip_prefix("incomplete-")?;
-    reference.is_mpi_workload.then(|| format!("{REWRITTEN_PREFIX}{rank}").into())
+    let lines = reference.files.get(Path::new(&format!("stdout/rank-{rank}.log")))?;
+    reference.is_mpi_workload.then(|| (format!("{REWRITTEN_PREFIX}{rank}").into(), &lines[..]))
 }
 
-fn is_stdout_line(sample: &Sample, reference: &Reference) -> bool {
-    let mut lines = reference.files[Path::new(STDOUT_NAME)].split_inclusive(|&byte| byte == b'\n');
-    lines.any(|line| sample.is_equal_to(line))
+fn has_equal_line(text: &[u8], sample: &Sample) -> bool {
+    text.split_inclusive(|&byte| byte == b'\n').any(|line| sample.is_equal_to(line))
 }
