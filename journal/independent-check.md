@@ -66,6 +66,16 @@ With `--partitions`, nodes have separate addresses and so encode in slices. None
 | The log of a Slurm job must not match `respare.*lacks` instead of `lacks` | Narrower, on a file that now holds other output too. |
 | Statuses 7, 9 and 42 instead of 1; outside writes equal a plain run; SIGUSR2 and SIGTERM are forwarded; obstacles that became exact have successors; phases under images | Yes. |
 
+A second review added tests for the first three rows: literal spare counts at a given checkpoint cost, the
+`dead-peer` schedules without the planted bug, and the format of the last unpublished lines. No test runs a
+whole job that shows those lines. It also read these changes:
+
+| Change | As strict? |
+|---|---|
+| `run_under_kills` accepts SIGSEGV from MPICH 5 in a generation that the test has killed | Justified, but wider than necessary: it checks neither the crashing function nor that the crash follows the kill. The recovery limit and the comparison of results remain. |
+| The restart chain counts a ready marker before its pointer instead of failing | No. It follows the manual, which is weaker than the rule of the design. |
+| After SIGKILL, the restart chain accepts a refusal and removes `.respare` | Justified. The next command must still succeed and read the same restart. |
+
 ## The check of process images
 
 The checker again wrote none of the product, except the three fixes below. All runs were on one machine with

@@ -39,6 +39,12 @@ fn every_member_learns_the_outcome_if_the_leader_dies_at_the_end() {
     check_scenario(run_schedules(1..1500, Focus::End), Mark::EndLearnedFromDismissal);
 }
 
+/// The control of the planted bug that uses this focus: its seeds pass without the bug.
+#[test]
+fn an_error_exit_that_a_dead_peer_causes_does_not_fail_the_job() {
+    assert_eq!(run_schedules(1..4001, Focus::DeadPeer).violations, []);
+}
+
 #[test]
 fn a_voter_is_replaced_after_the_log_is_compacted() {
     check_scenario(run_schedules(1..40, Focus::Compaction), Mark::VoterAddedAfterCompaction);

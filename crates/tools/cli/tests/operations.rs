@@ -114,6 +114,18 @@ fn plan_models_requested_spares_changed_state_and_failure_domains() {
 }
 
 #[test]
+fn plan_recommends_known_spare_counts() {
+    // 21.3 failures are expected. The 33rd reserved spare lowers the probability of a loss by more
+    // than its share of the node-hours, and the 34th does not. Requested spares need few in reserve.
+    for (options, expected_count) in
+        [("", 33), (" --replacement-time 1h", 2), (" --replacement-time 10m", 0)]
+    {
+        let plan = read_json(&format!("{PRODUCTION_CASE} --checkpoint-cost 5s{options}"), None);
+        assert_eq!(plan["spare_count"], expected_count, "{options}");
+    }
+}
+
+#[test]
 fn plan_recommends_the_spares_with_the_fewest_node_hours() {
     for (options, spare_counts) in [("--replacement-time 1h", 0..8), ("--parity 2", 20..45)] {
         let command = format!("{PRODUCTION_CASE} {options}");

@@ -264,6 +264,10 @@ fn chained_job_continues_and_failed_program_publishes_its_output() -> Result<()>
     let failed = run_job(&command, "9")?;
     check_failure(&failed, 9, "status 9")?;
     assert_eq!(failed.stdout, b"line\n");
+    // The last line is published, so stderr must not repeat it as unpublished stdout.
+    for text in ["not published", "unpublished"] {
+        assert!(!failed.stderr.contains(text), "{}", failed.stderr);
+    }
     for name in ["result", "relative", "stdout/rank-0.log"] {
         assert_eq!(fs::read_to_string(output.join(name))?, "line\n".repeat(3));
     }
