@@ -168,31 +168,40 @@ const BUGS: &[PlantedBug] = &[
         replacement: "ORIGINAL && !PLANTED",
         violation: "is retried",
     },
+    PlantedBug {
+        name: "an error exit fails the job without a probe",
+        file: "coordinator/recovery.rs",
+        original: "failure.kind != RankFailureKind::Killed",
+        replacement: "ORIGINAL && !PLANTED",
+        violation: "P2: the job stopped",
+    },
+    PlantedBug {
+        name: "the cut is 30 calls after the fastest rank's",
+        file: "coordinator/epochs.rs",
+        original: "call: latest_call,",
+        replacement: "call: latest_call + 30 * u64::from(PLANTED),",
+        violation: "P5: no epoch was saved",
+    },
+    PlantedBug {
+        name: "an epoch opens 8 failure timeouts late",
+        file: "coordinator/epochs.rs",
+        original: "interval_time >= interval?",
+        replacement: "ORIGINAL + state.config.failure_timeout * 8 * u32::from(PLANTED)",
+        violation: "P5: no epoch was saved",
+    },
 ];
 
 /// Bugs that only a `--focus` reaches often enough.
-const FOCUSED_BUGS: &[(&str, PlantedBug)] = &[
-    (
-        "dead-peer",
-        PlantedBug {
-            name: "an error exit fails the job without a probe",
-            file: "coordinator/recovery.rs",
-            original: "failure.kind != RankFailureKind::Killed",
-            replacement: "ORIGINAL && !PLANTED",
-            violation: "P2: the job stopped",
-        },
-    ),
-    (
-        "second-group",
-        PlantedBug {
-            name: "a minority of the seeds starts the job without a shared directory",
-            file: "coordinator/startup.rs",
-            original: "seeds.is_quorum(bootstrap_seeds.len())",
-            replacement: "ORIGINAL || PLANTED",
-            violation: "runs beside job",
-        },
-    ),
-];
+const FOCUSED_BUGS: &[(&str, PlantedBug)] = &[(
+    "second-group",
+    PlantedBug {
+        name: "a minority of the seeds starts the job without a shared directory",
+        file: "coordinator/startup.rs",
+        original: "seeds.is_quorum(bootstrap_seeds.len())",
+        replacement: "ORIGINAL || PLANTED",
+        violation: "runs beside job",
+    },
+)];
 
 /// Returns every bug with its focus.
 fn list_bugs() -> impl Iterator<Item = (&'static str, &'static PlantedBug)> {

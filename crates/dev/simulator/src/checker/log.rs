@@ -7,6 +7,7 @@ use respare_protocol::{CheckpointInterval, JobState};
 use respare_types::event::{Event, Role};
 
 use super::Checker;
+use super::lead::compute_lead_time;
 use crate::model::agent::{Host, get_host_index};
 use crate::model::program::Defect;
 use crate::simulation::Context;
@@ -36,6 +37,7 @@ impl Checker<'_> {
                     self.reconfigured_at = context.now;
                 }
                 self.check_fencing(hosts, previous, state);
+                self.check_program_failure(state);
                 self.check_saved_epoch(previous, state, context.now);
                 self.check_services(hosts, previous, state, context.now);
                 self.check_refused_start(context, hosts, host, previous, state);
@@ -74,6 +76,16 @@ impl Checker<'_> {
                     || self.tolerance.is_exceeded
                     || self.tolerance.was_impaired(incarnation),
                 "liveness: host {host} is fenced without a fault"
+            );
+        }
+    }
+
+    /// A later rollback can withdraw this decision, so the job's outcome rarely shows a wrong one.
+    fn check_program_failure(&self, state: &JobState) {
+        if let Some(failure) = &state.program_failure {
+            assert!(
+                self.scenario.program.defect.is_some(),
+                "P2: the job stopped a program without a defect for {failure:?}"
             );
         }
     }
@@ -126,14 +138,17 @@ impl Checker<'_> {
             self.faulted_at.map_or(0, |time| time.max(self.healed_at) + RECOVERY_TIMEOUT);
         let elapsed =
             now.saturating_sub(std::mem::replace(&mut self.saved_at, now).max(steady_since));
+        let lead = self.lead.take_max_lead();
         if let CheckpointInterval::Fixed(interval) = scenario.job.checkpoint_interval {
-            // The cut is at the call of the fastest rank, which can be many steps ahead.
-            let lead_time = 3 * scenario.program.step_count.min(40) * scenario.program.step_time;
             let limit = 2 * interval.as_micros() as Time
                 + 10 * scenario.max_operation_time
-                + lead_time
+                + compute_lead_time(&scenario.program, lead)
                 + 2 * TIMEOUT;
-            assert!(elapsed <= limit, "P5: no epoch was saved for {elapsed} microseconds");
+            assert!(
+                elapsed <= limit,
+                "P5: no epoch was saved for {elapsed} microseconds; the limit is {limit} for ranks \
+                 that are {lead} steps apart"
+            );
         }
         let is_degraded = state.stripes.iter().any(|stripe| stripe.is_degraded);
         assert!(

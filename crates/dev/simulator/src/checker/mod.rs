@@ -1,6 +1,7 @@
 //! Checks the promises against what the models really hold and publish. A violation is a panic
 //! whose message starts with the name of the promise.
 
+mod lead;
 mod log;
 mod result;
 mod seeds;
@@ -21,6 +22,7 @@ use crate::model::shard::{ShardHandle, WorkerContent};
 use crate::scenario::Profile;
 use crate::simulation::Context;
 use crate::{HostIndex, Mark, NEVER, Scenario, Time};
+use lead::LeadTracker;
 use shards::ShardChecker;
 pub use tolerance::Impairment;
 use tolerance::Tolerance;
@@ -32,6 +34,7 @@ pub struct Checker<'a> {
     /// The number of published lines of each rank.
     published_counts: Vec<u64>,
     pub shards: ShardChecker,
+    pub lead: LeadTracker,
     /// The transfers that the injector has reset since the last commit.
     pub reset_count: u32,
     tolerance: Tolerance,
@@ -66,6 +69,7 @@ impl<'a> Checker<'a> {
             reference: scenario.program.compute_reference(),
             published_counts: vec![0; scenario.program.rank_count as usize],
             shards: ShardChecker::default(),
+            lead: LeadTracker::default(),
             reset_count: 0,
             tolerance: Tolerance::default(),
             committed: None,

@@ -38,6 +38,11 @@ impl Program {
         compute_checksum([value, left, right].map(u64::to_le_bytes).as_flattened())
     }
 
+    /// Returns the longest time between two turns of a rank. Their mean distance is `step_time`.
+    pub fn get_max_step_time(&self) -> Time {
+        self.step_time * 3 / 2
+    }
+
     pub fn get_neighbors(&self, rank: u32) -> [u32; 2] {
         match self.is_coupled {
             true => [(rank + self.rank_count - 1) % self.rank_count, (rank + 1) % self.rank_count],

@@ -351,10 +351,10 @@ impl Simulation<'_> {
     }
 
     fn step_ranks(&mut self, supervisor: &mut Supervisor) {
-        let Self { context, hosts, network, .. } = self;
+        let Self { context, hosts, network, checker, .. } = self;
         let (scenario, now, host) = (context.scenario, context.now, supervisor.get_host());
-        let step_time = scenario.program.step_time;
-        let time = now + context.random.u64(step_time / 2..step_time * 3 / 2);
+        let program = &scenario.program;
+        let time = now + context.random.u64(program.step_time / 2..program.get_max_step_time());
         context.schedule_event(time, Event::Agent(supervisor.incarnation, AgentEvent::StepRanks));
         let held_call = supervisor.get_held_call();
         let Some(ranks) = &mut supervisor.ranks else { return };
@@ -375,5 +375,6 @@ impl Simulation<'_> {
         };
         ranks.advance_processes(context, held_call, receive_remote, &mut supervisor.events);
         ranks.plan.workers = workers;
+        checker.lead.record_progress(ranks);
     }
 }

@@ -1,0 +1,46 @@
+//! Measures how many steps the fastest rank is ahead of the slowest, which delays a cut.
+
+use respare_types::Generation;
+
+use crate::model::program::Program;
+use crate::model::ranks::Ranks;
+use crate::{TIMEOUT, Time};
+
+/// Covers the step in progress, and the turns that the model's ranks skip at random.
+const EXTRA_STEP_COUNT: u64 = 8;
+/// The deadline of an epoch's first attempt. It doubles with each attempt that misses it.
+const FIRST_DEADLINE: Time = 15 * TIMEOUT;
+
+/// Reads the model's ranks, never the protocol's cut, so a wrong cut does not extend the limit.
+#[derive(Default)]
+pub struct LeadTracker {
+    /// The newest generation, and the most calls that one of its ranks has passed.
+    fastest: (Generation, u64),
+    /// The largest lead since the last commit, in steps.
+    max_lead: u64,
+}
+
+impl LeadTracker {
+    pub fn record_progress(&mut self, ranks: &Ranks) {
+        self.fastest = self.fastest.max((ranks.plan.generation, ranks.get_call_limit()));
+        let (generation, fastest_call) = self.fastest;
+        if ranks.plan.generation == generation {
+            let leads = ranks.processes.iter().map(|rank| fastest_call - rank.passed_call_count);
+            self.max_lead = leads.fold(self.max_lead, u64::max);
+        }
+    }
+
+    /// Returns the largest lead since the previous call.
+    pub fn take_max_lead(&mut self) -> u64 {
+        std::mem::take(&mut self.max_lead)
+    }
+}
+
+/// Returns the time for which a commit may wait for ranks that are `lead` steps behind: their way
+/// to the cut, and each earlier attempt whose deadline is shorter than that.
+pub fn compute_lead_time(program: &Program, lead: u64) -> Time {
+    let step_count = (lead + EXTRA_STEP_COUNT).min(2 * program.step_count);
+    let catch_up_time = step_count * program.get_max_step_time();
+    let deadlines = (0..).map(|miss_count| FIRST_DEADLINE << miss_count);
+    catch_up_time + deadlines.take_while(|&deadline| deadline < catch_up_time).sum::<Time>()
+}
