@@ -322,3 +322,24 @@ Seed 12005 of the MPI workload failed: `incomplete-2` was visible for 0.1 s, wit
 workload writes that file and renames it, and with a second MPI thread a cut can fall in between, so the plain program
 could have left that state. The checker now accepts the temporary name if it is empty or holds a newer line of its rank than `latest-N`, is later
 renamed, and is gone after a successful job.
+
+### Review of that change
+
+Someone who had not written 76b8c0c and fdd0392 reviewed them. The exemption is right: a listener thread takes some cuts
+while the main thread is between the write and the rename. Stale, foreign and corrupt lines still failed, and so did a
+file that is left after a success. **But the check was weaker than necessary**, and it had one false alarm. Unit tests now
+cover each row; the first six fail with the reviewed code.
+
+| History | Reviewed code | Now |
+|---|---|---|
+| An empty temporary file after the last rename | Accepted | Rejected |
+| An empty temporary file disappears without a rename | Accepted | Rejected |
+| The temporary file goes back to an earlier version, or to no content | Accepted | Rejected |
+| It is two versions ahead of `latest-N` | Accepted | Rejected, unless the sampler can have missed the version between |
+| An empty temporary file of a rank that writes no files, after a stop | Accepted | Rejected |
+| One version is renamed, and a stop leaves a later one | Rejected wrongly | Accepted |
+| It holds a step that a rollback then repeats | Not in the rule on rollbacks | Rejected |
+
+The same cut can cause a false alarm in another rule, which was found by reading and has not occurred. If a rank is cut after it
+has flushed the line of step N and before it reports step N + 1, a rollback to that epoch counts as a repetition of published
+output. Only seeds with a listener thread can do that, and the fault tests use none.

@@ -6,6 +6,7 @@ use respare_driver::{Event, EventRecord, Signal};
 use respare_types::ranks::SnapshotKind;
 use respare_types::{Epoch, Step};
 
+use super::temporary_files::TEMPORARY_PREFIX;
 use super::{EVENT_DELAY_SECONDS, Entry, Promise, Violations, merge_timeline, publication};
 use crate::history::{FaultKind, History};
 use crate::workload::{ProgressKind, ProgressRecord};
@@ -162,10 +163,17 @@ fn check_resumption(
     let rank = first.rank;
     let paths =
         [format!("stdout/rank-{rank}.log"), format!("rank-{rank}.txt"), format!("latest-{rank}")];
+    // A rank can resume in the step that has written its temporary file.
+    let temporary_path = format!("{TEMPORARY_PREFIX}{rank}");
     let repeated_sample = history.samples.iter().find(|sample| {
-        sample.time < recovery.time.min(first.time)
-            && paths.iter().any(|path| sample.path == *path)
-            && sample.last_step >= Some(first.step.saturating_sub(1))
+        let is_repeated = match sample.path == *temporary_path {
+            true => sample.last_step >= Some(first.step),
+            false => {
+                paths.iter().any(|path| sample.path == *path)
+                    && sample.last_step >= Some(first.step.saturating_sub(1))
+            }
+        };
+        is_repeated && sample.time < recovery.time.min(first.time)
     });
     violations.require(
         repeated_sample.is_none(),

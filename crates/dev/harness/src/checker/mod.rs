@@ -8,6 +8,7 @@ mod images;
 mod output;
 mod processes;
 mod publication;
+mod temporary_files;
 #[cfg(test)]
 mod tests;
 

@@ -1,6 +1,7 @@
 //! The checker accepts a correct history, and rejects each damaged copy of it.
 
 mod images;
+mod temporary_files;
 
 use respare_driver::NodeId;
 use serde_json::{Value, json};

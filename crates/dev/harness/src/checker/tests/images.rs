@@ -12,6 +12,12 @@ fn create_progress(time: f64, kind: ProgressKind, generation: u64, step: u64) ->
 /// Rank 1 begins step N at time N + 2.4. Epoch 2 cuts it in step 3, where generation 1 resumes.
 #[track_caller]
 fn assert_image_violations(expected: &[Promise], change: impl FnOnce(&mut History)) {
+    let (mut history, reference) = create_image_history();
+    change(&mut history);
+    assert_promises(expected, &check_history(&history, &reference));
+}
+
+fn create_image_history() -> (History, Reference) {
     let mut history = create_correct_history();
     for record in &mut history.events {
         if let Event::EpochSaved { snapshot, .. } = &mut record.event {
@@ -30,8 +36,7 @@ fn assert_image_violations(expected: &[Promise], change: impl FnOnce(&mut Histor
     reference.files.insert(LOG_NAME.into(), log.into());
     history.samples.push(Sample::new(8.0, LOG_NAME, &log[..9]));
     history.final_samples.push(Sample::new(31.0, LOG_NAME, log));
-    change(&mut history);
-    assert_promises(expected, &check_history(&history, &reference));
+    (history, reference)
 }
 
 #[test]
@@ -97,4 +102,18 @@ fn rejects_output_that_runs_ahead() {
     assert_image_violations(&[Promise::Publication], |history| {
         history.samples.push(Sample::new(25.0, LOG_NAME, b"step 2 a\nstep 3 b\nstep 8 c\n"));
     });
+}
+
+#[test]
+fn rejects_a_temporary_file_that_is_rolled_back() {
+    for (step, expected) in [(3, &[][..]), (4, &[Promise::Publication])] {
+        let (mut history, _) = create_image_history();
+        let line = format!("step {step} a\n");
+        history.samples.push(Sample::new(9.0, "incomplete-1", line.as_bytes()));
+        let timeline = merge_timeline(&history.faults, &history.events);
+        let mut violations = Violations::default();
+        super::super::images::check_images(&history, &timeline, &mut violations);
+        violations.0.retain(|violation| violation.description.contains("rolled back"));
+        assert_promises(expected, &violations.0);
+    }
 }
