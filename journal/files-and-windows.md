@@ -31,6 +31,12 @@ Surprises:
 - Debian's Open MPI 4 disables `osc/pt2pt`. It then has no `MPI_Win_create` for one rank, nor between two
   workers without RDMA, so programs that ran under `mpiexec` on one host failed. Agents
   now enable the component. An allocated window of one rank uses the path of shared windows.
+- Open MPI 4's `osc/rdma` names a window's backing file by the job and the context identifier, which disjoint
+  communicators share. Two groups on one node that create windows together then open one file: they share the
+  memory, or abort when the other has removed it. It first showed as a rare failure of a plain `mpiexec` run. But
+  respare also met it in programs that `mpiexec` runs correctly, because every window has a second one for its lock
+  counters and a restore creates all windows at once: `disjoint_windows` aborted in 3 of 3 jobs. Each rank now has
+  its own backing directory; the creator broadcasts the path.
 - For one rank, the libraries' "shared" memory is private, and `mremap` cannot duplicate it. Its pages are
   replaced with shared ones first.
 

@@ -94,7 +94,11 @@ static void run_node_windows(void) {
     /* The job has two ranks on each node. */
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &node);
     record_empty_segment(node, "true"), record_empty_segment(node, "false");
-    MPI_Win_allocate(sizeof fetched, 1, MPI_INFO_NULL, node, &pairs, &window);
+    /* Under mpiexec, Open MPI 4 gives one backing file to windows that are created at the same time. */
+    for (int node_index = 0; 2 * node_index < rank_count; node_index++) {
+        if (node_index == rank / 2) MPI_Win_allocate(sizeof fetched, 1, MPI_INFO_NULL, node, &pairs, &window);
+        MPI_Barrier(MPI_COMM_WORLD);
+    }
     FOR_EACH_STEP {
         for (int index = 0; index < 4; index++) pairs[index].value = pairs[index].index = step + index;
         MPI_Win_fence(0, window);

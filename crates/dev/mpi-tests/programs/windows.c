@@ -179,5 +179,28 @@ static void run_shared_windows(void) {
     MPI_Win_free(&windows[0]), MPI_Win_free(&windows[1]);
 }
 
+/* Two pairs of ranks on one node create windows at the same time. */
+static void run_disjoint_windows(void) {
+    MPI_Comm pair;
+    MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &pair);
+    FOR_EACH_STEP {
+        delay_rank();
+        for (int index = 0; index < 5; index++) {
+            int *counter, one = 1, count;
+            MPI_Win window;
+            MPI_Barrier(MPI_COMM_WORLD);
+            MPI_Win_allocate_shared(sizeof(int), sizeof(int), MPI_INFO_NULL, pair, &counter, &window);
+            *counter = step;
+            MPI_Barrier(pair);
+            MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
+            MPI_Fetch_and_op(&one, &count, MPI_INT, 0, 0, MPI_SUM, window);
+            MPI_Win_unlock(0, window);
+            MPI_Allreduce(MPI_IN_PLACE, &count, 1, MPI_INT, MPI_SUM, pair);
+            CHECK(count == 2 * step + 1);
+            MPI_Win_free(&window);
+        }
+    }
+}
+
 MAIN(VARIANT(fence_epochs), VARIANT(group_epochs), VARIANT(exclusive_locks), VARIANT(lock_all),
-     VARIANT(dynamic_window), VARIANT(shared_windows))
+     VARIANT(dynamic_window), VARIANT(shared_windows), VARIANT(disjoint_windows))

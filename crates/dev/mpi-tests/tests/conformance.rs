@@ -38,6 +38,10 @@ test_every_mpi!(collectives, |mpi| {
     use_one_worker(program).check_restores()
 });
 
+test_every_mpi!(disjoint_windows, |mpi| {
+    use_one_worker(compile_variant(mpi, "windows.c", "disjoint_windows", &[])?).check_restores()
+});
+
 test_every_mpi!(wildcard_receives, |mpi| {
     let program = compile_variant(mpi, "messages.c", "wildcard_receives", &[])?;
     // Between nodes, MPICH 5.0.2 over UCX hangs in this program under `mpiexec` too.

@@ -5,9 +5,11 @@ use std::env;
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::process::Command;
 
 use respare_rank_ipc::environment::{MPI_DEFAULT_PREFIX, REDUCTION_ORDER_VARIABLES};
+use respare_types::Rank;
 
 use crate::context::GenerationContext;
 
@@ -40,14 +42,20 @@ fn has_fabric_device() -> bool {
         .any(|class| fs::read_dir(class).is_ok_and(|mut devices| devices.next().is_some()))
 }
 
-/// Sets the variables that do not depend on the rank or the process management interface.
-pub(crate) fn configure_libraries(context: &GenerationContext, command: &mut Command) {
+/// Returns the directory of the files that back the windows of which `rank` is the first on its
+/// node. Open MPI 4 names them by a context identifier, which disjoint communicators share.
+pub(crate) fn get_window_directory(context: &GenerationContext, rank: Rank) -> PathBuf {
+    context.directory.join(format!("windows-{}", rank.0))
+}
+
+/// Sets the variables that do not depend on the process management interface.
+pub(crate) fn configure_libraries(context: &GenerationContext, rank: Rank, command: &mut Command) {
+    command.env("OMPI_MCA_osc_rdma_backing_directory", get_window_directory(context, rank));
     // Segment names contain the host name and the local rank, so nodes on one host would collide.
     for name in [
         "OMPI_MCA_btl_vader_backing_directory",
         "OMPI_MCA_btl_sm_backing_directory",
         "OMPI_MCA_osc_sm_backing_directory",
-        "OMPI_MCA_osc_rdma_backing_directory",
         "OMPI_MCA_orte_tmpdir_base",
     ] {
         command.env(name, &context.directory);

@@ -103,6 +103,9 @@ impl ProcessManager {
             is_closed: false.into(),
             on_failure: Box::new(on_failure),
         });
+        for rank in context.get_local_ranks().map(Rank) {
+            std::fs::create_dir_all(environment::get_window_directory(&context, rank))?;
+        }
         let mut tasks = JoinSet::new();
         let exclude_old_ranks = || context.fence.exclude_old_ranks(&context.exchange);
         let server = if let Some(command) = &settings.launcher {
@@ -152,7 +155,7 @@ impl ProcessManager {
     /// rank must inherit under the same numbers.
     pub fn configure_rank(&mut self, rank: Rank, command: &mut Command) -> Vec<OwnedFd> {
         environment::remove_launcher_variables(command);
-        environment::configure_libraries(&self.context, command);
+        environment::configure_libraries(&self.context, rank, command);
         let descriptors = match &mut self.server {
             Server::BuiltIn { pmi, pmix } => {
                 if pmi.is_some() && pmix.is_some() {
