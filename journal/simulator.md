@@ -256,8 +256,34 @@ In seed 92573529 the job never ended, and the last rule above was the cause. The
 publishing, so a voter behind a broken link was not fenced; without that voter's removal, no quorum allowed the worker's. A faulty worker no
 longer counts, and the seed is a test. Two clean millions had missed it.
 
-## Open: seed 94045812
+## Seed 94045812: the limit between two commits
 
-"No epoch was saved for 63 s", on 51407f7. Pauses left the ranks of an uncoupled program 187 steps apart, and a cut waits for
-the slowest rank to reach the fastest one's call. The checker allows for 120 steps. No result is wrong; neither the protocol
-nor the checker was changed.
+"No epoch was saved for 63 s", on 51407f7. A hundred pauses left the ranks of an uncoupled program up to 192 steps apart. All ranks
+of an epoch must be at one step, and a rank cannot go back, so the cut is at the fastest rank's call and the slowest needed 45 s to
+get there. One attempt missed its deadline of 30 s, and the next one, with 60 s, was saved. The checker allowed three times the
+duration of 40 steps, whatever the real lead was. **The limit was wrong**: no protocol can keep it if the lead is large enough.
+
+| Option | Verdict |
+|---|---|
+| Raise the constant | It would still be wrong for some lead, and weaker for all others. |
+| Suspend the deadline while ranks approach the cut | Not built. It would have saved this seed's missed attempt, but not the wait, so a larger lead would still fail. It needs progress reports from the ranks. The missed attempts last less than twice the wait, and later epochs keep the longer deadline. |
+| Excuse the measured time until the last rank is at the cut | It would excuse a cut that is too late, and a rank that the protocol holds wrongly. |
+| **Derive the limit from the lead in steps** | Chosen. The checker reads the lead from the model's ranks, not from the protocol. It allows the longest step time for the lead and 8 more steps, and each deadline that is shorter than that. |
+
+At the 8,775 commits that the limit applied to in seeds 1 to 12,000, it is lower than the old one 8,592 times, equal 183 times, and never higher. Two
+liveness bugs were planted, and are now part of the test. These are the schedules of the first 4,000 that catch them:
+
+| Planted bug | Old limit | New limit |
+|---|---|---|
+| The cut is 30 calls after the fastest rank's | 0 | 8 |
+| An epoch opens 8 failure timeouts late | 0 | 7 |
+
+The seed is a test, with the mark `SavedAfterLongCatchUp`.
+
+## The planted bug that needed a focus
+
+"An error exit fails the job without a probe" had become too rare for the default schedules. The first guess was that they lacked
+dead peers, but the checker was at fault. Since a failed program's output is published, the wrong decision no longer ends the job at
+once, and the rollback for the dead node usually withdraws it. The checker looked only at the outcome. It now rejects a committed
+program failure in a program without a defect. That raises the schedules that catch the bug from 2 to 10 of the first 12,000, of which 3
+are in the test's 4,000. The schedules are unchanged, so the seeds of earlier tests still replay.

@@ -77,6 +77,7 @@ pub enum Mark {
     VoterAddedAfterCompaction,
     StartRefusedWithoutSeeds,
     UpdateRelayed,
+    SavedAfterLongCatchUp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

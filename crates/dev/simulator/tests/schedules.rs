@@ -39,7 +39,6 @@ fn every_member_learns_the_outcome_if_the_leader_dies_at_the_end() {
     check_scenario(run_schedules(1..1500, Focus::End), Mark::EndLearnedFromDismissal);
 }
 
-/// The control of the planted bug that uses this focus: its seeds pass without the bug.
 #[test]
 fn an_error_exit_that_a_dead_peer_causes_does_not_fail_the_job() {
     assert_eq!(run_schedules(1..4001, Focus::DeadPeer).violations, []);
@@ -78,4 +77,10 @@ fn a_large_job_starts_although_the_nodes_that_relay_its_updates_fail() {
 fn a_broken_link_is_fenced_if_the_last_publisher_is_faulty() {
     let summary = run_schedules(92_573_529..92_573_530, Focus::Everything);
     check_scenario(summary, Mark::FaultyNodeLeft);
+}
+
+#[test]
+fn an_epoch_is_saved_although_uncoupled_ranks_are_far_apart() {
+    let summary = run_schedules(94_045_812..94_045_813, Focus::Everything);
+    check_scenario(summary, Mark::SavedAfterLongCatchUp);
 }

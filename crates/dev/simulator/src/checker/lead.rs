@@ -4,7 +4,7 @@ use respare_types::Generation;
 
 use crate::model::program::Program;
 use crate::model::ranks::Ranks;
-use crate::{TIMEOUT, Time};
+use crate::{Scenario, TIMEOUT, Time};
 
 /// Covers the step in progress, and the turns that the model's ranks skip at random.
 const EXTRA_STEP_COUNT: u64 = 8;
@@ -28,6 +28,11 @@ impl LeadTracker {
             let leads = ranks.processes.iter().map(|rank| fastest_call - rank.passed_call_count);
             self.max_lead = leads.fold(self.max_lead, u64::max);
         }
+    }
+
+    /// Returns whether the slowest rank needs longer for the largest lead than the second deadline.
+    pub fn is_beyond_deadline(&self, scenario: &Scenario) -> bool {
+        self.max_lead * scenario.program.step_time > 2 * FIRST_DEADLINE
     }
 
     /// Returns the largest lead since the previous call.

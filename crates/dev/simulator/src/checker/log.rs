@@ -38,6 +38,9 @@ impl Checker<'_> {
                 }
                 self.check_fencing(hosts, previous, state);
                 self.check_program_failure(state);
+                if previous.saved != state.saved && self.lead.is_beyond_deadline(context.scenario) {
+                    context.record_mark(Mark::SavedAfterLongCatchUp, host);
+                }
                 self.check_saved_epoch(previous, state, context.now);
                 self.check_services(hosts, previous, state, context.now);
                 self.check_refused_start(context, hosts, host, previous, state);
