@@ -78,6 +78,7 @@ pub enum Mark {
     StartRefusedWithoutSeeds,
     UpdateRelayed,
     SavedAfterLongCatchUp,
+    DelaysAtToleranceLimit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

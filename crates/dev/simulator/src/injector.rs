@@ -193,7 +193,14 @@ impl Simulation<'_> {
             FaultKind::UnreliableNetwork => {
                 let ends_at = now + choose_time(&mut self.context.random, 6 * TIMEOUT);
                 self.network.unreliable_until = self.network.unreliable_until.max(ends_at);
-                self.try_impair(Impairment::Network, ends_at)
+                let is_counted = self.try_impair(Impairment::Network, ends_at);
+                if !is_counted {
+                    // The messages are delayed nevertheless. That excuses no fence and no stop.
+                    self.checker.record_impairment(Impairment::Hosts(Vec::new()), ends_at);
+                    self.context.record_mark(Mark::DelaysAtToleranceLimit, host);
+                    self.context.print_trace(host, format_args!("FAULT {kind:?}, not counted"));
+                }
+                is_counted
             }
             FaultKind::ResetTransfer => {
                 let is_injected = self.interrupt_transfer(host);
