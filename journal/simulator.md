@@ -287,3 +287,11 @@ dead peers, but the checker was at fault. Since a failed program's output is pub
 once, and the rollback for the dead node usually withdraws it. The checker looked only at the outcome. It now rejects a committed
 program failure in a program without a defect. That raises the schedules that catch the bug from 2 to 10 of the first 12,000, of which 3
 are in the test's 4,000. The schedules are unchanged, so the seeds of earlier tests still replay.
+
+## Fresh seeds with the new limit
+
+A range from 95,000,000 was stopped after 450,000 schedules, with one violation. In seed 95328896 no epoch was saved for 4.8 s, with a
+limit of 4.4 s, a minute after the last recorded fault. The trace showed delayed messages and a reset transfer. The injector made the
+network unreliable before it asked whether the profile allows the fault, and recorded nothing if it did not. The old limit had been wide
+enough to hide that. Omitting those delays would have removed faults from the schedules, so they stay and the checker now knows when they end. They
+excuse no fence and no stop. The seed is a test.
