@@ -17,6 +17,7 @@ use crate::directory::{
     rename_path, report_damage, sync_path,
 };
 use crate::error::{IoContext, IoTolerance, Result};
+use crate::identity::publish_identities;
 use crate::name::OutputName;
 use crate::nfs;
 use crate::order::{FileTime, Step, order_changes};
@@ -64,6 +65,7 @@ impl<'a> ChangeWriter<'a> {
             Ok(paths)
         })?;
         self.prepared_paths.extend(prepared_paths.into_iter().flatten());
+        publish_identities(self.directory, self.lock, changes)?;
         for step in order_changes(changes) {
             match step {
                 Step::Apply(change) => self.apply_change(change)?,
@@ -92,7 +94,7 @@ impl<'a> ChangeWriter<'a> {
         Ok(saved_at < time && time <= (metadata.ctime(), metadata.ctime_nsec()))
     }
 
-    fn apply_change(&mut self, Change { name, kind, history }: &Change) -> Result<()> {
+    fn apply_change(&mut self, Change { name, kind, history, .. }: &Change) -> Result<()> {
         let path = self.directory.get_published_path(name);
         let parent = name.get_parent().unwrap_or_default();
         match kind {

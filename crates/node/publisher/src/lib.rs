@@ -4,7 +4,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `completion`, `file_system`, `last_message` |
-//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `appends`, `publishing_lock`, `remote` |
+//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `appends`, `identity`, `publishing_lock`, `remote` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
 //! | File operations that all hosts see alike | `directory`, `attributes`, `nfs`, `change_time` |
 
@@ -19,6 +19,7 @@ pub mod error;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
 pub mod file_system;
+pub mod identity;
 mod last_message;
 pub mod merger;
 pub mod name;

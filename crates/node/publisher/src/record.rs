@@ -8,6 +8,7 @@ use respare_types::{Epoch, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::attributes::Attributes;
+use crate::identity::Identity;
 use crate::merger::{StdoutChunk, StdoutPosition};
 use crate::name::OutputName;
 use crate::order::History;
@@ -60,6 +61,8 @@ pub struct Change {
     pub name: OutputName,
     pub kind: ChangeKind,
     pub history: History,
+    /// `None` for a removal.
+    pub identity: Option<Identity>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -19,7 +19,8 @@
 
 /* The variants of Operation and Reply. */
 enum { OPERATION_PATH, OPERATION_ANNOUNCE_WRITE_LOG, OPERATION_REPORT_UNPROTECTED = 8, OPERATION_CHECK_MAPPINGS = 10 };
-enum { REPLY_UNCHANGED, REPLY_PATH, REPLY_DONE, REPLY_ERROR, REPLY_COPIED_PATH, REPLY_READ_ONLY_PATH };
+enum { REPLY_UNCHANGED, REPLY_PATH, REPLY_DONE, REPLY_ERROR, REPLY_COPIED_PATH, REPLY_READ_ONLY_PATH,
+       REPLY_IDENTIFIED };
 
 /* Shows the rank library that this library is loaded. */
 const char respare_preload_marker = 1;
@@ -109,6 +110,8 @@ const char *get_launch_directory(void) { return launch_directory; }
 
 const char *get_output_directory(void) { return output_directory; }
 
+const char *get_outside_flag_path(void) { return outside_flag_path; }
+
 bool has_agent(void) {
     read_environment();
     return agent_address_length != 0;
@@ -119,10 +122,11 @@ static void put_integer(struct message *message, uint64_t value) {
     message->bytes[message->length++] = value;
 }
 
-static unsigned take_integer(unsigned char **cursor) {
-    unsigned value = 0, shift = 0;
-    for (; **cursor & 0x80 && shift < 28; shift += 7) value |= (*(*cursor)++ & 0x7fu) << shift;
-    return value | (unsigned)*(*cursor)++ << shift;
+static uint64_t take_integer(unsigned char **cursor) {
+    uint64_t value = 0;
+    unsigned shift = 0;
+    for (; **cursor & 0x80 && shift < 63; shift += 7) value |= (uint64_t)(*(*cursor)++ & 0x7f) << shift;
+    return value | (uint64_t)*(*cursor)++ << shift;
 }
 
 static bool put_text(struct message *message, const char *text) {
@@ -335,6 +339,11 @@ static enum forward_result call_agent(struct message *message, const char **path
     errno = saved_errno;
     unsigned char *cursor = message->bytes;
     unsigned variant = take_integer(&cursor);
+    if (variant == REPLY_IDENTIFIED) {
+        message->staged_id.device = take_integer(&cursor);
+        message->staged_id.inode = take_integer(&cursor);
+        variant = take_integer(&cursor);
+    }
     message->is_input = variant == REPLY_READ_ONLY_PATH;
     if (variant == REPLY_UNCHANGED) return FORWARD_PROCEED;
     if (variant == REPLY_DONE) return FORWARD_DONE;
@@ -346,8 +355,11 @@ static enum forward_result call_agent(struct message *message, const char **path
     if (variant != REPLY_ERROR && length < PATH_MAX) {
         cursor[length] = 0;
         *path = (const char *)cursor;
-        while (reader_count-- > 0)
-            if (!move_reader(take_integer(&readers), *path, 0)) return FORWARD_FAILED;
+        while (reader_count-- > 0) {
+            int reader = take_integer(&readers);
+            if (!move_reader(reader, *path, 0)) return FORWARD_FAILED;
+            keep_identity(reader, true, message->staged_id);
+        }
         return FORWARD_PROCEED;
     }
     if (variant == REPLY_ERROR && length > 0 && length < PATH_MAX) {
@@ -438,6 +450,7 @@ resolve_process_link(struct message *message, const char **path, enum call_kind 
 enum forward_result forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags) {
     message->is_input = false;
+    message->staged_id = (struct file_id){0};
     /* glibc makes some of these calls where they trap, also on threads that it has made itself. */
     if (kind == CALL_CHANGE_ATTRIBUTES) unblock_filter_signal();
     enum forward_result status = *path && may_have_process_link(*path)

@@ -46,6 +46,8 @@ struct message {
     unsigned length;
     /* Whether the descriptor that the call opens must be passed to `protect_input`. */
     bool is_input;
+    /* The numbers that the agent has assigned to the file, or zeros. */
+    struct file_id staged_id;
 };
 
 /* Connects a restored process to the agent with the abstract address `socket_name`. Its children

@@ -94,7 +94,7 @@ __attribute__((noinline)) static long stage_path(struct call call, int path_inde
     call.arguments[path_index] = (long)path;
     long result = call_next(call);
     if (returns_descriptor(call.number)) {
-        keep_identity(original_path, path, result);
+        keep_identity(result, path != original_path, message.staged_id);
         if (message.is_input) protect_input(result, path);
     }
     return result;

@@ -13,7 +13,6 @@
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <sys/types.h>
 #include <unistd.h>
 
@@ -22,7 +21,7 @@
     text original_path = path;                                                                     \
     FORWARD(type, CALL_OPEN, directory, flags);                                                    \
     type result = call;                                                                            \
-    keep_identity(original_path, path, descriptor);                                                \
+    keep_identity(descriptor, path != original_path, message.staged_id);                           \
     if (message.is_input) protect_input(descriptor, path);                                         \
     return result
 
@@ -172,6 +171,21 @@ DEFINE(int, close, (int descriptor)) {
     return NEXT(close)(descriptor);
 }
 
+DEFINE(int, dup, (int file)) { return copy_identity(file, NEXT(dup)(file)); }
+
+DEFINE(int, dup2, (int file, int number)) { return copy_identity(file, NEXT(dup2)(file, number)); }
+
+DEFINE(int, dup3, (int file, int number, int flags)) { return copy_identity(file, NEXT(dup3)(file, number, flags)); }
+
+#define WRAP_CONTROL(name)                                                                         \
+    DEFINE(int, name, (int file, int command, long argument)) {                                    \
+        int result = NEXT(name)(file, command, argument);                                          \
+        return command == F_DUPFD || command == F_DUPFD_CLOEXEC ? copy_identity(file, result) : result; \
+    }
+
+WRAP_CONTROL(fcntl)
+WRAP_CONTROL(fcntl64)
+
 DEFINE(int, fclose, (FILE *stream)) {
     int saved_errno = errno;
     report_close(fileno(stream));
@@ -233,13 +247,10 @@ static int finish_descriptor_stat(int status, int descriptor, struct stat *resul
     return status;
 }
 
-int read_path_status(int at, text path, void *bytes, int flags) {
-    text original_path = path;
-    struct stat *result = bytes;
+int read_path_status(int at, text path, void *result, int flags, struct file_id *staged_id) {
     FORWARD(int, INSPECT_AT);
+    *staged_id = message.staged_id;
     int outcome = stat_unstaged(at, path, result, flags);
-    if (outcome == 0)
-        record_identity(original_path, path, result->st_mode, (struct file_id){result->st_dev, result->st_ino});
     return path && *path ? outcome : finish_descriptor_stat(outcome, at, result);
 }
 
@@ -249,14 +260,20 @@ int read_descriptor_status(int descriptor, void *result) {
 
 DECLARE(int, statx, (int at, text path, int flags, unsigned mask, void *result));
 
-int read_extended_status(int at, text path, int flags, unsigned mask, void *bytes) {
-    text original_path = path;
-    struct statx *result = bytes;
+int read_extended_status(int at, text path, int flags, unsigned mask, void *result, struct file_id *staged_id) {
     FORWARD(int, INSPECT_AT);
-    if (NEXT(statx)(at, path, flags, mask, result) != 0) return -1;
-    struct file_id id = {makedev(result->stx_dev_major, result->stx_dev_minor), result->stx_ino};
-    record_identity(original_path, path, result->stx_mode, id);
-    return 0;
+    *staged_id = message.staged_id;
+    return NEXT(statx)(at, path, flags, mask, result);
+}
+
+void find_working_copy(int descriptor, struct file_id *staged_id) {
+    char own_path[PATH_MAX];
+    read_descriptor_path(descriptor, own_path);
+    text path = own_path;
+    if (!strstr(path, STAGING_MARKER)) return;
+    DECLARE_MESSAGE(message);
+    forward_call(&message, &path, INSPECT_LINK);
+    *staged_id = message.staged_id;
 }
 
 /* Makes `glob` list directories through this library. glob_t and glob64_t have the same layout. */

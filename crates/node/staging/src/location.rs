@@ -53,6 +53,12 @@ pub enum Location {
     Unstaged(PathBuf, Policy),
 }
 
+impl Location {
+    pub fn get_name(&self) -> Option<&OutputName> {
+        if let Self::Staged { name, .. } = self { Some(name) } else { None }
+    }
+}
+
 /// Where a path of the program leads, once its symbolic links are followed.
 pub struct ResolvedPath {
     pub location: Location,

@@ -418,6 +418,9 @@ impl Workspace {
             }
             Location::Staged { name, .. } => self.create_entry(name, false, NameEvent::Replace)?,
         };
+        if let Some(name) = target.get_name() {
+            self.replace_identity(name, source.get_name())?;
+        }
         if let Location::Staged { name, .. } = source {
             self.create_whiteout(name, false)?;
         }
@@ -440,6 +443,7 @@ impl Workspace {
             self.remove_entry(target, true)?;
         }
         let path = self.create_entry(target, true, NameEvent::Update)?;
+        self.replace_identity(target, Some(source))?;
         self.directory.create_staging_directory(&path)?;
         for (child, _) in self.list_entries(source)? {
             let moved = target.as_path().join(child.as_path().file_name().unwrap_or_default());

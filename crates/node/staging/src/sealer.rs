@@ -194,7 +194,10 @@ impl Sealer {
                     None => self.seal_removal(workspace, name, epoch)?,
                 },
             };
-            changes.extend(kind.map(|kind| Change { name: name.clone(), kind, history }));
+            let Some(kind) = kind else { continue };
+            let is_removal = matches!(kind, ChangeKind::Remove { .. });
+            let identity = (!is_removal).then(|| workspace.assign_identity(name)).transpose()?;
+            changes.push(Change { name: name.clone(), kind, history, identity });
         }
         Ok(changes)
     }
@@ -312,7 +315,8 @@ impl Sealer {
                 }
                 // Fortran opens its inputs for writing.
                 Some(input)
-                    if has_same_attributes(entry, &input)
+                    if !history.is_replaced
+                        && has_same_attributes(entry, &input)
                         && workspace.has_same_content(name, entry, &input)? =>
                 {
                     return Ok(None);
@@ -335,7 +339,12 @@ impl Sealer {
             let published = workspace.directory.get_published_path(name);
             let ranges =
                 find_changed_ranges(&source, &attributes, usage, &published, &mut previous)?;
-            if ranges.is_empty() && length == previous.length && attributes == previous.attributes {
+            // An equal file that has replaced the previous one has another identity.
+            if ranges.is_empty()
+                && length == previous.length
+                && attributes == previous.attributes
+                && !history.is_replaced
+            {
                 self.versions
                     .insert(name.clone(), Version::File(FileVersion { is_appended, ..previous }));
                 return Ok(None);
@@ -458,6 +467,9 @@ pub fn reset_names(workspace: &Workspace, usages: &Usages) -> Result<()> {
         workspace.remove_segments(name)?;
         workspace.remove_tail(name)?;
         workspace.remove_whiteout(name)?;
+        if !usage.is_open {
+            workspace.remove_identity(name)?;
+        }
         let Some(entry) = workspace.find_staged(name)?.filter(|entry| !entry.metadata.is_dir())
         else {
             continue;

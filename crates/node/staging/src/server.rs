@@ -27,6 +27,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::background::{Background, PublishResult};
 use crate::client::Client;
+use crate::identities::IdentifiedTarget;
 use crate::listener::{Call, Listener};
 use crate::location::{Location, UnstagedDirectories};
 use crate::path_calls::{is_write_open, reply_with_path};
@@ -351,6 +352,7 @@ impl Server {
             OutputError::Locked if !is_current => refuse(libc::ESTALE),
             error => error,
         };
+        let mut identified_target = None;
         let reply = match &call.request.operation {
             Operation::Attach => {
                 client.rank_process_id = Some(call.process_id);
@@ -418,6 +420,7 @@ impl Server {
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
                 temporary_paths.record_call(path_call, &located, &self.unstaged_directories)?;
+                identified_target = IdentifiedTarget::find(path_call, &located);
                 match client.unstaged_files.serve_call(path_call, &located, label)? {
                     Some(reply) => reply,
                     None => workspace
@@ -441,7 +444,7 @@ impl Server {
         if !client.unstaged_files.temporary_paths.is_empty() {
             client.page.uses_temporary_files.store(true, Release);
         }
-        call.reply(&reply, &[]);
+        call.reply(&workspace.identify_reply(identified_target, reply)?, &[]);
         Ok(())
     }
 

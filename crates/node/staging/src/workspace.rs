@@ -6,6 +6,7 @@
 //! generation-G/files/NAME      the working copy of a name that this generation has written
 //!     markers/KEY.removed      a whiteout: the lower layers of the name are hidden
 //!     markers/KEY.lock         held by the node that makes the working copy
+//!     markers/KEY.identity     see `identities`
 //!     markers/KEY.origin       see `origins`
 //!     markers/KEY.sealed       see `sealed_copies`
 //!     markers/KEY.mode         the mode of a directory whose working copy has more permissions
@@ -263,6 +264,7 @@ impl Workspace {
     }
 
     pub fn create_whiteout(&self, name: &OutputName, is_directory: bool) -> Result<()> {
+        self.replace_identity(name, None)?;
         let value = if is_directory { DIRECTORY_WHITEOUT } else { FILE_WHITEOUT };
         self.create_marker(&self.get_marker_path(name, WHITEOUT_SUFFIX), value)
     }
@@ -278,6 +280,7 @@ impl Workspace {
             self.remove_whiteout(name)?;
         }
         self.remove_sealed_marker(name)?;
+        self.remove_identity(name)?;
         self.remove_origin(name)
     }
 

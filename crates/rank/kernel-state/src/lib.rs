@@ -19,6 +19,7 @@ mod ranks;
 mod script_paths;
 mod timers;
 
+use std::ffi::CStr;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -75,14 +76,17 @@ pub struct ProcessAudit {
     first_process_ids: ProcessIds,
 }
 
+/// Sets the flag `name` of this half's copy of the library that stages files.
+fn set_staging_flag(name: &CStr, value: bool) {
+    // SAFETY: the library defines its flags with this type, and stays loaded.
+    let flag =
+        unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).cast::<AtomicBool>().as_ref() };
+    flag.inspect(|flag| flag.store(value, Relaxed));
+}
+
 /// Sets whether the agent misses this half's calls in `/dev/shm` and `/run`, which are MPI's.
 fn ignore_memory_files(is_ignored: bool) {
-    // SAFETY: the library that stages files defines the symbol with this type, and stays loaded.
-    let flag = unsafe {
-        let name = c"respare_staging_ignores_memory_files";
-        libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).cast::<AtomicBool>().as_ref()
-    };
-    flag.inspect(|flag| flag.store(is_ignored, Relaxed));
+    set_staging_flag(c"respare_staging_ignores_memory_files", is_ignored);
 }
 
 /// Runs `change`, whose calls in `/dev/shm` and `/run` are the application's.
@@ -108,6 +112,7 @@ impl ProcessAudit {
         ownership::start().context("reserve descriptor numbers for MPI")?;
         libc_hooks::install_hooks().context("replace functions of the second libc")?;
         ignore_memory_files(true);
+        set_staging_flag(c"respare_staging_shows_kernel_ids", true);
         Ok(Self {
             script_paths: Default::default(),
             first_script_paths: Default::default(),

@@ -27,6 +27,10 @@ impl ProcFile {
         Ok(Self(String::from_utf8_lossy(&bytes).into_owned()))
     }
 
+    pub fn get_text(&self) -> &str {
+        &self.0
+    }
+
     pub fn list_values<'a>(&'a self, key: &'a str) -> impl Iterator<Item = &'a str> {
         let values = self.0.lines().filter_map(move |line| line.strip_prefix(key));
         values.filter_map(|value| value.strip_prefix(':')).map(str::trim)

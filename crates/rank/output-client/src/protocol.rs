@@ -194,4 +194,6 @@ pub enum Reply {
     /// Like `Path`, for an unstaged file that is opened for reading and writing. Make the new
     /// descriptor read-only.
     ReadOnlyPath(Vec<u8>),
+    /// `reply` has a path whose file must show these numbers. A `device` of 0 means the kernel's.
+    Identified { device: u64, inode: u64, reply: Box<Reply> },
 }

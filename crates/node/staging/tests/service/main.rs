@@ -1,6 +1,7 @@
 //! Drives the output service directly, with shell scripts as ranks.
 
 mod bypass;
+mod identities;
 mod overlay;
 mod write_log;
 

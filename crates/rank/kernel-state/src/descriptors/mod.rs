@@ -1,5 +1,6 @@
 //! The application's descriptors: numbers refer to open file descriptions, and those to objects.
 
+mod devices;
 mod directory;
 mod events;
 mod file;

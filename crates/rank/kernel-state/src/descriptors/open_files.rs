@@ -11,6 +11,7 @@ use rustix::fs::OFlags;
 use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
 
+use super::devices::Devices;
 use super::mappings::SavedMapping;
 use super::object::{
     Object, capture_descriptions, capture_object, group_by_object, restore_object,
@@ -32,6 +33,7 @@ pub struct OpenFiles {
     mappings: Vec<SavedMapping>,
     temporary_entries: Vec<TemporaryEntry>,
     scratch_files: Vec<ScratchFile>,
+    devices: Devices,
     /// Whether any rank has scratch files, so that all restore them together.
     is_collective: bool,
 }
@@ -108,8 +110,16 @@ impl OpenFiles {
         mappings.extend(files.private_mappings.iter().filter_map(capture_private));
         let temporary_entries = temporary::capture_entries(temporary_paths, &mut table)?;
         let scratch_files = Vec::new();
+        let devices = Devices::read().context("list the mounts")?;
         Ok((
-            Self { objects, mappings, temporary_entries, scratch_files, is_collective: false },
+            Self {
+                objects,
+                mappings,
+                temporary_entries,
+                scratch_files,
+                devices,
+                is_collective: false,
+            },
             table,
         ))
     }
@@ -139,6 +149,8 @@ impl OpenFiles {
         let mut inode_changes = scratch_files.finish()?;
         inode_changes
             .extend(self.list_inode_changes().context("inspect the restored descriptors")?);
+        inode_changes
+            .extend(self.devices.list_changes(&Devices::read().context("list the mounts")?));
         // Closing any descriptor of a file releases the POSIX locks on it.
         drop(inherited);
         for (object, descriptions) in &self.objects {
