@@ -11,8 +11,7 @@ use respare_rank_ipc::MonotonicTime;
 
 use crate::lower::{call_lower, get_control_block, get_lower_half, with_lower_half};
 use crate::signals::SignalActions;
-use crate::suspension::resume_process;
-use crate::tile_registers::RegisterArea;
+use crate::suspension::{check_restored_registers, resume_process};
 use crate::{checkpoint_calls, environment, interpose, process};
 
 /// A program that links the C API gets this long to reach its first checkpoint call. After that,
@@ -197,12 +196,14 @@ pub fn decline_requested_cut(reason: &str) {
 /// Saves an image if the agent wants one. Returns `true` in a process that was restored from it.
 pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     let saved_errno = errno::errno();
+    crate::tile_registers::verify_restore();
     let staging_obstacle = crate::staging::check_cut().map(|obstacle| (obstacle, false));
     let (layer, suspension) = (find_mpi_layer(), crate::staging::suspend_outside_calls());
     let mpi_obstacle = layer.and_then(|layer| layer.save_state().err());
     let actions = SignalActions::read();
     let tiles = crate::tile_registers::capture_tiles();
-    let libc_obstacle = staging_obstacle.or(interpose::prepare_cut());
+    let libc_obstacle =
+        staging_obstacle.or(interpose::prepare_cut()).or(tiles.as_ref().err().copied());
     let process = SuspendedProcess { step, held_since, resume: resume_process };
     let is_restored = suspension.run_as_suspended(|_, thread_obstacle| {
         let transient_obstacle = suspension.obstacle.as_deref().or(mpi_obstacle.as_deref());
@@ -231,7 +232,7 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     });
     if is_restored {
         adopt_new_process(&actions);
-        tiles.inspect(RegisterArea::load_registers);
+        check_restored_registers(tiles.ok().flatten().and_then(|tiles| tiles.load_and_compare()));
     }
     interpose::resume(is_restored);
     checkpoint_calls::record_cut(is_restored, get_lower_half().is_stop_requested());

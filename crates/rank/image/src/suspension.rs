@@ -21,7 +21,8 @@ use respare_image_abi::{LowerHalf, WINDOW, thread_pointer};
 use respare_rank_ipc::MonotonicTime;
 use rustix::fs::{Mode, OFlags, RawDir};
 
-use crate::lower::set_lower_half;
+use crate::lower::{set_lower_half, with_lower_half};
+use crate::signal_frame::find_lost_component;
 use crate::signals::SA_RESTORER;
 use crate::thread_state::{RESTORED, ThreadState};
 use crate::thread_storage::get_thread_storage;
@@ -106,12 +107,24 @@ extern "C" fn handle_signal(signal: c_int, information: &libc::siginfo_t, contex
         && let sequence = SEQUENCE.load(Acquire)
         && sequence % 2 == 1
     {
-        run_suspended(sequence, |_| {
+        let is_restored = run_suspended(sequence, |_| {
             SUSPENDED_COUNT.fetch_add(1, Release);
             wake_waiters(&SUSPENDED_COUNT);
             wait_for_release(sequence);
         });
+        if is_restored {
+            // SAFETY: `context` is this handler's, which blocks all signals.
+            check_restored_registers(unsafe { find_lost_component(context.cast()) });
+        }
         wait_for_release(sequence);
+    }
+}
+
+/// Fails the restore if the calling thread lacks `lost_component` of its saved registers.
+pub(crate) fn check_restored_registers(lost_component: Option<u32>) {
+    if let Some(component) = lost_component {
+        let cause = format!("this host does not restore XSAVE component {component} of a thread");
+        with_lower_half(|lower_half| lower_half.fail_restore(&cause));
     }
 }
 
@@ -288,7 +301,7 @@ pub(crate) unsafe fn resume_process(lower_half: &'static &'static dyn LowerHalf)
     set_lower_half(lower_half);
     // SAFETY: no thread has been recreated.
     unsafe { crate::scheduling::set_initial_cpus(lower_half.get_initial_cpus()) };
-    if crate::tile_registers::restore_permission().is_err() {
+    if !crate::tile_registers::restore_permission() {
         lower_half.fail_restore("it uses Intel AMX, which this host's kernel denies");
     }
     // The thread that took the cut comes first in the list. It can end the suspension as soon as

@@ -4,100 +4,93 @@
 //! frames at its first use of them. A new process has neither. `sigreturn` from a frame that is
 //! larger than the thread's buffer restores only the x87 and SSE registers, and clears the others
 //! without an error. So each restored thread uses the tiles once before it leaves its handler.
+//!
+//! Nothing relies on that alone. The first cut of a process with the permission tries these steps on a
+//! new thread, and a restore compares the permission and the registers with the saved ones.
 
-use std::arch::asm;
-use std::arch::x86_64::__cpuid_count;
-use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use respare_image_abi::system_call::{check_result, invoke};
+use respare_image_abi::signal_action::replace_signal_mask;
+use respare_image_abi::system_call::invoke;
+
+use crate::register_area::{
+    AVX, RegisterArea, TILE_CONFIGURATION, TILE_DATA, get_enabled_area_bytes,
+};
+use crate::signal_frame::find_lost_component_of;
 
 const ARCH_GET_XCOMP_PERM: usize = 0x1022;
 const ARCH_REQ_XCOMP_PERM: usize = 0x1023;
-/// The numbers of the components of an XSAVE area.
-const TILE_CONFIGURATION: u32 = 17;
-const TILE_DATA: u32 = 18;
-const XSAVE_CPUID_LEAF: u32 = 0xd;
-const BLOCK_BYTES: usize = 64;
-/// The index of the block whose first word lists the components that are not in their initial state.
-const HEADER_INDEX: usize = 8;
+const TILE_MASK: u32 = 1 << TILE_CONFIGURATION | 1 << TILE_DATA;
 
 /// Whether the process could use the tiles at the latest cut.
 static IS_PERMITTED: AtomicBool = AtomicBool::new(false);
+/// Whether a new thread has got its tiles from a signal frame.
+static IS_RESTORABLE: OnceLock<bool> = OnceLock::new();
 
-#[repr(C, align(64))]
-#[derive(Clone, Copy)]
-struct Block([u64; BLOCK_BYTES / 8]);
-
-/// Components of the processor's state, in the standard format of `xsave`.
-pub(crate) struct RegisterArea {
-    blocks: Vec<Block>,
-    component_mask: u32,
-}
-
-impl RegisterArea {
-    /// Returns the initial state of the components, of which the last ends the area.
-    fn create(component_mask: u32) -> Self {
-        let layout = __cpuid_count(XSAVE_CPUID_LEAF, component_mask.ilog2());
-        let block_count = ((layout.ebx + layout.eax) as usize).div_ceil(BLOCK_BYTES);
-        Self { blocks: vec![Block([0; _]); block_count.max(HEADER_INDEX + 1)], component_mask }
-    }
-
-    #[inline(always)]
-    fn save_registers(&mut self) {
-        // SAFETY: the area is aligned, and has room for the components.
-        unsafe {
-            asm!(
-                "xsave64 [{}]",
-                in(reg) self.blocks.as_mut_ptr(), in("eax") self.component_mask, in("edx") 0,
-            );
-        }
-    }
-
-    /// Loads the calling thread's registers.
-    #[inline(always)]
-    pub fn load_registers(&self) {
-        // SAFETY: the header is valid, and compiled code keeps no value in these components.
-        unsafe {
-            asm!(
-                "xrstor64 [{}]",
-                in(reg) self.blocks.as_ptr(), in("eax") self.component_mask, in("edx") 0,
-            );
-        }
-    }
-
-    /// Loads zeros, which counts as a use of the components, and then their initial state.
-    fn use_components(component_mask: u32) {
-        let mut area = Self::create(component_mask);
-        for header in [component_mask, 0] {
-            area.blocks[HEADER_INDEX].0[0] = header.into();
-            area.load_registers();
-        }
-    }
-}
-
-/// Records the permission, and returns the tiles of the calling thread if the process has it. The
-/// other threads must be suspended; the kernel has saved their tiles in their signal frames.
-pub(crate) fn capture_tiles() -> Option<RegisterArea> {
+fn has_permission() -> bool {
     let mut permitted_mask = 0u64;
     // SAFETY: the kernel writes only to `permitted_mask`. Before Linux 5.16 the call fails.
     unsafe {
         invoke(libc::SYS_arch_prctl, [ARCH_GET_XCOMP_PERM, &raw mut permitted_mask as usize])
     };
-    let is_permitted = permitted_mask >> TILE_DATA & 1 == 1;
-    IS_PERMITTED.store(is_permitted, Relaxed);
-    is_permitted.then(|| {
-        let mut area = RegisterArea::create(1 << TILE_CONFIGURATION | 1 << TILE_DATA);
-        area.save_registers();
-        area
-    })
+    permitted_mask >> TILE_DATA & 1 == 1
 }
 
-/// Requests the permission that the saved process had. It uses no thread-local storage.
-pub(crate) fn restore_permission() -> io::Result<()> {
+/// Returns whether a new thread that calls `prepare_thread` gets the components of `component_mask` from
+/// a frame of `area_bytes`, or `None` if no thread can start.
+fn try_restore(component_mask: u32, area_bytes: usize, prepare_thread: fn()) -> Option<bool> {
+    // The thread inherits the mask.
+    let previous_mask = replace_signal_mask(u64::MAX);
+    let thread = std::thread::Builder::new().spawn(move || {
+        replace_signal_mask(u64::MAX);
+        let area = RegisterArea::create_with_pattern(component_mask);
+        prepare_thread();
+        find_lost_component_of(area, area_bytes).is_none()
+    });
+    replace_signal_mask(previous_mask);
+    thread.ok()?.join().ok()
+}
+
+fn use_tiles() {
+    RegisterArea::use_components(1 << TILE_DATA);
+}
+
+/// Tests the restore of tiles once, if the process may use them. No thread may be suspended.
+pub(crate) fn verify_restore() {
+    if IS_RESTORABLE.get().is_none()
+        && has_permission()
+        && let Some(is_restorable) =
+            try_restore(1 << AVX | TILE_MASK, get_enabled_area_bytes(), use_tiles)
+    {
+        IS_RESTORABLE.get_or_init(|| is_restorable);
+    }
+}
+
+/// Records the permission, and returns the tiles of the calling thread if the process has it. The
+/// other threads must be suspended; the kernel has saved their tiles in their signal frames. An
+/// error completes "rank N ...", and tells whether it is transient.
+pub(crate) fn capture_tiles() -> Result<Option<RegisterArea>, (&'static str, bool)> {
+    let is_permitted = has_permission();
+    IS_PERMITTED.store(is_permitted, Relaxed);
+    match IS_RESTORABLE.get() {
+        _ if !is_permitted => Ok(None),
+        None => Err(("uses Intel AMX, and has started no thread to test its restore", true)),
+        Some(false) => Err(("uses Intel AMX, whose registers this kernel does not restore", false)),
+        Some(true) => {
+            let mut area = RegisterArea::create(TILE_MASK);
+            area.save_registers();
+            Ok(Some(area))
+        }
+    }
+}
+
+/// Requests the permission that the saved process had, and returns `false` if it is missing then. It
+/// uses no thread-local storage.
+pub(crate) fn restore_permission() -> bool {
     if !IS_PERMITTED.load(Relaxed) {
-        return Ok(());
+        return true;
     }
     let no_stack = libc::stack_t { ss_sp: 0 as _, ss_flags: libc::SS_DISABLE, ss_size: 0 };
     // SAFETY: the kernel only reads `no_stack`.
@@ -105,15 +98,15 @@ pub(crate) fn restore_permission() -> io::Result<()> {
         // The kernel refuses the request while a thread has a small alternate stack. The thread
         // gets its saved one afterwards.
         invoke(libc::SYS_sigaltstack, [&raw const no_stack as usize, 0]);
-        let arguments = [ARCH_REQ_XCOMP_PERM, TILE_DATA as usize];
-        check_result(invoke(libc::SYS_arch_prctl, arguments)).map(drop)
+        invoke(libc::SYS_arch_prctl, [ARCH_REQ_XCOMP_PERM, TILE_DATA as usize]);
     }
+    has_permission()
 }
 
 /// Makes the kernel accept signal frames with tiles from the calling thread, which is restored.
 pub(crate) fn enable_tiles() {
     if IS_PERMITTED.load(Relaxed) {
-        RegisterArea::use_components(1 << TILE_DATA);
+        use_tiles();
     }
 }
 
@@ -121,27 +114,22 @@ pub(crate) fn enable_tiles() {
 mod tests {
     use super::*;
 
-    /// The mask registers of AVX-512 stand in for the tiles, which few processors have.
     #[test]
-    fn area_restores_a_component_and_its_first_use_leaves_the_initial_state() {
-        const MASK_REGISTERS: u32 = 1 << 5;
-        assert!(capture_tiles().is_none(), "the test has not requested the permission");
-        if !is_x86_feature_detected!("avx512f") {
-            return;
+    fn trial_on_a_new_thread_detects_a_rejected_frame() {
+        if is_x86_feature_detected!("avx") {
+            let area_bytes = RegisterArea::create(1 << AVX).get_bytes().len();
+            assert_eq!(try_restore(1 << AVX, area_bytes, || ()), Some(true));
+            assert_eq!(try_restore(1 << AVX, get_enabled_area_bytes() + 64, || ()), Some(false));
         }
-        let read_register = || {
-            let value: u32;
-            // SAFETY: the processor has the instruction.
-            unsafe { asm!("kmovw {:e}, k7", out(reg) value) };
-            value
-        };
-        let mut area = RegisterArea::create(MASK_REGISTERS);
-        // SAFETY: the processor has the instruction, and `k7` is not preserved across calls.
-        unsafe { asm!("kmovw k7, {:e}", in(reg) 0x1234) };
-        area.save_registers();
-        RegisterArea::use_components(MASK_REGISTERS);
-        assert_eq!(read_register(), 0);
-        area.load_registers();
-        assert_eq!(read_register(), 0x1234);
+    }
+
+    #[test]
+    fn missing_permission_is_detected() {
+        assert!(matches!(capture_tiles(), Ok(None)) && restore_permission());
+        IS_PERMITTED.store(true, Relaxed);
+        let is_supported = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains("amx_tile");
+        assert_eq!(restore_permission(), is_supported);
+        verify_restore();
+        assert_eq!(capture_tiles().map(|tiles| tiles.is_some()), Ok(is_supported));
     }
 }
