@@ -133,6 +133,34 @@ static void run_closed_huge_page_file(void) {
     }
 }
 
+/* Each step creates names that must not exist, and removes them later. The file never lasts until a cut. */
+static void run_huge_page_names(void) {
+    char directory[4096], path[4096];
+    snprintf(directory, sizeof directory, "%s/directory.%d", getenv("HUGE_PAGE_DIRECTORY"), rank);
+    FOR_EACH_STEP {
+        snprintf(path, sizeof path, "%s/file.%d", getenv("HUGE_PAGE_DIRECTORY"), rank);
+        CHECK(!close(open(path, O_RDWR | O_CREAT | O_EXCL, 0600)));
+        delay_rank();
+        CHECK(!unlink(path));
+        CHECK(step % 2 ? !rmdir(directory) : !mkdir(directory, 0700));
+        MPI_Barrier(MPI_COMM_WORLD);
+    }
+}
+
+static void run_lasting_huge_page_file(void) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/lasting.%d", getenv("HUGE_PAGE_DIRECTORY"), rank);
+    CHECK(!close(open(path, O_RDWR | O_CREAT, 0600)));
+    FOR_EACH_STEP synchronize_ranks();
+}
+
+static void run_removed_huge_page_file(void) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/existing", getenv("HUGE_PAGE_DIRECTORY"));
+    unlink(path);
+    FOR_EACH_STEP synchronize_ranks();
+}
+
 /* Opens its own memory for writing, which is allowed, and then that of another rank. */
 static void run_foreign_memory(void) {
     int own_id = getpid(), other_id;
@@ -161,4 +189,5 @@ static void run_moving_heap(void) {
 }
 
 MAIN(VARIANT(moving_heap), VARIANT(nscd), VARIANT(sssd), VARIANT(sparse_shared_memory), VARIANT(aliased_memory), VARIANT(huge_pages),
-     VARIANT(closed_huge_page_file), VARIANT(foreign_memory))
+     VARIANT(closed_huge_page_file), VARIANT(huge_page_names), VARIANT(lasting_huge_page_file),
+     VARIANT(removed_huge_page_file), VARIANT(foreign_memory))

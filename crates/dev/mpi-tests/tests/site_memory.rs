@@ -122,9 +122,34 @@ fn privileged_closed_huge_page_file_is_refused() -> Result<()> {
 }
 
 #[test]
+fn privileged_names_on_hugetlbfs_are_rolled_back() -> Result<()> {
+    compile_with_huge_page_directory("huge_page_names")?.run_under_kills()?;
+    ensure!(fs::read_dir("/mnt/huge")?.count() == 0, "the job has left an entry in /mnt/huge");
+    Ok(())
+}
+
+#[test]
+fn privileged_huge_page_file_that_lasts_until_a_cut_is_refused() -> Result<()> {
+    compile_with_huge_page_directory("lasting_huge_page_file")?
+        .check_refusal("has not unlinked the hugetlbfs file")
+}
+
+#[test]
+fn privileged_removal_of_an_existing_huge_page_file_is_refused() -> Result<()> {
+    let program = compile_with_huge_page_directory("removed_huge_page_file")?;
+    File::create("/mnt/huge/existing")?;
+    program.check_refusal("changes the existing hugetlbfs file")?;
+    ensure!(Path::new("/mnt/huge/existing").exists(), "the job has removed the file");
+    Ok(())
+}
+
+#[test]
 fn privileged_heap_of_huge_pages_grows_after_a_restore() -> Result<()> {
     // The kernel allocates these pages only while a process uses them.
     let limit_path = "/proc/sys/vm/nr_overcommit_hugepages";
+    // Another run of this test would restore the limit too early.
+    let lock = File::open(limit_path)?;
+    lock.lock()?;
     let previous_limit = fs::read_to_string(limit_path)?;
     let program = compile_with_huge_page_directory("huge_pages")?;
     fs::write(limit_path, "256")?;

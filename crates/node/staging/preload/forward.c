@@ -223,7 +223,8 @@ static bool needs_agent(char *path, bool is_change, bool checks_temporary_files)
         resolved[length = *target == '/' ? 0 : parent_length] = 0;
     }
     bool is_checked = is_change || (checks_temporary_files && is_temporary(resolved));
-    bool is_ignored = is_inside(resolved, "/dev/shm") || is_inside(resolved, "/run")
+    bool is_ignored = is_inside(resolved, "/dev/shm") || is_inside(resolved, "/run") ||
+                              (is_change && is_huge_page_path(resolved))
                           ? respare_staging_ignores_memory_files
                           : is_inside(resolved, "/dev");
     if (is_ignored || is_unprotected(resolved)) return false;

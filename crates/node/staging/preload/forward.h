@@ -132,6 +132,7 @@ bool expand_process_link(const char *path, bool follows_last_link, char expanded
 
 /* Defined in foreign_memory.c. The first is for a shared mapping through a writable descriptor. */
 void check_huge_page_mapping(int descriptor);
+bool is_huge_page_path(char *path);
 bool is_foreign_memory_path(const char *path);
 
 /* Defined in mappings.c. */

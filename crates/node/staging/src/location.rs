@@ -79,6 +79,8 @@ pub struct UnstagedDirectories {
     unprotected: Vec<PathBuf>,
     temporary: Vec<PathBuf>,
     memory: Vec<PathBuf>,
+    /// They are among `memory`.
+    pub huge_page_mounts: Vec<PathBuf>,
     caches: Vec<PathBuf>,
     /// See `spool_directory.rs`.
     spools: Mutex<BTreeSet<PathBuf>>,
@@ -92,10 +94,11 @@ impl UnstagedDirectories {
             .chain(env::var_os("XDG_CACHE_HOME").map(PathBuf::from));
         let user_directory = format!("/run/user/{}", rustix::process::geteuid().as_raw());
         let memory = MEMORY_DIRECTORIES.map(PathBuf::from).into_iter();
-        let memory = resolve_all(memory.chain([user_directory.into()]));
-        let unprotected = (unprotected.iter().cloned())
-            .chain(SYSTEM_DIRECTORIES.map(PathBuf::from))
-            .chain(list_huge_page_mounts());
+        let huge_page_mounts = resolve_all(list_huge_page_mounts());
+        let memory = memory.chain([user_directory.into()]).chain(huge_page_mounts.clone());
+        let memory = resolve_all(memory);
+        let unprotected =
+            (unprotected.iter().cloned()).chain(SYSTEM_DIRECTORIES.map(PathBuf::from));
         let temporary = TEMPORARY_DIRECTORIES.map(PathBuf::from).into_iter();
         let temporary = temporary.chain([env::temp_dir()]);
         let (unprotected, temporary) = (resolve_all(unprotected), resolve_all(temporary));
@@ -103,6 +106,7 @@ impl UnstagedDirectories {
             unprotected,
             temporary,
             memory,
+            huge_page_mounts,
             caches: resolve_all(caches),
             spools: Mutex::default(),
         }

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant, SystemTime};
 use respare_coding::compute_checksum;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use respare_publisher::directory::generate_unique_name;
-use respare_publisher::error::{IoContext, IoTolerance, Result};
+use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_types::{Generation, JobId};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -33,6 +33,7 @@ use crate::path_status::{find_entry, may_be_writable, tolerate_unreachable};
 /// How long an agent waits for the holder of the lock before it revokes the link of that holder.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(1);
+const HUGE_PAGE_LOG_ROOT: &str = "/dev/shm";
 const LINK_PREFIX: &str = "root";
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +49,8 @@ enum Original {
 pub struct UndoLog {
     /// The directories that can hold a part of it.
     roots: Vec<PathBuf>,
+    /// These cannot store an entry, so [`HUGE_PAGE_LOG_ROOT`] holds their part.
+    huge_page_mounts: Vec<PathBuf>,
     name: String,
     generation: Generation,
 }
@@ -55,12 +58,17 @@ pub struct UndoLog {
 impl UndoLog {
     pub fn new(directories: &UnstagedDirectories, job: JobId, generation: Generation) -> Self {
         let (roots, name) = (directories.list_saved_directories(), format!(".respare-undo-{job}"));
-        Self { roots, name, generation }
+        Self { roots, huge_page_mounts: directories.huge_page_mounts.clone(), name, generation }
+    }
+
+    fn is_huge_page_path(&self, path: &Path) -> bool {
+        self.huge_page_mounts.iter().any(|mount| path.starts_with(mount))
     }
 
     fn find_entry_path(&self, path: &Path) -> Option<PathBuf> {
         let roots = self.roots.iter().filter(|root| path.starts_with(root) && path != *root);
         let root = roots.max_by_key(|root| root.as_os_str().len())?;
+        let root = if self.is_huge_page_path(path) { Path::new(HUGE_PAGE_LOG_ROOT) } else { root };
         let key = compute_checksum(path.as_os_str().as_bytes());
         Some(root.join(&self.name).join(format!("{}-{key:016x}", self.generation.0)))
     }
@@ -73,6 +81,17 @@ impl UndoLog {
             || !(may_be_writable(path) || path.parent().is_some_and(may_be_writable))
         {
             return Ok(false);
+        }
+        // Another rank adds its entry before it creates the file.
+        if self.is_huge_page_path(path)
+            && find_entry(path).context("inspect", path)?.is_some_and(|entry| entry.is_file())
+            && !entry_path.exists()
+        {
+            return Err(OutputError::Unprotected(format!(
+                "the program changes the existing hugetlbfs file {}, which a restore cannot roll back; \
+                 use a new file and unlink it at once, or use MAP_HUGETLB",
+                path.display()
+            )));
         }
         write_entry(&entry_path, path).context("keep the original of", path)
     }
@@ -285,7 +304,12 @@ mod tests {
     use super::*;
 
     fn create_log(root: &Path, generation: u64) -> UndoLog {
-        UndoLog { roots: vec![root.into()], name: "log".into(), generation: Generation(generation) }
+        UndoLog {
+            roots: vec![root.into()],
+            huge_page_mounts: Vec::new(),
+            name: "log".into(),
+            generation: Generation(generation),
+        }
     }
 
     /// Makes `statx` fail with `errno` on the calling thread.

@@ -4,7 +4,7 @@
 
 use std::io;
 
-use rustix::fs::MemfdFlags;
+use rustix::fs::{MemfdFlags, Stat, StatFs};
 use serde::{Deserialize, Serialize};
 
 use super::file::is_linked;
@@ -17,16 +17,20 @@ pub struct HugePageFile {
     size_bytes: u64,
 }
 
+/// `inspect_file_system` asks the server of a network file system, so a cheaper test comes first.
+pub fn is_on_hugetlbfs(
+    status: &Stat,
+    inspect_file_system: impl FnOnce() -> rustix::io::Result<StatFs>,
+) -> rustix::io::Result<bool> {
+    Ok(status.st_blksize >= 2 << 20 && inspect_file_system()?.f_type == libc::HUGETLBFS_MAGIC)
+}
+
 impl HugePageFile {
     /// Returns `None` for a file of another file system.
     pub fn capture(descriptor: &OpenDescriptor, is_locked: bool) -> Result<Option<Self>, Obstacle> {
-        // `fstatfs` asks the server of a network file system, so the cheaper test comes first.
         let page_bytes = descriptor.status.st_blksize as u64;
-        if page_bytes < 2 << 20 {
-            return Ok(None);
-        }
-        let file_system = rustix::fs::fstatfs(descriptor).context("inspect a file system")?;
-        if file_system.f_type != libc::HUGETLBFS_MAGIC {
+        let is_huge = is_on_hugetlbfs(&descriptor.status, || rustix::fs::fstatfs(descriptor));
+        if !is_huge.context("inspect a file system")? {
             return Ok(None);
         } else if is_linked(descriptor) || is_locked || descriptor.status.st_blocks > 0 {
             return Err(descriptor.refuse("a hugetlbfs file with a name, a lock or shared pages"));

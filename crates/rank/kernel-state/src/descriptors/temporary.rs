@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::file::SavedPath;
+use super::huge_page_file::is_on_hugetlbfs;
 use super::scratch::ScratchTable;
 use crate::error::{Context, Error, Obstacle};
 
@@ -69,6 +70,14 @@ fn capture_content(path: &Path, scratch_table: &mut ScratchTable<'_>) -> Result<
         FileType::Directory => Ok(Content::Directory { mode: status.st_mode }),
         FileType::Symlink => {
             Ok(Content::SymbolicLink(SavedPath::new(&path.read_link().context(action)?)))
+        }
+        FileType::RegularFile
+            if is_on_hugetlbfs(&status, || rustix::fs::statfs(path)).context(action)? =>
+        {
+            Err(Obstacle::transient(format!(
+                "has not unlinked the hugetlbfs file {}",
+                path.display()
+            )))
         }
         FileType::RegularFile => {
             scratch_table.add_name(path, &status);
