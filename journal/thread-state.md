@@ -31,6 +31,31 @@ can keep its tile configuration across calls, so that thread saves both with `xs
 code with the AVX-512 mask registers. The test `threads_keep_their_vector_and_tile_registers` checks the
 tiles only on a processor that has them.
 
+Since that code cannot run here, it verifies itself:
+
+| Option | Verdict |
+|---|---|
+| Compare the size of the saved frame with that of a new one | It repeats the kernel's rule, and so shares any misreading of it. |
+| Return from a copy of the frame with `rt_sigreturn`, run `xsave`, and compare | Chosen. It runs on every processor and at every restore, so the suite exercises it. |
+| Do the same with a pattern on a new thread at the first cut | Chosen for processes with the permission, so that a failure is a refusal, not a lost job. |
+
+A frame that declares 64 bytes more than the thread's buffer is what a frame with tiles is to a new thread. The kernel here
+accepted it without an error and cleared the upper halves of the vector registers, as its source says; two unit tests expect that to be detected.
+
+## Attributes that a restore lost
+
+One program set or read about 40 attributes, killed itself, and printed them again. 20 differed.
+
+| Result | Attributes |
+|---|---|
+| Now restored | `MADV_WIPEONFORK`, `MADV_DONTFORK`, the `membarrier` registration (the barrier failed), personality, parent-death signal, `PR_SET_KEEPCAPS`, I/O priority, OOM score, `SO_RCVLOWAT`, `ru_maxrss`, the inode and time of a temporary directory |
+| Now refused | A dropped capability, `F_SETOWN` (which `F_NOTIFY` also sets), a scratch file's extended attributes |
+| Left | `mlock`, holes, `F_SETSIG` without an owner, `st_ctime` of an output, the time of a staged directory |
+
+Reading the code added process groups, the other counters of `getrusage`, `SO_PEEK_OFF`, protection keys and namespaces.
+Only `smaps` shows advice, and reading it walks all page
+tables, so a cut does so only after the program has given advice about `fork`. `mlock` is common in libraries, and would have put that walk into their stalls.
+
 ## Periodic timers
 A cut blocks all signals, so a timer of 1 ms was pending at every cut, and `/proc` shows neither the
 sender nor the value of a pending signal. That refused every cut.

@@ -250,6 +250,10 @@ fn each_obstacle_refuses_every_cut_by_name() -> Result<()> {
         ("timer_thread", "SIGEV_THREAD"),
         ("thread_signal", "signal 10 pending"),
         ("robust_mutex", "robust"),
+        ("directory_notification", "F_NOTIFY"),
+        ("peek_offset", "SO_PEEK_OFF"),
+        ("protection_key", "pkey_alloc"),
+        ("namespace", "unshare"),
     ];
     let mut program = compile_patterns(Mpi::Mpich5, "obstacles.c", &[])?;
     program.rank_count = 2;

@@ -9,6 +9,7 @@ use respare_image_abi::system_call::invoke;
 const PRIO_PROCESS: usize = libc::PRIO_PROCESS as usize;
 /// The system call `getpriority` returns this minus the nice value.
 const NICE_BIAS: isize = 20;
+const IOPRIO_WHO_PROCESS: usize = 1;
 /// Linux's largest `MAX_NUMNODES`.
 const NUMA_NODE_COUNT: usize = 1024;
 
@@ -63,6 +64,7 @@ pub(crate) struct SchedulingState {
     policy: isize,
     real_time_priority: i32,
     nice_value: isize,
+    io_priority: isize,
     timer_slack_nanoseconds: isize,
     memory_policy: i32,
     numa_nodes: [u64; NUMA_NODE_COUNT / 64],
@@ -83,6 +85,7 @@ impl SchedulingState {
                 policy: invoke(libc::SYS_sched_getscheduler, [0]),
                 real_time_priority,
                 nice_value: NICE_BIAS - invoke(libc::SYS_getpriority, [PRIO_PROCESS, 0]),
+                io_priority: invoke(libc::SYS_ioprio_get, [IOPRIO_WHO_PROCESS, 0]),
                 timer_slack_nanoseconds: invoke(SYS_prctl, [libc::PR_GET_TIMERSLACK as usize]),
                 memory_policy,
                 numa_nodes,
@@ -102,6 +105,10 @@ impl SchedulingState {
         unsafe {
             invoke(libc::SYS_setpriority, [PRIO_PROCESS, 0, self.nice_value as usize]);
             invoke(libc::SYS_sched_setscheduler, [0, self.policy as usize, priority]);
+            // Setting the value that the kernel derives from the nice value would fix it.
+            if invoke(libc::SYS_ioprio_get, [IOPRIO_WHO_PROCESS, 0]) != self.io_priority {
+                invoke(libc::SYS_ioprio_set, [IOPRIO_WHO_PROCESS, 0, self.io_priority as usize]);
+            }
             invoke(SYS_prctl, [libc::PR_SET_TIMERSLACK as usize, slack as usize]);
             // The kernel reads one bit less than it is told.
             let arguments = [self.memory_policy as usize, nodes, NUMA_NODE_COUNT + 1];

@@ -21,6 +21,8 @@ const ROBUST_LIST_HEAD_BYTES: usize = 24;
 const RSEQ_SIGNATURE: usize = 0x5305_3053;
 const RSEQ_UNREGISTER: usize = 1;
 const MIN_RSEQ_BYTES: usize = 32;
+/// With this argument, `personality` changes nothing.
+const QUERY_PERSONALITY: usize = 0xffff_ffff;
 const ARCH_SET_GS: usize = 0x1001;
 const ARCH_GET_GS: usize = 0x1004;
 
@@ -53,6 +55,9 @@ pub(crate) struct ThreadState {
     robust_list: usize,
     alternate_stack: libc::stack_t,
     name: [u8; 16],
+    personality: usize,
+    parent_death_signal: i32,
+    keeps_capabilities: usize,
     scheduling: SchedulingState,
     x87_environment: [u8; 28],
     mxcsr: u32,
@@ -74,6 +79,10 @@ impl ThreadState {
             invoke(libc::SYS_get_robust_list, [0, robust_list, &raw mut length as usize]);
             invoke(libc::SYS_sigaltstack, [0, &raw mut state.alternate_stack as usize]);
             invoke(SYS_prctl, [libc::PR_GET_NAME as usize, &raw mut state.name as usize]);
+            state.personality = invoke(libc::SYS_personality, [QUERY_PERSONALITY]) as usize;
+            let signal = &raw mut state.parent_death_signal as usize;
+            invoke(SYS_prctl, [libc::PR_GET_PDEATHSIG as usize, signal]);
+            state.keeps_capabilities = invoke(SYS_prctl, [libc::PR_GET_KEEPCAPS as usize]) as usize;
             invoke(libc::SYS_arch_prctl, [ARCH_GET_GS, &raw mut state.gs_base as usize]);
             // `fnstenv` masks all exceptions, and `fldenv` undoes that.
             asm!(
@@ -129,6 +138,9 @@ impl ThreadState {
             invoke(libc::SYS_set_robust_list, [self.robust_list, ROBUST_LIST_HEAD_BYTES]);
             invoke(libc::SYS_sigaltstack, [&raw const alternate_stack as usize, 0]);
             invoke(SYS_prctl, [libc::PR_SET_NAME as usize, &raw const self.name as usize]);
+            invoke(libc::SYS_personality, [self.personality]);
+            invoke(SYS_prctl, [libc::PR_SET_PDEATHSIG as usize, self.parent_death_signal as usize]);
+            invoke(SYS_prctl, [libc::PR_SET_KEEPCAPS as usize, self.keeps_capabilities]);
             invoke(libc::SYS_arch_prctl, [ARCH_SET_GS, self.gs_base]);
             asm!(
                 "fldenv [{0}]", "ldmxcsr [{1}]",

@@ -4,18 +4,31 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
 use std::{env, io};
 
-use rustix::fs::Mode;
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Error, Obstacle, check_result};
+use crate::ownership::open_directly;
 use crate::proc_file::ProcFile;
 
 /// The number of resources that Linux limits.
 const RESOURCE_COUNT: u32 = 16;
 /// The lines of `/proc/self/status` that a restore cannot reproduce.
-const CONFINEMENT_KEYS: [&str; 6] =
-    ["Uid", "Gid", "Groups", "NoNewPrivs", "Seccomp", "Seccomp_filters"];
+const CONFINEMENT_KEYS: [&str; 11] = [
+    "Uid",
+    "Gid",
+    "Groups",
+    "CapInh",
+    "CapPrm",
+    "CapEff",
+    "CapBnd",
+    "CapAmb",
+    "NoNewPrivs",
+    "Seccomp",
+    "Seccomp_filters",
+];
+const OOM_SCORE_PATH: &str = "/proc/self/oom_score_adj";
 
 /// What a new process has in the same way only if the application does not change it.
 pub struct Confinement([Option<String>; CONFINEMENT_KEYS.len()]);
@@ -47,6 +60,16 @@ pub struct ProcessAttributes {
     limits: Vec<(u64, u64)>,
     /// The options of `prctl` that set a value, with that value.
     options: Vec<(i32, u64)>,
+    oom_score_adjustment: String,
+    is_group_leader: bool,
+    is_session_leader: bool,
+}
+
+/// Returns whether the process leads its process group, and its session.
+fn read_leadership() -> (bool, bool) {
+    // SAFETY: the calls take and return integers.
+    let [process, group, session] = unsafe { [libc::getpid(), libc::getpgid(0), libc::getsid(0)] };
+    (group == process, session == process)
 }
 
 impl ProcessAttributes {
@@ -60,7 +83,12 @@ impl ProcessAttributes {
             result => result.context("read its working directory")?.into_bytes(),
         };
         let limits = (0..RESOURCE_COUNT).map(read_limit).collect::<io::Result<_>>();
+        let oom_score = ProcFile::read(OOM_SCORE_PATH).context("read its OOM score")?;
+        let (is_group_leader, is_session_leader) = read_leadership();
         Ok(Self {
+            oom_score_adjustment: oom_score.get_text().into(),
+            is_group_leader,
+            is_session_leader,
             working_directory,
             umask: status.get_number("Umask", 8).context("read its umask")? as u32,
             limits: limits.context("read its resource limits")?,
@@ -88,6 +116,16 @@ impl ProcessAttributes {
             // SAFETY: these options take an integer.
             check_result(unsafe { libc::prctl(option, value, 0u64, 0u64, 0u64) })
                 .context(format_args!("set prctl option {option} to {value}"))?;
+        }
+        // The minimum of this node bounds the value, as it would in a new job.
+        if let Ok(file) = open_directly(OOM_SCORE_PATH.as_ref(), OFlags::WRONLY) {
+            let _ = rustix::io::write(file, self.oom_score_adjustment.as_bytes());
+        }
+        let (is_group_leader, is_session_leader) = read_leadership();
+        if self.is_session_leader && !is_session_leader {
+            rustix::process::setsid().context("create its session")?;
+        } else if self.is_group_leader && !is_group_leader {
+            rustix::process::setpgid(None, None).context("create its process group")?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
@@ -93,6 +94,21 @@ static void create_robust_mutex(void) {
     CHECK(!pthread_mutex_init(&mutex, &attributes) && !pthread_mutex_lock(&mutex));
 }
 
+static void create_directory_notification(void) {
+    CHECK(!fcntl(open_file("/usr/bin", O_RDONLY), F_NOTIFY, DN_CREATE));
+}
+
+static void create_peek_offset(void) {
+    int ends[2], offset = 0;
+    CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    CHECK(!setsockopt(ends[0], SOL_SOCKET, SO_PEEK_OFF, &offset, sizeof offset));
+}
+
+/* The call fails on a processor without protection keys. */
+static void create_protection_key(void) { syscall(SYS_pkey_alloc, 0, 0); }
+
+static void create_namespace(void) { CHECK(!unshare(CLONE_FS)); }
+
 #define OBSTACLE(name) {"[" #name "]", create_##name}
 static const struct { const char *name; void (*create)(void); } obstacles[] = {
     OBSTACLE(socket), OBSTACLE(child), OBSTACLE(zombie), OBSTACLE(orphan), OBSTACLE(watch),
@@ -101,7 +117,8 @@ static const struct { const char *name; void (*create)(void); } obstacles[] = {
     OBSTACLE(named_pipe), OBSTACLE(partial_listing), OBSTACLE(stale_epoll_target),
     OBSTACLE(unread_datagram), OBSTACLE(kernel_aio), OBSTACLE(foreign_mapping),
     OBSTACLE(shared_hard_link), OBSTACLE(timer_thread), OBSTACLE(thread_signal),
-    OBSTACLE(robust_mutex), OBSTACLE(reserved_path),
+    OBSTACLE(robust_mutex), OBSTACLE(reserved_path), OBSTACLE(directory_notification),
+    OBSTACLE(peek_offset), OBSTACLE(protection_key), OBSTACLE(namespace),
 };
 
 static void run_obstacle(void) {

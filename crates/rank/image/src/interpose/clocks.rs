@@ -41,19 +41,36 @@ impl Offset {
     }
 }
 
-/// The user and the system time of one target of `getrusage`.
-struct UsageOffsets([Offset; 2]);
+/// What one target of `getrusage` has used.
+struct UsageOffsets {
+    /// The user and the system time, then the counters of [`list_counters`].
+    offsets: [Offset; 8],
+    /// The largest `ru_maxrss` at any cut.
+    max_resident_kibibytes: AtomicI64,
+}
+
+/// Linux leaves the other fields zero.
+fn list_counters(usage: &mut rusage) -> [&mut i64; 6] {
+    let rusage { ru_minflt, ru_majflt, ru_inblock, ru_oublock, ru_nvcsw, ru_nivcsw, .. } = usage;
+    [ru_minflt, ru_majflt, ru_inblock, ru_oublock, ru_nvcsw, ru_nivcsw]
+}
 
 impl UsageOffsets {
+    const fn new() -> Self {
+        Self { offsets: [const { Offset::new() }; _], max_resident_kibibytes: AtomicI64::new(0) }
+    }
+
     fn visit(&self, target: c_int, action: fn(&Offset, i64)) {
         // SAFETY: zeros are a valid value, and the kernel writes only to it.
-        let usage = unsafe {
+        let mut usage = unsafe {
             let mut usage: rusage = std::mem::zeroed();
             invoke(libc::SYS_getrusage, [target as usize, &raw mut usage as usize]);
             usage
         };
-        action(&self.0[0], convert_timeval(usage.ru_utime));
-        action(&self.0[1], convert_timeval(usage.ru_stime));
+        self.max_resident_kibibytes.fetch_max(usage.ru_maxrss, Relaxed);
+        let times = [usage.ru_utime, usage.ru_stime].map(convert_timeval);
+        let values = times.into_iter().chain(list_counters(&mut usage).map(|counter| *counter));
+        self.offsets.iter().zip(values).for_each(|(offset, value)| action(offset, value));
     }
 }
 
@@ -79,8 +96,8 @@ impl ThreadClock {
 
 /// The offsets of `PROCESS_CLOCKS`.
 static CLOCK_OFFSETS: [Offset; PROCESS_CLOCKS.len()] = [const { Offset::new() }; _];
-static OWN_USAGE: UsageOffsets = UsageOffsets([const { Offset::new() }; _]);
-static CHILDREN_USAGE: UsageOffsets = UsageOffsets([const { Offset::new() }; _]);
+static OWN_USAGE: UsageOffsets = UsageOffsets::new();
+static CHILDREN_USAGE: UsageOffsets = UsageOffsets::new();
 /// The result of `times` counts from an arbitrary point.
 static TICKS_OFFSET: Offset = Offset::new();
 const PROCESS_CLOCKS: [clockid_t; 5] = [
@@ -159,7 +176,8 @@ pub extern "C" fn reset_cpu_clocks() {
     let thread = &get_record().cpu_clock;
     let usages = [&OWN_USAGE, &CHILDREN_USAGE, &thread.usage].into_iter();
     let totals = [&CLOCK_OFFSETS[PROCESS_CLOCKS.len() - 1], &thread.total];
-    for offset in usages.flat_map(|usage| &usage.0).chain(totals) {
+    usages.clone().for_each(|usage| usage.max_resident_kibibytes.store(0, Relaxed));
+    for offset in usages.flat_map(|usage| &usage.offsets).chain(totals) {
         offset.current.store(0, Relaxed);
     }
 }
@@ -185,7 +203,12 @@ fn adjust_usage(target: c_int, usage: &mut rusage) {
         libc::RUSAGE_CHILDREN => &CHILDREN_USAGE,
         _ => &get_record().cpu_clock.usage,
     };
-    for (time, offset) in [&mut usage.ru_utime, &mut usage.ru_stime].into_iter().zip(&offsets.0) {
+    usage.ru_maxrss = usage.ru_maxrss.max(offsets.max_resident_kibibytes.load(Relaxed));
+    let (time_offsets, counter_offsets) = offsets.offsets.split_at(2);
+    for (counter, offset) in list_counters(usage).into_iter().zip(counter_offsets) {
+        *counter += offset.get();
+    }
+    for (time, offset) in [&mut usage.ru_utime, &mut usage.ru_stime].into_iter().zip(time_offsets) {
         let adjusted = create_timespec(convert_timeval(*time) + offset.get());
         *time = timeval { tv_sec: adjusted.tv_sec, tv_usec: adjusted.tv_nsec / 1000 };
     }

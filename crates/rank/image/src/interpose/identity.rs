@@ -220,7 +220,9 @@ interpose! {
     fn getppid() -> pid_t = |next| convert_to_application(next());
     fn gettid() -> pid_t = |_next| get_record().identity.get_application_id();
 
-    fn kill(id: pid_t, signal: c_int) -> c_int = |next| next(convert_process_id(id), signal);
+    // A negative id is that of a process group.
+    fn kill(id: pid_t, signal: c_int) -> c_int
+        = |next| next(if id < -1 { -convert_process_id(id.saturating_neg()) } else { convert_process_id(id) }, signal);
     fn sigqueue(id: pid_t, signal: c_int, value: usize) -> c_int
         = |next| next(convert_process_id(id), signal, value);
     fn tgkill(process: pid_t, thread: pid_t, signal: c_int) -> c_int
@@ -235,8 +237,12 @@ interpose! {
         id: pid_t, local: Pointer, local_count: usize, remote: Pointer, remote_count: usize, flags: usize,
     ) -> isize = |next| write_to_process(id, |id| next(id, local, local_count, remote, remote_count, flags));
 
-    fn getpgid(id: pid_t) -> pid_t = |next| next(convert_process_id(id));
-    fn getsid(id: pid_t) -> pid_t = |next| next(convert_process_id(id));
+    fn getpgid(id: pid_t) -> pid_t = |next| convert_to_application(next(convert_process_id(id)));
+    fn getpgrp() -> pid_t = |next| convert_to_application(next());
+    fn setpgid(id: pid_t, group: pid_t) -> c_int
+        = |next| next(convert_process_id(id), convert_process_id(group));
+    fn killpg(group: pid_t, signal: c_int) -> c_int = |next| next(convert_process_id(group), signal);
+    fn getsid(id: pid_t) -> pid_t = |next| convert_to_application(next(convert_process_id(id)));
     fn prlimit(id: pid_t, resource: c_int, new: Pointer, old: Pointer) -> c_int
         = |next| next(convert_process_id(id), resource, new, old);
     fn prlimit64(id: pid_t, resource: c_int, new: Pointer, old: Pointer) -> c_int

@@ -42,6 +42,7 @@ mod identity;
 mod inodes;
 mod listings;
 mod lock_owners;
+mod memory_advice;
 mod sockets;
 mod streams;
 mod unsupported;
@@ -177,6 +178,9 @@ pub(crate) fn prepare_cut() -> Option<(&'static str, bool)> {
     crate::lower::get_control_block().is_in_cut.store(true, SeqCst);
     clocks::save_process_clocks();
     identity::save_thread_count();
+    if memory_advice::save_advice().is_err() {
+        return Some(("cannot read /proc/self/smaps", true));
+    }
     let permanent_obstacle = unsupported::find_obstacle().map(|obstacle| (obstacle, false));
     permanent_obstacle.or_else(|| lock_owners::find_obstacle().map(|obstacle| (obstacle, true)))
 }
@@ -189,6 +193,10 @@ pub(crate) fn resume(is_restored: bool) {
         let changes = crate::lower::get_lower_half().get_id_changes();
         identity::restore_process_ids(&changes.process_ids);
         inodes::apply_changes(&changes.inodes);
+        if let Err(error) = memory_advice::restore_advice() {
+            let cause = format!("cannot repeat its madvise: errno {:?}", error.raw_os_error());
+            crate::lower::with_lower_half(|lower_half| lower_half.fail_restore(&cause));
+        }
         RESTORE_COUNT.fetch_add(1, Relaxed);
     }
 }

@@ -9,6 +9,8 @@ use respare_image_abi::placeholders::RESERVED_NUMBERS;
 use crate::CriticalSection;
 
 const SYSTEM_V: &str = "uses System V IPC (semget, msgget or shmget)";
+const PROTECTION_KEY: &str = "has allocated a memory protection key (pkey_alloc)";
+const NAMESPACE: &str = "has changed a namespace or its root directory (unshare, setns or chroot)";
 
 static OBSTACLE: OnceLock<&'static str> = OnceLock::new();
 /// The ids from `shmget`. UCX creates and removes a segment when it is loaded, to test its hooks.
@@ -47,8 +49,11 @@ fn record_segment(create: impl FnOnce() -> c_int) -> c_int {
 }
 
 pub fn record_system_call(number: c_long) {
-    if matches!(number, libc::SYS_semget | libc::SYS_msgget | libc::SYS_shmget) {
-        record_obstacle(SYSTEM_V);
+    match number {
+        libc::SYS_semget | libc::SYS_msgget | libc::SYS_shmget => record_obstacle(SYSTEM_V),
+        libc::SYS_pkey_alloc => record_obstacle(PROTECTION_KEY),
+        libc::SYS_unshare | libc::SYS_setns | libc::SYS_chroot => record_obstacle(NAMESPACE),
+        _ => {}
     }
 }
 
@@ -81,6 +86,12 @@ interpose! {
     fn msgget(key: c_int, flags: c_int) -> c_int = |next| create_object(SYSTEM_V, || next(key, flags));
     fn shmget(key: c_int, size: usize, flags: c_int) -> c_int
         = |next| record_segment(|| next(key, size, flags));
+
+    fn pkey_alloc(flags: c_int, rights: c_int) -> c_int
+        = |next| create_object(PROTECTION_KEY, || next(flags, rights));
+    fn unshare(flags: c_int) -> c_int = |next| create_object(NAMESPACE, || next(flags));
+    fn setns(file: c_int, kind: c_int) -> c_int = |next| create_object(NAMESPACE, || next(file, kind));
+    fn chroot(path: *const c_void) -> c_int = |next| create_object(NAMESPACE, || next(path));
 
     fn pthread_getcpuclockid(thread: usize, clock: *mut clockid_t) -> c_int = |next| {
         record_obstacle("has called pthread_getcpuclockid, whose result a restore invalidates");

@@ -218,6 +218,7 @@ interpose! {
             }
             _ => {
                 super::unsupported::record_system_call(number);
+                super::memory_advice::record_system_call(number, arguments);
                 crate::unmapping::record_system_call(number, arguments);
                 identity::call_with_kernel_ids(number, arguments, call)
             }

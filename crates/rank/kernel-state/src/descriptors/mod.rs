@@ -85,6 +85,11 @@ impl OpenDescriptor {
         self.flags.intersects(OFlags::WRONLY | OFlags::RDWR)
     }
 
+    fn has_signal_owner(&self) -> bool {
+        // SAFETY: the call accesses no memory. glibc returns a process group as a negative number.
+        !matches!(unsafe { libc::fcntl(self.number, libc::F_GETOWN) }, 0 | -1)
+    }
+
     /// `kind` is a noun phrase. The obstacle is transient, since the program may close it.
     fn refuse(&self, kind: &str) -> Obstacle {
         let (number, path) = (self.number, self.path.display());

@@ -91,6 +91,10 @@ impl OpenFiles {
                 return Err(descriptor.refuse(&format!("but MPI needs numbers {first} to {last}")));
             } else if descriptor.flags.contains(OFlags::ASYNC) {
                 return Err(descriptor.refuse("which sends signals (O_ASYNC)"));
+            } else if descriptor.has_signal_owner() {
+                return Err(
+                    descriptor.refuse("which sends signals (F_NOTIFY, F_SETOWN or a lease)")
+                );
             }
             descriptors.push(descriptor);
         }
@@ -151,6 +155,7 @@ impl OpenFiles {
             .extend(self.list_inode_changes().context("inspect the restored descriptors")?);
         inode_changes
             .extend(self.devices.list_changes(&Devices::read().context("list the mounts")?));
+        inode_changes.extend(temporary::finish_entries(&self.temporary_entries));
         // Closing any descriptor of a file releases the POSIX locks on it.
         drop(inherited);
         for (object, descriptions) in &self.objects {

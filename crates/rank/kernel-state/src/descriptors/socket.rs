@@ -1,7 +1,7 @@
 //! Socket pairs with both ends in the process, as event loops use them to wake themselves.
 
 use std::io;
-use std::os::fd::{AsFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::time::Duration;
 
 use rustix::event::PollFlags;
@@ -14,18 +14,22 @@ use serde::{Deserialize, Serialize};
 
 use super::pipe::poll_events;
 use super::{Description, OpenDescriptor};
-use crate::error::{Context, Obstacle};
+use crate::error::{Context, Obstacle, check_result};
 
 // From linux/sock_diag.h and linux/unix_diag.h.
 const SOCK_DIAG_BY_FAMILY: u32 = 20;
 const UDIAG_SHOW_PEER: u32 = 4;
 const UNIX_DIAG_PEER: u32 = 2;
 
+const INTEGER_OPTIONS: [i32; 2] = [libc::SO_RCVLOWAT, libc::SO_OOBINLINE];
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct SocketEnd {
     /// One of its descriptors.
     number: RawFd,
     send_buffer_bytes: usize,
+    /// The values of [`INTEGER_OPTIONS`].
+    options: [i32; INTEGER_OPTIONS.len()],
     /// For receiving and for sending.
     timeouts: [Option<Duration>; 2],
     #[serde(with = "serde_bytes")]
@@ -74,23 +78,55 @@ fn query_peer_inode(inode: u32) -> io::Result<u64> {
     }
 }
 
+fn read_option(socket: &OpenDescriptor, option: i32) -> io::Result<i32> {
+    let (mut value, mut length) = (0, size_of::<i32>() as u32);
+    // SAFETY: the kernel writes only to `value` and `length`.
+    let result = unsafe {
+        libc::getsockopt(
+            socket.number,
+            libc::SOL_SOCKET,
+            option,
+            (&raw mut value).cast(),
+            &mut length,
+        )
+    };
+    check_result(result).map(|_| value)
+}
+
+fn write_option(socket: impl AsFd, option: i32, value: i32) -> io::Result<()> {
+    let (number, length) = (socket.as_fd().as_raw_fd(), size_of::<i32>() as u32);
+    // SAFETY: the kernel only reads `value`.
+    let result = unsafe {
+        libc::setsockopt(number, libc::SOL_SOCKET, option, (&raw const value).cast(), length)
+    };
+    check_result(result).map(drop)
+}
+
 impl SocketEnd {
     /// Returns `None` if the socket is shut down, or holds more than plain bytes of a stream.
     fn capture(descriptor: &OpenDescriptor, is_stream: bool) -> io::Result<Option<Self>> {
         let events = poll_events(descriptor, PollFlags::IN | PollFlags::PRI | PollFlags::RDHUP)?;
-        if !(events - PollFlags::IN).is_empty() || !is_stream && !events.is_empty() {
+        // With a peek offset, reading the unread bytes would move it.
+        let has_peek_offset = read_option(descriptor, libc::SO_PEEK_OFF)? >= 0;
+        if !(events - PollFlags::IN).is_empty()
+            || !is_stream && !events.is_empty()
+            || has_peek_offset
+        {
             return Ok(None);
         }
         let mut unread_bytes = vec![0; rustix::io::ioctl_fionread(descriptor)? as usize];
         if !unread_bytes.is_empty() {
             let buffers = &mut [io::IoSliceMut::new(&mut unread_bytes)];
-            let (control, flags) = (&mut RecvAncillaryBuffer::default(), RecvFlags::PEEK);
+            let (control, flags) =
+                (&mut RecvAncillaryBuffer::default(), RecvFlags::PEEK | RecvFlags::DONTWAIT);
             let message = rustix::net::recvmsg(descriptor, buffers, control, flags)?;
             if message.bytes != unread_bytes.len() || message.flags.contains(ReturnFlags::CTRUNC) {
                 return Ok(None);
             }
         }
+        let [first, second] = INTEGER_OPTIONS.map(|option| read_option(descriptor, option));
         Ok((!sockopt::socket_passcred(descriptor)?).then_some(Self {
+            options: [first?, second?],
             number: descriptor.number,
             send_buffer_bytes: sockopt::socket_send_buffer_size(descriptor)?,
             timeouts: [
@@ -106,6 +142,9 @@ impl SocketEnd {
         sockopt::set_socket_send_buffer_size(&socket, self.send_buffer_bytes / 2)?;
         sockopt::set_socket_timeout(&socket, Timeout::Recv, self.timeouts[0])?;
         sockopt::set_socket_timeout(&socket, Timeout::Send, self.timeouts[1])?;
+        for (option, value) in INTEGER_OPTIONS.into_iter().zip(self.options) {
+            write_option(&socket, option, value)?;
+        }
         let mut bytes = &peer.unread_bytes[..];
         while !bytes.is_empty() {
             bytes = &bytes[rustix::net::send(&socket, bytes, SendFlags::DONTWAIT)?..];
@@ -124,7 +163,9 @@ impl SocketPair {
         let capture_end = |end: &OpenDescriptor| {
             let saved =
                 SocketEnd::capture(end, socket_type == SocketType::STREAM).context(action)?;
-            saved.ok_or_else(|| end.refuse("a socket with a shutdown, packets or ancillary data"))
+            saved.ok_or_else(|| {
+                end.refuse("a socket with a shutdown, packets or ancillary data, or SO_PEEK_OFF")
+            })
         };
         Ok(Self {
             socket_type: socket_type.as_raw(),

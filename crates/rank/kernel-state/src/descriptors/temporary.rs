@@ -5,11 +5,13 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FileType, OFlags};
+use respare_image_abi::{FileId, InodeChange};
+use rustix::fs::{AtFlags, CWD, FileType, OFlags, Stat, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::file::SavedPath;
+use super::file::{FileVersion, SavedPath};
+use super::get_file_id;
 use super::huge_page_file::is_on_hugetlbfs;
 use super::scratch::ScratchTable;
 use crate::error::{Context, Error, Obstacle};
@@ -30,6 +32,8 @@ enum Content {
 pub struct TemporaryEntry {
     path: SavedPath,
     content: Content,
+    /// The numbers and the modification time of a directory or a link.
+    status: Option<(FileId, (i64, i64))>,
 }
 
 /// In `paths`, a directory precedes its entries.
@@ -38,8 +42,17 @@ pub fn capture_entries(
     scratch_table: &mut ScratchTable<'_>,
 ) -> Result<Vec<TemporaryEntry>, Obstacle> {
     let capture_entry = |path: &PathBuf| {
-        let content = capture_content(path, scratch_table)?;
-        Ok(TemporaryEntry { path: SavedPath::new(path), content })
+        let action = format_args!("save the temporary file {}", path.display());
+        let status = match rustix::fs::lstat(path) {
+            Err(Errno::NOENT | Errno::NOTDIR) => None,
+            result => Some(result.context(action)?),
+        };
+        let content = status
+            .map_or(Ok(Content::Absent), |status| capture_content(path, &status, scratch_table))?;
+        let status = status.filter(|_| !matches!(content, Content::File));
+        let status = status
+            .map(|status| (get_file_id(&status), FileVersion::new(&status).modification_time));
+        Ok(TemporaryEntry { path: SavedPath::new(path), content, status })
     };
     paths.iter().map(capture_entry).collect()
 }
@@ -60,19 +73,34 @@ pub fn announce_files(entries: &[TemporaryEntry]) {
     }
 }
 
-fn capture_content(path: &Path, scratch_table: &mut ScratchTable<'_>) -> Result<Content, Obstacle> {
-    let action = format_args!("save the temporary file {}", path.display());
-    let status = match rustix::fs::lstat(path) {
-        Err(Errno::NOENT | Errno::NOTDIR) => return Ok(Content::Absent),
-        result => result.context(action)?,
+/// Sets the times of the directories and links, and returns their new inodes. All ranks must have
+/// restored their entries.
+pub fn finish_entries(entries: &[TemporaryEntry]) -> Vec<InodeChange> {
+    let finish_entry = |entry: &TemporaryEntry| {
+        let (old, (tv_sec, tv_nsec)) = entry.status?;
+        let (path, last_modification) = (entry.path.as_path(), Timespec { tv_sec, tv_nsec });
+        let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
+        let times = Timestamps { last_access, last_modification };
+        // Another job can own or remove a shared directory, and then also changes its time.
+        let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
+        Some(InodeChange { old, new: get_file_id(&rustix::fs::lstat(path).ok()?) })
     };
+    entries.iter().filter_map(finish_entry).collect()
+}
+
+fn capture_content(
+    path: &Path,
+    status: &Stat,
+    scratch_table: &mut ScratchTable<'_>,
+) -> Result<Content, Obstacle> {
+    let action = format_args!("save the temporary file {}", path.display());
     match FileType::from_raw_mode(status.st_mode) {
         FileType::Directory => Ok(Content::Directory { mode: status.st_mode }),
         FileType::Symlink => {
             Ok(Content::SymbolicLink(SavedPath::new(&path.read_link().context(action)?)))
         }
         FileType::RegularFile
-            if is_on_hugetlbfs(&status, || rustix::fs::statfs(path)).context(action)? =>
+            if is_on_hugetlbfs(status, || rustix::fs::statfs(path)).context(action)? =>
         {
             Err(Obstacle::transient(format!(
                 "has not unlinked the hugetlbfs file {}",
@@ -80,7 +108,7 @@ fn capture_content(path: &Path, scratch_table: &mut ScratchTable<'_>) -> Result<
             )))
         }
         FileType::RegularFile => {
-            scratch_table.add_name(path, &status);
+            scratch_table.add_name(path, status);
             Ok(Content::File)
         }
         _ => Err(Obstacle::transient(format!("has created the special file {}", path.display()))),

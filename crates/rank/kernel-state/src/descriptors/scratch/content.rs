@@ -82,9 +82,30 @@ fn read_through_mapping(start: usize, offset: usize) -> io::Result<Option<Vec<u8
 }
 
 impl ListedFile {
+    /// The other namespaces hold what the system sets, such as a security label.
+    fn has_extended_attributes(&self) -> bool {
+        let mut names = [0u8; 4096];
+        let length = match self.source {
+            Source::Path(ref path) => rustix::fs::listxattr(path.as_path(), &mut names),
+            Source::Descriptor { number, .. } => {
+                rustix::fs::flistxattr(borrow_descriptor(number), &mut names)
+            }
+            _ => return false,
+        };
+        length.map_or_else(
+            |error| error == rustix::io::Errno::RANGE,
+            |length| {
+                names[..length].split(|&byte| byte == 0).any(|name| name.starts_with(b"user."))
+            },
+        )
+    }
+
     pub fn read_content(&self) -> Result<Content, Obstacle> {
         let size_bytes = self.file.version.size_bytes;
         let read_file = |file| read_bytes(file, size_bytes as usize).map(Some);
+        if self.has_extended_attributes() {
+            return Err(self.refuse("a scratch file with extended attributes"));
+        }
         let content = match self.source {
             Source::None => return Ok(Content::Unneeded),
             _ if size_bytes > MAX_CONTENT_SIZE.as_u64() => Ok(None),
