@@ -1,0 +1,6 @@
+//! The tests that boot a guest. They share one executable, so that their guests run concurrently.
+
+mod cgroup;
+mod nfs;
+mod nfs_endings;
+mod rdma;
