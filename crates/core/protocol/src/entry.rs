@@ -102,7 +102,7 @@ pub enum Entry {
         reason: String,
     },
     RequestStop,
-    /// Aborts the open epoch, so that each saved epoch is before or after the signal on all ranks.
+    /// A signal for all ranks. SIGTERM aborts the open epoch.
     Signal(JobSignal),
     End(Outcome),
 }

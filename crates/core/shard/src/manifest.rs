@@ -19,6 +19,9 @@ pub enum PartLabel {
     /// The record of the node's sealed output.
     Output,
     Parity,
+    /// An empty part. Each item has a rank, a signal number, and how often the rank had received
+    /// that signal at its snapshot.
+    SignalCounts(Vec<(Rank, i32, u32)>),
 }
 
 impl fmt::Display for PartLabel {
@@ -30,6 +33,7 @@ impl fmt::Display for PartLabel {
             }
             Self::Output => formatter.write_str("the output record"),
             Self::Parity => formatter.write_str("the parity"),
+            Self::SignalCounts(_) => formatter.write_str("the signal counts"),
         }
     }
 }

@@ -81,14 +81,9 @@ pub enum RankCommand<S> {
     KillRanks {
         waits_for_finalized: bool,
     },
-    /// Sends signal `number` to the ranks of the current generation, before their next cut. A rank
-    /// gets `handler_timeout`, from the time at which it began to compute, to install a handler.
-    SendSignal {
-        number: i32,
-        handler_timeout: Duration,
-        /// It is added for a rank that may have had a handler before a rollback.
-        undone_time: Duration,
-    },
+    /// Sends a signal to the ranks. Each generation gets this for every signal of the job, and skips
+    /// those that a rank had received before its snapshot.
+    SendSignal(crate::signal::SignalDelivery),
     /// Publishes the output that the saved `shard` records. Idempotent. A node that takes over
     /// `worker_index` first fences its predecessors.
     Publish {

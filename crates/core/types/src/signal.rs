@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// The number on every architecture that Linux supports.
 pub const SIGTERM: i32 = 15;
 /// A scheduler signals all nodes of a job within this time, by their own clocks.
-const BROADCAST_WINDOW: Duration = Duration::from_secs(2);
+pub const BROADCAST_WINDOW: Duration = Duration::from_secs(2);
 
 /// One signal for all ranks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,12 +19,32 @@ pub struct JobSignal {
     pub received_at: Duration,
     /// Whether it also sets the stop flag.
     pub requests_stop: bool,
+    /// Whether it comes from a scheduler, which may also send it to the ranks itself.
+    pub is_broadcast: bool,
+}
+
+/// How a worker sends one signal to its ranks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SignalDelivery {
+    pub number: i32,
+    /// The time that a rank gets, from when it began to compute, to install a handler.
+    pub handler_timeout: Duration,
+    /// It is added for a rank that may have had a handler before a rollback.
+    pub undone_time: Duration,
+    /// Whether the ranks may be about to get it from a scheduler.
+    pub is_broadcast: bool,
 }
 
 impl JobSignal {
     /// Returns a signal that several nodes can request at any times, and that the ranks get once.
     pub fn create_shared(number: i32, requests_stop: bool) -> Self {
-        Self { number, receiver: 0, received_at: Duration::ZERO, requests_stop }
+        Self {
+            number,
+            receiver: 0,
+            received_at: Duration::ZERO,
+            requests_stop,
+            is_broadcast: false,
+        }
     }
 
     /// Returns whether both are one signal, which a request has repeated or which several
@@ -47,6 +67,7 @@ mod tests {
             receiver,
             received_at: Duration::from_millis(milliseconds),
             requests_stop: false,
+            is_broadcast: true,
         };
         let first = create_signal(10, 1, 5000);
         assert!(first.is_same(&first) && first.is_same(&create_signal(10, 2, 4900)));

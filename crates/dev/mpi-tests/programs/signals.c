@@ -2,14 +2,20 @@
 #include "common.h"
 
 #include <signal.h>
+#include <time.h>
 
 static volatile sig_atomic_t counts[NSIG];
+
+/* Signals do not shorten it. */
+static long step_nanoseconds;
 
 static void count_signal(int number) { counts[number]++; }
 
 static void compute_until_termination(void) {
     int previous_sum = -1;
     for (int minimum[3] = {0}; !minimum[2]; usleep(2000)) {
+        struct timespec remaining = {0, step_nanoseconds};
+        while (nanosleep(&remaining, &remaining)) {}
         int own[3] = {counts[SIGUSR1], counts[SIGUSR2], counts[SIGTERM]};
         MPI_Allreduce(own, minimum, 3, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
         if (rank == 0 && previous_sum != minimum[0] + minimum[1])
@@ -49,12 +55,21 @@ static void run_handlers_after_long_step(void) {
 
 static void count_as_termination(int number) { counts[SIGTERM]++; }
 
+static void count_as_usr2(int number) { counts[SIGUSR2]++; }
+
+/* Exchanges the meanings of SIGUSR2 and SIGTERM. */
 static void run_until_usr2(void) {
+    signal(SIGUSR1, count_signal), signal(SIGTERM, count_as_usr2);
     signal(SIGUSR2, count_as_termination);
     compute_until_termination();
+}
+
+static void run_slow_steps(void) {
+    step_nanoseconds = 200000000;
+    run_handlers();
 }
 
 static void run_no_handlers(void) { compute_until_termination(); }
 
 MAIN(VARIANT(handlers), VARIANT(late_handlers), VARIANT(handlers_after_long_step),
-     VARIANT(until_usr2), VARIANT(no_handlers))
+     VARIANT(until_usr2), VARIANT(slow_steps), VARIANT(no_handlers))

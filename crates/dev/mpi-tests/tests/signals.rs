@@ -1,6 +1,7 @@
 //! Signals reach an unmodified program once in its timeline, as under `mpiexec`.
 
 use std::process::Command;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use respare_driver::{Event, Job, Rank, Signal, get_binary, poll_until};
@@ -96,6 +97,81 @@ fn signal_to_all_agents_is_one_signal() -> Result<()> {
     check_counts(job, "0 1 1")
 }
 
+fn wait_for_forwarding(job: &mut Job) -> Result<()> {
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::SignalForwarded { .. })).map(drop)
+}
+
+/// Signals the agent and the ranks of every node.
+fn signal_all_processes(job: &mut Job, signal: Signal) -> Result<()> {
+    job.skip_events()?;
+    for node in Vec::from_iter(job.get_cluster().nodes.keys().copied()) {
+        job.signal_node(node, signal)?;
+    }
+    wait_for_forwarding(job)
+}
+
+#[test]
+fn signal_to_all_processes_arrives_once_in_the_timeline() -> Result<()> {
+    for interval in ["1h", "200ms"] {
+        let mut program = compile_variant(Mpi::Mpich5, "until_usr2")?;
+        program.options.push(("--checkpoint-interval", interval.into()));
+        let mut job = program.create_job()?.start()?;
+        wait_for_signals(&job, 0, 0)?;
+        signal_all_processes(&mut job, Signal::USR1)?;
+        wait_for_signals(&job, 0, 1)?;
+        if interval != "1h" {
+            wait_for_epoch(&mut job)?;
+        }
+        signal_all_processes(&mut job, Signal::TERM)?;
+        wait_for_signals(&job, 0, 2)?;
+        kill_worker(&mut job)?;
+        signal_launcher(&job, Signal::USR2)?;
+        check_counts(job, "1 1 1")?;
+    }
+    Ok(())
+}
+
+/// The restored ranks die of it, because they have no handler yet.
+#[test]
+fn signal_to_all_processes_during_a_repeated_initialization_is_repeated() -> Result<()> {
+    let mut program = compile_variant(Mpi::Mpich5, "late_handlers")?;
+    program.options.push(("--checkpoint-interval", "1h".into()));
+    let mut job = program.create_job()?.start()?;
+    wait_for_signals(&job, 0, 0)?;
+    kill_worker(&mut job)?;
+    for rank in [Rank(0), Rank(3)] {
+        let node = job.get_cluster().find_worker(rank).context("the rank has no worker")?;
+        job.signal_node(node, Signal::USR2)?;
+    }
+    wait_for_forwarding(&mut job)?;
+    signal_launcher(&job, Signal::TERM)?;
+    check_counts(job, "0 1 1")
+}
+
+/// Each signal follows as soon as the log has its predecessor, and a cut takes several steps.
+#[test]
+fn frequent_signals_allow_epochs_and_arrive_once_each() -> Result<()> {
+    let program = compile_variant(Mpi::OpenMpi4, "slow_steps")?;
+    let mut job = program.create_job()?.start()?;
+    wait_for_signals(&job, 0, 0)?;
+    job.skip_events()?;
+    let (mut signal_count, mut epoch_count, deadline) = (0, 0, Instant::now() + TIMEOUT);
+    while epoch_count < 3 {
+        ensure!(Instant::now() < deadline, "{signal_count} signals allowed {epoch_count} epochs");
+        signal_launcher(&job, Signal::USR2)?;
+        signal_count += 1;
+        let is_counted = |event: &Event| {
+            matches!(event, Event::SignalForwarded { .. } | Event::EpochSaved { .. })
+        };
+        while let Event::EpochSaved { .. } = job.wait_for_event(TIMEOUT, is_counted)?.event {
+            epoch_count += 1;
+        }
+    }
+    kill_worker(&mut job)?;
+    signal_launcher(&job, Signal::TERM)?;
+    check_counts(job, &format!("0 {signal_count} 1"))
+}
+
 #[test]
 fn signal_without_a_handler_ends_the_job_without_a_rollback() -> Result<()> {
     let program = compile_variant(Mpi::OpenMpi4, "no_handlers")?;
@@ -123,6 +199,55 @@ fn termination_of_one_node_does_not_reach_the_other_ranks() -> Result<()> {
     wait_for_epoch(&mut job)?;
     ensure!(!job.read_stderr().contains("sending SIGTERM"), "{}", job.read_stderr());
     Ok(())
+}
+
+#[test]
+fn termination_of_one_node_leaves_no_trace_in_its_ranks() -> Result<()> {
+    let program = compile_variant(Mpi::Mpich5, "until_usr2")?;
+    let mut job = program.create_job()?.start()?;
+    wait_for_signals(&job, 0, 0)?;
+    wait_for_epoch(&mut job)?;
+    let node = job.get_cluster().find_worker(Rank(3)).context("the rank has no worker")?;
+    job.signal_node(node, Signal::TERM)?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. }))?;
+    signal_launcher(&job, Signal::USR2)?;
+    check_counts(job, "0 0 1")
+}
+
+fn terminate_worker_agent(job: &Job, rank: Rank) -> Result<()> {
+    let node = job.get_cluster().find_worker(rank).context("the rank has no worker")?;
+    let agent = job.get_cluster().nodes[&node].pid.context("the node has no pid")?;
+    job.get_session().signal_process(agent, Signal::TERM)
+}
+
+#[test]
+fn terminated_agent_saves_an_epoch_before_it_leaves() -> Result<()> {
+    let mut program = compile_variant(Mpi::Mpich5, "until_usr2")?;
+    program.options.push(("--checkpoint-interval", "1h".into()));
+    let mut job = program.create_job()?.start()?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::EpochSaved { .. }))?;
+    wait_for_signals(&job, 0, 0)?;
+    terminate_worker_agent(&job, Rank(3))?;
+    let is_progress =
+        |event: &Event| matches!(event, Event::EpochSaved { .. } | Event::NodeFenced { .. });
+    let event = job.wait_for_event(TIMEOUT, is_progress)?.event;
+    ensure!(matches!(event, Event::EpochSaved { .. }), "{event:?}");
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. }))?;
+    signal_launcher(&job, Signal::USR2)?;
+    check_counts(job, "0 0 1")
+}
+
+/// Two of five shard holders are a minority, but more than the parity.
+#[test]
+fn termination_of_more_nodes_than_the_job_can_lose_reaches_all_ranks() -> Result<()> {
+    let program = compile_variant(Mpi::Mpich5, "handlers")?;
+    let command = program.create_job()?.with_option("--ranks-per-node", "1");
+    let mut job = command.with_option("--parity", "1").start()?;
+    wait_for_signals(&job, 0, 0)?;
+    job.skip_events()?;
+    terminate_worker_agent(&job, Rank(1))?;
+    terminate_worker_agent(&job, Rank(3))?;
+    check_counts(job, "0 0 1")
 }
 
 /// The ranks need longer than the failure timeout to install their handlers again.
@@ -168,7 +293,7 @@ fn signal_after_a_rollback_does_not_wait_for_a_handler_that_never_existed() -> R
     let mut program = compile_variant(Mpi::Mpich5, "no_handlers")?;
     let mut job = start_until_second_epoch(&mut program)?;
     kill_worker(&mut job)?;
-    let start_time = std::time::Instant::now();
+    let start_time = Instant::now();
     signal_launcher(&job, Signal::TERM)?;
     let result = job.wait(TIMEOUT)?;
     assert_eq!(result.status.code(), Some(128 + Signal::TERM.as_raw()), "{}", result.stderr);

@@ -106,6 +106,10 @@ impl<'a> Components<'a> {
         self.early_commands.push(command);
     }
 
+    pub fn get_supervisor(&self) -> Option<&Supervisor> {
+        self.supervisor.as_ref()
+    }
+
     /// Passes on everything that arrived while `supervisor` was starting.
     pub fn install_supervisor(&mut self, supervisor: Supervisor) {
         self.early_commands.drain(..).for_each(|command| supervisor.send(command));

@@ -21,8 +21,10 @@ pub(crate) enum Received {
     Admin(AdminRequest, oneshot::Sender<AdminResponse>),
     /// This process has received the signal with this number.
     Signal(i32),
-    /// The agent has received SIGTERM a failure timeout ago.
-    TerminationTimeout,
+    /// The wait for the job's SIGTERM has ended, or without `may_drain`, the wait for the drain.
+    TerminationTimeout {
+        may_drain: bool,
+    },
 }
 
 /// The event loop's queue. Its producers are bounded: each runs on the loop's thread, or answers

@@ -40,6 +40,9 @@ use crate::speed_probe::{SpeedProber, serve_exchange};
 const MAX_BATCH_SIZE: usize = 4096;
 /// The time that the last messages of a fenced leader get to leave.
 const FLUSH_DELAY: Duration = Duration::from_millis(5);
+/// In failure timeouts: how long a worker that has received SIGTERM waits for its drain. The default
+/// is below the 30 s after which Slurm sends SIGKILL.
+const DRAIN_TIMEOUT_FACTOR: u32 = 10;
 
 pub(crate) enum Exit {
     Terminated(Termination),
@@ -158,6 +161,9 @@ pub(crate) async fn run_incarnation(
         event_loop.events.flush_events();
         if let Some(termination) = termination {
             event_loop.leave_job(&termination).await;
+            if termination == Termination::Drained && event_loop.history.is_terminating {
+                return Ok(Exit::Interrupted(SIGTERM));
+            }
             return Ok(Exit::Terminated(termination));
         }
         // Timing out is the regular way to reach the next poll.
@@ -184,6 +190,11 @@ async fn serve_admin(stream: std::net::TcpStream, inbox: Inbox) -> io::Result<()
 impl EventLoop<'_> {
     fn handle_received(&mut self, received: Received) -> io::Result<Option<Exit>> {
         let mut input = None;
+        if let (Received::Signal(number), Some(supervisor)) =
+            (&received, self.components.get_supervisor())
+        {
+            supervisor.report_agent_signal(*number);
+        }
         match received {
             Received::Input(received) => input = Some(received),
             Received::Connection(accepted) => match accepted.service {
@@ -246,29 +257,49 @@ impl EventLoop<'_> {
                     .send(AdminResponse { state: state.cloned(), leader: self.node.get_leader() });
             }
             Received::Signal(number) if USER_SIGNALS.contains(&number) => {
-                self.history.signals.push(create_job_signal(number))
+                self.history.signals.push(create_job_signal(number, true))
             }
             Received::Signal(SIGTERM) if self.is_running() && !self.history.is_terminating => {
                 self.history.is_terminating = true;
                 input = Some(Input::Request(Request::Terminate));
-                let (inbox, delay) = (self.inbox.clone(), self.config.job.failure_timeout);
-                tokio::spawn(async move {
-                    sleep(delay).await;
-                    inbox.deliver_input(Received::TerminationTimeout);
-                });
+                self.schedule_termination_timeout(1, true);
             }
             Received::Signal(number) => return Ok(Some(Exit::Interrupted(number))),
             // Unless the whole job has got the signal, it is this node that shuts down.
-            Received::TerminationTimeout => {
-                if !self.node.get_state().is_some_and(|state| state.has_signal_number(SIGTERM)) {
-                    return Ok(Some(Exit::Interrupted(SIGTERM)));
-                }
+            Received::TerminationTimeout { .. }
+                if self.node.get_state().is_some_and(|state| state.has_signal_number(SIGTERM)) => {}
+            Received::TerminationTimeout { may_drain: true } if self.can_hand_over_ranks() => {
+                let own = self.dialer.get_local_peer().incarnation;
+                input = Some(Input::Request(Request::Drain(own)));
+                self.schedule_termination_timeout(DRAIN_TIMEOUT_FACTOR, false);
             }
+            Received::TerminationTimeout { .. } => return Ok(Some(Exit::Interrupted(SIGTERM))),
         }
         input
             .into_iter()
             .for_each(|input| self.node.handle_input(self.started_at.elapsed(), input));
         Ok(None)
+    }
+
+    fn schedule_termination_timeout(&self, failure_timeout_count: u32, may_drain: bool) {
+        let delay = failure_timeout_count * self.config.job.failure_timeout;
+        let inbox = self.inbox.clone();
+        tokio::spawn(async move {
+            sleep(delay).await;
+            inbox.deliver_input(Received::TerminationTimeout { may_drain });
+        });
+    }
+
+    /// Returns whether a spare can continue this worker's ranks from a new epoch.
+    fn can_hand_over_ranks(&self) -> bool {
+        let own = self.dialer.get_local_peer().incarnation;
+        self.components
+            .get_supervisor()
+            .is_some_and(|supervisor| !supervisor.has_direct_termination())
+            && self.node.get_state().is_some_and(|state| {
+                state.get_worker_index(own).is_some()
+                    && state.get_available_spares().next().is_some()
+            })
     }
 
     fn is_running(&self) -> bool {

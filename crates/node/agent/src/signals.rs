@@ -12,11 +12,17 @@ use tokio::signal::unix::{SignalKind, signal};
 pub const USER_SIGNALS: [i32; 2] = [SIGUSR1, SIGUSR2];
 
 /// Returns the signal for the ranks, for one that this process has just received. SIGUSR1 also sets
-/// the stop flag.
-pub fn create_job_signal(number: i32) -> JobSignal {
+/// the stop flag. With `is_broadcast`, its sender may signal the ranks too.
+pub fn create_job_signal(number: i32, is_broadcast: bool) -> JobSignal {
     static RECEIVER: LazyLock<u64> = LazyLock::new(rand::random);
     let received_at = UNIX_EPOCH.elapsed().unwrap_or_default();
-    JobSignal { number, receiver: *RECEIVER, received_at, requests_stop: number == SIGUSR1 }
+    JobSignal {
+        number,
+        receiver: *RECEIVER,
+        received_at,
+        requests_stop: number == SIGUSR1,
+        is_broadcast,
+    }
 }
 
 /// Returns the signals with which terminals and batch systems end a process. Apart from SIGINT and

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use respare_net::{Accepted, Dialer, Service};
@@ -41,6 +42,8 @@ pub(crate) enum Input {
         succeeded: bool,
     },
     Tick,
+    /// The agent has received the signal with this number.
+    AgentSignal(i32),
     Output(OutputEvent),
     Greeted(Greeting, NewConnection),
     Process(RankIdentity, ProcessInput),
@@ -113,6 +116,8 @@ pub(crate) struct Context {
     /// This node's subdirectory of `config.ram_directory`, created on demand.
     pub ram_directory: PathBuf,
     pub inputs: InputSender,
+    /// Whether the ranks have received a SIGTERM that the supervisor has not sent.
+    pub has_direct_termination: Arc<AtomicBool>,
     pub on_event: Arc<dyn Fn(RankEvent<SharedShard>) + Send + Sync>,
 }
 
@@ -200,6 +205,7 @@ impl EventLoop {
                 self.context.emit_event(RankEvent::NodeFault(message.into()))
             }
             (Input::Output(event), Some(worker)) => worker.handle_output_event(event),
+            (Input::AgentSignal(number), Some(worker)) => worker.record_agent_signal(number),
             (Input::Tick, Some(worker)) => worker.check_ranks(),
             (Input::Greeted(greeting, connection), Some(worker)) => {
                 worker.handle_greeting(greeting, connection);

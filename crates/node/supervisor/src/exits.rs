@@ -7,6 +7,7 @@ use std::process::ExitStatus;
 use respare_rank_ipc::ControlBlock;
 use respare_types::ranks::RankFailureKind;
 
+use crate::direct_signals::FORWARDED_SIGNALS;
 use crate::event_loop::ProcessInput;
 use crate::generation::Worker;
 use crate::rank::Stage;
@@ -15,11 +16,14 @@ use crate::rank::Stage;
 const SHELL_STATUS_AFTER_SIGKILL: i32 = 128 + libc::SIGKILL;
 /// A shell or the dynamic loader exits with these if it cannot execute the program.
 const LAUNCH_FAILURE_STATUSES: [i32; 2] = [126, 127];
-/// A scheduler can send these to a rank before its agent has forwarded them.
-const FORWARDED_SIGNALS: [i32; 3] = [libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2];
 
 impl Worker {
     pub(crate) fn handle_process_end(&mut self, index: usize, input: &ProcessInput) {
+        self.count_direct_signals();
+        // That can have replaced the process.
+        if self.ranks[index].process.is_none() {
+            return;
+        }
         let process = self.ranks[index].process.as_mut().expect("the input is from this process");
         process.record_end(input);
         let is_wrapped = process.get_rank_pid() != process.pid;
@@ -39,6 +43,11 @@ impl Worker {
 
     /// Draws the conclusion from the exit status of the launched process.
     pub(crate) fn classify_exit(&mut self, index: usize) {
+        let process = self.ranks[index].process.as_ref().expect("the rank has a process");
+        let signal = process.exit_status.and_then(|status| status.signal());
+        let direct_signal = signal.filter(|&number| {
+            FORWARDED_SIGNALS.contains(&number) && !self.is_signal_premature(index, number)
+        });
         let rank = &mut self.ranks[index];
         let process = rank.process.as_ref().expect("the rank has a process");
         let status = process.exit_status.expect("the process has exited");
@@ -48,8 +57,7 @@ impl Worker {
             _ if rank.stage == Stage::Exited => return,
             (_, Some(libc::SIGKILL)) => (RankFailureKind::Killed, "was killed by SIGKILL".into()),
             (_, Some(signal))
-                if FORWARDED_SIGNALS.contains(&signal)
-                    || rank.signals.fatal_signal == Some(signal) =>
+                if direct_signal.is_some() || rank.signals.fatal_signal == Some(signal) =>
             {
                 (RankFailureKind::Signaled(signal), describe_signal(signal))
             }

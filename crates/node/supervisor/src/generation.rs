@@ -18,11 +18,13 @@ use tokio::task::JoinSet;
 
 use crate::SharedShard;
 use crate::connection::NewConnection;
+use crate::direct_signals::SignalProbe;
 use crate::epoch::Checkpoints;
 use crate::event_loop::{Context, Input, ProcessInput, TaskResult};
 use crate::hang::HangDetector;
 use crate::images::{JobLaunches, LaunchRuns};
 use crate::rank::{LocalRank, RankProcess, Stage};
+use crate::signals::WorkerSignals;
 use crate::watchdog::Watchdog;
 
 /// The state of this node in one generation.
@@ -33,6 +35,9 @@ pub(crate) struct Worker {
     pub exchange: Exchange,
     pub checkpoints: Checkpoints,
     pub watchdog: Watchdog,
+    pub signals: WorkerSignals,
+    /// It starts before the first rank.
+    pub signal_probe: Option<SignalProbe>,
     /// The shard to restore from, until every rank has done so.
     pub saved_shard: Option<SharedShard>,
     /// The workers with which local ranks have or want a channel.
@@ -66,6 +71,8 @@ impl Worker {
             exchange: Exchange::new(dialer, plan.generation, plan.worker_index, workers),
             checkpoints: Checkpoints::new(&plan),
             watchdog: Watchdog::new(),
+            signals: WorkerSignals::default(),
+            signal_probe: None,
             saved_shard: None,
             peer_worker_indexes: BTreeSet::new(),
             replaced_processes: Vec::new(),
@@ -96,6 +103,9 @@ impl Worker {
 
     fn inherit_ranks(&mut self, mut previous: Self) {
         self.inherit_unhandled_signals(&mut previous);
+        self.signal_probe = previous.signal_probe;
+        // These signals belong to the previous generation.
+        self.count_direct_signals();
         assert_eq!(previous.plan.worker_index, self.plan.worker_index, "the worker index changed");
         self.stderr_tasks = previous.stderr_tasks;
         self.hang = previous.hang.create_successor();
@@ -175,15 +185,14 @@ impl Worker {
             RankCommand::Restore { generation, shard } => {
                 if generation == self.plan.generation {
                     self.checkpoints.record_saved_shard(&shard);
+                    self.restore_signal_counts(&shard);
                     self.saved_shard = Some(shard);
                 }
             }
             RankCommand::KillRanks { waits_for_finalized } => {
                 self.start_killing(waits_for_finalized)
             }
-            RankCommand::SendSignal { number, handler_timeout, undone_time } => {
-                self.queue_signal(number, handler_timeout, undone_time)
-            }
+            RankCommand::SendSignal(delivery) => self.queue_signal(delivery),
             RankCommand::HoldRanks { epoch } => self.hold_ranks(epoch),
             RankCommand::TakeSnapshot { epoch, cut } => self.take_snapshot(epoch, cut),
             RankCommand::CommitSnapshot { epoch, stop_requested } => {
@@ -364,6 +373,9 @@ impl Worker {
     }
 
     fn record_computing(&mut self, index: usize) {
+        if !self.ranks[index].is_initialized() {
+            self.count_direct_signals();
+        }
         self.ranks[index].stage = Stage::Computing;
         self.ranks[index].finish_restore();
         self.set_rank_limit(index, self.ranks[index].get_limit());

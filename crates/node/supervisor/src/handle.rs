@@ -3,6 +3,7 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ const HELPER_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// Dropping it is `shut_down(false)`.
 pub struct Supervisor {
     inputs: InputSender,
+    has_direct_termination: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -56,7 +58,9 @@ impl Supervisor {
         };
         runtime.spawn(connection::accept_ranks(listener, inputs.clone()));
         let on_event = Arc::new(on_event);
+        let has_direct_termination = Arc::<AtomicBool>::default();
         let context = Context {
+            has_direct_termination: has_direct_termination.clone(),
             output: spawn_output_service(&config, inputs.clone())?.into(),
             ram_directory: config.ram_directory.join(incarnation.to_string()),
             image_runtime: Default::default(),
@@ -75,11 +79,21 @@ impl Supervisor {
                 on_event(RankEvent::NodeFault(message.into()));
             }
         })?;
-        Ok(Self { inputs, thread: Some(thread) })
+        Ok(Self { inputs, has_direct_termination, thread: Some(thread) })
     }
 
     pub fn send(&self, command: RankCommand<SharedShard>) {
         self.inputs.send(Input::Command(command));
+    }
+
+    /// Reports that this process has received signal `number`, which the ranks may get too.
+    pub fn report_agent_signal(&self, number: i32) {
+        self.inputs.send(Input::AgentSignal(number));
+    }
+
+    /// Returns whether the ranks have received a SIGTERM that the supervisor has not sent.
+    pub fn has_direct_termination(&self) -> bool {
+        self.has_direct_termination.load(Ordering::Relaxed)
     }
 
     /// Takes a connection for `Service::Rank` or `Service::Worker`.

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use crate::descendants::compute_tag;
 use crate::event_loop::{Context, Input, ProcessInput};
 use crate::generation::Worker;
-use crate::rank::{RankProcess, Stage};
+use crate::rank::{LocalRank, RankProcess};
 use crate::refusal::{RefusalCheck, wait_for_exit};
 use crate::spawn::{Child, ChildCommand};
 
@@ -24,6 +24,9 @@ const MAX_LINE_BYTES: u64 = 16 << 10;
 
 impl Worker {
     pub(crate) fn launch_missing_processes(&mut self) {
+        if self.can_launch && self.ranks.iter().any(LocalRank::needs_process) {
+            self.count_direct_signals();
+        }
         if self.can_launch
             && let Err(error) = self.try_launch_missing_processes()
         {
@@ -37,7 +40,7 @@ impl Worker {
         let (resumed_kind, needs_launch) =
             (self.plan.resume.map(|resume| resume.snapshot), self.resumes_images());
         for rank in self.ranks.iter_mut().filter(|rank| !needs_launch || rank.launch.is_some()) {
-            if rank.stage == Stage::Launching && rank.process.is_none() {
+            if rank.needs_process() {
                 let identity = RankIdentity { rank: rank.rank, launch_generation: generation };
                 let mut child = build_command(context, identity)?;
                 let command = &mut child.command;

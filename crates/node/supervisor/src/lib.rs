@@ -9,6 +9,7 @@ mod channels;
 mod config;
 mod connection;
 mod descendants;
+mod direct_signals;
 mod epoch;
 mod event_loop;
 mod exits;

@@ -95,6 +95,10 @@ impl LocalRank {
         self.stage == Stage::Computing || self.is_finalized()
     }
 
+    pub fn needs_process(&self) -> bool {
+        self.stage == Stage::Launching && self.process.is_none()
+    }
+
     pub fn is_finalized(&self) -> bool {
         matches!(self.stage, Stage::Finalized | Stage::Exited)
     }

@@ -1,20 +1,57 @@
 //! Sends the job's signals to the local ranks.
 //!
-//! A signal waits for a rank that is being restored, or that may be about to install its handler.
-//! No epoch opens meanwhile, so every snapshot holds the effect of all earlier signals.
+//! Each generation is told of every signal of the job. A rank gets the n-th signal with a number
+//! unless it has already received n of them: in its snapshot, or directly from a scheduler.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use procfs::process::{Process, Status};
+use respare_shard::{Part, PartLabel, Shard};
+use respare_types::Rank;
+use respare_types::signal::{BROADCAST_WINDOW, SignalDelivery};
 
+use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::rank::{LocalRank, RankProcess};
+
+/// A scheduler that signals an agent and its ranks does both within this time.
+const NODE_BROADCAST_WINDOW: Duration = Duration::from_millis(250);
+/// How often a rank is checked whose previous signal is still pending.
+const PENDING_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// By signal number.
+pub(crate) type SignalCounts = BTreeMap<i32, u32>;
+
+/// The signals of one worker in one generation.
+#[derive(Default)]
+pub(crate) struct WorkerSignals {
+    pub logged_counts: SignalCounts,
+    /// When the agent last received each signal.
+    pub agent_times: BTreeMap<i32, Instant>,
+    /// When the ranks last received a SIGTERM that the supervisor has not sent.
+    pub direct_termination_at: Option<Instant>,
+    next_poll_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct WaitingSignal {
+    number: i32,
+    /// The position among the job's signals with this number, from 1.
+    ordinal: u32,
+    handler_timeout: Duration,
+    /// The time of the command, if a scheduler may still send the signal to the rank.
+    broadcast_at: Option<Instant>,
+}
 
 /// The signals of one rank in one generation.
 #[derive(Default)]
 pub(crate) struct RankSignals {
-    /// Each number, with its `handler_timeout`.
-    waiting: Vec<(i32, Duration)>,
+    /// The signals that the rank has received in its timeline.
+    pub received_counts: SignalCounts,
+    waiting: VecDeque<WaitingSignal>,
+    /// Since when each signal has been pending.
+    pending_times: BTreeMap<i32, Instant>,
     computing_since: Option<Instant>,
     /// The signals that the rank is known not to have handled at the end of any earlier generation.
     earlier_unhandled_mask: u64,
@@ -24,20 +61,43 @@ pub(crate) struct RankSignals {
     pub fatal_signal: Option<i32>,
 }
 
-fn read_status(pid: u32) -> Option<Status> {
+enum Attempt {
+    /// The rank has got the signal, or never will.
+    Finished,
+    /// Signals with other numbers may overtake it.
+    AwaitingHandler,
+    /// The kernel would merge it with its predecessor.
+    Pending,
+    Delayed,
+}
+
+pub(crate) fn read_status(pid: u32) -> Option<Status> {
     Process::new(pid as i32).and_then(|process| process.status()).ok()
 }
 
-/// Returns whether the set that `get_mask` selects from the status of `pid` has signal `number`.
-fn has_signal(pid: u32, number: i32, get_mask: impl Fn(&Status) -> u64) -> bool {
-    read_status(pid).is_some_and(|status| get_mask(&status) >> (number - 1) & 1 != 0)
+pub(crate) fn contains_signal(mask: u64, number: i32) -> bool {
+    mask >> (number - 1) & 1 != 0
+}
+
+pub(crate) fn get_handled_mask(status: &Status) -> u64 {
+    status.sigcgt | status.sigblk | status.sigign
+}
+
+/// Returns the part that saves the `received_counts` of `ranks`, if they have had any signal.
+pub(crate) fn create_counts_part<'a>(
+    ranks: impl Iterator<Item = &'a (Rank, SignalCounts)>,
+) -> Option<Part> {
+    let counts = Vec::from_iter(ranks.flat_map(|(rank, counts)| {
+        counts.iter().map(move |(&number, &count)| (*rank, number, count))
+    }));
+    (!counts.is_empty()).then(|| Part::from_bytes(PartLabel::SignalCounts(counts), Vec::new()))
 }
 
 /// Signals the rank, and its wrapper script if that has a trap. A script without one would die.
 fn send_signal(process: &RankProcess, number: i32) {
     let rank_pid = process.get_rank_pid();
-    let has_trap =
-        process.pid != rank_pid && has_signal(process.pid, number, |status| status.sigcgt);
+    let has_trap = process.pid != rank_pid
+        && read_status(process.pid).is_some_and(|status| contains_signal(status.sigcgt, number));
     let is_running = process.session.is_none() || process.is_connected();
     for pid in is_running.then_some(rank_pid).into_iter().chain(has_trap.then_some(process.pid)) {
         // SAFETY: the call takes integers. It fails if the process has just exited.
@@ -46,40 +106,102 @@ fn send_signal(process: &RankProcess, number: i32) {
 }
 
 impl LocalRank {
-    /// Returns whether the rank is done with signal `number`: it has got it, or never will.
-    fn try_signal(&mut self, number: i32, handler_timeout: Duration, phase: DeliveryPhase) -> bool {
-        let Some(process) = &self.process else { return self.is_finalized() };
-        if process.exit_status.is_some() {
-            return self.is_finalized();
-        }
-        let (pid, control) = (process.get_rank_pid(), process.get_control());
-        let is_initialized = self.is_initialized();
+    pub(crate) fn uses_api(&self) -> bool {
+        let control = self.process.as_ref().and_then(RankProcess::get_control);
+        self.is_initialized()
+            && (!self.uses_images || control.is_some_and(|control| control.has_stop_flag()))
+    }
+
+    fn try_signal(&mut self, signal: WaitingSignal, phase: DeliveryPhase) -> Attempt {
+        let WaitingSignal { number, handler_timeout, .. } = signal;
+        let Some(process) = self.process.as_ref().filter(|process| process.exit_status.is_none())
+        else {
+            return if self.is_finalized() { Attempt::Finished } else { Attempt::Delayed };
+        };
+        let status = read_status(process.get_rank_pid());
+        let has_signal = |get_mask: fn(&Status) -> u64| {
+            status.as_ref().is_some_and(|status| contains_signal(get_mask(status), number))
+        };
+        let (control, is_initialized) = (process.get_control(), self.is_initialized());
         // A restore replaces the handlers, and `MPI_Init` can install one for a moment.
         let has_own_handlers = is_initialized
             || !phase.is_resuming && control.is_some_and(|control| !control.is_waiting());
-        // A program can block a signal for `sigwait`, but a cut blocks all of them.
-        let is_mask_own = is_initialized && !phase.is_in_epoch;
-        let get_mask =
-            |status: &Status| status.sigcgt | if is_mask_own { status.sigblk } else { 0 };
-        let is_handled = has_own_handlers && has_signal(pid, number, get_mask);
-        let uses_api = is_initialized
-            && (!self.uses_images || control.is_some_and(|control| control.has_stop_flag()));
+        // A program can block a signal for `sigwait`, but the cut of an image blocks all of them.
+        let is_mask_own = is_initialized && !(self.uses_images && phase.is_in_epoch);
+        let is_handled = has_own_handlers && has_signal(|status| status.sigcgt)
+            || is_mask_own && has_signal(|status| status.sigblk);
+        let is_ignored = has_signal(|status| status.sigign);
         let has_timed_out =
             self.signals.computing_since.is_some_and(|time| time.elapsed() >= handler_timeout);
         let is_urgent = number == libc::SIGTERM && phase.is_first_generation;
         if !is_handled {
-            if uses_api && number == libc::SIGUSR1 {
+            if self.uses_api() && number == libc::SIGUSR1 && !is_ignored {
                 // The program sees the stop flag instead.
-                return true;
+                return Attempt::Finished;
             }
-            if !(uses_api || has_timed_out || is_urgent) {
-                return false;
+            if !(self.uses_api() || has_timed_out || is_urgent) {
+                return Attempt::AwaitingHandler;
             }
-            self.signals.fatal_signal =
-                Some(number).filter(|_| !has_signal(pid, number, |status| status.sigign));
         }
-        send_signal(process, number);
-        true
+        if has_signal(|status| status.shdpnd) {
+            let since = self.signals.pending_times.entry(number).or_insert_with(Instant::now);
+            // A program that keeps a signal blocked gets it once under `mpiexec` too.
+            if since.elapsed() < phase.pending_timeout {
+                return Attempt::Pending;
+            }
+        } else {
+            self.signals.pending_times.remove(&number);
+        }
+        let send = || send_signal(process, number);
+        match control.filter(|_| phase.is_before_snapshot) {
+            Some(control) if !control.signal_gate.run_if_open(send) => return Attempt::Delayed,
+            Some(_) => {}
+            None => send(),
+        }
+        if !is_handled && !is_ignored {
+            self.signals.fatal_signal = Some(number);
+        }
+        Attempt::Finished
+    }
+
+    /// Sends the waiting signals in their order. Returns whether one waits for its predecessor.
+    fn send_waiting_signals(
+        &mut self,
+        phase: DeliveryPhase,
+        agent_times: &BTreeMap<i32, Instant>,
+    ) -> bool {
+        let (mut index, mut unhandled_numbers) = (0, Vec::new());
+        while let Some(&signal) = self.signals.waiting.get(index) {
+            let number = signal.number;
+            let may_arrive_directly = |time: Instant| {
+                let has_passed_node = agent_times.get(&number).is_some_and(|&agent_time| {
+                    agent_time + BROADCAST_WINDOW > time
+                        && agent_time.elapsed() >= NODE_BROADCAST_WINDOW
+                });
+                time.elapsed() < BROADCAST_WINDOW && !has_passed_node
+            };
+            let attempt = if self.signals.received_counts.get(&number) >= Some(&signal.ordinal) {
+                Attempt::Finished
+            } else if unhandled_numbers.contains(&number) {
+                index += 1;
+                continue;
+            } else if signal.broadcast_at.is_some_and(may_arrive_directly) {
+                Attempt::Delayed
+            } else {
+                self.try_signal(signal, phase)
+            };
+            match attempt {
+                Attempt::Finished => {
+                    let count = self.signals.received_counts.entry(number).or_default();
+                    *count = signal.ordinal.max(*count);
+                    self.signals.waiting.remove(index);
+                }
+                Attempt::AwaitingHandler => unhandled_numbers.push(number),
+                Attempt::Pending => return true,
+                Attempt::Delayed => break,
+            }
+        }
+        false
     }
 }
 
@@ -88,6 +210,8 @@ struct DeliveryPhase {
     is_first_generation: bool,
     is_resuming: bool,
     is_in_epoch: bool,
+    is_before_snapshot: bool,
+    pending_timeout: Duration,
 }
 
 impl Worker {
@@ -99,8 +223,7 @@ impl Worker {
         for rank in &mut self.ranks {
             let process = rank.process.as_ref().filter(|process| process.exit_status.is_none());
             if let Some(status) = process.and_then(|process| read_status(process.get_rank_pid())) {
-                rank.signals.final_unhandled_mask =
-                    !(status.sigcgt | status.sigblk | status.sigign);
+                rank.signals.final_unhandled_mask = !get_handled_mask(&status);
             }
         }
     }
@@ -117,48 +240,74 @@ impl Worker {
         if self.plan.generation.0 == 0 { u64::MAX } else { rank.signals.earlier_unhandled_mask }
     }
 
+    /// Returns whether a rollback may have undone the rank's handler for signal `number`.
+    pub(crate) fn may_have_lost_handler(&self, index: usize, number: i32) -> bool {
+        !contains_signal(self.get_earlier_unhandled_mask(&self.ranks[index]), number)
+    }
+
+    pub(crate) fn restore_signal_counts(&mut self, shard: &Shard) {
+        for part in shard.get_parts() {
+            let PartLabel::SignalCounts(counts) = &part.get_manifest().label else { continue };
+            for &(rank, number, saved_count) in counts {
+                let index = self.find_index(rank).expect("the shard is that of this worker");
+                let count = self.ranks[index].signals.received_counts.entry(number).or_default();
+                *count = saved_count.max(*count);
+            }
+        }
+    }
+
     /// A spare knows no earlier handlers, so its ranks always get `undone_time`. A program without
     /// a handler still ends soon, because its ranks on the other workers die.
-    pub(crate) fn queue_signal(
-        &mut self,
-        number: i32,
-        handler_timeout: Duration,
-        undone_time: Duration,
-    ) {
+    pub(crate) fn queue_signal(&mut self, delivery: SignalDelivery) {
+        let SignalDelivery { number, handler_timeout, undone_time, is_broadcast } = delivery;
+        let count = self.signals.logged_counts.entry(number).or_default();
+        *count += 1;
+        let (ordinal, broadcast_at) = (*count, is_broadcast.then(Instant::now));
         for index in 0..self.ranks.len() {
-            let mask = self.get_earlier_unhandled_mask(&self.ranks[index]);
-            let was_unhandled = mask >> (number - 1) & 1 != 0;
-            let handler_timeout =
-                if was_unhandled { handler_timeout } else { handler_timeout + undone_time };
-            let rank = &mut self.ranks[index];
+            let handler_timeout = match self.may_have_lost_handler(index, number) {
+                true => handler_timeout + undone_time,
+                false => handler_timeout,
+            };
+            let waiting = &mut self.ranks[index].signals.waiting;
             // While an earlier signal may still get its handler, so may this one.
-            let timeouts = rank.signals.waiting.iter().map(|&(_, timeout)| timeout);
-            let handler_timeout = timeouts.fold(handler_timeout, Duration::max);
-            rank.signals.waiting.push((number, handler_timeout));
+            let earlier_timeout = waiting.back().map(|signal| signal.handler_timeout);
+            let handler_timeout = handler_timeout.max(earlier_timeout.unwrap_or_default());
+            waiting.push_back(WaitingSignal { number, ordinal, handler_timeout, broadcast_at });
         }
     }
 
     pub(crate) fn send_waiting_signals(&mut self) {
-        let phase = DeliveryPhase {
-            is_first_generation: self.plan.generation.0 == 0,
-            is_resuming: self.plan.resume.is_some(),
-            is_in_epoch: self.is_in_epoch(),
-        };
-        for rank in &mut self.ranks {
+        if self.ranks.iter().any(|rank| !rank.signals.waiting.is_empty()) {
+            self.count_direct_signals();
+        }
+        let mut has_pending_signal = false;
+        for index in 0..self.ranks.len() {
+            let phase = DeliveryPhase {
+                is_first_generation: self.plan.generation.0 == 0,
+                is_resuming: self.plan.resume.is_some(),
+                is_in_epoch: self.is_in_epoch(),
+                is_before_snapshot: self.is_before_snapshot(index),
+                pending_timeout: self.context.config.failure_timeout,
+            };
+            // It would be unknown whether the snapshot holds the effect of the signal.
+            let is_held = self.is_taking_snapshot(index);
+            let rank = &mut self.ranks[index];
             if rank.is_initialized() {
                 rank.signals.computing_since.get_or_insert_with(Instant::now);
             }
-            let mut waiting = std::mem::take(&mut rank.signals.waiting);
-            waiting.retain(|&(number, timeout)| !rank.try_signal(number, timeout, phase));
-            rank.signals.waiting = waiting;
+            if is_held {
+                rank.signals.pending_times.clear();
+            } else {
+                has_pending_signal |= rank.send_waiting_signals(phase, &self.signals.agent_times);
+            }
         }
-    }
-
-    /// Returns why no cut is possible yet, if a signal waits.
-    pub(crate) fn describe_waiting_signal(&self) -> Option<String> {
-        self.ranks.iter().find_map(|rank| {
-            let (number, _) = rank.signals.waiting.first()?;
-            Some(format!("rank {} has yet to receive signal {number}", rank.rank))
-        })
+        let now = Instant::now();
+        if has_pending_signal && self.signals.next_poll_at.is_none_or(|time| time <= now) {
+            let time = *self.signals.next_poll_at.insert(now + PENDING_POLL_INTERVAL);
+            self.spawn_task(async move {
+                tokio::time::sleep_until(time.into()).await;
+                TaskResult::Finished
+            });
+        }
     }
 }

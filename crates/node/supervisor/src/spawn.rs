@@ -36,7 +36,7 @@ pub struct ChildCommand {
     pub niceness: i32,
     pub limits: Vec<(Resource, Rlimit)>,
     pub cpus: Option<CpuSet>,
-    pub ignored_signal: Option<c_int>,
+    pub blocked_signals: &'static [c_int],
     pub refusal: Option<crate::refusal::RefusalCheck>,
 }
 
@@ -68,7 +68,7 @@ fn list_pointers(strings: &[CString]) -> Vec<*const c_char> {
 impl ChildCommand {
     pub(crate) fn new(command: Command) -> Self {
         let (stdin, stdout, stderr, inherited_descriptors) = Default::default();
-        let (niceness, limits, cpus, ignored_signal) = Default::default();
+        let (niceness, limits, cpus, blocked_signals) = Default::default();
         Self {
             command,
             refusal: None,
@@ -79,7 +79,7 @@ impl ChildCommand {
             niceness,
             limits,
             cpus,
-            ignored_signal,
+            blocked_signals,
         }
     }
 
@@ -173,12 +173,18 @@ fn execute_program(state: &ChildState) -> io::Result<Infallible> {
         // a shell sends it to the whole process group of the agent.
         for number in 1..=libc::SIGRTMAX() {
             let previous_handler = libc::signal(number, libc::SIG_IGN);
-            let is_kept = number == libc::SIGHUP && previous_handler == libc::SIG_IGN;
-            if !is_kept && description.ignored_signal != Some(number) {
-                libc::signal(number, libc::SIG_DFL);
+            if !(number == libc::SIGHUP && previous_handler == libc::SIG_IGN) {
+                // `signal` refuses the two numbers of glibc, which `posix_spawn` leaves ignored.
+                let (default_action, mask_bytes) = ([0u64; 4], size_of::<u64>());
+                libc::syscall(libc::SYS_rt_sigaction, number, &default_action, 0usize, mask_bytes);
             }
         }
-        libc::sigprocmask(libc::SIG_SETMASK, &mem::zeroed(), ptr::null_mut());
+        let mut mask = mem::zeroed();
+        description
+            .blocked_signals
+            .iter()
+            .for_each(|&number| _ = libc::sigaddset(&mut mask, number));
+        libc::sigprocmask(libc::SIG_SETMASK, &mask, ptr::null_mut());
         libc::execvpe(state.arguments[0], state.arguments.as_ptr(), state.variables.as_ptr());
     }
     Err(io::Error::last_os_error())
@@ -231,7 +237,7 @@ mod tests {
         child.command.args(["-c", &script]).env("VALUE", "a=b").env_remove("HOME");
         (child.stdout, child.inherited_descriptors) = (Some(writer.into()), vec![inherited.into()]);
         child.limits.push((Resource::Nofile, Rlimit { current: Some(500), maximum: Some(500) }));
-        child.ignored_signal = Some(libc::SIGUSR1);
+        child.blocked_signals = &[libc::SIGUSR1];
         let status = child.spawn().unwrap().wait(std::future::pending::<()>()).await;
         drop(private);
         let mut output = String::new();

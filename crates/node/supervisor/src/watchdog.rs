@@ -97,6 +97,7 @@ impl Worker {
             self.observe_rank(index, elapsed);
             self.enforce_timeouts(index);
         }
+        self.count_direct_signals();
         self.report_stall();
         self.observe_waiting(elapsed);
         self.warn_about_late_cut();

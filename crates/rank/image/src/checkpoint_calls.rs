@@ -58,6 +58,7 @@ extern "C" fn initialize() -> bool {
     record_library();
     let is_enabled = process::is_enabled();
     IS_INITIALIZED.store(is_enabled, Relaxed);
+    respare_rank_ipc::ignore_unhandled_stop_signal();
     // Otherwise MPI may still start, with variables that the program has yet to set.
     if is_enabled
         && environment::find_initial_value(respare_rank_ipc::environment::RESTORED_PROCESS)

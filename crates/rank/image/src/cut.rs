@@ -205,6 +205,7 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     let libc_obstacle =
         staging_obstacle.or(interpose::prepare_cut()).or(tiles.as_ref().err().copied());
     let process = SuspendedProcess { step, held_since, resume: resume_process };
+    get_control_block().signal_gate.close();
     let is_restored = suspension.run_as_suspended(|_, thread_obstacle| {
         let transient_obstacle = suspension.obstacle.as_deref().or(mpi_obstacle.as_deref());
         let (thread_obstacle, transient_obstacle) = match libc_obstacle {
@@ -230,6 +231,7 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
             }
         });
     });
+    get_control_block().signal_gate.open();
     if is_restored {
         adopt_new_process(&actions);
         check_restored_registers(tiles.ok().flatten().and_then(|tiles| tiles.load_and_compare()));

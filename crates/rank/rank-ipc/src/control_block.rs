@@ -42,6 +42,7 @@ pub struct ControlBlock {
     progress_count: AtomicU64,
     /// Images: the sends and collectives that the rank has begun.
     operation_count: AtomicU64,
+    pub signal_gate: crate::signal_gate::SignalGate,
 }
 
 impl ControlBlock {

@@ -9,7 +9,9 @@ mod image_functions;
 mod mapping_cache;
 mod message;
 mod region_table;
+mod signal_gate;
 mod socket;
+mod stop_signal;
 
 pub use connection::{AgentAddress, AgentConnection};
 pub use control_block::{ControlBlock, NO_LIMIT, SharedControlBlock};
@@ -21,7 +23,9 @@ pub use message::{
     ResumeState, SnapshotSize, SnapshotSource, SupervisorMessage,
 };
 pub use region_table::{RegionTable, encode_header};
+pub use signal_gate::SignalGate;
 pub use socket::{FrameReader, FrameWriter};
+pub use stop_signal::ignore_unhandled_stop_signal;
 
 /// The executable of a program contains these bytes if it uses the Rust API.
 pub const RUST_API_MARKER: &[u8] = b"respare::run restores regions in place";

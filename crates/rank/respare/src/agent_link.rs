@@ -43,6 +43,7 @@ pub(crate) struct AgentLink {
 impl AgentLink {
     pub fn join(address: &AgentAddress, can_roll_back_in_place: bool) -> io::Result<&'static Self> {
         let identity = address.identity;
+        respare_rank_ipc::ignore_unhandled_stop_signal();
         let greeting = Greeting::Join { identity, version: LINK_VERSION, can_roll_back_in_place };
         let AgentConnection { socket, control, rank_count } = address.join(&greeting, 0)?;
         let (mailbox, rank, progress_hook) = (Mutex::default(), identity.rank, OnceLock::new());

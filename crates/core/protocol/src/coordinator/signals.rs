@@ -13,12 +13,18 @@ impl Coordinator {
         if state.phase != Phase::Running {
             return None;
         }
-        // SIGTERM also means that one node, or one rack, is shutting down.
+        // SIGTERM also means that one node, or one rack, is shutting down. If the job cannot survive
+        // that, the program gets the time that remains for its restart.
+        let is_terminating =
+            |holder| self.get_report(holder).is_some_and(|report| report.is_terminating);
         let holders = || state.stripes.iter().flat_map(Stripe::get_holders);
-        let reports = holders().filter_map(|holder| self.get_report(holder));
-        let terminating_count = reports.filter(|report| report.is_terminating).count();
-        let termination = (2 * terminating_count > holders().count())
-            .then(|| JobSignal::create_shared(SIGTERM, false));
+        let is_majority =
+            2 * holders().filter(|&holder| is_terminating(holder)).count() > holders().count();
+        let is_fatal = state.stripes.iter().any(|stripe| {
+            stripe.get_holders().any(is_terminating) && !state.can_lose(stripe, is_terminating)
+        });
+        let termination = (is_majority || is_fatal)
+            .then(|| JobSignal { is_broadcast: true, ..JobSignal::create_shared(SIGTERM, false) });
         let signals = self.reports.values().filter_map(|received| received.report.signal);
         signals.chain(termination).find(|signal| !state.has_signal(signal)).map(Entry::Signal)
     }

@@ -70,9 +70,7 @@ impl JobState {
         let is_final = purpose == EpochPurpose::Final;
         let stop_requested =
             purpose == EpochPurpose::Stop || self.saved.is_some_and(|saved| saved.stop_requested);
-        let signal_count = self.signals.len();
-        self.saved =
-            Some(SavedEpoch { epoch, step, is_final, stop_requested, signal_count, statistics });
+        self.saved = Some(SavedEpoch { epoch, step, is_final, stop_requested, statistics });
         if is_final {
             let wants_epochs = self.get_checkpoint_interval(run_time).is_some();
             events.extend(

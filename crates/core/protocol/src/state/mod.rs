@@ -106,8 +106,6 @@ pub struct SavedEpoch {
     /// Whether the ranks have finished, and only their output remains to be published.
     pub is_final: bool,
     pub stop_requested: bool,
-    /// The ranks had received this many of `JobState::signals` at the cut.
-    pub signal_count: usize,
     pub statistics: EpochStatistics,
 }
 

@@ -1,10 +1,10 @@
-//! The signals for the ranks. A generation gets those that its saved epoch has not seen.
+//! The signals for the ranks. The snapshots record how many of them each rank has received.
 
 use std::time::Duration;
 
 use respare_types::event::Event;
 use respare_types::ranks::RankCommand;
-use respare_types::signal::JobSignal;
+use respare_types::signal::{JobSignal, SIGTERM, SignalDelivery};
 
 use super::JobState;
 use crate::entry::EpochPurpose;
@@ -14,7 +14,7 @@ const UNPROTECTED_INTERVAL: Duration = Duration::from_secs(30 * 60);
 
 impl JobState {
     pub fn has_signal(&self, signal: &JobSignal) -> bool {
-        self.signals.iter().any(|(other, _)| other.is_same(signal))
+        self.signals.iter().rev().any(|(other, _)| other.is_same(signal))
     }
 
     pub fn has_signal_number(&self, number: i32) -> bool {
@@ -28,8 +28,11 @@ impl JobState {
         self.signals.push((signal, self.generation));
         self.stop_requested |= signal.requests_stop;
         events.push(Event::SignalForwarded { signal: signal.number });
-        if self.open.is_some_and(|open| open.purpose != EpochPurpose::Final) {
-            self.abort_epoch("the ranks received a signal", events);
+        // The program has little time left, and an epoch can hold its ranks until the commit.
+        if signal.number == SIGTERM
+            && self.open.is_some_and(|open| open.purpose != EpochPurpose::Final)
+        {
+            self.abort_epoch("the ranks received SIGTERM", events);
         }
     }
 
@@ -45,6 +48,12 @@ impl JobState {
             false => (Duration::ZERO, 2 * interval),
         };
         let handler_timeout = self.config.failure_timeout + repeated_time;
-        RankCommand::SendSignal { number: signal.number, handler_timeout, undone_time }
+        let is_broadcast = signal.is_broadcast && generation == self.generation;
+        RankCommand::SendSignal(SignalDelivery {
+            number: signal.number,
+            handler_timeout,
+            undone_time,
+            is_broadcast,
+        })
     }
 }

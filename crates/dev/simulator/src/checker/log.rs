@@ -102,8 +102,16 @@ impl Checker<'_> {
         if previous.recovery.is_some() {
             self.saved_at = now;
         }
+        if state.open.is_some_and(|open| previous.open.is_none_or(|old| old.epoch != open.epoch)) {
+            self.opening_signal_count = state.signals.len();
+        }
         let Some(saved) = state.saved.filter(|_| old_epoch != epoch) else { return };
-        let step = self.shards.check_commit(previous, saved.epoch, &self.reference);
+        let step = self.shards.check_commit(
+            previous,
+            saved.epoch,
+            &self.reference,
+            self.opening_signal_count,
+        );
         self.check_steady_state(state, now);
         self.reset_count = 0;
         if saved.is_final && state.program_failure.is_some() {

@@ -45,6 +45,8 @@ pub struct Checker<'a> {
     /// The step of the last saved epoch of ranks, and the time of the last commit or recovery.
     saved_step: Option<u64>,
     saved_at: Time,
+    /// The signals that preceded the opening of the newest epoch.
+    opening_signal_count: usize,
     /// The step at which the program was told to stop.
     stop_step: Option<u64>,
     generation_workers: BTreeMap<Generation, Vec<Peer>>,
@@ -75,6 +77,7 @@ impl<'a> Checker<'a> {
             committed: None,
             applied_indexes: vec![0; scenario.host_count],
             saved_step: None,
+            opening_signal_count: 0,
             saved_at: 0,
             stop_step: None,
             generation_workers: BTreeMap::new(),

@@ -83,6 +83,7 @@ impl ShardChecker {
         previous: &JobState,
         epoch: Epoch,
         reference: &[Vec<u64>],
+        opening_signal_count: usize,
     ) -> u64 {
         let mut common_step = None;
         for (stripe_index, stripe) in previous.stripes.iter().enumerate() {
@@ -102,7 +103,7 @@ impl ShardChecker {
                 common_step.take_if(|_| previous.program_failure.is_some());
                 // Signals that follow the exit of the ranks reach nobody.
                 assert!(
-                    content.signal_count == previous.signals.len()
+                    (opening_signal_count..=previous.signals.len()).contains(&content.signal_count)
                         || previous.open.is_some_and(|open| open.cut == Some(Cut::Final)),
                     "epoch {epoch} saves rank {} after {} of {} signals",
                     content.first_rank,

@@ -47,6 +47,8 @@ pub struct Ranks {
     pub stop_call: Option<u64>,
     /// The signals that these ranks have received in this timeline.
     pub signal_count: usize,
+    /// The `SendSignal` commands of this generation.
+    pub signal_command_count: usize,
     has_reported_computing: bool,
     progressed_at: Time,
     is_stalled: bool,
@@ -69,6 +71,7 @@ impl Ranks {
             first_step: plan.resume.map_or(0, |resume| resume.step.0),
             stop_call: plan.resume.filter(|resume| resume.stop_requested).map(|_| 0),
             signal_count: 0,
+            signal_command_count: 0,
             has_reported_computing: false,
             progressed_at: now,
             is_stalled: false,
@@ -80,7 +83,7 @@ impl Ranks {
         let expected = (self.processes[0].rank, self.first_step);
         assert_eq!((content.first_rank, content.step), expected, "P2: Restore has a wrong shard");
         if self.is_any_in(&[Stage::Restoring]) {
-            self.signal_count += content.signal_count;
+            self.signal_count = self.signal_count.max(content.signal_count);
         }
         for (process, &value) in self.processes.iter_mut().zip(&content.values) {
             if process.stage == Stage::Restoring {

@@ -109,8 +109,10 @@ impl Supervisor {
                 let ranks = self.ranks.as_mut().expect("contract: KillRanks without ranks");
                 ranks.kill_processes(&mut self.events);
             }
-            RankCommand::SendSignal { .. } => {
-                self.ranks.as_mut().expect("contract: SendSignal without ranks").signal_count += 1;
+            RankCommand::SendSignal(_) => {
+                let ranks = self.ranks.as_mut().expect("contract: SendSignal without ranks");
+                ranks.signal_command_count += 1;
+                ranks.signal_count = ranks.signal_count.max(ranks.signal_command_count);
             }
             RankCommand::HoldRanks { epoch } => {
                 assert!(self.snapshot.is_none(), "contract: HoldRanks during an epoch");

@@ -40,13 +40,10 @@ impl Worker {
         let mut open = OpenEpoch::new(epoch, Phase::Holding, self.ranks.len());
         let background_fits = self.is_within_budget(CheckpointMode::Background);
         open.background_fits = background_fits;
-        self.send_waiting_signals();
+        self.count_direct_signals();
         self.checkpoints.open = Some(open);
         let sample = self.sample_work();
         self.checkpoints.slowdown.record_opening(sample);
-        if let Some(reason) = self.describe_waiting_signal() {
-            return self.refuse_snapshot(reason);
-        }
         let call = match self.checkpoints.is_holding_first_call
             || self.context.config.is_single_stepping
         {
@@ -175,7 +172,7 @@ impl Worker {
         }
     }
 
-    pub(super) fn refuse_snapshot(&mut self, reason: String) {
+    pub(crate) fn refuse_snapshot(&mut self, reason: String) {
         let epoch = self.get_open_epoch().epoch;
         self.context.emit_event(RankEvent::SnapshotRefused { epoch, reason });
         self.abandon_epoch();

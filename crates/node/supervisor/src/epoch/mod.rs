@@ -155,6 +155,8 @@ struct RankCut {
     /// The stall so far, without the time since `held_since`.
     stall: Duration,
     held_since: Option<MonotonicTime>,
+    /// The signals whose effect `snapshot` holds.
+    signal_counts: Option<(Rank, crate::signals::SignalCounts)>,
 }
 
 #[derive(Default)]
@@ -207,13 +209,39 @@ impl Worker {
 
     /// Returns whether the rank is in the runtime's part of the cut.
     pub(crate) fn is_held_by_epoch(&self, index: usize) -> bool {
-        let cut = self.checkpoints.open.as_ref().and_then(|open| open.ranks.get(index));
-        cut.is_some_and(|cut| {
-            matches!(
-                cut.progress,
-                CutProgress::AwaitingBuffer | CutProgress::Busy | CutProgress::Waiting
-            )
-        })
+        matches!(
+            self.get_cut_progress(index),
+            Some(CutProgress::AwaitingBuffer | CutProgress::Busy | CutProgress::Waiting)
+        )
+    }
+
+    fn get_cut_progress(&self, index: usize) -> Option<&CutProgress> {
+        Some(&self.checkpoints.open.as_ref()?.ranks.get(index)?.progress)
+    }
+
+    /// Returns whether the rank has yet to tell the supervisor that it is at the open epoch's cut.
+    pub(crate) fn is_before_snapshot(&self, index: usize) -> bool {
+        matches!(
+            self.get_cut_progress(index),
+            Some(CutProgress::Approaching | CutProgress::Preparing)
+        )
+    }
+
+    pub(crate) fn is_taking_snapshot(&self, index: usize) -> bool {
+        self.is_held_by_epoch(index)
+            || matches!(self.get_cut_progress(index), Some(CutProgress::WritingFiles(_)))
+    }
+
+    /// Returns whether a rank has begun to record its state, for a shard that is still incomplete.
+    pub(crate) fn has_begun_snapshots(&self) -> bool {
+        let has_begun = |index: usize| {
+            !self.is_before_snapshot(index)
+                || self.ranks[index]
+                    .get_control()
+                    .is_some_and(|control| control.signal_gate.is_closed())
+        };
+        matches!(self.checkpoints.open, Some(OpenEpoch { phase: Phase::Snapshotting, .. }))
+            && (0..self.ranks.len()).any(has_begun)
     }
 
     /// Returns the limit of a rank that has nothing more to do for the open epoch.

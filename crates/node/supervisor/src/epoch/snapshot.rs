@@ -17,6 +17,7 @@ use crate::buffers::share_store;
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::restart_files;
+use crate::signals::create_counts_part;
 
 impl Worker {
     pub(super) fn advance_snapshots(&mut self) {
@@ -36,7 +37,18 @@ impl Worker {
         }
         let open = self.get_open_epoch();
         let is_complete = |cut: &RankCut| cut.snapshot.is_some() && cut.restart_files.is_some();
-        if matches!(open.phase, Phase::Snapshotting) && open.ranks.iter().all(is_complete) {
+        if !matches!(open.phase, Phase::Snapshotting) || !open.ranks.iter().all(is_complete) {
+            return;
+        }
+        self.count_direct_signals();
+        let has_unconfirmed_termination = self.has_unconfirmed_termination();
+        let open = self.get_open_epoch();
+        if !matches!(open.phase, Phase::Snapshotting) {
+            return;
+        }
+        if has_unconfirmed_termination {
+            self.refuse_snapshot("the ranks of one node have received SIGTERM".into());
+        } else {
             open.phase = Phase::Sealing;
             let epoch = open.epoch;
             self.context.output.borrow().seal(epoch, false);
@@ -244,7 +256,10 @@ impl Worker {
     }
 
     fn store_snapshot(&mut self, index: usize, snapshot: Part, started_at: MonotonicTime) {
+        let rank = &self.ranks[index];
+        let signal_counts = (rank.rank, rank.signals.received_counts.clone());
         let open = self.get_open_epoch();
+        open.ranks[index].signal_counts = Some(signal_counts);
         open.first_copy_at =
             Some(open.first_copy_at.map_or(started_at, |first| first.min(started_at)));
         open.ranks[index].snapshot = Some(snapshot);
@@ -303,7 +318,10 @@ impl OpenEpoch {
 
     /// Returns the shard of the ranks' state and the output `record`.
     pub(super) fn build_shard(&self, record: Part, predecessor: Option<&Manifest>) -> Arc<Shard> {
-        let parts = self.iterate_state_parts().cloned().chain([record]).collect();
+        let signal_counts =
+            create_counts_part(self.ranks.iter().flat_map(|cut| &cut.signal_counts));
+        let parts =
+            self.iterate_state_parts().cloned().chain([record]).chain(signal_counts).collect();
         let step = self.first_step.map_or(Step(0), |(_, step)| step);
         Arc::new(match predecessor {
             Some(predecessor) => Shard::new_successor(step, parts, predecessor),

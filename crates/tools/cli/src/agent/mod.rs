@@ -215,6 +215,4 @@ fn format_srun_launcher(output_directory: &Path, srun_options: &str) -> anyhow::
 
 fn configure_rank(rank: Rank, rank_cpus: &[CpuSet], child: &mut respare_agent::ChildCommand) {
     child.cpus = (rank.0 as usize).checked_rem(rank_cpus.len()).map(|index| rank_cpus[index]);
-    // Slurm can signal every process of a step, which must not end a program that tests the flag.
-    child.ignored_signal = std::env::var_os("SLURM_STEP_ID").map(|_| libc::SIGUSR1);
 }

@@ -135,7 +135,7 @@ pub fn request_stop(
     StopArguments { location, signal }: &StopArguments,
 ) -> anyhow::Result<ExitCode> {
     let request = signal.map_or(AdminRequest::Stop, |number| {
-        AdminRequest::Signal(JobSignal { requests_stop: true, ..create_job_signal(number) })
+        AdminRequest::Signal(JobSignal { requests_stop: true, ..create_job_signal(number, false) })
     });
     // An agent's answer precedes the request, and the job can end right after it.
     if !request.is_logged(&location.send_request(request)?.state) {

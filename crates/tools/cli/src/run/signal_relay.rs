@@ -92,7 +92,9 @@ impl SignalRelay {
             if !(USER_SIGNALS.contains(&number) || is_first_termination && has_started) {
                 return number;
             }
-            let relay = self.create_relay(AdminRequest::Signal(create_job_signal(number)));
+            // Elsewhere the ranks are in other process groups, and no sender knows them.
+            let signal = create_job_signal(number, respare_slurm::read_job_id().is_some());
+            let relay = self.create_relay(AdminRequest::Signal(signal));
             let (sender, timeout) = (self.sender.clone(), self.termination_timeout);
             tokio::spawn(async move {
                 if number != SIGTERM {

@@ -140,3 +140,48 @@ fn cancelled_job_publishes_what_the_program_writes_in_its_handler() -> Result<()
     assert_eq!(counts.ok().as_deref(), Some("20"), "{}", read_log(&cluster, &job));
     Ok(())
 }
+
+/// With `proctrack/linuxproc`, the ranks get these signals from Slurm itself.
+#[test]
+fn ranks_get_each_signal_of_scancel_once() -> Result<()> {
+    let cluster = SlurmCluster::start(6, "CPUs=2")?;
+    let job = submit_script(&cluster, "--nodes=6", "$RUN -- ./model until_usr2")?;
+    for (signal_count, signal) in ["USR1", "TERM"].into_iter().enumerate() {
+        wait_for_text(&cluster, &job, &format!("all ranks have {signal_count} signals"), 1)?;
+        cluster.run_shell(&format!("scancel --signal={signal} {job}"))?;
+        wait_for_text(&cluster, &job, &format!("sending SIG{signal}"), 1)?;
+        wait_for_epoch(&cluster)?;
+    }
+    cluster.run_shell("respare stop --signal USR2")?;
+    let (state, log) = (cluster.wait_for_job(&job)?, read_log(&cluster, &job));
+    assert_eq!(state, "COMPLETED", "{log}");
+    assert_eq!(cluster.run_shell("cat counts-*")?, "1 1 1".repeat(4), "{log}");
+    Ok(())
+}
+
+#[test]
+fn ranks_start_with_the_signal_dispositions_of_srun() -> Result<()> {
+    let cluster = SlurmCluster::start(6, "CPUs=2")?;
+    // The first two real-time signals belong to glibc, and depend on how slurmd was started.
+    let script = r#"print='grep -E "^Sig(Ign|Blk)" /proc/self/status | while read name mask; do
+    echo "$0" $name $((0x$mask & ~0x180000000)); done >&2'
+srun -N1 -n1 sh -c "$print" srun
+$RUN -- sh -c "$print; exec ./model no_handlers" rank"#;
+    let job = submit_script(&cluster, "--nodes=6", script)?;
+    wait_for_text(&cluster, &job, "all ranks have 0 signals", 1)?;
+    cluster.run_shell(&format!("scancel --signal=USR1 {job}"))?;
+    cluster.wait_for_job(&job)?;
+    let log = read_log(&cluster, &job);
+    let expected = Vec::from_iter(log.lines().filter_map(|line| line.strip_prefix("srun Sig")));
+    assert_eq!(expected.len(), 2, "{log}");
+    for masks in expected {
+        assert_eq!(log.matches(&format!("generation 0] rank Sig{masks}\n")).count(), 4, "{log}");
+    }
+    let status = cluster.run_shell(&format!("scontrol show job {job} | grep -o 'ExitCode=.*'"))?;
+    // Slurm shows the status 128 + 10 of a script as a signal.
+    assert!(
+        ["ExitCode=138:0", "ExitCode=10:0", "ExitCode=0:10"].contains(&&*status),
+        "{status}: {log}"
+    );
+    Ok(())
+}

@@ -58,7 +58,7 @@ impl Observation {
                         (manifest.length, digest),
                     );
                 }
-                PartLabel::Output | PartLabel::Parity => {}
+                PartLabel::Output | PartLabel::Parity | PartLabel::SignalCounts(_) => {}
             }
         }
         Ok(Self { call, step: shard.get_step(), is_after_restore, digests })

@@ -77,7 +77,7 @@ pub(super) struct Participant<S> {
     /// The epoch of a corrupt shard that the supervisor may still hold, and has yet to report.
     dropped_epoch: Option<Epoch>,
     resumed_epoch: Option<Epoch>,
-    /// The ranks have been sent, or have restored, this many of `JobState::signals`.
+    /// The current generation has been told of this many of `JobState::signals`.
     signal_count: usize,
     requested_publication: Option<Epoch>,
     published: Option<Epoch>,

@@ -72,7 +72,7 @@ impl<S: Clone> Participant<S> {
             });
             self.resumed_epoch = state.get_saved_epoch();
             self.awaited_restore = self.resumed_epoch;
-            self.signal_count = state.saved.map_or(0, |saved| saved.signal_count);
+            self.signal_count = 0;
             context.push_action(Action::Rank(RankCommand::StartGeneration(GenerationPlan {
                 generation,
                 worker_index,

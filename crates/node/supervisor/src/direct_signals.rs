@@ -1,0 +1,132 @@
+//! Notices the signals that reach the ranks without the supervisor.
+//!
+//! Depending on the site, Slurm signals only the agent, its process group or all of its descendants.
+//! A probe process is a sibling of the ranks, and therefore gets what they get. It blocks those
+//! signals, so `/proc` shows them at once, even if the probe is never scheduled.
+
+use std::fs::File;
+use std::io::{self, PipeWriter};
+use std::process::Command;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use respare_types::ranks::RankFailureKind;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+
+use crate::generation::Worker;
+use crate::signals::{contains_signal, get_handled_mask, read_status};
+use crate::spawn::ChildCommand;
+
+/// A scheduler can send these to a rank before its agent has forwarded them.
+pub(crate) const FORWARDED_SIGNALS: [i32; 3] = [libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2];
+
+/// A process that waits for the end of its stdin.
+pub(crate) struct SignalProbe {
+    pid: Pid,
+    _stdin: PipeWriter,
+}
+
+impl SignalProbe {
+    pub fn start() -> io::Result<Self> {
+        let start_program = |program| {
+            let (reader, writer) = io::pipe()?;
+            let mut child = ChildCommand::new(Command::new(program));
+            child.command.env_remove("LD_PRELOAD");
+            child.stdin = Some(reader.into());
+            child.stdout = Some(File::create("/dev/null")?.into());
+            child.blocked_signals = &FORWARDED_SIGNALS;
+            io::Result::Ok(Self { pid: child.spawn()?.pid, _stdin: writer })
+        };
+        start_program("/bin/cat").or_else(|_| start_program("cat"))
+    }
+
+    /// Returns `None` if the process has died.
+    fn read_pending_mask(&self) -> Option<u64> {
+        let status = read_status(self.pid.as_raw_pid() as u32)?;
+        (!status.state.starts_with('Z')).then_some(status.shdpnd)
+    }
+
+    /// Returns the mask of the signals that have arrived since the previous call.
+    fn take_signals(&mut self) -> io::Result<u64> {
+        let first_mask = self.read_pending_mask();
+        if first_mask == Some(0) {
+            return Ok(0);
+        }
+        // No other process can clear a pending signal. The next call reports one that both have.
+        let previous = std::mem::replace(self, Self::start()?);
+        let last_mask = previous.read_pending_mask().unwrap_or(0);
+        Ok(first_mask.unwrap_or(0) | last_mask & !self.read_pending_mask().unwrap_or(0))
+    }
+}
+
+impl Drop for SignalProbe {
+    fn drop(&mut self) {
+        let _ = kill_process(self.pid, Signal::KILL);
+        let _ = waitpid(Some(self.pid), WaitOptions::empty());
+    }
+}
+
+impl Worker {
+    pub(crate) fn record_agent_signal(&mut self, number: i32) {
+        self.signals.agent_times.insert(number, Instant::now());
+        self.count_direct_signals();
+    }
+
+    /// Counts the signals since the previous call as received by the present processes. Call it
+    /// before a process is launched or has resumed, and before and after the snapshots.
+    pub(crate) fn count_direct_signals(&mut self) {
+        let mask = match &mut self.signal_probe {
+            Some(probe) => probe.take_signals(),
+            None => SignalProbe::start().map(|probe| self.signal_probe = Some(probe)).map(|()| 0),
+        };
+        let mask = mask.unwrap_or_else(|error| {
+            self.context.emit_node_fault(format!("cannot watch for the ranks' signals: {error}"));
+            0
+        });
+        for number in FORWARDED_SIGNALS.into_iter().filter(|&number| contains_signal(mask, number))
+        {
+            if number == libc::SIGTERM {
+                self.context.has_direct_termination.store(true, Ordering::Relaxed);
+                self.signals.direct_termination_at = Some(Instant::now());
+            }
+            (0..self.ranks.len()).for_each(|index| self.count_direct_signal(index, number));
+            if self.has_begun_snapshots() {
+                self.refuse_snapshot(format!("the ranks received signal {number} in their cut"));
+            }
+        }
+    }
+
+    fn count_direct_signal(&mut self, index: usize, number: i32) {
+        let is_final = !self.is_signal_premature(index, number);
+        let rank = &mut self.ranks[index];
+        let Some(process) = &rank.process else { return };
+        let status = read_status(process.get_rank_pid());
+        let is_handled =
+            status.is_some_and(|status| contains_signal(get_handled_mask(&status), number));
+        if is_final && !is_handled {
+            rank.signals.fatal_signal = Some(number);
+        }
+        if self.plan.resume.is_none() || rank.is_initialized() {
+            *rank.signals.received_counts.entry(number).or_default() += 1;
+        } else {
+            // It is unknown whether the restore has overwritten the effect.
+            let description = format!("received signal {number} while it was being restored");
+            self.fail_rank(index, RankFailureKind::Crashed, description);
+        }
+    }
+
+    /// Returns whether a rank that dies of a direct signal might have survived the forwarded one,
+    /// which a rollback then sends.
+    pub(crate) fn is_signal_premature(&self, index: usize, number: i32) -> bool {
+        self.may_have_lost_handler(index, number)
+            || number == libc::SIGUSR1 && self.ranks[index].uses_api()
+    }
+
+    /// Returns whether the ranks have had a SIGTERM that may be meant for this node alone. No epoch
+    /// may save its effect, until the agent has learned that and left.
+    pub(crate) fn has_unconfirmed_termination(&self) -> bool {
+        let timeout = 2 * self.context.config.failure_timeout;
+        self.signals.direct_termination_at.is_some_and(|time| time.elapsed() < timeout)
+            && !self.signals.logged_counts.contains_key(&libc::SIGTERM)
+    }
+}
