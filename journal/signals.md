@@ -11,16 +11,45 @@ rollback can undo: if the saved epoch precedes it, the model runs into its time 
 | Each agent signals its own ranks | Reaches one node, and a spare knows nothing of it. |
 | Send every logged signal again after any rollback | A model that writes a dump per signal writes it twice. |
 | Hold a signal while an epoch is open | Exact, but a cut can wait for minutes on a rank in a long step. |
-| Count signals per rank, in the snapshot | Exact, but regions have no room for it, and each image format would need it. |
-| A signal is a log entry that aborts the open epoch | Chosen. A saved epoch has seen exactly the signals that precede its commit. |
+| A signal is a log entry that aborts the open epoch | Built first. Exact, but signals that came faster than an epoch prevented every epoch. |
+| Abort once, and hold later signals for a doubling time | A program that waits for each signal before its next MPI call would get ever longer delays. |
+| Commit only if all workers report the same count | Frequent signals still fall between two workers' snapshots. |
+| Count signals per rank, beside the snapshot | Chosen. I had rejected it because regions have no room for a count, but the shard's manifest has. |
 
-The price is that signals which come faster than an epoch takes prevent every epoch. The simulator sends
-signals, counts them in each shard, and checks the count at every commit.
+The log holds every signal, and each generation is told of all of them. A rank gets the n-th signal with a number unless its
+count is already n. Ranks of one epoch may have different counts, as they may at any instant under `mpiexec`. The
+supervisor sends nothing to a rank from its arrival at the cut until its release. An image records its pending signals
+before the supervisor knows of the arrival, so a three-state lock in the control block orders the two. Repeated signals
+follow each other only once the previous one is no longer pending, since the kernel would merge them. SIGTERM still aborts
+the epoch, because a blocking one could use up the time until SIGKILL. The simulator checks at every commit that each
+count covers the signals from before the epoch opened.
+
+## Signals that the ranks get directly
+`proctrack/linuxproc` signals all descendants of `slurmstepd`, and `proctrack/cgroup` by default only its children. At the first
+kind of site, ranks got each signal twice.
+
+| Option | Verdict |
+|---|---|
+| Read the site's configuration | Depends on the version and on the kind of signal, and misses `kill` to a process group. |
+| Move the ranks out of Slurm's reach | Defeats the site's process tracking. |
+| Drop the copy by its sender, in the rank | Misses `sigwait`, `signalfd`, scripts and static programs. |
+| Roll back after every direct signal | Exact, but loses an interval's work just before the time limit. |
+| A probe process beside the ranks | Chosen. What it gets, they have got, and it adds to their counts. |
+
+The probe blocks the three signals, and the supervisor reads its pending set from `/proc`. A probe that reported through a pipe
+could be late under load, after a snapshot that holds the signal's effect. Only a new probe has an empty set, so it is
+replaced after each signal. Another node's copy can reach the log before Slurm reaches this node. A signal from a scheduler
+therefore waits for the probe: 250 ms after this node's agent has got it, or else 2 s.
+
+A direct signal cannot be delayed, which leaves three cases. During a snapshot, it refuses that epoch. During a restore, or if
+it kills a rank whose handler a rollback may have undone, the job rolls back and the logged signal is sent in the usual way;
+that counts as a crash, of which four are allowed without a new epoch. What remains is a sender that stalls between a rank and
+its probe for a whole snapshot, or for over 250 ms between the agent and its probe.
 
 ## The handler may not exist yet
 The first epoch directly follows `MPI_Init`, and most models install handlers later. Repeating a signal as soon
 as the ranks are restored would kill a program that had handled it the first time. So a signal waits until
-`/proc/PID/status` shows that the rank catches or blocks it, and cuts are refused meanwhile. The wait is bounded,
+`/proc/PID/status` shows that the rank catches or blocks it. The wait is bounded,
 because a program without a handler must die as it does under `mpiexec`: one failure timeout from the start of the
 generation, and for a repeated signal two checkpoint intervals more, which covers the undone work. Using the long
 bound for every signal of a later generation was the first plan; it would have delayed SIGTERM by 20 minutes.
@@ -41,14 +70,23 @@ time, and those of different receivers within 2 s are one. This needs clocks tha
 not, the ranks get the signal more than once.
 
 SIGTERM has a second meaning: systemd sends it when one host shuts down, and slurmd when one node is set DOWN.
-Forwarding it from any agent would turn the commonest planned node loss into the end of the job. It is the job's
-if more than half of the shard holders have it, which the job could hardly survive anyway. An agent waits one
-failure timeout for that verdict, and otherwise leaves.
+Neither `srun` nor `mpiexec` forwards a signal that one task or one daemon has got; they lose that node. Users run
+respare so that this does not end the job.
+
+| Option for SIGTERM to a minority | Verdict |
+|---|---|
+| Forward it | The commonest planned node loss would end the job. |
+| The node leaves | Built first. It loses the work since the last epoch although the node gave notice, and 3 of 66 nodes end the job without a restart file. |
+| Drain the node, and forward the signal if the job cannot survive the loss | Chosen. |
+
+So the signal is the job's if more than half of the shard holders have it, or more of one stripe than its parity. An agent waits one
+failure timeout for that verdict. A worker then asks for its drain, and leaves after 10 more in any case, before Slurm's default SIGKILL.
+If the probe shows that its ranks have got the signal too, they may be writing their restart; then no epoch is saved, and the node leaves at once.
 
 A rank that Slurm signals directly can die before the log has the signal. The supervisor therefore reports
 only the number, and the coordinator decides after its probe whether that was the program's end or a crash.
 
 ## Programs that test the flag
-They have no handler, and 0.2.0 told their users to send SIGUSR1. A rank that uses the API gets SIGUSR1 only if
-it catches it. Under Slurm, ranks still start with SIGUSR1 ignored, because `proctrack/linuxproc` signals them
-directly; there an unmodified program without a handler survives a signal that would end it under `srun`.
+They have no handler, and 0.2.0 told their users to send SIGUSR1. Under Slurm it therefore started every rank with SIGUSR1 ignored,
+so an unmodified program survived a signal that ends it under `srun`. Now the API's initialization ignores it, unless there is a
+handler. A program with 0.2.0's library linked in dies of a direct SIGUSR1; the job rolls back, and then sees the flag.

@@ -112,7 +112,25 @@ same subnet or an interface of the same name. The test has such a node.
 A program whose MPI is not intercepted ran to its end before it failed. An intercepted rank joins its agent
 before its MPI contacts the process manager, so a contact without a join is the sign. A static program with
 respare's API also calls `MPI_Init` first, so the agent looks for the rank library in the processes of that rank.
-With `--mpi-launcher` the agent sees no contact, and only warns after 30 failure timeouts.
+
+With `--mpi-launcher` the contact goes to the site's process manager, and at first the agent only warned.
+
+| Option | Verdict |
+|---|---|
+| Refuse a process that maps an MPI library and has not joined | Refuses Python before `MPI_Init`, and serial tools in a wrapper script. |
+| The same, once it has any TCP socket or shared segment | A directory lookup or `multiprocessing` looks the same. |
+| Watch the contact itself | Chosen. The agent relays the socket in `PMI_FD`, and its first byte is the contact. For PMIx, `PMI_PORT` and Cray's `PMI_CONTROL_PORT`, it looks for a TCP socket on that port in the rank's processes, one rank per tick. |
+
+The check only marks the rank as connected. The event loop then compares that with the join, because a rank can join
+between the start of a check and its end. Hydra and Open MPI's `mpiexec` are tested; Cray's port is not. A launcher that
+uses none of these variables still gets the warning after 30 failure timeouts.
+
+## Waiting for nodes
+Agents that were too few printed nothing for `--unrecoverable-timeout`, which is two minutes. Each now says what it
+waits for after 6 s, and again at doubling intervals. Failing earlier was rejected: agents that a user starts by hand
+arrive over minutes. The protocol's timeouts belong to one incarnation, and a group that dissolves before the start
+begins them again. So the agent keeps one more clock across incarnations, and gives up after twice the timeout in which its group
+has not grown.
 
 `MPI_Init` shows no progress, and counted as a hang after 30 s. Exempting it would let a job whose ranks cannot
 connect wait forever, so its timeout is 30 times as long instead.

@@ -61,7 +61,14 @@ fn mpi_that_cannot_be_intercepted_ends_the_job_at_its_start() -> Result<()> {
     let mut commands =
         [contained.create_job()?.with_flag("--no-stage-relative-paths"), loaded.create_job()?];
     commands[1].program.insert(0, "/lib64/ld-linux-x86-64.so.2".into());
-    for command in commands {
+    // One launcher serves PMIx over TCP, and the other one PMI on an inherited socket.
+    let launchers = [
+        "mpiexec.openmpi --allow-run-as-root --oversubscribe --bind-to none -n $RESPARE_RANK_COUNT",
+        "mpiexec.mpich -n $RESPARE_RANK_COUNT",
+    ];
+    let launched =
+        [0, 1].map(|index| commands[index].clone().with_option("--mpi-launcher", launchers[index]));
+    for command in commands.into_iter().chain(launched) {
         let JobResult { status, stderr, .. } = command.run(TIMEOUT)?;
         let is_refused = status.code() == Some(2) && stderr.contains("cannot intercept it");
         ensure!(is_refused, "{status}:\n{stderr}");

@@ -35,6 +35,7 @@ use crate::inbox::{Inbox, Received};
 use crate::scrub::Scrubber;
 use crate::signals::{USER_SIGNALS, create_job_signal, list_termination_signals, watch_signals};
 use crate::speed_probe::{SpeedProber, serve_exchange};
+use crate::waiting::WaitMonitor;
 
 /// The inputs handled between two polls of the state machine.
 const MAX_BATCH_SIZE: usize = 4096;
@@ -64,6 +65,7 @@ pub(crate) struct History {
     signals: Vec<JobSignal>,
     /// Whether the agent has received SIGTERM.
     is_terminating: bool,
+    wait_monitor: WaitMonitor,
 }
 
 impl History {
@@ -78,6 +80,7 @@ impl History {
             final_publication: None,
             signals: Vec::new(),
             is_terminating: false,
+            wait_monitor: WaitMonitor::new(),
         })
     }
 }
@@ -352,7 +355,7 @@ impl EventLoop<'_> {
             }
         }
         self.scrubber.poll_shards(&self.node, &self.inbox);
-        Ok(None)
+        Ok(self.history.wait_monitor.poll_wait(self.config, &self.node).map(Termination::GaveUp))
     }
 
     /// Follows the job state in what the state machine leaves to the agent.

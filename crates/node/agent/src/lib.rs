@@ -18,6 +18,7 @@ mod process;
 mod scrub;
 pub mod signals;
 mod speed_probe;
+mod waiting;
 
 use std::io;
 use std::net::TcpListener;

@@ -20,6 +20,7 @@ pub use applications::{Application, ApplicationError, parse_applications};
 pub use cleanup::remove_orphaned_segments;
 pub use context::ManagerFailure;
 pub use detection::{MpiKind, MpiSettings, SelectionError, list_libraries};
+pub use launcher::contact::ContactCheck;
 pub use launcher::proxy::run_launcher_proxy;
 pub use manager::{ProcessManager, ProcessManagerConfig};
 pub use pmix::server::run_pmix_server;

@@ -19,6 +19,7 @@ use crate::cleanup::{
 };
 use crate::context::{GenerationContext, ManagerFailure, is_disconnection};
 use crate::fence::{FILTER_DIRECTORY_VARIABLE, Fence, format_directory_name};
+use crate::launcher::contact::ContactCheck;
 use crate::launcher::{Proxies, bind_proxy_listener};
 use crate::pmi::PmiServer;
 use crate::pmix::PmixServer;
@@ -146,9 +147,16 @@ impl ProcessManager {
         self.context.is_closed.load(Ordering::Relaxed)
     }
 
-    /// Returns whether the MPI library of the local `rank` has contacted this process manager.
+    /// Returns whether the MPI library of the local `rank` has contacted its process manager.
     pub fn has_connected(&self, rank: Rank) -> bool {
         self.context.connected_ranks.lock().unwrap().contains(&rank.0)
+    }
+
+    /// Returns the check that updates `has_connected`, if the site's launcher listens on TCP.
+    pub fn create_contact_check(&self, rank: Rank) -> Option<ContactCheck> {
+        let Server::Launcher(proxies) = &self.server else { return None };
+        let ports = proxies.ports.get(&rank).filter(|ports| !ports.is_empty())?.clone();
+        Some(ContactCheck { context: self.context.clone(), rank, ports })
     }
 
     /// Adds the environment of the local `rank`, once per rank. Returns the descriptors that the

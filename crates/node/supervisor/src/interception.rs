@@ -33,8 +33,32 @@ fn has_rank_library(pid: Pid) -> Option<bool> {
 }
 
 impl Worker {
+    /// Checks one rank that has not joined its agent, because each check lists all processes.
+    fn check_launcher_contact(&mut self) -> Option<()> {
+        let manager = self.process_manager.as_ref()?.borrow();
+        let processes = self.ranks.iter().flat_map(|rank| &rank.process);
+        let processes = Vec::from_iter(processes.filter(|process| {
+            process.session.is_none() && !manager.has_connected(process.identity.rank)
+        }));
+        self.watchdog.contact_check_count += 1;
+        let identity =
+            processes[self.watchdog.contact_check_count.checked_rem(processes.len())?].identity;
+        let check = manager.create_contact_check(identity.rank)?;
+        let socket_name = self.context.socket_name.clone();
+        self.spawn_blocking_task(move || {
+            let pids = list_descendants(&socket_name, identity);
+            check.check_processes(pids.into_iter().map(Pid::as_raw_pid));
+            TaskResult::Finished
+        });
+        Some(())
+    }
+
     /// An intercepted rank joins its agent before its MPI library contacts the process manager.
     pub(crate) fn check_interception(&mut self) {
+        if self.context.config.mpi.may_load_api_late || self.watchdog.has_checked_interception {
+            return;
+        }
+        self.check_launcher_contact();
         let Some(manager) = self.process_manager.as_ref().map(|manager| manager.borrow()) else {
             return;
         };
@@ -44,11 +68,7 @@ impl Worker {
         }) else {
             return;
         };
-        if self.context.config.mpi.may_load_api_late
-            || std::mem::replace(&mut self.watchdog.has_checked_interception, true)
-        {
-            return;
-        }
+        self.watchdog.has_checked_interception = true;
         let (identity, socket_name) = (process.identity, self.context.socket_name.clone());
         let emit_event = self.context.on_event.clone();
         self.spawn_blocking_task(move || {

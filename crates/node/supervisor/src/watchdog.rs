@@ -34,6 +34,7 @@ pub(crate) struct Watchdog {
     reported_peer_count: usize,
     has_warned_about_connection: bool,
     pub has_checked_interception: bool,
+    pub contact_check_count: usize,
 }
 
 impl Watchdog {
@@ -45,6 +46,7 @@ impl Watchdog {
             reported_peer_count: 0,
             has_warned_about_connection: false,
             has_checked_interception: false,
+            contact_check_count: 0,
         }
     }
 }

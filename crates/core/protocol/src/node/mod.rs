@@ -287,6 +287,13 @@ impl<S: Clone> Node<S> {
         self.get_membership()?.get_leader()
     }
 
+    /// Returns whether this node is the leader, or has recently heard from it.
+    pub fn has_live_leader(&self) -> bool {
+        let now = self.context.clock.now;
+        self.is_leader()
+            || self.get_membership().is_some_and(|member| member.get_live_leader(now).is_some())
+    }
+
     pub fn is_leader(&self) -> bool {
         self.get_membership().is_some_and(Membership::is_leader)
     }

@@ -4,6 +4,7 @@
 //! proxy hands its environment and descriptors to the agent on its host. The agent then starts the
 //! rank as its own child, so supervision, output and fencing work as without a launcher.
 
+pub(crate) mod contact;
 pub(crate) mod proxy;
 
 use std::collections::HashMap;
@@ -128,6 +129,8 @@ async fn receive_descriptors(stream: &UnixStream) -> io::Result<Vec<OwnedFd>> {
 
 pub(crate) struct Proxies {
     handovers: HashMap<Rank, (Handover, Vec<OwnedFd>)>,
+    /// The TCP ports on which each rank would contact the launcher's process manager.
+    pub ports: HashMap<Rank, Vec<u16>>,
     /// A proxy exits when its connection closes.
     streams: Vec<UnixStream>,
 }
@@ -147,7 +150,8 @@ impl Proxies {
             tasks.spawn(async move { watch_launcher(&context, process, &is_started).await });
         }
         let local_ranks = context.get_local_ranks();
-        let mut proxies = Self { handovers: HashMap::new(), streams: Vec::new() };
+        let mut proxies =
+            Self { handovers: HashMap::new(), ports: HashMap::new(), streams: Vec::new() };
         while proxies.handovers.len() < local_ranks.len() {
             let (mut stream, _) = listener.accept().await?;
             if is_same_user(&stream)? {
@@ -158,7 +162,15 @@ impl Proxies {
                         format!("--mpi-launcher started the surplus rank {}", handover.rank);
                     return Err(io::Error::other(message));
                 }
-                proxies.handovers.insert(handover.rank, (handover, descriptors));
+                let mut rank_descriptors = Vec::new();
+                for (name, descriptor) in handover.descriptor_variables.iter().zip(descriptors) {
+                    rank_descriptors.push(match name == contact::DESCRIPTOR_VARIABLE {
+                        true => contact::relay_socket(context, handover.rank, descriptor, tasks)?,
+                        false => descriptor,
+                    });
+                }
+                proxies.ports.insert(handover.rank, contact::list_ports(&handover.variables));
+                proxies.handovers.insert(handover.rank, (handover, rank_descriptors));
                 proxies.streams.push(stream);
             }
         }

@@ -88,7 +88,7 @@ impl<S: Clone> Membership<S> {
     }
 
     /// Returns the leader if it has been heard recently and is not known to be gone.
-    fn get_live_leader(&self, now: Duration) -> Option<Leader> {
+    pub(super) fn get_live_leader(&self, now: Duration) -> Option<Leader> {
         let is_recent =
             now - self.leader_heard_at < self.replica.state.config.get_suspicion_timeout();
         self.leader.filter(|leader| is_recent && !self.prober.is_gone(leader.peer.incarnation))

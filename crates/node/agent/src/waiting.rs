@@ -1,0 +1,103 @@
+//! Tells the user what an agent waits for, and bounds the wait for the start of the job.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use respare_protocol::Node;
+use respare_protocol::state::Phase;
+use respare_shard::Shard;
+use respare_types::event::Outcome;
+
+use crate::config::AgentConfig;
+
+/// A shorter wait is normal, and so is one of this many failure timeouts.
+const MIN_NOTICE_DELAY: Duration = Duration::from_secs(5);
+const NOTICE_DELAY_FACTOR: u32 = 3;
+/// In failure timeouts: the least time for which the protocol looks for a job.
+const MIN_SEARCH_FACTOR: u32 = 12;
+
+/// It outlives the incarnations, because a group that dissolves starts its own timeouts again.
+pub(crate) struct WaitMonitor {
+    polled_at: Instant,
+    /// The time of the current wait, without the time in which this process was suspended.
+    waiting_time: Duration,
+    /// The `waiting_time` of the latest notice.
+    notice_time: Duration,
+    max_member_count: usize,
+    has_started: bool,
+}
+
+/// Completes "waiting for ...".
+fn describe_wait(config: &AgentConfig, node: &Node<Arc<Shard>>) -> String {
+    let Some(state) = node.get_state() else {
+        let addresses = config.seeds.iter().chain(&config.known_addresses);
+        let mut addresses = Vec::from_iter(addresses.take(8).map(ToString::to_string));
+        addresses.dedup();
+        return format!("a job with a coordinator to answer at {}", addresses.join(", "));
+    };
+    let (count, required_count) = (state.members.len(), state.config.get_required_node_count());
+    if state.phase == Phase::Forming && count < required_count as usize {
+        return format!(
+            "more agents: {count} of the {required_count} that the job needs have joined"
+        );
+    }
+    let voters = Vec::from_iter(state.get_voter_peers().map(|peer| peer.address.to_string()));
+    format!(
+        "a coordinator, which needs {} of the {} voters (at {})",
+        state.voters.len() / 2 + 1,
+        state.voters.len(),
+        voters.join(", ")
+    )
+}
+
+impl WaitMonitor {
+    pub fn new() -> Self {
+        Self {
+            polled_at: Instant::now(),
+            waiting_time: Duration::ZERO,
+            notice_time: Duration::ZERO,
+            max_member_count: 0,
+            has_started: false,
+        }
+    }
+
+    /// Prints a notice at doubling intervals. Returns an outcome if the job has not started long
+    /// after the protocol's own timeouts.
+    pub fn poll_wait(&mut self, config: &AgentConfig, node: &Node<Arc<Shard>>) -> Option<Outcome> {
+        let (failure_timeout, timeout) =
+            (config.job.failure_timeout, config.job.unrecoverable_timeout);
+        let elapsed = std::mem::replace(&mut self.polled_at, Instant::now()).elapsed();
+        let state = node.get_state();
+        let is_established = state.is_some_and(|state| state.is_established());
+        self.has_started |= is_established;
+        let member_count = state.map_or(0, |state| state.members.len());
+        let has_ended = state.is_some_and(|state| matches!(state.phase, Phase::Ended(_)));
+        if has_ended
+            || is_established && node.has_live_leader()
+            || member_count > self.max_member_count
+        {
+            self.max_member_count = self.max_member_count.max(member_count);
+            (self.waiting_time, self.notice_time) = (Duration::ZERO, Duration::ZERO);
+            return None;
+        }
+        self.waiting_time += elapsed.min(failure_timeout);
+        let delay = (NOTICE_DELAY_FACTOR * failure_timeout).max(MIN_NOTICE_DELAY).min(timeout / 2);
+        if self.waiting_time >= delay.max(2 * self.notice_time) {
+            self.notice_time = self.waiting_time;
+            let notice = format!(
+                "respare: waiting for {}; this agent gives up after --unrecoverable-timeout \
+                 ({timeout:?})\n",
+                describe_wait(config, node)
+            );
+            crate::diagnostics::queue_text(notice.into_bytes());
+        }
+        let start_timeout = 2 * timeout.max(MIN_SEARCH_FACTOR * failure_timeout);
+        (!self.has_started && self.waiting_time >= start_timeout).then(|| {
+            Outcome::Misconfigured(format!(
+                "the job has not started within {start_timeout:?}, and this agent still waits for \
+                 {}; check that all agents can reach each other's --listen addresses",
+                describe_wait(config, node)
+            ))
+        })
+    }
+}
