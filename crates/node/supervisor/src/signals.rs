@@ -3,6 +3,7 @@
 //! Each generation is told of every signal of the job. A rank gets the n-th signal with a number
 //! unless it has already received n of them: in its snapshot, or directly from a scheduler.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -112,13 +113,19 @@ impl LocalRank {
             && (!self.uses_images || control.is_some_and(|control| control.has_stop_flag()))
     }
 
-    fn try_signal(&mut self, signal: WaitingSignal, phase: DeliveryPhase) -> Attempt {
+    /// `status` caches that of the process.
+    fn try_signal(
+        &mut self,
+        signal: WaitingSignal,
+        phase: DeliveryPhase,
+        status: &OnceCell<Option<Status>>,
+    ) -> Attempt {
         let WaitingSignal { number, handler_timeout, .. } = signal;
         let Some(process) = self.process.as_ref().filter(|process| process.exit_status.is_none())
         else {
             return if self.is_finalized() { Attempt::Finished } else { Attempt::Delayed };
         };
-        let status = read_status(process.get_rank_pid());
+        let status = status.get_or_init(|| read_status(process.get_rank_pid()));
         let has_signal = |get_mask: fn(&Status) -> u64| {
             status.as_ref().is_some_and(|status| contains_signal(get_mask(status), number))
         };
@@ -170,7 +177,8 @@ impl LocalRank {
         phase: DeliveryPhase,
         agent_times: &BTreeMap<i32, Instant>,
     ) -> bool {
-        let (mut index, mut unhandled_numbers) = (0, Vec::new());
+        // With two readings, a signal could overtake one whose handler was installed before its own.
+        let (mut index, mut unhandled_numbers, mut status) = (0, Vec::new(), OnceCell::new());
         while let Some(&signal) = self.signals.waiting.get(index) {
             let number = signal.number;
             let may_arrive_directly = |time: Instant| {
@@ -188,13 +196,14 @@ impl LocalRank {
             } else if signal.broadcast_at.is_some_and(may_arrive_directly) {
                 Attempt::Delayed
             } else {
-                self.try_signal(signal, phase)
+                self.try_signal(signal, phase, &status)
             };
             match attempt {
                 Attempt::Finished => {
                     let count = self.signals.received_counts.entry(number).or_default();
                     *count = signal.ordinal.max(*count);
                     self.signals.waiting.remove(index);
+                    (index, unhandled_numbers, status) = Default::default();
                 }
                 Attempt::AwaitingHandler => unhandled_numbers.push(number),
                 Attempt::Pending => return true,
