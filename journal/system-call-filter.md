@@ -29,7 +29,7 @@ to a function that stages the path, if no wrapper has, and sets the mark. So ord
 The handler asks the agent as any wrapper does. A call on an unstaged path proceeds, so sanitizers and respare's
 own Rust code need no exemption. A call on a staged name ends the job before anything has changed.
 
-Staging that call would have been easy, and wrong. Most reads cannot be trapped: the loader of a child opens
+Staging that call would have been easy, and at first wrong. Most reads could not be trapped: the loader of a child opens
 libraries with the same flags before any handler exists. Code that writes inline would probably read inline too,
 and silently get the old file.
 
@@ -42,17 +42,15 @@ A rule on the instruction pointer could trap reads, but it must hold in every de
 | The first 4 GiB, for executables with fixed addresses | Static tools lie there too, and have no handler. |
 | From `ELF_ET_DYN_BASE` on | Chosen. The kernel loads only position-independent executables that have a loader there, in every address layout, and their code runs after the handler is installed. |
 
-Such a read is staged exactly, and a read-only shared mapping is logged. LeakSanitizer, if it is linked into the
-executable, blocks SIGSYS inline before it reads `/proc`, so `rt_sigprocmask` with `SIG_BLOCK` traps there too.
-`SIG_SETMASK` does not, since Go calls it with every signal blocked. An inline read under such a mask kills the process.
-Libraries and other executables that only read inline still get the old file, and the manual says so.
+Such a read is staged exactly, and a read-only shared mapping is logged. journal/inline-reads.md extends this to
+libraries and to other executables, and to runtimes that set signal masks inline.
 
 ## Side effects
 | Concern | Answer |
 |---|---|
 | Setuid helpers | An unprivileged filter needs `no_new_privs`. Such a helper would run without its privileges, and a script might ignore its failure, so `exec` of one ends the job. Before, it ran without the preloaded library, which was a bypass itself. |
 | `posix_spawn` | Its child blocks all signals and resets their handlers. Its opens use a redirected entry, and the filter turns any `rt_sigaction` on SIGSYS into a no-op. |
-| Blocked SIGSYS | The wrappers of `sigprocmask`, `pthread_sigmask` and `sigaction` drop it from masks. An inline change under a raw mask kills the process, still before the call. |
+| Blocked SIGSYS | The wrappers of `sigprocmask`, `pthread_sigmask` and `sigaction` drop it from masks. So does the handler, for inline calls. An inline call under a mask from `syscall` or from glibc itself kills the process, still before the call. |
 | The program's own handler | libgfortran and bash install one. It is kept aside, and gets every SIGSYS that is not the filter's. |
 | Children before their constructors | Another library's constructor can run first. The handler is therefore installed by the resolver of an indirect function, during relocation. An `LD_AUDIT` library runs even earlier, and dies if it writes a file. |
 | Children without the library | A static tool dies when it opens a file for writing. The `wait` functions see SIGSYS and end the job. This narrows what a static tool in an unprotected directory may do. Valgrind is such a tool. A ptrace helper could pass its calls, and was not built. |
@@ -76,9 +74,8 @@ dependencies are gone. Libraries with inline calls, Intel MPI's among them, no l
 
 ## What went wrong
 - Trapping every shared file mapping killed the static `ldconfig -p`, which Python runs: it maps glibc's
-  conversion cache. Only writable mappings trap now. A library's inline read-only mapping of a writable descriptor that is
-  made writable and removed between two cuts escapes the write log. So does a child from an inline `clone` that
-  nobody waits for.
+  conversion cache. Only writable mappings trap now. A child from an inline `clone` that nobody waits for escapes
+  the write log.
 - With glibc 2.28, `pthread_sigmask` exists only if libpthread is loaded, and the wrapper jumped to address 0.
 
 Nothing here has run on Linux 4.18 itself. Other architectures have no filter, and always compare whole files.

@@ -2,13 +2,15 @@
 
 use std::path::PathBuf;
 
-const SOURCES: [&str; 16] = [
+const SOURCES: &[&str] = &[
     "preload/attributes.c",
+    "preload/call_sites.c",
     "preload/children.c",
     "preload/filter.c",
     "preload/filter_signal.c",
     "preload/forward.c",
     "preload/identity.c",
+    "preload/inline_calls.c",
     "preload/libc_entries.c",
     "preload/libraries.c",
     "preload/mappings.c",
@@ -23,7 +25,7 @@ const SOURCES: [&str; 16] = [
 
 fn main() {
     println!("cargo::rerun-if-changed=preload");
-    compile_library("preload.so", &SOURCES);
+    compile_library("preload.so", SOURCES);
     compile_library("unstaged.so", &["preload/identity.c"]);
 }
 

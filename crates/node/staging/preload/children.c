@@ -1,5 +1,5 @@
 /* Ends the job if the filter has killed a child process, since its parent may ignore the status.
- * That happens to a process that changes a file and has not loaded this library. */
+ * That happens to a process that has not loaded this library, or that has blocked SIGSYS. */
 #include "wrap.h"
 
 #include <errno.h>
@@ -9,9 +9,9 @@
 static void check_signal(int number) {
     int saved_errno = errno;
     if (number == SIGSYS)
-        refuse_process("has a child process that was killed by SIGSYS, because it tried to change a "
-                       "file and is static or has not loaded respare's library; link it dynamically, or ",
-                       UNSTAGED_REMEDY, "");
+        refuse_process("has a child process that was killed by SIGSYS: it used a file with a direct system call while "
+                       "it blocked SIGSYS, or it is static or has not loaded respare's library; leave SIGSYS "
+                       "unblocked and link it dynamically, or ", UNSTAGED_REMEDY, "");
     errno = saved_errno;
 }
 

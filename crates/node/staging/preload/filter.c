@@ -1,7 +1,8 @@
 /* Builds the filter. It traps a call that changes a path, or that changes an open file without being
  * counted as written bytes, unless the call carries PASS_MARK in the unused half of an argument.
  * It also traps the reads that the code of a position-independent executable makes inline.
- * No rule depends on the addresses of one process, since children inherit the filter. */
+ * No rule depends on the addresses of one process, since children inherit the filter. The reads of
+ * other code are trapped by further filters, for the addresses that call_sites.c finds. */
 #include "filter.h"
 
 #ifdef __x86_64__
@@ -57,12 +58,17 @@ static const struct rule {
     ALWAYS(SYS_removexattr), ALWAYS(SYS_lremovexattr), ALWAYS(SYS_fremovexattr),
     /* clang-format on */
 };
-enum { RULE_COUNT = sizeof RULES / sizeof *RULES, MAX_RULE_LENGTH = 5, MAX_OTHER_LENGTH = 96 };
+enum { RULE_COUNT = sizeof RULES / sizeof *RULES, MAX_RULE_LENGTH = 5, MAX_OTHER_LENGTH = 128 };
 
-/* The calls that take a path, and that no rule traps if they only read. */
+/* The calls that are trapped only in inline code: those that look up a path, `close`, at which a reader
+ * is checked, and `rt_sigaction`, whose mask must not hold SIGSYS. */
 static const uint32_t READING_CALLS[] = {
-    SYS_open,   SYS_openat,    SYS_stat,          SYS_lstat,    SYS_newfstatat, SYS_statx, SYS_access,
-    SYS_faccessat, FACCESSAT2_NUMBER, SYS_readlink, SYS_readlinkat, SYS_getxattr, SYS_listxattr, SYS_chdir,
+    /* clang-format off */
+    SYS_open, SYS_openat, SYS_stat, SYS_lstat, SYS_newfstatat, SYS_statx, SYS_statfs,
+    SYS_access, SYS_faccessat, FACCESSAT2_NUMBER, SYS_readlink, SYS_readlinkat,
+    SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr,
+    SYS_chdir, SYS_getcwd, SYS_execve, SYS_execveat, SYS_close, SYS_rt_sigaction,
+    /* clang-format on */
 };
 enum { READING_CALL_COUNT = sizeof READING_CALLS / sizeof *READING_CALLS };
 /* The upper 32 bits of the addresses at which the kernel loads a position-independent executable that
@@ -95,10 +101,15 @@ static bool has_fixed_addresses(void) {
     return call_kernel(SYS_personality, (long[6]){UINT32_MAX}) & ADDR_NO_RANDOMIZE;
 }
 
+static bool is_in_window(uint64_t address) { return address >> 32 >> WINDOW_SHIFT == 1 && has_fixed_addresses(); }
+
+bool is_decided_by_first_filter(uint64_t address) {
+    return (address >> 32 >= EXECUTABLE_START && address >> 32 < EXECUTABLE_END) || is_in_window(address);
+}
+
 bool is_lower_half(void) {
     static enum { UNKNOWN, UPPER, LOWER } half;
-    if (half == UNKNOWN)
-        half = (uintptr_t)RULES >> 32 >> WINDOW_SHIFT == 1 && has_fixed_addresses() ? LOWER : UPPER;
+    if (half == UNKNOWN) half = is_in_window((uintptr_t)RULES) ? LOWER : UPPER;
     return half == LOWER;
 }
 
@@ -113,8 +124,9 @@ bool is_filtered_call(long number) {
 #define RETURN(action) EMIT(BPF_RET | BPF_K, action)
 /* Skips `true_count` or `false_count` instructions. */
 #define BRANCH(test, value, true_count, false_count)                                               \
-    (*end++ = (struct sock_filter)BPF_JUMP(BPF_JMP | test | BPF_K, value, true_count, false_count))
+    (*end++ = (struct sock_filter)BPF_JUMP(BPF_JMP | (test) | BPF_K, value, true_count, false_count))
 #define NUMBER_OFFSET offsetof(struct seccomp_data, nr)
+#define ADDRESS_OFFSET offsetof(struct seccomp_data, instruction_pointer)
 #define LOW_OFFSET(index) (offsetof(struct seccomp_data, args) + 8 * (index))
 #define HIGH_OFFSET(index) (LOW_OFFSET(index) + 4)
 
@@ -131,7 +143,7 @@ static struct sock_filter *emit_action_rule(struct sock_filter *end) {
     LOAD(HIGH_OFFSET(1));
     BRANCH(BPF_JEQ, 0, 1, 0);
     RETURN(SECCOMP_RET_ERRNO);
-    RETURN(SECCOMP_RET_ALLOW);
+    LOAD(NUMBER_OFFSET);
     return end;
 }
 
@@ -139,7 +151,7 @@ static struct sock_filter *emit_action_rule(struct sock_filter *end) {
  * call inline; `malloc` then falls back to `mmap`. An address of 0 only queries the end of the heap. */
 static struct sock_filter *emit_heap_rule(struct sock_filter *end) {
     BRANCH(BPF_JEQ, SYS_brk, 0, 9);
-    LOAD(offsetof(struct seccomp_data, instruction_pointer) + 4);
+    LOAD(ADDRESS_OFFSET + 4);
     EMIT(BPF_ALU | BPF_RSH | BPF_K, WINDOW_SHIFT);
     BRANCH(BPF_JEQ, 1, 0, 5);
     LOAD(LOW_OFFSET(0));
@@ -154,7 +166,7 @@ static struct sock_filter *emit_heap_rule(struct sock_filter *end) {
 /* Traps the call if the executable's own code makes it, and allows it otherwise. */
 enum { EXECUTABLE_DECISION_LENGTH = 5 };
 static struct sock_filter *emit_executable_decision(struct sock_filter *end) {
-    LOAD(offsetof(struct seccomp_data, instruction_pointer) + 4);
+    LOAD(ADDRESS_OFFSET + 4);
     BRANCH(BPF_JGE, EXECUTABLE_START, 0, 2);
     BRANCH(BPF_JGE, EXECUTABLE_END, 1, 0);
     RETURN(SECCOMP_RET_TRAP | FILTER_SIGNAL_CODE);
@@ -162,32 +174,44 @@ static struct sock_filter *emit_executable_decision(struct sock_filter *end) {
     return end;
 }
 
-/* Decides a call that has matched no rule. LeakSanitizer blocks SIGSYS inline, and then reads files. */
-enum { READING_DECISION_LENGTH = READING_CALL_COUNT + 4 + EXECUTABLE_DECISION_LENGTH };
-static struct sock_filter *emit_reading_decision(struct sock_filter *end) {
+/* Allows a call, unless inline code must not make it unseen. Go and LeakSanitizer block SIGSYS inline,
+ * and a read-only shared mapping can become writable. */
+enum { READING_TEST_LENGTH = READING_CALL_COUNT + 8 };
+static struct sock_filter *emit_reading_test(struct sock_filter *end) {
     for (int index = 0; index < READING_CALL_COUNT; index++)
-        BRANCH(BPF_JEQ, READING_CALLS[index], READING_CALL_COUNT - index + 3, 0);
+        BRANCH(BPF_JEQ, READING_CALLS[index], READING_TEST_LENGTH - index - 1, 0);
     BRANCH(BPF_JEQ, SYS_rt_sigprocmask, 0, 2);
     LOAD(LOW_OFFSET(0));
-    BRANCH(BPF_JEQ, SIG_BLOCK, 1, 0);
+    BRANCH(BPF_JEQ, SIG_UNBLOCK, 4, 5);
+    BRANCH(BPF_JEQ, SYS_mmap, 0, 3);
+    LOAD(LOW_OFFSET(3));
+    EMIT(BPF_ALU | BPF_AND | BPF_K, MAP_SHARED | MAP_ANONYMOUS);
+    BRANCH(BPF_JEQ, MAP_SHARED, 1, 0);
     RETURN(SECCOMP_RET_ALLOW);
-    return emit_executable_decision(end);
+    return end;
 }
 
-/* Decides a call that has matched a rule. The static `ldconfig -p` makes a read-only mapping. */
-static struct sock_filter *emit_decision(struct sock_filter *end) {
+/* Allows a call that carries PASS_MARK. */
+static struct sock_filter *emit_mark_test(struct sock_filter *end) {
     LOAD(NUMBER_OFFSET);
-    BRANCH(BPF_JEQ, SYS_mmap, 0, 4 + EXECUTABLE_DECISION_LENGTH);
-    LOAD(LOW_OFFSET(2));
-    BRANCH(BPF_JSET, PROT_WRITE, EXECUTABLE_DECISION_LENGTH, 0);
-    end = emit_executable_decision(end);
+    BRANCH(BPF_JEQ, SYS_mmap, 0, 2);
     LOAD(HIGH_OFFSET(4));
     EMIT(BPF_JMP | BPF_JA, 1);
     LOAD(HIGH_OFFSET(5));
     BRANCH(BPF_JEQ, PASS_MARK, 0, 1);
     RETURN(SECCOMP_RET_ALLOW);
+    return end;
+}
+
+/* Decides a call that has matched a rule. The static `ldconfig -p` makes a read-only mapping. */
+static struct sock_filter *emit_decision(struct sock_filter *end) {
+    LOAD(NUMBER_OFFSET);
+    BRANCH(BPF_JEQ, SYS_mmap, 0, 2 + EXECUTABLE_DECISION_LENGTH);
+    LOAD(LOW_OFFSET(2));
+    BRANCH(BPF_JSET, PROT_WRITE, EXECUTABLE_DECISION_LENGTH, 0);
+    end = emit_mark_test(emit_executable_decision(end));
     if (has_fixed_addresses()) {
-        LOAD(offsetof(struct seccomp_data, instruction_pointer) + 4);
+        LOAD(ADDRESS_OFFSET + 4);
         EMIT(BPF_ALU | BPF_RSH | BPF_K, WINDOW_SHIFT);
         BRANCH(BPF_JEQ, 1, 0, 1);
         RETURN(SECCOMP_RET_ALLOW);
@@ -225,8 +249,8 @@ static struct sock_filter *emit_program(struct sock_filter *end) {
     }
     EMIT(BPF_JMP | BPF_JA, 1);
     /* The rules jump to this instruction. */
-    EMIT(BPF_JMP | BPF_JA, READING_DECISION_LENGTH);
-    return emit_decision(emit_reading_decision(end));
+    EMIT(BPF_JMP | BPF_JA, READING_TEST_LENGTH + EXECUTABLE_DECISION_LENGTH);
+    return emit_decision(emit_executable_decision(emit_reading_test(end)));
 }
 
 _Static_assert(RULE_COUNT * MAX_RULE_LENGTH <= UINT8_MAX, "a conditional jump must reach the decision");
@@ -238,6 +262,53 @@ long install_filter(void) {
     struct sock_fprog program = {emit_program(instructions) - instructions, instructions};
     return call_kernel(SYS_prctl, (long[6]){PR_SET_NO_NEW_PRIVS, 1})
         ?: call_kernel(SYS_seccomp, (long[6]){SECCOMP_SET_MODE_FILTER, KEEP_SPECULATION_FLAG, (long)&program});
+}
+
+enum { MAX_GROUP_LENGTH = 248, MAX_GROUP_COUNT = 15 };
+
+/* Emits the tests of as many sites as have the same upper half and lie within the reach of a jump, and
+ * advances `*sites` past them. */
+static struct sock_filter *emit_site_group(struct sock_filter *end, const struct site **sites,
+                                           const struct site *sites_end) {
+    const struct site *site = *sites;
+    unsigned length = 0;
+    for (; *sites < sites_end && (*sites)->first >> 32 == site->first >> 32 && length < MAX_GROUP_LENGTH; ++*sites)
+        length += (*sites)->first == (*sites)->last ? 1 : 2;
+    LOAD(ADDRESS_OFFSET + 4);
+    BRANCH(BPF_JEQ, site->first >> 32, 0, length + 3);
+    LOAD(ADDRESS_OFFSET);
+    for (; site < *sites; site++) {
+        bool is_range = site->first != site->last;
+        length -= 1 + is_range;
+        if (is_range) BRANCH(BPF_JGT, site->last, 1, 0);
+        BRANCH(is_range ? BPF_JGE : BPF_JEQ, site->first, length + 1, 0);
+    }
+    EMIT(BPF_JMP | BPF_JA, 1);
+    RETURN(SECCOMP_RET_TRAP | FILTER_SIGNAL_CODE);
+    return end;
+}
+
+long install_site_filters(const struct site *sites, unsigned count) {
+    /* The loader may run on a small stack. */
+    size_t size = BPF_MAXINSNS * sizeof(struct sock_filter);
+    if (count == 0) return 0;
+    long address = call_kernel(SYS_mmap, (long[6]){0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1});
+    if (address < 0) return address;
+    long status = 0;
+    for (const struct site *sites_end = sites + count; sites < sites_end && status == 0;) {
+        struct sock_filter *instructions = (void *)address, *end = instructions;
+        LOAD(NUMBER_OFFSET);
+        end = emit_mark_test(emit_reading_test(end));
+        for (int index = 0; index < MAX_GROUP_COUNT && sites < sites_end; index++)
+            end = emit_site_group(end, &sites, sites_end);
+        RETURN(SECCOMP_RET_ALLOW);
+        struct sock_fprog program = {end - instructions, instructions};
+        status = call_through_filter(SYS_seccomp, (long[6]){SECCOMP_SET_MODE_FILTER,
+                                     SECCOMP_FILTER_FLAG_TSYNC | KEEP_SPECULATION_FLAG, (long)&program});
+    }
+    call_kernel(SYS_munmap, (long[6]){address, size});
+    /* A positive status is a thread that has a filter of its own. */
+    return status > 0 ? -EBUSY : status;
 }
 
 #endif

@@ -3,7 +3,9 @@
 #ifndef RESPARE_FILTER_H
 #define RESPARE_FILTER_H
 
+#include <signal.h>
 #include <stdbool.h>
+#include <stdint.h>
 
 enum { OPENAT2_NUMBER = 437, FACCESSAT2_NUMBER = 439, FCHMODAT2_NUMBER = 452 };
 
@@ -11,14 +13,32 @@ enum { OPENAT2_NUMBER = 437, FACCESSAT2_NUMBER = 439, FCHMODAT2_NUMBER = 452 };
 enum { FILTER_SIGNAL_CODE = 0x7273 };
 
 #ifdef __x86_64__
+/* The instruction pointers from `first` to `last`, which have the same upper 32 bits. */
+struct site {
+    uint64_t first, last;
+};
+
+/* The kernel's `struct sigaction`. */
+struct kernel_action {
+    void *handler;
+    uint64_t flags;
+    void (*restorer)(void);
+    uint64_t mask;
+};
+
 #pragma GCC visibility push(hidden)
 /* Defined in filter.c. */
 /* Returns 0, or the negated error number. It needs no relocation and no function of glibc. */
 long install_filter(void);
+/* Likewise adds filters that trap the inline reads at `sites`, for all threads. */
+long install_site_filters(const struct site *sites, unsigned count);
+/* Returns whether code at `address` needs no such filter. */
+bool is_decided_by_first_filter(uint64_t address);
 /* Returns whether the filter examines the system call `number` for this copy of the library. */
 bool is_filtered_call(long number);
 /* Makes a system call that the filter allows. Returns the kernel's result. */
 long call_through_filter(long number, const long arguments[6]);
+#define CALL_KERNEL(number, ...) call_through_filter(number, (long[]){CAST_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0)})
 /* Returns whether this is the copy that serves MPI under images, whose code the filter exempts. */
 bool is_lower_half(void);
 
@@ -26,14 +46,30 @@ bool is_lower_half(void);
 void install_filter_handler(void);
 void unblock_filter_signal(void);
 
+/* Defined in inline_calls.c. */
+void record_thread_pointer(void);
+void serve_trapped_call(const siginfo_t *information, ucontext_t *context);
+
+/* Defined in call_sites.c. The first runs during relocation, and the second reports its failure. */
+void trap_initial_sites(void);
+void check_initial_sites(void);
+/* Ends the job if the code of a library that `dlopen` has loaded has run without its filter. */
+void check_loaded_sites(void);
+/* Installs the filters of an image in the process that has restored it. */
+void restore_site_filters(void);
+
 /* Defined in libc_entries.c. */
 void redirect_libc_entries(void);
+/* Overwrites 5 bytes at `code` through `memory`, a descriptor of /proc/self/mem. */
+bool write_jump(int memory, const void *code, const void *target);
 #pragma GCC visibility pop
 #else
 #define is_filtered_call(number) false
 #define call_through_filter(number, arguments) 0
 #define install_filter_handler() (void)0
 #define unblock_filter_signal() (void)0
+#define check_loaded_sites() (void)0
+#define restore_site_filters() (void)0
 #endif
 
 #endif

@@ -6,21 +6,11 @@
 #ifdef __x86_64__
 
 #include <errno.h>
-#include <linux/audit.h>
 #include <signal.h>
 #include <string.h>
 #include <sys/syscall.h>
-#include <ucontext.h>
 
 enum { SECCOMP_SIGNAL_CODE = 1, RESTORER_FLAG = 0x04000000 };
-
-/* The kernel's `struct sigaction`. */
-struct kernel_action {
-    void *handler;
-    uint64_t flags;
-    void (*restorer)(void);
-    uint64_t mask;
-};
 
 static struct sigaction program_action;
 static long installation_status;
@@ -44,38 +34,16 @@ static void run_program_action(siginfo_t *information, void *context) {
     raise(SIGSYS);
 }
 
-/* Serves `rt_sigprocmask` with SIG_BLOCK. The return from the handler installs `mask`. */
-static long block_other_signals(uint64_t *mask, const long arguments[6]) {
-    if (arguments[3] != sizeof *mask) return -EINVAL;
-    uint64_t previous_mask = *mask;
-    if (arguments[1]) *mask |= *(uint64_t *)arguments[1] & ~(1ull << (SIGSYS - 1));
-    if (arguments[2]) *(uint64_t *)arguments[2] = previous_mask;
-    return 0;
-}
-
 static void handle_signal(int number, siginfo_t *information, void *context) {
     (void)number;
     if (information->si_code != SECCOMP_SIGNAL_CODE || information->si_errno != FILTER_SIGNAL_CODE)
         return run_program_action(information, context);
-    greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
-    long arguments[] = {registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
-                        registers[REG_R10], registers[REG_R8],  registers[REG_R9]};
-    if (information->si_arch == AUDIT_ARCH_X86_64 && information->si_syscall == SYS_rt_sigprocmask) {
-        registers[REG_RAX] = block_other_signals((uint64_t *)&((ucontext_t *)context)->uc_sigmask, arguments);
-        return;
-    }
-    int saved_errno = errno;
-    long result = information->si_arch == AUDIT_ARCH_X86_64
-                      ? call_for(CALLER_INLINE, information->si_syscall, arguments)
-                      : refuse_process("makes a 32-bit system call, which cannot be staged", "", "");
-    registers[REG_RAX] = result == -1 ? -errno : result;
-    errno = saved_errno;
+    serve_trapped_call(information, context);
 }
 
-/* Go runs on small stacks, and asks for SA_ONSTACK. Other alternate stacks are too small. */
+/* The stack of a goroutine has no room for a signal frame, and a Go library never asks for SA_ONSTACK. */
 void install_filter_handler(void) {
-    if (!is_lower_half())
-        install_action(handle_signal, SA_SIGINFO | SA_NODEFER | SA_RESTART | (program_action.sa_flags & SA_ONSTACK));
+    if (!is_lower_half()) install_action(handle_signal, SA_SIGINFO | SA_NODEFER | SA_RESTART | SA_ONSTACK);
 }
 
 void unblock_filter_signal(void) {
@@ -96,7 +64,9 @@ static void (*start_filter(void))(void) {
     if (is_lower_half()) return check_installation;
     install_filter_handler();
     unblock_filter_signal();
+    record_thread_pointer();
     installation_status = install_filter();
+    if (installation_status == 0) trap_initial_sites();
     return check_installation;
 }
 
@@ -106,6 +76,7 @@ __attribute__((constructor)) static void finish_filter_setup(void) {
     int saved_errno = errno;
     check_filter();
     if (!is_lower_half()) redirect_libc_entries();
+    if (!is_lower_half() && installation_status == 0) check_initial_sites();
     errno = saved_errno;
 }
 
@@ -121,7 +92,6 @@ int wrap_sigaction(int number, const struct sigaction *action, struct sigaction 
     }
     if (previous) *previous = program_action;
     if (action) program_action = copy;
-    if (action) install_filter_handler();
     return 0;
 }
 

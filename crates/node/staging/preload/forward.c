@@ -103,6 +103,7 @@ static void connect_to_agent(const char *socket_name, const char *client) {
 void respare_staging_reconnect(const char *socket_name, const char *client) {
     connect_to_agent(socket_name, client);
     install_filter_handler();
+    restore_site_filters();
     announce_write_log(true);
 }
 

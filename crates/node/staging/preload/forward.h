@@ -114,6 +114,8 @@ int refuse_process(const char *start, const char *middle, const char *end);
 /* Defined in system_calls.c. `call_unstaged` and `call_for` return as `syscall` does. */
 typedef long system_call_function(long number, ...);
 system_call_function *get_next_syscall(void);
+/* Unlike `make_unstaged_call`, it never goes through glibc on x86-64. */
+long call_kernel_directly(long number, const long arguments[6]);
 long make_unstaged_call(long number, const long arguments[6]);
 #define CAST_ARGUMENTS(a, b, c, d, e, f, ...) (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f)
 #define call_unstaged(number, ...)                                                                 \
@@ -144,6 +146,11 @@ void check_new_libraries(void);
 
 /* Defined in programs.c. */
 void prepare_shell(void);
+/* Serves the system call `execveat`. */
+long execute_program(int directory, const char *path, char *const *words, char *const *variables, int flags);
+
+/* Defined in wrappers.c. Serves the system call `getcwd`. */
+long read_working_directory(char *result, size_t size);
 
 /* Defined in writes.c. */
 uint64_t get_write_log_address(void);

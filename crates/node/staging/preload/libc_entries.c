@@ -8,7 +8,6 @@
 
 #include <gnu/lib-names.h>
 #include <pthread.h>
-#include <string.h>
 #include <sys/syscall.h>
 
 /* clang-format off */
@@ -17,7 +16,8 @@
     X(mkdir) X(mkdirat) X(rmdir) X(unlink) X(unlinkat) X(rename) X(renameat) X(renameat2)          \
     X(link) X(linkat) X(symlink) X(symlinkat) X(chmod) X(fchmod) X(chown) X(lchown) X(fchown)      \
     X(fchownat) X(utime) X(utimes) X(setxattr) X(lsetxattr) X(fsetxattr) X(removexattr)            \
-    X(lremovexattr) X(fremovexattr) X(stat) X(lstat) X(access) X(readlink) X(chdir)
+    X(lremovexattr) X(fremovexattr) X(stat) X(lstat) X(access) X(readlink) X(chdir)                \
+    X(readlinkat) X(statx) X(statfs) X(getxattr) X(lgetxattr) X(listxattr) X(llistxattr)
 /* clang-format on */
 
 #define DEFINE_ENTRY(name, function, number)                                                       \
@@ -51,6 +51,13 @@ static const struct entry {
 } ENTRIES[] = {FOR_EACH_CALL(LIST_ENTRY) LIST_ENTRY(open) LIST_ENTRY(openat)
                    LIST_ENTRY(__open_nocancel) LIST_ENTRY(fstatat)};
 
+bool write_jump(int memory, const void *code, const void *target) {
+    enum { JUMP_OPCODE = 0xe9, JUMP_LENGTH = 5 };
+    intptr_t distance = (intptr_t)target - (intptr_t)code - JUMP_LENGTH;
+    uint64_t jump = (uint64_t)distance << 8 | JUMP_OPCODE;
+    return distance == (int32_t)distance && CALL_KERNEL(SYS_pwrite64, memory, &jump, JUMP_LENGTH, code) == JUMP_LENGTH;
+}
+
 void redirect_libc_entries(void) {
     void *(*open_library)(text, int) = dlsym(RTLD_NEXT, "dlopen");
     void *library = open_library ? open_library(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD) : NULL;
@@ -58,10 +65,8 @@ void redirect_libc_entries(void) {
     (void)get_next_syscall();
     int memory = open_own_memory();
     for (size_t index = 0; library && index < sizeof ENTRIES / sizeof *ENTRIES; index++) {
-        unsigned char *entry = dlsym(library, ENTRIES[index].name), jump[5] = {0xe9};
-        intptr_t distance = (intptr_t)ENTRIES[index].target - (intptr_t)entry - sizeof jump;
-        memcpy(jump + 1, &distance, sizeof(int32_t));
-        if (entry && distance == (int32_t)distance) call_unstaged(SYS_pwrite64, memory, jump, sizeof jump, entry);
+        void *entry = dlsym(library, ENTRIES[index].name);
+        if (entry) write_jump(memory, entry, ENTRIES[index].target);
     }
     call_unstaged(SYS_close, memory);
     /* An older glibc lacks some of the names. */

@@ -1,5 +1,6 @@
 /* The dynamic loader sees no staged file. `dlopen` is therefore given the staged path, and the job
  * ends if the loader has searched past a staged dependency. */
+#include "filter.h"
 #include "programs.h"
 
 #include <errno.h>
@@ -127,6 +128,7 @@ static struct link_map *find_object(void *address) {
 static int check_new_objects(struct dl_phdr_info *information, size_t size, void *member) {
     static unsigned long long checked_count;
     (void)size;
+    if (checked_count < information->dlpi_adds) check_loaded_sites();
     const struct link_map *object = member;
     while (object->l_next) object = object->l_next;
     for (; object && checked_count < information->dlpi_adds; object = object->l_prev, checked_count++)

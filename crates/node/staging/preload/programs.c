@@ -178,6 +178,22 @@ DEFINE(int, fexecve, (int descriptor, char *const *words, char *const *variables
     return NEXT(fexecve)(descriptor, words, variables);
 }
 
+long execute_program(int directory, text path, char *const *words, char *const *variables, int flags) {
+    char own_path[PATH_MAX];
+    text staged_path = path;
+    if (path && *path != '/' && directory != AT_FDCWD) {
+        read_descriptor_path(directory, own_path);
+        if (strlen(own_path) + strlen(path) + 2 > sizeof own_path) return errno = ENAMETOOLONG, -1;
+        if (*path) strcat(strcat(own_path, "/"), path);
+        staged_path = own_path;
+    }
+    struct message message;
+    if (!find_program(&message, &staged_path, false)) return -1;
+    COMPLETE_ENVIRONMENT(variables);
+    if (path && *path && staged_path != own_path) path = staged_path;
+    return call_kernel_directly(SYS_execveat, (long[6]){directory, (long)path, (long)words, (long)variables, flags});
+}
+
 #define WRAP_EXEC_LIST(name, target, has_variables)                                                \
     DEFINE(int, name, (text path, char *first, ...)) {                                             \
         va_list list;                                                                              \

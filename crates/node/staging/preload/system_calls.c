@@ -31,24 +31,26 @@ system_call_function *get_next_syscall(void) {
     return next;
 }
 
-static long call_kernel(long number, const long *arguments) {
+long call_kernel_directly(long number, const long arguments[6]) {
+#ifndef __x86_64__
+    return make_unstaged_call(number, arguments);
+#endif
     unsigned long result = call_through_filter(number, arguments);
     return result > -4096ul ? (errno = -result, -1) : (long)result;
 }
 
 long make_unstaged_call(long number, const long arguments[6]) {
-    if (is_filtered_call(number)) return call_kernel(number, arguments);
+    if (is_filtered_call(number)) return call_kernel_directly(number, arguments);
     return get_next_syscall()(number, arguments[0], arguments[1], arguments[2], arguments[3],
                               arguments[4], arguments[5]);
 }
 
 static long call_next(struct call call) {
     return call.caller == CALLER_SYSCALL ? make_unstaged_call(call.number, call.arguments)
-                                         : call_kernel(call.number, call.arguments);
+                                         : call_kernel_directly(call.number, call.arguments);
 }
 
-/* No filter can trap a library's reads, since the loader of a child process makes them before any
- * handler exists. Code that writes without glibc could therefore read the unstaged files. */
+/* Code that opens a file inline also writes to it inline, which nothing logs. */
 static long refuse_inline_call(text path) {
     return refuse_process("changes ", path, " with a direct system call, which cannot be staged; build "
                           "that code to call glibc, or write to an --unprotected-directory");
@@ -186,8 +188,22 @@ long call_for(enum caller caller, long number, long *arguments) {
     case SYS_rename: return call_with_pair(call, CALL_RENAME, false, 0);
     case SYS_link: return call_with_pair(call, CALL_LINK, false, 0);
 #endif
+    case SYS_execve:
+        return execute_program(AT_FDCWD, (text)arguments[0], (void *)arguments[1], (void *)arguments[2], 0);
+    case SYS_execveat:
+        return execute_program(arguments[0], (text)arguments[1], (void *)arguments[2], (void *)arguments[3], arguments[4]);
+    /* This library makes the next two calls through `syscall`. */
+    case SYS_getcwd:
+        if (caller == CALLER_INLINE) return read_working_directory((char *)arguments[0], arguments[1]);
+        break;
+    case SYS_close:
+        if (caller == CALLER_INLINE) report_close(arguments[0]);
+        break;
     case SYS_truncate: STAGE(CALL_OPEN, O_WRONLY);
     case SYS_chdir: STAGE(CALL_CHANGE_DIRECTORY, 0);
+    case SYS_lgetxattr:
+    case SYS_llistxattr: STAGE(CALL_INSPECT, AT_SYMLINK_NOFOLLOW);
+    case SYS_statfs:
     case SYS_getxattr:
     case SYS_listxattr: STAGE(CALL_INSPECT, 0);
     case SYS_setxattr:

@@ -155,6 +155,14 @@ DEFINE(char *, getcwd, (char *result, size_t size)) {
     return wrap_realpath(".", path) ? return_path(path, result, size) : NULL;
 }
 
+long read_working_directory(char *result, size_t size) {
+    char path[PATH_MAX];
+    long length = call_kernel_directly(SYS_getcwd, (long[6]){(long)path, sizeof path});
+    if (length < 0 || (strstr(path, STAGING_MARKER) && !wrap_realpath(".", path))) return -1;
+    if (!result || !size) return errno = size ? EFAULT : ERANGE, -1;
+    return return_path(path, result, size) ? (long)strlen(path) + 1 : -1;
+}
+
 DEFINE(char *, __getcwd_chk, (char *result, size_t size, size_t capacity)) {
     return size > capacity ? NEXT(__getcwd_chk)(result, size, capacity) : wrap_getcwd(result, size);
 }

@@ -130,5 +130,13 @@ fn get_job_exit_status(status: Option<ExitStatus>) -> i32 {
 fn describe_signal(signal: i32) -> String {
     // SAFETY: `strsignal` returns a terminated string that is valid until this thread's next call.
     let name = unsafe { CStr::from_ptr(libc::strsignal(signal)) }.to_string_lossy();
-    format!("was terminated by signal {signal} ({name})")
+    let cause = match signal {
+        libc::SIGSYS => {
+            "; the seccomp filter that guards staging does that to a thread which uses a file with \
+             a direct system call while it blocks SIGSYS; leave SIGSYS unblocked, or pass \
+             --no-stage-relative-paths to run without the protection of files"
+        }
+        _ => "",
+    };
+    format!("was terminated by signal {signal} ({name}){cause}")
 }

@@ -35,17 +35,27 @@ pub struct Confinement([Option<String>; CONFINEMENT_KEYS.len()]);
 
 impl Confinement {
     pub fn parse(status: &ProcFile) -> Self {
-        Self(CONFINEMENT_KEYS.map(|key| status.list_values(key).next().map(Into::into)))
+        // The library that stages files adds a filter at `dlopen`, and reports the program's itself.
+        // SAFETY: the name is a C string, and the lookup loads nothing.
+        let is_staged = unsafe {
+            !libc::dlsym(libc::RTLD_DEFAULT, c"respare_staging_has_foreign_filter".as_ptr())
+                .is_null()
+        };
+        Self(CONFINEMENT_KEYS.map(|key| {
+            let value = status.list_values(key).next().map(Into::into);
+            value.filter(|_| !(is_staged && key == "Seccomp_filters"))
+        }))
     }
 
     fn check_unchanged(&self, status: &ProcFile) -> Result<(), Obstacle> {
-        let current = Self::parse(status);
-        match (0..CONFINEMENT_KEYS.len()).find(|&index| self.0[index] != current.0[index]) {
+        let mut values = CONFINEMENT_KEYS.into_iter().zip(&self.0);
+        match values.find(|(key, value)| {
+            value.is_some() && value.as_deref() != status.list_values(key).next()
+        }) {
             None => Ok(()),
-            Some(index) => Err(Obstacle::permanent(format!(
-                "has changed the attribute {} of its process",
-                CONFINEMENT_KEYS[index]
-            ))),
+            Some((key, _)) => {
+                Err(Obstacle::permanent(format!("has changed the attribute {key} of its process")))
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 /* Uses files without the functions that the preloaded library replaces. argv[1] names the way. */
 #define _GNU_SOURCE
+#include <asm/prctl.h>
 #include <assert.h>
 #include <dlfcn.h>
 #include <errno.h>
@@ -12,10 +13,16 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
+
+/* That many other sites of `syscall` precede the one that is used. */
+#ifdef SITE_COUNT
+__asm__(".text; .rept " SITE_COUNT "; syscall; .endr");
+#endif
 
 static long call_inline(long number, long first, long second, long third, long fourth) {
     register long r10 __asm__("r10") = fourth, r8 __asm__("r8") = 0;
@@ -45,6 +52,9 @@ static void use_libc_handle(void) {
     assert(HIDDEN(rename)("tree/first", "tree/second") == 0 && HIDDEN(symlink)("second", "tree/link") == 0);
     assert(HIDDEN(access)("tree/link", R_OK) == 0 && HIDDEN(access)("tree/first", F_OK) == -1);
     char text[32] = "";
+    assert(HIDDEN(readlinkat)(AT_FDCWD, "tree/link", text, sizeof text) == 6);
+    assert(HIDDEN(statx)(AT_FDCWD, "tree/second", 0, STATX_SIZE, &(struct statx){0}) == 0);
+    assert(HIDDEN(statfs)("tree/second", &(struct statfs){0}) == 0);
     assert(read(HIDDEN(open)("input", O_RDONLY), text, sizeof text) > 0 && fputs(text, stdout) >= 0);
 }
 
@@ -103,6 +113,65 @@ static void read_inline(void) {
     printf("%s %s %ld\n", text, target, (long)status.st_size);
     assert(rename("input", "tree/moved") == 0 && INLINE(stat, "input", &status, 0, 0) == -ENOENT);
     assert(INLINE(chdir, "tree", 0, 0, 0) == 0 && INLINE(openat, AT_FDCWD, "moved", O_RDONLY, 0) >= 0);
+    char directory[4096], entries[4096];
+    long length = INLINE(getcwd, directory, sizeof directory, 0, 0);
+    assert(length == (long)strlen(directory) + 1 && strcmp(directory, getcwd(NULL, 0)) == 0);
+    assert(INLINE(statfs, "../tree/moved", &(struct statfs){0}, 0, 0) == 0);
+    int listing = INLINE(open, "..", O_RDONLY | O_DIRECTORY, 0, 0);
+    length = INLINE(getdents64, listing, entries, sizeof entries, 0);
+    assert(length > 0 && memmem(entries, length, "tree", 5) && !memmem(entries, length, "input", 6));
+    assert(INLINE(close, listing, 0, 0, 0) == 0);
+}
+
+#ifdef READS_IN_CONSTRUCTOR
+__attribute__((constructor)) static void run_constructor(void) { read_inline(); }
+#endif
+
+static void copy_input(int number) {
+    char text[64];
+    long length = read(INLINE(open, "input", O_RDONLY, 0, 0), text, sizeof text);
+    assert(number == SIGURG && length > 0 && write(1, text, length) == length);
+}
+
+/* Does what Go's runtime does: it has small stacks, sets masks and actions inline, and runs a program inline. */
+static void act_as_runtime(void) {
+    enum { STACK_SIZE = 32 << 10, PAGE_SIZE = 4096 };
+    write_text("input", O_APPEND, "appended\n");
+    char *stack = mmap(NULL, PAGE_SIZE + STACK_SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    assert(mprotect(stack, PAGE_SIZE, PROT_NONE) == 0);
+    stack_t signal_stack = {stack + PAGE_SIZE, 0, STACK_SIZE}, current_stack;
+    assert(sigaltstack(&signal_stack, NULL) == 0);
+    unsigned long all = -1, previous, action[4];
+    assert(INLINE(rt_sigprocmask, SIG_SETMASK, &all, &previous, sizeof all) == 0);
+    copy_input(SIGURG);
+    assert(sigaction(SIGURG, &(struct sigaction){.sa_handler = copy_input, .sa_flags = SA_ONSTACK}, NULL) == 0);
+    assert(INLINE(rt_sigaction, SIGURG, NULL, action, sizeof all) == 0);
+    action[3] = all;
+    assert(INLINE(rt_sigaction, SIGURG, action, NULL, sizeof all) == 0 && raise(SIGURG) == 0);
+    assert(write(1, "pending\n", 8) == 8 && INLINE(rt_sigprocmask, SIG_SETMASK, &previous, NULL, sizeof all) == 0);
+    assert(sigaltstack(NULL, &current_stack) == 0 && current_stack.ss_size == STACK_SIZE && !current_stack.ss_flags);
+    write_text("script", O_CREAT, "#!/bin/sh\n/bin/cat input\n");
+    assert(chmod("script", 0755) == 0);
+    INLINE(execve, "./script", ((char *[]){"script", NULL}), NULL, 0);
+    abort();
+}
+
+/* As a Go program without cgo does. */
+static void read_with_own_thread_pointer(void) {
+    static long storage[2];
+    INLINE(arch_prctl, ARCH_SET_FS, &storage[1], 0, 0);
+    INLINE(exit_group, INLINE(open, "input", O_RDONLY, 0, 0) < 0, 0, 0, 0);
+}
+
+static void read_with_blocked_signal(void) {
+    syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(long){-1}, NULL, sizeof(long));
+    INLINE(open, "input", O_RDONLY, 0, 0);
+}
+
+static void miss_write(void) {
+    long file = INLINE(open, "input", O_RDONLY, 0, 0);
+    assert(system("echo appended >> input") == 0);
+    INLINE(close, file, 0, 0, 0);
 }
 
 static char *map_file(const char *path) {
@@ -119,6 +188,11 @@ int main(int count, char **words) {
     WAY("handle") use_libc_handle();
     WAY("attributes") change_attributes();
     WAY("read") read_inline();
+    WAY("runtime") act_as_runtime();
+    WAY("thread-pointer") read_with_own_thread_pointer();
+    WAY("blocked") read_with_blocked_signal();
+    WAY("close") miss_write();
+    WAY("execute") INLINE(execve, words[2], words + 2, environ, 0);
     WAY("signals") use_signals();
     WAY("open") assert(write(INLINE(open, "input", O_WRONLY, 0, 0), "X", 1) == 1);
     WAY("create") INLINE(openat, AT_FDCWD, "new", O_WRONLY | O_CREAT, 0644);
@@ -144,4 +218,5 @@ int main(int count, char **words) {
         if (strcmp(words[3], "wait") == 0) assert(write(2, "\n", 1) == 1 && getchar() == EOF);
     }
     else abort();
+    return 0;
 }

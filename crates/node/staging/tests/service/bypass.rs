@@ -15,14 +15,27 @@ use crate::overlay::{check_refusal, check_scripts, run_natively};
 const DESCRIBE_SCRIPT: &str = "stat -c '%n %a %s %Y' input; cat input; ls";
 const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/bypass.c");
 
-/// The executable of `bypass.c`.
+/// The position-independent executable of `bypass.c`. Its code is also in the executable `*-fixed`, in
+/// the library of `*-linked`, and in the libraries `*-N.so`, which have N further sites of `syscall`.
 static PROGRAM: LazyLock<String> = LazyLock::new(|| {
     let directory = env!("CARGO_TARGET_TMPDIR");
-    let script =
-        format!("cc {SOURCE} -fPIE -pie -pthread -ldl -lrt -o bypass.$$; mv bypass.$$ bypass");
+    let script = format!(
+        r#"compile() {{ name=$1; shift; cc "$@" -pthread -ldl -lrt -o $name.$$; mv $name.$$ $name; }}
+        compile bypass {SOURCE} -fPIE -pie
+        compile bypass-fixed {SOURCE} -no-pie
+        compile bypass.so {SOURCE} -fPIC -shared
+        compile bypass-linked "$PWD/bypass.so"
+        for count in 0 1000 20000; do
+            compile bypass-$count.so {SOURCE} -fPIC -shared -DREADS_IN_CONSTRUCTOR -DSITE_COUNT=\"$count\"
+        done"#
+    );
     run_natively(directory.as_ref(), &script);
     format!("{directory}/bypass")
 });
+
+fn list_programs() -> [String; 3] {
+    ["", "-fixed", "-linked"].map(|suffix| format!("{}{suffix}", *PROGRAM))
+}
 
 /// Requires that `script`, which runs after `preparation`, is refused and has changed no input.
 fn check_early_refusal(preparation: &str, script: &str, expected_text: &str) {
@@ -41,9 +54,63 @@ fn calls_inside_glibc_and_through_syscall_are_staged() {
 }
 
 #[test]
-fn inline_reads_of_an_executable_see_staged_files() {
+fn inline_reads_see_staged_files() {
     for launcher in ["", "setarch -R", "setarch -L"] {
-        check_scripts(&[&format!("{launcher} {} read", *PROGRAM)], false);
+        for program in list_programs() {
+            check_scripts(&[&format!("{launcher} {program} read")], false);
+        }
+    }
+}
+
+#[test]
+fn inline_reads_in_constructors_see_staged_files() {
+    for site_count in [0, 1000, 20000] {
+        let library = format!("{}-{site_count}.so", *PROGRAM);
+        let load = format!("/usr/bin/python3 -c 'import ctypes; ctypes.CDLL(\"{library}\")'");
+        check_scripts(&[&load], false);
+        check_scripts(&[&format!("LD_PRELOAD=\"$LD_PRELOAD {library}\" /bin/true")], false);
+    }
+}
+
+#[test]
+fn runtime_with_inline_signal_masks_sees_staged_files() {
+    for program in list_programs() {
+        check_scripts(&[&format!("{program} runtime")], false);
+    }
+}
+
+#[test]
+fn inline_read_that_cannot_be_served_is_refused() {
+    let preparation = "echo 'int main() {}' | cc -static -xc - -o tool";
+    for program in list_programs() {
+        for (arguments, expected_text) in [
+            ("thread-pointer", "on threads that glibc has not created"),
+            ("blocked", "while it blocked SIGSYS"),
+            ("close", "would not see what another process has written"),
+            ("execute ./tool", "static executable"),
+        ] {
+            check_early_refusal(
+                preparation,
+                &format!("{program} {arguments}; true"),
+                expected_text,
+            );
+        }
+    }
+}
+
+#[test]
+fn sanitizer_libraries_work_with_the_filter() {
+    let source = r#"int main() { return fputs("sanitized", fopen("input", "a")) < 0; }"#;
+    let tools = tempfile::tempdir().unwrap();
+    for name in ["address", "undefined", "leak"] {
+        let compile =
+            format!("echo '{source}' | cc -xc - -include stdio.h -fsanitize={name} -o {name}");
+        run_natively(tools.path(), &compile);
+        let program = tools.path().join(name);
+        check_scripts(
+            &[&format!("ASAN_OPTIONS=verify_asan_link_order=0 {}", program.display())],
+            false,
+        );
     }
 }
 
@@ -89,10 +156,21 @@ fn constructor_of_a_library_meets_the_handler() {
 #[test]
 fn child_without_the_library_cannot_change_a_file() {
     let source = r#"int main() { char *words[] = {"rm", "input", 0};
-                                 syscall(SYS_execve, "/bin/rm", words, 0); }"#;
-    let preparation =
-        format!("echo '{source}' | cc -xc - -include unistd.h -include sys/syscall.h -o run");
+                                 int (*run)() = dlsym(dlopen("libc.so.6", RTLD_NOW), "execve");
+                                 run("/bin/rm", words, 0); }"#;
+    let preparation = format!("echo '{source}' | cc -xc - -include dlfcn.h -ldl -o run");
     check_early_refusal(&preparation, "./run; true", "killed by SIGSYS");
+}
+
+#[test]
+fn child_of_the_execve_system_call_is_staged() {
+    let source =
+        r#"int main() { syscall(SYS_execve, "/bin/cat", (char *[]){"cat", "input", 0}, 0); }"#;
+    let tools = tempfile::tempdir().unwrap();
+    let compile =
+        format!("echo '{source}' | cc -xc - -include unistd.h -include sys/syscall.h -o run");
+    run_natively(tools.path(), &compile);
+    check_scripts(&[&format!("echo appended >> input; {}/run", tools.path().display())], false);
 }
 
 #[test]

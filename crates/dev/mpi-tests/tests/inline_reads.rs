@@ -1,0 +1,30 @@
+//! The inline system calls of a library that a rank loads stay trapped after a restore.
+
+#![cfg(target_arch = "x86_64")]
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path};
+
+fn compile_program(mpi: Mpi, variant: &str) -> Result<Program> {
+    let source = get_program_path("inline_reads.c");
+    let library = Program::compile(mpi, &source, &["-DLIBRARY", "-shared", "-fPIC"])?;
+    let program = Program::compile(mpi, &source, &["-no-pie", "-ldl"])?;
+    fs::copy(library.get_path("program"), program.get_path("program.so"))?;
+    Ok(program.with_argument(variant))
+}
+
+#[test]
+fn loaded_library_reads_staged_files_after_restores() -> Result<()> {
+    compile_program(Mpi::Mpich4, "loaded_library")?.check_restores()
+}
+
+#[test]
+fn rank_that_the_filter_kills_gets_an_explanation() -> Result<()> {
+    let result =
+        compile_program(Mpi::Mpich4, "blocked_signal")?.start_throttled()?.wait(TIMEOUT)?;
+    let is_explained = result.stderr.contains("while it blocks SIGSYS");
+    ensure!(!result.status.success() && is_explained, "{}:\n{}", result.status, result.stderr);
+    Ok(())
+}
