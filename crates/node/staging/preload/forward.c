@@ -540,7 +540,10 @@ enum forward_result forward_pair(enum call_kind kind, int source_directory, cons
     int target_status = put_pair_path(&message, target_directory, target);
     if (source_status < 0 || target_status < 0) return fail_for_length();
     if (!source_status && !target_status) return FORWARD_PROCEED;
-    if (kind == CALL_RENAME) put_integer(&message, flags);
+    if (kind == CALL_RENAME) {
+        put_integer(&message, flags);
+        put_integer(&message, read_unstaged_inode(source_directory, source));
+    }
     enum forward_result status = call_agent(&message, &source);
     if (status != FORWARD_FAILED) log_unstaged_write(target_directory, target);
     return status;

@@ -262,6 +262,14 @@ static struct file_id get_shown_id(int descriptor, struct kernel_status status, 
     return id;
 }
 
+uint64_t read_unstaged_inode(int at, text path) {
+    int saved_errno = errno;
+    struct stat status;
+    bool is_present = call_unstaged(SYS_newfstatat, at, path, &status, AT_SYMLINK_NOFOLLOW) == 0;
+    errno = saved_errno;
+    return is_present ? get_shown_id(-1, convert_status(&status), (struct file_id){0}).inode : 0;
+}
+
 /* Returns the result of `call`, which may set `staged_id`, and repeats it if a restore has happened
  * meanwhile. After a success, it sets `shown_id` from the kernel's `status`, and evaluates `store`. */
 #define RETURN_WITH_SHOWN_ID(call, descriptor, status, store)                                      \

@@ -35,6 +35,8 @@ void find_working_copy(int descriptor, struct file_id *staged_id);
 /* Returns the path of a file in the staging directory, or "". */
 const char *get_outside_flag_path(void);
 
+/* Returns the number that the program sees for `path` if that is not staged, or 0. */
+uint64_t read_unstaged_inode(int at, const char *path);
 /* Records the numbers of `descriptor`, which has just been opened, or is -1. */
 void keep_identity(int descriptor, bool is_staged, struct file_id staged_id);
 /* Returns `duplicate`, which has just been made of `descriptor`, or is -1. */

@@ -123,12 +123,23 @@ impl Workspace {
     /// keeps the new one for its next file.
     pub fn replace_identity(&self, name: &OutputName, source: Option<&OutputName>) -> Result<()> {
         let identity = source.map(|source| self.assign_identity(source)).transpose()?;
+        self.write_identity(name, identity.unwrap_or_else(Identity::generate))
+    }
+
+    /// Lets a file keep its number if `call` has renamed it from an unstaged directory.
+    pub fn adopt_inode(&self, call: &PathCall, source: &Location, target: &Location) -> Result<()> {
+        match (call, source.get_name(), target.get_name()) {
+            (&PathCall::Rename { source_inode: inode @ 1.., .. }, None, Some(name)) => {
+                self.write_identity(name, Identity { inode, is_input: false })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn write_identity(&self, name: &OutputName, identity: Identity) -> Result<()> {
         let marker = self.get_marker_path(name, IDENTITY_SUFFIX);
         let temporary = marker.with_file_name(generate_unique_name(IDENTITY_SUFFIX));
-        self.create_marker(
-            &temporary,
-            identity.unwrap_or_else(Identity::generate).format_marker(),
-        )?;
+        self.create_marker(&temporary, identity.format_marker())?;
         rename_path(&temporary, &marker)
     }
 

@@ -44,7 +44,8 @@ impl Workspace {
         let (location, mut entry) = (target.location, target.entry);
         if let Some(source) = source {
             let flags = if let PathCall::Rename { flags, .. } = call { Some(*flags) } else { None };
-            return self.move_or_link(&source.location, &location, flags);
+            let reply = self.move_or_link(&source.location, &location, flags)?;
+            return self.adopt_inode(call, &source.location, &location).map(|()| reply);
         }
         let Location::Staged { ref name, is_in_output_directory } = location else {
             return Ok(Reply::Unchanged);

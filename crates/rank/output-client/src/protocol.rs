@@ -101,6 +101,8 @@ pub enum PathCall {
         source: ProgramPath,
         target: ProgramPath,
         flags: u32,
+        /// The number that the program sees for a source that is not staged, or 0.
+        source_inode: u64,
     },
     Link {
         source: ProgramPath,

@@ -234,8 +234,10 @@ impl Scenario {
             }
             Edit::Rename { target_index } => {
                 let (source, target) = (locate(name), locate(NAMES[target_index]));
-                let result =
-                    serve_call(&mut self.workspace, &PathCall::Rename { source, target, flags: 0 });
+                let result = serve_call(
+                    &mut self.workspace,
+                    &PathCall::Rename { source, target, flags: 0, source_inode: 0 },
+                );
                 assert_eq!(result.is_ok(), exists);
                 if let Some(content) = self.model.remove(Path::new(name)) {
                     self.model.insert(NAMES[target_index].into(), content);

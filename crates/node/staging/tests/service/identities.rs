@@ -53,6 +53,14 @@ for path in ['log.1', 'input']:
 }
 
 #[test]
+fn file_from_a_temporary_directory_keeps_its_numbers() {
+    check_identities(&[
+        "path=$(mktemp); echo text > $path; record $path m; mv $path input; compare input m",
+        "compare input m",
+    ]);
+}
+
+#[test]
 fn rollback_restores_the_numbers() {
     let mut node = Node::start();
     let mut run_script = |generation, script: &str| {
