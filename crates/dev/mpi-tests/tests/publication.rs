@@ -269,7 +269,9 @@ fn staging_directory_does_not_grow_with_the_epochs() -> Result<()> {
 #[test]
 fn closed_file_is_published_without_a_copy() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let script = "dd if=/dev/zero of=data bs=1M count=4 status=none; stat -L -c %i data; exit 3";
+    // `stat` would show the number that respare has assigned, not the kernel's.
+    let script = "dd if=/dev/zero of=data bs=1M count=4 status=none
+                  sed -n 's/^ino:[[:space:]]*//p' /proc/self/fdinfo/0 < data; exit 3";
     let mut command = Command::new(get_binary("respare"));
     command.args(["run", "--ranks", "1", "--", "sh", "-c", script]);
     let output = command.current_dir(&directory).stdin(Stdio::null()).output()?;
