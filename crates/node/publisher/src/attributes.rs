@@ -107,6 +107,18 @@ pub fn copy_file(source: &Path, target: &Path) -> io::Result<File> {
     Attributes::from_metadata(&reader.metadata()?).apply(&writer).map(|()| writer)
 }
 
+/// Like [`copy_file`] for an existing `target`, whatever its mode. Its readers never find it empty, and
+/// its time is not newer than its content. Returns its new metadata.
+pub fn overwrite_file(source: &Path, target: &Path) -> io::Result<Metadata> {
+    let mut reader = open_for_reading(source)?;
+    let attributes = Attributes::from_metadata(&reader.metadata()?);
+    let mut writer = reopen_handle(&open_handle(target)?, true)?;
+    let length = io::copy(&mut reader, &mut writer)?;
+    writer.set_len(length)?;
+    nfs::flush_writes(&writer)?;
+    attributes.apply(&writer).and_then(|()| writer.metadata())
+}
+
 /// Gives the directory `target` what new files inherit from the directory `source`: its group, its default
 /// ACL and its Lustre layout. It omits what the file system lacks or the user may not set.
 pub fn copy_inherited_attributes(source: &Path, target: &Path) {

@@ -11,20 +11,26 @@ use std::path::{Path, PathBuf};
 use respare_coding::compute_checksum;
 
 use crate::appends::{Appender, report_growth};
-use crate::attributes::{Attributes, copy_file, open_for_reading, open_handle};
+use crate::attributes::{Attributes, copy_file, open_for_reading, open_handle, reopen_handle};
 use crate::directory::{
     OWNER_PERMISSIONS, OutputDirectory, find_metadata, list_directory, remove_file_if_present,
     rename_path, report_damage, sync_path,
 };
-use crate::error::{IoContext, IoTolerance, Result};
+use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::identity::publish_identities;
 use crate::name::OutputName;
 use crate::nfs;
 use crate::order::{FileTime, Step, order_changes};
+use crate::other_writers::{has_writer, keep_displaced_file, record_own_tail, report_conflict};
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind, Content, Extent, Storage};
+use crate::revision::{NameRevisions, Revision, index_revisions};
+
+/// Up to this length, a file that the program has rewritten is updated in place if other hosts may hold
+/// it open. A longer one is renamed into place, so that its bytes are written once.
+const MAX_REWRITE_BYTES: u64 = 1 << 20;
 
 pub struct ChangeWriter<'a> {
     directory: &'a OutputDirectory,
@@ -35,10 +41,15 @@ pub struct ChangeWriter<'a> {
     unsynced_paths: BTreeSet<PathBuf>,
     /// The complete files that wait for their rename, by name.
     prepared_paths: HashMap<&'a OutputName, PathBuf>,
+    revisions: HashMap<&'a OutputName, NameRevisions>,
 }
 
 fn get_modification_time(metadata: &Metadata) -> FileTime {
     (metadata.mtime(), metadata.mtime_nsec())
+}
+
+fn is_same_file(left: &Metadata, right: &Metadata) -> bool {
+    (left.dev(), left.ino()) == (right.dev(), right.ino())
 }
 
 impl<'a> ChangeWriter<'a> {
@@ -47,12 +58,21 @@ impl<'a> ChangeWriter<'a> {
         lock: &'a PublishingLock,
         saved_at: Option<FileTime>,
     ) -> Self {
-        let (checked_directories, unsynced_paths, prepared_paths) = Default::default();
-        Self { directory, lock, saved_at, checked_directories, unsynced_paths, prepared_paths }
+        let (checked_directories, unsynced_paths, prepared_paths, revisions) = Default::default();
+        Self {
+            directory,
+            lock,
+            saved_at,
+            checked_directories,
+            unsynced_paths,
+            prepared_paths,
+            revisions,
+        }
     }
 
     /// Does all work that has no order first, so that the files change within a short time.
     pub fn apply_changes(mut self, changes: &'a [Change]) -> Result<()> {
+        self.revisions = index_revisions(changes);
         let prepared_paths = process_slices(changes, SYNCS_PER_THREAD, |changes| {
             let mut paths = Vec::new();
             for Change { name, kind, .. } in changes {
@@ -94,52 +114,31 @@ impl<'a> ChangeWriter<'a> {
         Ok(saved_at < time && time <= (metadata.ctime(), metadata.ctime_nsec()))
     }
 
-    fn apply_change(&mut self, Change { name, kind, history, .. }: &Change) -> Result<()> {
+    fn apply_change(&mut self, change: &Change) -> Result<()> {
+        let Change { name, kind, .. } = change;
         let path = self.directory.get_published_path(name);
         let parent = name.get_parent().unwrap_or_default();
-        match kind {
+        let old_file = find_metadata(&path)?.filter(Metadata::is_file);
+        let is_interrupted = self.lock.is_interrupted(name)?;
+        if let Some(old_file) = old_file.as_ref().filter(|_| !is_interrupted)
+            && !self.may_overwrite(change, old_file)?
+        {
+            // A flag file that was set again stays, as it would after the program's removal.
+            let is_flag = matches!(kind, ChangeKind::Remove { .. }) && old_file.len() == 0;
+            return if is_flag { Ok(()) } else { self.reject_change(report_conflict(&path)) };
+        }
+        let result = match kind {
             ChangeKind::Patch { content, previous_length, length, attributes } => {
-                self.patch_file(name, content, *previous_length, *length, attributes)?;
-                self.unsynced_paths.insert(path);
-                Ok(())
+                self.unsynced_paths.insert(path.clone());
+                self.patch_file(name, content, Some(*previous_length), *length, attributes)
             }
-            _ if self.is_superseded(&path)? => Ok(()),
+            _ if !is_interrupted && self.is_superseded(&path)? => Ok(()),
             ChangeKind::Replace { content, attributes } => {
                 self.change_directory(&parent)?;
-                let length = content.extents.iter().map(|extent| extent.length).sum();
-                if let Some(base_length @ 1..) = history.base_length
-                    && let Some(metadata) = find_metadata(&path)?
-                    && metadata.len() > base_length
-                    && !(self.lock.may_repeat_changes && metadata.len() == length)
-                {
-                    return self.reject_growth(&path, base_length);
-                }
-                let is_new_log = history.is_appended && history.base_length == Some(0);
-                self.lock.use_temporary_path(&path, self.prepared_paths.get(name), |temporary| {
-                    if self.prepared_paths.get(name).is_none_or(|prepared| prepared != temporary) {
-                        self.write_file(content, attributes, temporary).context("write", &path)?;
-                    }
-                    reach_fault_point()?;
-                    if is_new_log {
-                        // Unlike a rename, a link keeps a file that another writer has just created.
-                        let link = || fs::hard_link(temporary, &path);
-                        let result =
-                            nfs::use_current_entry(&path, link).tolerate(ErrorKind::AlreadyExists);
-                        // NFS can report a failure of a link that it has made.
-                        let find_inode =
-                            |path| find_metadata(path).map(|entry| entry.map(|entry| entry.ino()));
-                        if result.context("create", &path)?.is_none()
-                            && find_inode(&path)? != find_inode(temporary)?
-                        {
-                            self.patch_file(name, content, 0, length, attributes)?;
-                            sync_path(&path)?;
-                        }
-                        return remove_file_if_present(temporary);
-                    }
-                    rename_path(temporary, &path)?;
-                    // A rename between two links to one file leaves both.
-                    content.get_file_name().map_or(Ok(()), |_| remove_file_if_present(temporary))
-                })
+                self.replace_file(change, content, attributes, old_file)?;
+                self.prepared_paths
+                    .remove(name)
+                    .map_or(Ok(()), |path| remove_file_if_present(&path))
             }
             ChangeKind::MakeSymbolicLink { target } => {
                 self.change_directory(&parent)?;
@@ -162,14 +161,133 @@ impl<'a> ChangeWriter<'a> {
                 self.lock.write_marker(&value, &marker)?;
                 self.lock.remove_entry(&self.directory.get_tombstone_path(name))
             }
+        };
+        if is_interrupted && result.is_ok() && Revision::from_change(kind).is_some() {
+            record_own_tail(self.directory, &path)?;
+        }
+        result
+    }
+
+    /// Returns whether `change` destroys nothing that another process has written to `old_file`.
+    fn may_overwrite(&self, change: &Change, old_file: &Metadata) -> Result<bool> {
+        let Change { name, kind, history, .. } = change;
+        if self.revisions[name].contains(old_file) {
+            return Ok(true);
+        }
+        let path = self.directory.get_published_path(name);
+        match kind {
+            // Two jobs have written the same file, for example a cache.
+            ChangeKind::Replace { content, .. }
+                if history.is_replaced && content.get_length() == old_file.len() =>
+            {
+                let (file, mut buffer) =
+                    (open_for_reading(&path).context("open", &path)?, Vec::new());
+                Ok(content.extents.iter().all(|extent| {
+                    buffer.resize(extent.length as usize, 0);
+                    file.read_exact_at(&mut buffer, extent.offset).is_ok()
+                        && compute_checksum(&buffer) == extent.checksum
+                }))
+            }
+            // It changes only the attributes.
+            ChangeKind::Patch { content, previous_length, length, .. } => {
+                Ok(content.extents.is_empty() && previous_length == length)
+            }
+            _ => Ok(false),
         }
     }
 
-    /// Fails because another writer has extended `path` beyond `expected_length`. After the job has
-    /// stopped, it only warns, so that the other changes of the epoch are published.
-    fn reject_growth(&self, path: &Path, expected_length: u64) -> Result<()> {
-        let length = find_metadata(path)?.map_or(0, |metadata| metadata.len());
-        let error = report_growth(path, expected_length, length);
+    /// Gives the name of `change` the whole `content`. `old_file` is the regular file that it has.
+    fn replace_file(
+        &mut self,
+        Change { name, history, .. }: &Change,
+        content: &Content,
+        attributes: &Attributes,
+        old_file: Option<Metadata>,
+    ) -> Result<()> {
+        let (path, length) = (self.directory.get_published_path(name), content.get_length());
+        let has_old_writer = old_file.as_ref().and_then(|_| has_writer(&path));
+        if let Some(old_file) = &old_file {
+            let sealed =
+                content.get_file_name().map(|name| self.directory.get_sealed_path().join(name));
+            let sealed = sealed.map(|path| find_metadata(&path)).transpose()?.flatten();
+            // A predecessor has made this change.
+            if sealed.is_some_and(|sealed| is_same_file(&sealed, old_file)) {
+                return Ok(());
+            }
+            // Other writers keep their descriptors wherever they would in a plain run.
+            if !self.revisions[name].is_unlinked
+                && has_old_writer.unwrap_or(length <= MAX_REWRITE_BYTES)
+            {
+                self.unsynced_paths.insert(path);
+                return self.patch_file(name, content, history.base_length, length, attributes);
+            }
+        }
+        self.lock.use_temporary_path(&path, self.prepared_paths.get(name), |temporary| {
+            if self.prepared_paths.get(name).is_none_or(|prepared| prepared != temporary) {
+                self.write_file(content, attributes, temporary).context("write", &path)?;
+            }
+            reach_fault_point()?;
+            match &old_file {
+                Some(old_file) => self.displace_file(&path, old_file, has_old_writer, || {
+                    rename_path(temporary, &path)
+                })?,
+                None => self.create_file(temporary, &path)?,
+            }
+            // The caller removes the prepared file.
+            if self.prepared_paths.get(name).is_some_and(|prepared| prepared == temporary) {
+                return Ok(());
+            }
+            remove_file_if_present(temporary)
+        })
+    }
+
+    /// Gives the file `temporary` the name `path`, which was no regular file.
+    fn create_file(&self, temporary: &Path, path: &Path) -> Result<()> {
+        // Unlike a rename, a link keeps a file that another writer has just created.
+        let result = nfs::use_current_entry(path, || fs::hard_link(temporary, path));
+        if result.tolerate(ErrorKind::AlreadyExists).context("create", path)?.is_some() {
+            return Ok(());
+        }
+        match find_metadata(path)?.filter(Metadata::is_file) {
+            // NFS can report a failure of a link that it has made.
+            Some(file)
+                if find_metadata(temporary)?.is_some_and(|own| is_same_file(&own, &file)) =>
+            {
+                Ok(())
+            }
+            Some(_) => self.reject_change(report_conflict(path)),
+            None => rename_path(temporary, path),
+        }
+    }
+
+    /// Runs `unlink`, which takes the name `path` from `old_file`. If another process has meanwhile
+    /// written that file, or has opened it for writing, this keeps it and fails.
+    fn displace_file(
+        &self,
+        path: &Path,
+        old_file: &Metadata,
+        has_old_writer: Option<bool>,
+        unlink: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let link = self.lock.generate_temporary_path(path)?;
+        // The user may lack the permission to link another user's file.
+        let is_linked = nfs::use_current_entry(path, || fs::hard_link(path, &link)).is_ok();
+        reach_fault_point()?;
+        unlink()?;
+        if !is_linked {
+            return Ok(());
+        }
+        let is_opened = has_old_writer == Some(false) && has_writer(&link) == Some(true);
+        let is_changed = |file: Metadata| !Revision::from_metadata(old_file).matches(&file);
+        if is_opened || find_metadata(&link)?.is_some_and(is_changed) {
+            return self.reject_change(keep_displaced_file(self.directory, &link, path));
+        }
+        remove_file_if_present(&link)
+    }
+
+    /// Fails with `error`, which describes another writer's change. After the job has stopped, it only
+    /// warns, so that the other changes of the epoch are published.
+    fn reject_change(&self, error: OutputError) -> Result<()> {
         if self.saved_at.is_none() {
             return Err(error);
         }
@@ -184,7 +302,11 @@ impl<'a> ChangeWriter<'a> {
         // A predecessor may have published the new file.
         let is_old =
             |metadata: Metadata| Some(get_modification_time(&metadata)) != attributes.modified;
-        if find_metadata(&path)?.is_some_and(is_old) && !self.is_superseded(&path)? {
+        let is_known =
+            |metadata: &Metadata| !metadata.is_file() || self.revisions[name].contains(metadata);
+        if find_metadata(&path)?.filter(is_known).is_some_and(is_old)
+            && !self.is_superseded(&path)?
+        {
             self.remove_entry(name, false)?;
         }
         Ok(())
@@ -207,7 +329,11 @@ impl<'a> ChangeWriter<'a> {
         }
         if metadata.is_some() && !is_kept {
             self.change_directory(&name.get_parent().unwrap_or_default())?;
-            self.lock.remove_entry(&path)?;
+            let remove = || self.lock.remove_entry(&path);
+            match metadata.filter(Metadata::is_file) {
+                Some(old_file) => self.displace_file(&path, &old_file, None, remove)?,
+                None => remove()?,
+            }
         }
         Ok(())
     }
@@ -271,15 +397,18 @@ impl<'a> ChangeWriter<'a> {
         }
     }
 
+    /// Writes `content` in place. Without `previous_length`, it first truncates the file.
     fn patch_file(
         &self,
         name: &OutputName,
         content: &Content,
-        previous_length: u64,
+        previous_length: Option<u64>,
         length: u64,
         attributes: &Attributes,
     ) -> Result<()> {
         let path = &self.directory.get_published_path(name);
+        let (is_truncated, previous_length) =
+            (previous_length.is_none(), previous_length.unwrap_or(0));
         reach_fault_point()?;
         let handle = open_handle(path).context("open the published file", path)?;
         let metadata = handle.metadata().context("inspect", path)?;
@@ -288,12 +417,26 @@ impl<'a> ChangeWriter<'a> {
                 format!("expected a file of {previous_length} bytes, found {}", metadata.len());
             return Err(report_damage(path, reason));
         }
+        let is_repeated = self.lock.is_interrupted(name)?
+            || self.lock.may_repeat_changes && self.revisions[name].contains(&metadata);
         self.lock.write_in_place(name, || {
+            if is_truncated {
+                let file = reopen_handle(&handle, true).context("open the published file", path)?;
+                // Bytes that arrive between this check and the truncation precede the truncation.
+                let current = file.metadata().context("inspect", path)?;
+                if !is_repeated
+                    && !self.revisions[name].contains(&current)
+                    && current.len() != length
+                {
+                    return self.reject_change(report_conflict(path));
+                }
+                file.set_len(0).context("truncate", path)?;
+            }
             let mut appender = Appender::open(path, &handle)?;
             let initial_length = appender.get_initial_length();
             let is_extended = length > previous_length;
             let mut is_sole_writer =
-                initial_length <= previous_length || self.lock.may_repeat_changes && is_extended;
+                initial_length <= previous_length || is_repeated && is_extended;
             // Appended records precede the header that counts them.
             let is_appended = |extent: &Extent| extent.offset + extent.length > previous_length;
             read_verified(self.directory, path, content, is_appended, |offset, bytes| {
@@ -307,7 +450,8 @@ impl<'a> ChangeWriter<'a> {
             let is_old = |extent: &Extent| extent.offset < previous_length;
             if !is_sole_writer && (length != previous_length || content.extents.iter().any(is_old))
             {
-                return self.reject_growth(path, previous_length);
+                let length = find_metadata(path)?.map_or(0, |metadata| metadata.len());
+                return self.reject_change(report_growth(path, previous_length, length));
             }
             let file = appender.into_file()?;
             read_verified(self.directory, path, content, is_old, |offset, bytes| {

@@ -79,18 +79,23 @@ fn match_marker(directory: &OutputDirectory, name: &str, value: &str) -> Result<
     }
 }
 
+/// Returns a value that is equal for the processes of one running kernel.
+pub(crate) fn read_boot_id() -> Result<String> {
+    let path = Path::new("/proc/sys/kernel/random/boot_id");
+    Ok(fs::read_to_string(path).context("read", path)?.trim().into())
+}
+
 /// Fails if another node uses another mount of a file system whose caches can hide its changes.
 pub fn check_sharing(directory: &OutputDirectory) -> Result<()> {
     let root = &directory.root;
-    let boot_id_path = Path::new("/proc/sys/kernel/random/boot_id");
-    let boot_id = fs::read_to_string(boot_id_path).context("read", boot_id_path)?;
+    let boot_id = &read_boot_id()?;
     let Some(obstacle) = find_sharing_obstacle(root)? else {
-        if !match_marker(directory, FIRST_HOST_NAME, boot_id.trim())? {
-            match_marker(directory, OTHER_HOST_NAME, boot_id.trim())?;
+        if !match_marker(directory, FIRST_HOST_NAME, boot_id)? {
+            match_marker(directory, OTHER_HOST_NAME, boot_id)?;
         }
         return Ok(());
     };
-    let mount = format!("{}-{}", boot_id.trim(), root.metadata().context("inspect", root)?.dev());
+    let mount = format!("{boot_id}-{}", root.metadata().context("inspect", root)?.dev());
     match match_marker(directory, FIRST_MOUNT_NAME, &mount)? {
         true => Ok(()),
         false => {

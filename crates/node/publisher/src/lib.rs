@@ -4,7 +4,8 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `completion`, `file_system`, `last_message` |
-//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `appends`, `identity`, `publishing_lock`, `remote` |
+//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `identity`, `publishing_lock`, `remote` |
+//! | Other writers lose nothing | `revision`, `other_writers`, `appends` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
 //! | File operations that all hosts see alike | `directory`, `attributes`, `nfs`, `change_time` |
 
@@ -25,12 +26,14 @@ pub mod merger;
 pub mod name;
 pub mod nfs;
 pub mod order;
+pub mod other_writers;
 pub mod parallel;
 mod plans;
 pub mod publisher;
 pub mod publishing_lock;
 pub mod record;
 pub mod remote;
+pub mod revision;
 mod spool;
 pub mod stdout_publisher;
 

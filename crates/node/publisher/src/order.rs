@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Change, ChangeKind};
+use crate::revision::Predecessors;
 
 /// Seconds and nanoseconds on the file system's clock.
 pub type FileTime = (i64, i64);
@@ -57,6 +58,10 @@ pub struct History {
     /// The length of the version that the program has changed without discarding it. Bytes beyond it
     /// belong to another writer. The sealer sets it.
     pub base_length: Option<u64>,
+    /// Whether any call has removed the name, or has given it another file.
+    pub is_unlinked: bool,
+    /// The sealer sets it.
+    pub predecessors: Predecessors,
 }
 
 fn get_first(left: Option<u64>, right: Option<u64>) -> Option<u64> {
@@ -79,6 +84,7 @@ impl History {
                 event,
                 NameEvent::Rewrite | NameEvent::Replace | NameEvent::Remove
             ),
+            is_unlinked: matches!(event, NameEvent::Replace | NameEvent::Remove),
             is_appended: event == NameEvent::Append,
             ..Self::default()
         });
@@ -93,6 +99,7 @@ impl History {
         self.last_open = self.last_open.max(other.last_open);
         self.last_completion = self.last_completion.max(other.last_completion);
         self.is_replaced |= other.is_replaced;
+        self.is_unlinked |= other.is_unlinked;
         self.is_appended |= other.is_appended;
     }
 

@@ -20,6 +20,7 @@ use crate::change_writer::{ChangeWriter, verify_files};
 use crate::directory::{OutputDirectory, is_absent, is_present, remove_file_if_present};
 use crate::error::{OutputError, Result};
 use crate::order::FileTime;
+use crate::other_writers::check_displaced_files;
 use crate::plans::{PlanFile, list_plans, mark_plan_verified, remove_plan, write_plan};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Batch, Change, OutputRecord};
@@ -103,6 +104,9 @@ impl Publisher {
             reach_fault_point()?;
             remove_plan(&self.directory, self.worker_index, batch.epoch)?;
             remove_sealed_files(&self.directory, batch)?;
+        }
+        if self.worker_index == 0 {
+            check_displaced_files(&self.directory)?;
         }
         Ok(())
     }

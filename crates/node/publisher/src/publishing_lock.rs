@@ -5,21 +5,24 @@
 //!     published                a link to the last epoch whose files are published
 //!     work-Y/                  the source or target of every rename into or out of the results
 //!         intent-Z             a link to the name that Y may be writing in place
+//!         alive-BOOT_ID        a file that Y locks, so that its host can tell when Y has ended
 //!         remote-Z             a link to a work directory of Y on another file system
 //! ```
 //!
 //! The new holder removes all other work directories, so the renames of their owners fail, also on
 //! an NFS client that still resolves the old paths. An owner can still write through an open
-//! descriptor; the new holder therefore first replaces the file named by an intent with a copy.
+//! descriptor; unless it has ended, the new holder therefore first replaces the file named by an intent
+//! with a copy. It marks that name in `interrupted/`.
 
 use std::collections::hash_map::{Entry, HashMap};
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use respare_types::Epoch;
+use rustix::fs::{FlockOperation, flock};
 
 use crate::attributes::copy_file;
 use crate::directory::{
@@ -28,8 +31,10 @@ use crate::directory::{
     remove_tree_if_present, rename_path, sync_path,
 };
 use crate::error::{IoContext, IoTolerance, Result};
+use crate::file_system::read_boot_id;
 use crate::name::OutputName;
 use crate::nfs;
+use crate::other_writers::watch_displaced_file;
 use crate::publisher::reach_fault_point;
 use crate::remote::{MountId, find_mount};
 
@@ -37,6 +42,7 @@ const PROGRESS_NAME: &str = "published";
 const MAX_PEEK_COUNT: u32 = 16;
 const INTENT_PREFIX: &str = "intent";
 const TEMPORARY_PREFIX: &str = "temporary";
+const INTERRUPTED_DIRECTORY: &str = "interrupted";
 const REMOTE_PREFIX: &str = "remote";
 
 pub struct PublishingLock {
@@ -44,6 +50,7 @@ pub struct PublishingLock {
     holder: PathBuf,
     work: PathBuf,
     work_directories: Mutex<HashMap<WorkScope, PathBuf>>,
+    _liveness_lock: Option<File>,
     /// Whether an earlier holder may have applied a part of the next epoch.
     pub may_repeat_changes: bool,
 }
@@ -100,6 +107,7 @@ impl PublishingLock {
         Ok(Self {
             directory: directory.clone(),
             holder,
+            _liveness_lock: lock_liveness_file(&work, true),
             work,
             work_directories,
             may_repeat_changes,
@@ -113,12 +121,17 @@ impl PublishingLock {
             if work == self.work || work.ends_with(PROGRESS_NAME) {
                 continue;
             }
+            let has_ended = lock_liveness_file(&work, false).is_some();
             for entry in list_directory(&work)? {
                 let name = entry.file_name().unwrap_or_default().to_string_lossy();
                 if name.starts_with(INTENT_PREFIX)
-                    && let Some(name) = read_marker(&entry)?
+                    && let Some(name) =
+                        read_marker(&entry)?.as_deref().and_then(OutputName::from_path)
                 {
-                    self.detach_file(&self.directory.resolve_name(&name))?;
+                    self.directory.create_staging_directory(&self.get_interruption_path(&name)?)?;
+                    if !has_ended {
+                        self.detach_file(&name)?;
+                    }
                     reach_fault_point()?;
                 } else if name.starts_with(REMOTE_PREFIX)
                     && let Some(remote_work) = read_marker(&entry)?
@@ -133,13 +146,26 @@ impl PublishingLock {
         Ok(())
     }
 
-    fn detach_file(&self, path: &Path) -> Result<()> {
+    fn get_interruption_path(&self, name: &OutputName) -> Result<PathBuf> {
+        let file_name = format!("{}-{}", name.compute_key(), self.get_progress()?);
+        Ok(self.directory.staging.join(INTERRUPTED_DIRECTORY).join(file_name))
+    }
+
+    /// Returns whether an earlier holder has begun to change `name` in place in the next epoch.
+    pub fn is_interrupted(&self, name: &OutputName) -> Result<bool> {
+        Ok(self.may_repeat_changes && find_metadata(&self.get_interruption_path(name)?)?.is_some())
+    }
+
+    fn detach_file(&self, name: &OutputName) -> Result<()> {
+        let path = &self.directory.get_published_path(name);
         if !find_metadata(path)?.is_some_and(|metadata| metadata.is_file()) {
             return Ok(());
         }
         self.use_temporary_path(path, None, |copy| {
             reach_fault_point()?;
-            copy_file(path, copy).and_then(|file| file.sync_all()).context("copy", path)?;
+            let result =
+                copy_file(path, copy).and_then(|file| file.sync_all().and(file.metadata()));
+            watch_displaced_file(&self.directory, name, result.context("copy", path)?.len())?;
             reach_fault_point()?;
             rename_path(copy, path)
         })
@@ -254,6 +280,18 @@ impl PublishingLock {
         reach_fault_point()?;
         fs::remove_file(&intent).context("remove", &intent)
     }
+}
+
+/// Locks the file in `work` that stands for its owner on this host. An NFS server can revoke a lock, so
+/// there is no such file on NFS.
+fn lock_liveness_file(work: &Path, is_owner: bool) -> Option<File> {
+    let path = work.join(format!("alive-{}", read_boot_id().ok().filter(|_| !nfs::is_used())?));
+    let file = File::options().write(true).create_new(is_owner).open(&path).ok()?;
+    let is_locked = flock(&file, FlockOperation::NonBlockingLockExclusive).is_ok();
+    if is_owner && !is_locked {
+        let _ = fs::remove_file(path);
+    }
+    is_locked.then_some(file)
 }
 
 /// Returns whether `path` has the form of those to which a publisher moves the files that it removes.

@@ -104,6 +104,10 @@ pub enum Storage {
 }
 
 impl Content {
+    pub fn get_length(&self) -> u64 {
+        self.extents.iter().map(|extent| extent.length).sum()
+    }
+
     pub fn get_file_name(&self) -> Option<&Path> {
         if let Storage::File(name) = &self.storage { Some(name.as_path()) } else { None }
     }

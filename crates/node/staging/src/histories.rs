@@ -51,6 +51,7 @@ impl Workspace {
         event: NameEvent,
     ) -> Result<()> {
         self.record_access(name, access)?;
+        self.record_discard(name, event)?;
         let stamp = match self.histories.current_stamp {
             Some(stamp) => stamp,
             None => {

@@ -1,54 +1,322 @@
-//! Remembers from which version of a file a working copy was made.
+//! Keeps a working copy consistent with what other processes do to its original.
 //!
-//! The user may edit a file of which the program has only read a copy, as it does when Fortran opens a
-//! control file. Such a copy must neither be published over the edit, nor hide it.
+//! The user may edit a file of which the program has a copy, as it does when Fortran opens a control
+//! file. Such a copy must neither be published over the edit, nor hide it. A name has these markers:
+//!
+//! | Suffix | Value |
+//! |---|---|
+//! | `origin` | An [`Origin`]. |
+//! | `discarded` | The published revision when the program last truncated, replaced or removed the file. |
+//! | `refreshed` | None. The copy has taken over an edit since it was last sealed. |
+//! | `held` | None. A process held the copy open at the last seal. |
 
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
-use respare_publisher::directory::{read_marker, remove_file_if_present};
-use respare_publisher::error::Result;
+use respare_publisher::attributes::overwrite_file;
+use respare_publisher::directory::{
+    generate_unique_name, read_marker, remove_file_if_present, rename_path,
+};
+use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::name::OutputName;
+use respare_publisher::order::NameEvent;
+use respare_publisher::other_writers::report_conflict;
+use respare_publisher::publishing_lock::PublishingLock;
+use respare_publisher::record::ChangeKind;
+use respare_publisher::revision::{Predecessors, Revision};
+use respare_types::Epoch;
 
-use crate::workspace::{Entry, Workspace};
+use crate::workspace::{Entry, Layer, Workspace};
 
 const ORIGIN_SUFFIX: &str = "origin";
+const DISCARDED_SUFFIX: &str = "discarded";
+const REFRESHED_SUFFIX: &str = "refreshed";
+const HELD_SUFFIX: &str = "held";
+const FLAG_VALUE: &str = "true";
 
-fn format_version(metadata: &Metadata) -> String {
-    format!("{}-{}-{}-{}", metadata.len(), metadata.mtime(), metadata.mtime_nsec(), metadata.mode())
+/// The state that a working copy had when it was made or last sealed.
+#[derive(Clone, Copy, Default)]
+struct Origin {
+    /// Of the file from which the copy was made, or 0.
+    inode: u64,
+    /// Whether the job has since published another file in its place.
+    is_superseded: bool,
+    /// The epoch whose publication gives the original this state.
+    epoch: Epoch,
+    mode: u32,
+    /// `None` if there was no regular file.
+    revision: Option<Revision>,
+}
+
+impl Origin {
+    fn from_metadata(metadata: &Metadata) -> Self {
+        let revision = Some(Revision::from_metadata(metadata));
+        Self { inode: metadata.ino(), mode: metadata.mode(), revision, ..Self::default() }
+    }
+
+    fn format(&self) -> String {
+        let revision = self.revision.as_ref().map(Revision::format).unwrap_or_default();
+        format!("{},{},{},{},{revision}", self.inode, self.is_superseded, self.epoch, self.mode)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut fields = text.split(',');
+        Some(Self {
+            inode: fields.next()?.parse().ok()?,
+            is_superseded: fields.next()?.parse().ok()?,
+            epoch: Epoch(fields.next()?.parse().ok()?),
+            mode: fields.next()?.parse().ok()?,
+            revision: Revision::parse(fields.next()?),
+        })
+    }
+
+    fn has_content(&self, entry: Option<&Entry>) -> bool {
+        match (self.revision, entry) {
+            (Some(revision), Some(entry)) => revision.matches(&entry.metadata),
+            (revision, entry) => revision.is_none() && entry.is_none(),
+        }
+    }
+
+    fn matches(&self, copy: &Entry) -> bool {
+        self.has_content(Some(copy)) && (self.mode ^ copy.metadata.mode()) & 0o777 == 0
+    }
+
+    /// Returns whether `original` is known to be the file from which the copy was made.
+    fn is_same_file(&self, original: &Entry) -> bool {
+        !self.is_superseded && self.inode == original.metadata.ino()
+    }
+}
+
+/// What another process has done to a name since the job last saw or published it.
+struct Edit {
+    origin: Origin,
+    /// `None` if the file was removed.
+    original: Option<Entry>,
+}
+
+fn refuse_held_file(name: &OutputName) -> OutputError {
+    OutputError::Unprotected(format!(
+        "another process has changed \"{name}\" while a rank holds it open, and that rank would not \
+         see the change; edit a file only while the program has it closed"
+    ))
 }
 
 impl Workspace {
-    /// Call it before `original` gets a working copy. The marker's value is `INODE/VERSION`.
-    pub fn record_origin(&self, name: &OutputName, Entry { metadata, .. }: &Entry) -> Result<()> {
-        let value = format!("{}/{}", metadata.ino(), format_version(metadata));
-        self.create_marker(&self.get_marker_path(name, ORIGIN_SUFFIX), value)
+    fn read_text_marker(&self, name: &OutputName, suffix: &str) -> Result<Option<String>> {
+        let value = read_marker(&self.get_marker_path(name, suffix))?;
+        Ok(value.map(|value| value.to_string_lossy().into()))
     }
 
-    /// Returns whether the working copy `entry` is as it was made, and its original no longer is.
+    /// Other nodes see the old value or the new one.
+    fn write_text_marker(&self, name: &OutputName, suffix: &str, value: &str) -> Result<()> {
+        let path = self.get_marker_path(name, suffix);
+        let temporary = path.with_file_name(generate_unique_name("marker"));
+        self.create_marker(&temporary, value)?;
+        rename_path(&temporary, &path)
+    }
+
+    /// Removes a marker, and returns its value.
+    fn take_text_marker(&self, name: &OutputName, suffix: &str) -> Result<Option<String>> {
+        let Some(value) = self.read_text_marker(name, suffix)? else { return Ok(None) };
+        remove_file_if_present(&self.get_marker_path(name, suffix)).map(|()| Some(value))
+    }
+
+    fn read_origin(&self, name: &OutputName) -> Result<Option<Origin>> {
+        Ok(self.read_text_marker(name, ORIGIN_SUFFIX)?.as_deref().and_then(Origin::parse))
+    }
+
+    fn find_lower_file(&self, name: &OutputName) -> Result<Option<Entry>> {
+        Ok(self.find_lower(name)?.filter(|entry| entry.metadata.is_file()))
+    }
+
+    /// Call it before `original` gets a working copy.
+    pub fn record_origin(&self, name: &OutputName, original: &Entry) -> Result<()> {
+        let mut origin = Origin::from_metadata(&original.metadata);
+        origin.revision.take_if(|_| !original.metadata.is_file());
+        self.create_marker(&self.get_marker_path(name, ORIGIN_SUFFIX), origin.format())
+    }
+
+    /// Records which content `event` discards, if any.
+    pub fn record_discard(&self, name: &OutputName, event: NameEvent) -> Result<()> {
+        if !matches!(event, NameEvent::Rewrite | NameEvent::Replace | NameEvent::Remove) {
+            return Ok(());
+        }
+        let Some(entry) = self.find_published(name)?.filter(|entry| entry.metadata.is_file())
+        else {
+            return Ok(());
+        };
+        let value = Revision::from_metadata(&entry.metadata).format();
+        match self.read_text_marker(name, DISCARDED_SUFFIX)? {
+            Some(old_value) if old_value == value => Ok(()),
+            _ => self.write_text_marker(name, DISCARDED_SUFFIX, &value),
+        }
+    }
+
+    /// Makes `kind`, which `epoch` publishes, the origin of `name`. Returns what it may overwrite.
+    pub fn advance_origin(
+        &self,
+        name: &OutputName,
+        kind: &ChangeKind,
+        epoch: Epoch,
+    ) -> Result<Predecessors> {
+        let previous = self.read_origin(name)?;
+        let mut base = previous.and_then(|origin| origin.revision);
+        // A tail file has no origin, and the copy of a newer input replaces an earlier job's file.
+        if previous
+            .map_or(matches!(kind, ChangeKind::Patch { .. }), |origin| origin.epoch == Epoch(0))
+            && (previous.is_none() || self.find_input(name)?.is_some())
+        {
+            base = self.find_published(name)?.map(|entry| Revision::from_metadata(&entry.metadata));
+        }
+        let discarded = self.take_text_marker(name, DISCARDED_SUFFIX)?;
+        let mut origin =
+            Origin { epoch, revision: Revision::from_change(kind), ..previous.unwrap_or_default() };
+        origin.is_superseded |= !matches!(kind, ChangeKind::Patch { .. });
+        if let ChangeKind::Replace { attributes, .. } | ChangeKind::Patch { attributes, .. } = kind
+        {
+            origin.mode = attributes.mode;
+        }
+        self.write_text_marker(name, ORIGIN_SUFFIX, &origin.format())?;
+        Ok([base, discarded.as_deref().and_then(Revision::parse)])
+    }
+
+    /// Returns whether `name` has taken over an edit since the last call.
+    pub fn take_refreshed_flag(&self, name: &OutputName) -> Result<bool> {
+        Ok(self.take_text_marker(name, REFRESHED_SUFFIX)?.is_some())
+    }
+
+    pub fn set_held_flag(&self, name: &OutputName, is_held: bool) -> Result<()> {
+        let path = self.get_marker_path(name, HELD_SUFFIX);
+        if is_held { self.create_marker(&path, FLAG_VALUE) } else { remove_file_if_present(&path) }
+    }
+
+    fn find_edit(&self, name: &OutputName) -> Result<Option<Edit>> {
+        let origin = self.read_origin(name)?.unwrap_or_default();
+        if origin.has_content(self.find_lower_file(name)?.as_ref())
+            || origin.epoch > Epoch(0)
+                && PublishingLock::peek_progress(&self.directory)? < origin.epoch
+        {
+            return Ok(None);
+        }
+        // The publication may have ended since the first lookup.
+        let original = self.find_lower_file(name)?;
+        let discarded = self.read_text_marker(name, DISCARDED_SUFFIX)?;
+        let discarded = discarded.as_deref().and_then(Revision::parse);
+        let is_known = origin.has_content(original.as_ref())
+            || original
+                .as_ref()
+                .zip(discarded)
+                .is_some_and(|(entry, old)| old.matches(&entry.metadata));
+        Ok((!is_known).then_some(Edit { origin, original }))
+    }
+
+    /// Returns whether the working copy `entry` is as it was made or sealed, and its original no longer is.
     pub fn is_outdated_copy(&self, name: &OutputName, entry: &Entry) -> Result<bool> {
-        let origin = read_marker(&self.get_marker_path(name, ORIGIN_SUFFIX))?;
-        let version = format_version(&entry.metadata);
-        Ok(origin.is_some_and(|origin| origin.ends_with(&version))
-            && self
-                .find_lower(name)?
-                .is_none_or(|lower| format_version(&lower.metadata) != version))
+        Ok(self.find_edit(name)?.is_some_and(|edit| edit.origin.matches(entry)))
+    }
+
+    /// Fails if a process that holds the unchanged working copy of `name` open has missed an edit.
+    pub fn check_held_copy(&self, name: &OutputName) -> Result<()> {
+        let Some(Edit { origin, original: Some(original) }) = self.find_edit(name)? else {
+            return Ok(());
+        };
+        // In a plain run too, a descriptor keeps the old content of a file that is replaced.
+        let may_be_same_file = origin.is_superseded || origin.is_same_file(&original);
+        match self.find_staged(name)?.filter(|copy| may_be_same_file && origin.matches(copy)) {
+            Some(copy) if !self.has_same_content(name, &copy, &original)? => {
+                Err(refuse_held_file(name))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes what another process has done to `name` visible, where the program would see `entry`.
+    /// Returns whether that has changed anything. `is_read` says that the call may read the content.
+    pub fn refresh_entry(
+        &self,
+        name: &OutputName,
+        entry: Option<&Entry>,
+        is_read: bool,
+    ) -> Result<bool> {
+        let is_shadowed = match entry {
+            Some(entry) => entry.layer == Layer::Staged && entry.metadata.is_file(),
+            None => self.read_whiteout(name)?.is_some(),
+        };
+        if !is_shadowed || self.find_edit(name)?.is_none() {
+            return Ok(false);
+        }
+        let mut is_refreshed = false;
+        self.run_locked(name, || {
+            // Another node may have been first.
+            let Some(edit) = self.find_edit(name)? else {
+                is_refreshed = true;
+                return Ok(());
+            };
+            is_refreshed = self.apply_edit(name, edit, is_read)?;
+            Ok(())
+        })?;
+        Ok(is_refreshed)
+    }
+
+    fn apply_edit(&self, name: &OutputName, edit: Edit, is_read: bool) -> Result<bool> {
+        let Edit { origin, original } = edit;
+        let mark_refreshed = || self.write_text_marker(name, REFRESHED_SUFFIX, FLAG_VALUE);
+        let Some(copy) = self.find_staged(name)? else {
+            // The file is a new one only if the removal of the old one is published.
+            if origin.epoch == Epoch(0)
+                || origin.revision.is_some()
+                || self.read_text_marker(name, DISCARDED_SUFFIX)?.is_some()
+            {
+                return Ok(false);
+            }
+            return mark_refreshed().and_then(|()| self.remove_markers(name)).map(|()| true);
+        };
+        let is_current = original.as_ref().is_some_and(|original| {
+            Revision::from_metadata(&original.metadata).matches(&copy.metadata)
+        });
+        if !is_current && !origin.matches(&copy) {
+            // The program could write what it reads now to a new version, which would lack the edit.
+            return match original.filter(|original| is_read && original.layer == Layer::Published) {
+                Some(original) => Err(report_conflict(&original.path)),
+                None => Ok(false),
+            };
+        }
+        mark_refreshed()?;
+        match original {
+            Some(original) if is_current || origin.is_same_file(&original) => {
+                let copy = match is_current {
+                    true => copy.metadata,
+                    false => {
+                        self.detach_sealed_copy(name, &copy, false)?;
+                        overwrite_file(&original.path, &copy.path)
+                            .context("copy", &original.path)?
+                    }
+                };
+                let origin =
+                    Origin { inode: original.metadata.ino(), ..Origin::from_metadata(&copy) };
+                self.write_text_marker(name, ORIGIN_SUFFIX, &origin.format())?;
+            }
+            _ if self.read_text_marker(name, HELD_SUFFIX)?.is_some() => {
+                return Err(refuse_held_file(name));
+            }
+            _ => {
+                self.remove_markers(name)?;
+                remove_file_if_present(&copy.path)?;
+            }
+        }
+        Ok(true)
     }
 
     pub fn read_origin_length(&self, name: &OutputName) -> Result<Option<u64>> {
-        let origin = read_marker(&self.get_marker_path(name, ORIGIN_SUFFIX))?;
-        Ok(origin.and_then(|origin| origin.file_name()?.to_str()?.split('-').next()?.parse().ok()))
+        Ok(self.read_origin(name)?.and_then(|origin| Some(origin.revision?.length)))
     }
 
     pub fn remove_origin(&self, name: &OutputName) -> Result<()> {
-        let marker = self.get_marker_path(name, ORIGIN_SUFFIX);
-        let Some(origin) = read_marker(&marker)? else { return Ok(()) };
-        if let Some(inode) =
-            origin.parent().and_then(Path::to_str).and_then(|text| text.parse().ok())
-        {
-            self.remove_copy_markers(name, inode)?;
+        self.take_text_marker(name, DISCARDED_SUFFIX)?;
+        let Some(origin) = self.read_origin(name)? else { return Ok(()) };
+        if origin.inode != 0 {
+            self.remove_copy_markers(name, origin.inode)?;
         }
-        remove_file_if_present(&marker)
+        remove_file_if_present(&self.get_marker_path(name, ORIGIN_SUFFIX))
     }
 }

@@ -32,6 +32,20 @@ pub fn reply_with_path(path: PathBuf) -> Reply {
 }
 
 impl Workspace {
+    /// Lets `call` see the edits of other processes. Returns whether it must be located again.
+    pub fn refresh_entries(&self, call: &PathCall, located: &LocatedCall) -> Result<bool> {
+        let is_read =
+            matches!(call, PathCall::Open { flags, .. } if *flags as i32 & libc::O_TRUNC == 0);
+        let paths = located.source.iter().map(|source| (source, true));
+        let mut is_refreshed = false;
+        for (path, is_read) in paths.chain([(&located.target, is_read)]) {
+            if let Location::Staged { name, .. } = &path.location {
+                is_refreshed |= self.refresh_entry(name, path.entry.as_ref(), is_read)?;
+            }
+        }
+        Ok(is_refreshed)
+    }
+
     /// While `is_reinitializing`, exclusive creation succeeds on a name that an earlier generation
     /// published, as it did in the first initialization. `process_id` makes the call.
     pub fn serve_path_call(

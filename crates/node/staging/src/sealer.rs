@@ -21,6 +21,7 @@ use respare_publisher::nfs;
 use respare_publisher::order::History;
 use respare_publisher::parallel::process_slices;
 use respare_publisher::record::{BLOCK_BYTES, Change, ChangeKind, Content, Extent, Storage};
+use respare_publisher::revision::{Revision, is_same_time};
 use respare_types::Epoch;
 
 use crate::rounds::{Usage, Usages};
@@ -85,6 +86,8 @@ pub struct Sealer {
     /// A name that is absent is up to date in the output directory.
     versions: HashMap<OutputName, Version>,
     retentions: HashMap<OutputName, Retention>,
+    /// The names that a process held open at the last seal.
+    held_names: BTreeSet<OutputName>,
     inline_bytes: u64,
     published_epoch: Epoch,
 }
@@ -134,12 +137,16 @@ impl Sealer {
         epoch: Epoch,
     ) -> Result<Vec<Change>> {
         self.inline_bytes = 0;
+        self.update_held_names(workspace, usages)?;
         let mut changes = Vec::new();
         let uses_segments = workspace.uses_segments()?;
         for (name, usage) in usages.iter().filter(|(_, usage)| usage.access != Access::Read) {
             if uses_segments {
                 workspace.fold_segments(name, u64::MAX)?;
                 workspace.remove_segments(name)?;
+            }
+            if workspace.take_refreshed_flag(name)? {
+                self.versions.remove(name);
             }
             let retention = self.retentions.remove(name);
             let mut history = usage.history;
@@ -195,11 +202,24 @@ impl Sealer {
                 },
             };
             let Some(kind) = kind else { continue };
+            history.predecessors = workspace.advance_origin(name, &kind, epoch)?;
             let is_removal = matches!(kind, ChangeKind::Remove { .. });
             let identity = (!is_removal).then(|| workspace.assign_identity(name)).transpose()?;
             changes.push(Change { name: name.clone(), kind, history, identity });
         }
         Ok(changes)
+    }
+
+    /// Also fails if a process that holds a file, or did at the last seal, has missed an edit of it.
+    fn update_held_names(&mut self, workspace: &Workspace, usages: &Usages) -> Result<()> {
+        let held = usages.iter().filter(|(_, usage)| usage.is_open);
+        let held = BTreeSet::from_iter(held.map(|(name, _)| name.clone()));
+        held.union(&self.held_names).try_for_each(|name| workspace.check_held_copy(name))?;
+        for name in held.symmetric_difference(&self.held_names) {
+            workspace.set_held_flag(name, held.contains(name))?;
+        }
+        self.held_names = held;
+        Ok(())
     }
 
     /// Returns whether the program has only read the working copy `entry`, whose original has since changed.
@@ -213,21 +233,11 @@ impl Sealer {
         if usage.history.is_replaced || !usage.blocks.is_empty() {
             return Ok(false);
         }
-        match self.versions.get(name) {
-            None | Some(Version::File(FileVersion { is_changed: false, .. })) => {
-                workspace.is_outdated_copy(name, entry)
-            }
-            // The write logs show that the copy is as it was published.
-            Some(Version::File(version)) if usage.access == Access::Logged => {
-                let is_version = |Entry { metadata, .. }: &Entry| {
-                    metadata.len() == version.length
-                        && Attributes::from_metadata(metadata) == version.attributes
-                };
-                Ok(is_version(entry)
-                    && !workspace.find_published(name)?.is_some_and(|entry| is_version(&entry)))
-            }
-            _ => Ok(false),
-        }
+        // After a seal, only the write logs show that the copy is as it was published.
+        let is_sealed =
+            matches!(self.versions.get(name), Some(Version::File(version)) if version.is_changed);
+        Ok((!is_sealed || usage.access == Access::Logged)
+            && workspace.is_outdated_copy(name, entry)?)
     }
 
     /// Returns the length beyond which the published file `name` has bytes of another writer.
@@ -470,6 +480,7 @@ pub fn reset_names(workspace: &Workspace, usages: &Usages) -> Result<()> {
         if !usage.is_open {
             workspace.remove_identity(name)?;
         }
+        workspace.remove_origin(name)?;
         let Some(entry) = workspace.find_staged(name)?.filter(|entry| !entry.metadata.is_dir())
         else {
             continue;
@@ -479,7 +490,6 @@ pub fn reset_names(workspace: &Workspace, usages: &Usages) -> Result<()> {
             continue;
         }
         let lower = workspace.find_lower(name)?.filter(|lower| lower.metadata.is_file());
-        workspace.remove_origin(name)?;
         lower.as_ref().map_or(Ok(()), |lower| workspace.record_origin(name, lower))?;
         let restore = || {
             let mut file = reopen_handle(&open_handle(&entry.path)?, true)?;
@@ -499,8 +509,8 @@ fn has_same_attributes(
     Entry { metadata: copy, .. }: &Entry,
     Entry { metadata: input, .. }: &Entry,
 ) -> bool {
-    let is_same_fraction = [0, input.mtime_nsec() / 1000].contains(&(copy.mtime_nsec() / 1000));
-    (copy.mode() ^ input.mode()) & 0o777 == 0 && copy.mtime() == input.mtime() && is_same_fraction
+    let [copy_time, input_time] = [copy, input].map(|file| Revision::from_metadata(file).modified);
+    (copy.mode() ^ input.mode()) & 0o777 == 0 && is_same_time(copy_time, input_time)
 }
 
 /// Returns the blocks of `source` that differ from `previous`. It reads only those that `usage`

@@ -14,6 +14,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use respare_output_client::OutputMode;
+use respare_publisher::appends::report_growth;
 use respare_publisher::attributes::{Attributes, open_for_reading};
 use respare_publisher::directory::{
     find_metadata, list_directory, read_marker, read_number_marker, remove_file_if_present,
@@ -68,6 +69,8 @@ impl Workspace {
             OutputMode::Update => NameEvent::Open,
         };
         self.record_change(name, if is_append { Access::Append } else { Access::Write }, event)?;
+        self.histories.by_name.entry(name.clone()).or_default().is_unlinked |=
+            mode == OutputMode::Create;
         self.histories.segment_names.insert(name.compute_key().into(), name.clone());
         let index = match previous {
             _ if writer.is_none() => u32::from(is_append),
@@ -239,7 +242,12 @@ impl Workspace {
         let Some(tail) = self.find_tail(name)? else { return Ok(()) };
         let hole_length = self.read_hole_length(name)?;
         let published = self.directory.get_published_path(name);
-        self.find_published(name)?.map_or(Ok(()), |entry| self.record_origin(name, &entry))?;
+        if let Some(entry) = self.find_published(name)? {
+            if self.read_origin_length(name)?.is_none() && entry.metadata.len() > hole_length {
+                return Err(report_growth(&published, hole_length, entry.metadata.len()));
+            }
+            self.record_origin(name, &entry)?;
+        }
         let fill = || {
             let (reader, mut writer) =
                 (open_for_reading(&published)?, File::options().write(true).open(&tail)?);

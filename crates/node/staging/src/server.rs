@@ -397,8 +397,11 @@ impl Server {
             }
             // A call that concerns no staged name does not wait for a round.
             Operation::Path(path_call) => {
-                let located =
+                let mut located =
                     workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
+                if is_current && workspace.refresh_entries(path_call, &located)? {
+                    located = workspace.locate_call(path_call, true)?;
+                }
                 if let (PathCall::Open { flags, .. }, Location::Staged { name, .. }) =
                     (path_call, &located.target.location)
                     && is_write_open(*flags as i32)

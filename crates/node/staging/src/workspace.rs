@@ -7,7 +7,7 @@
 //!     markers/KEY.removed      a whiteout: the lower layers of the name are hidden
 //!     markers/KEY.lock         held by the node that makes the working copy
 //!     markers/KEY.identity     see `identities`
-//!     markers/KEY.origin       see `origins`
+//!     markers/KEY.origin       see `origins`, which has further markers
 //!     markers/KEY.sealed       see `sealed_copies`
 //!     markers/KEY.mode         the mode of a directory whose working copy has more permissions
 //!     tickets                  see `histories`

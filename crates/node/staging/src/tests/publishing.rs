@@ -20,7 +20,7 @@ use respare_types::event::Outcome;
 
 use super::scenario::{Edit, Scenario, Script, generate_script};
 
-fn crash() -> Result<()> {
+pub fn crash() -> Result<()> {
     Err(OutputError::Other("crashed".into()))
 }
 

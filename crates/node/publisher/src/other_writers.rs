@@ -1,0 +1,188 @@
+//! Protects what processes outside the job write to a file that is being published.
+//!
+//! A rename over a file detaches the descriptors of other writers. Where the publisher cannot avoid
+//! one, it keeps a link to the *displaced* file, and fails if that file then changes.
+//!
+//! ```text
+//! displaced/KEY-ID/file        a file that a successor has replaced with a copy
+//!     link                     a link to that file, which is elsewhere on another file system
+//!     origin                   a link to LENGTH/NAME, the length of that copy and its name
+//!     tail-X                   bytes from LENGTH on that the fenced publisher may still write
+//! ```
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use respare_output_client::open_files::convert_staged_name;
+
+use crate::attributes::{copy_file, open_for_reading};
+use crate::directory::{
+    OutputDirectory, find_metadata, generate_unique_name, list_directory, read_marker, rename_path,
+    report_damage,
+};
+use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::name::OutputName;
+
+const DISPLACED_DIRECTORY: &str = "displaced";
+const FILE_NAME: &str = "file";
+const LINK_NAME: &str = "link";
+const ORIGIN_NAME: &str = "origin";
+const TAIL_PREFIX: &str = "tail";
+/// `libc` lacks this command of `fcntl`.
+const F_SETSIG: i32 = 10;
+
+/// Returns the error for the file `path`, which both the program and another process have changed.
+pub fn report_conflict(path: &Path) -> OutputError {
+    let reason = "the program has changed it too; the file keeps the other process's version, and \
+                  the program's stays unpublished; give each job its own file";
+    report_damage(path, reason)
+}
+
+/// Returns whether any process has `path` open for writing, or `None` if the kernel cannot tell.
+pub(crate) fn has_writer(path: &Path) -> Option<bool> {
+    // An NFS client refuses a lease whenever the server has not delegated the file to it.
+    if rustix::fs::statfs(path).ok()?.f_type == rustix::fs::NFS_SUPER_MAGIC {
+        return None;
+    }
+    let file = File::open(path).ok()?;
+    // SAFETY: these commands take an integer argument, and access no memory.
+    let run_command =
+        |command, argument: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } == 0;
+    // An `open` during the lease sends a signal. Unlike SIGIO, SIGURG is ignored by default.
+    if run_command(F_SETSIG, libc::SIGURG) && run_command(libc::F_SETLEASE, libc::F_RDLCK) {
+        run_command(libc::F_SETLEASE, libc::F_UNLCK);
+        return Some(false);
+    }
+    (io::Error::last_os_error().kind() == ErrorKind::WouldBlock).then_some(true)
+}
+
+/// Moves `displaced`, the former file at `path`, among the unpublished output. Returns the error
+/// that says so.
+pub(crate) fn keep_displaced_file(
+    directory: &OutputDirectory,
+    displaced: &Path,
+    path: &Path,
+) -> OutputError {
+    let prefix = format!("{}.displaced", path.file_name().unwrap_or_default().display());
+    let kept_name = generate_unique_name(&prefix);
+    let kept = directory.get_staged_logs_path().join(&kept_name);
+    let result = directory.create_staging_parents(&kept).and_then(|()| {
+        rename_path(displaced, &kept)
+            .or_else(|_| copy_file(displaced, &kept).map(drop).context("keep", displaced))
+    });
+    result.err().unwrap_or_else(|| {
+        let reason = format!(
+            "another process wrote to it while the program's version replaced it; that process's \
+             version is {}; give each job its own file",
+            directory.get_unpublished_path().join(kept_name).display()
+        );
+        report_damage(path, reason)
+    })
+}
+
+/// Keeps a link to the published file `name`, which a copy of `length` bytes is about to replace.
+pub(crate) fn watch_displaced_file(
+    directory: &OutputDirectory,
+    name: &OutputName,
+    length: u64,
+) -> Result<()> {
+    let path = directory.get_published_path(name);
+    let entry = get_entries_path(directory).join(generate_unique_name(&name.compute_key()));
+    directory.create_staging_directory(&entry)?;
+    let mut link = entry.join(FILE_NAME);
+    let mut result = fs::hard_link(&path, &link).tolerate(ErrorKind::CrossesDevices);
+    if let Ok(None) = result {
+        let staging = directory.create_remote_staging(path.parent().unwrap_or(&path))?;
+        link = staging.join(generate_unique_name(DISPLACED_DIRECTORY));
+        result = fs::hard_link(&path, &link).map(Some);
+    }
+    result.context("link", &path)?;
+    let origin = Path::new(&length.to_string()).join(name.to_staged_path());
+    symlink(origin, entry.join(ORIGIN_NAME)).context("create", &entry)?;
+    symlink(&link, entry.join(LINK_NAME)).context("create", &entry)
+}
+
+fn get_entries_path(directory: &OutputDirectory) -> PathBuf {
+    directory.staging.join(DISPLACED_DIRECTORY)
+}
+
+struct DisplacedFile {
+    entry: PathBuf,
+    link: PathBuf,
+    length: u64,
+    published: PathBuf,
+}
+
+fn list_displaced_files(directory: &OutputDirectory) -> Result<Vec<DisplacedFile>> {
+    let mut files = Vec::new();
+    for entry in list_directory(&get_entries_path(directory))? {
+        // The publisher that has left an incomplete entry has displaced nothing.
+        let Some(link) = read_marker(&entry.join(LINK_NAME))? else { continue };
+        let origin = read_marker(&entry.join(ORIGIN_NAME))?.unwrap_or_default();
+        let mut components = origin.iter();
+        let length = components.next().and_then(|text| text.to_str()?.parse().ok());
+        let length = length.ok_or_else(|| report_damage(&entry, "expected a length"))?;
+        let published = directory.resolve_name(&convert_staged_name(components.as_path()));
+        files.push(DisplacedFile { entry, link, length, published });
+    }
+    Ok(files)
+}
+
+fn open_tail(path: &Path, offset: u64) -> io::Result<File> {
+    let mut file = open_for_reading(path)?;
+    file.seek(SeekFrom::Start(offset)).map(|_| file)
+}
+
+/// Call it after each change of `path` that a fenced publisher may also be making.
+pub(crate) fn record_own_tail(directory: &OutputDirectory, path: &Path) -> Result<()> {
+    for file in list_displaced_files(directory)?.iter().filter(|file| file.published == path) {
+        let tail = file.entry.join(generate_unique_name(TAIL_PREFIX));
+        let copy = || {
+            let mut writer = File::create_new(&tail)?;
+            io::copy(&mut open_tail(path, file.length)?, &mut writer)?;
+            writer.sync_data()
+        };
+        copy().context("write", &tail)?;
+    }
+    Ok(())
+}
+
+/// Returns whether `tail` starts with all bytes of `actual` other than holes.
+fn is_prefix(actual: File, tail: &Path) -> io::Result<bool> {
+    let mut expected = BufReader::new(open_for_reading(tail)?).bytes();
+    for byte in BufReader::new(actual).bytes() {
+        let (byte, expected_byte) = (byte?, expected.next().transpose()?);
+        if byte != 0 && Some(byte) != expected_byte {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Fails if another writer has extended a displaced file.
+pub(crate) fn check_displaced_files(directory: &OutputDirectory) -> Result<()> {
+    'files: for DisplacedFile { entry, link, length, published } in list_displaced_files(directory)?
+    {
+        if find_metadata(&link)?.is_none_or(|metadata| metadata.len() <= length) {
+            continue;
+        }
+        let mut tails = list_directory(&entry)?;
+        tails.retain(|path| {
+            path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(TAIL_PREFIX))
+        });
+        for tail in &tails {
+            let result = open_tail(&link, length).and_then(|actual| is_prefix(actual, tail));
+            if result.context("read", &link)? {
+                continue 'files;
+            }
+        }
+        // Without a tail, the interrupted change is not complete yet.
+        if !tails.is_empty() {
+            return Err(keep_displaced_file(directory, &link, &published));
+        }
+    }
+    Ok(())
+}

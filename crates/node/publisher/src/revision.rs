@@ -1,0 +1,94 @@
+//! Tells the versions of a file that the job has seen or written from those of other writers.
+
+use std::collections::HashMap;
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::name::OutputName;
+use crate::order::FileTime;
+use crate::record::{Change, ChangeKind};
+
+/// Identifies the content of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    pub length: u64,
+    pub modified: FileTime,
+    /// Whether a change of the job creates it.
+    pub is_own: bool,
+}
+
+/// The revisions that a change may overwrite: the one that the program has changed, and the one that
+/// was published when it last truncated, replaced or removed the file.
+pub type Predecessors = [Option<Revision>; 2];
+
+/// Returns whether `stored` is `time`, as far as its file system can represent that.
+pub fn is_same_time(stored: FileTime, time: FileTime) -> bool {
+    stored.0 == time.0 && (stored.1 == 0 || stored.1 / 1000 == time.1 / 1000)
+}
+
+impl Revision {
+    pub fn from_metadata(metadata: &Metadata) -> Self {
+        let modified = (metadata.mtime(), metadata.mtime_nsec());
+        Self { length: metadata.len(), modified, is_own: false }
+    }
+
+    /// Returns the revision that `kind` creates, if that is a regular file.
+    pub fn from_change(kind: &ChangeKind) -> Option<Self> {
+        let (length, attributes) = match kind {
+            ChangeKind::Replace { content, attributes } => (content.get_length(), attributes),
+            ChangeKind::Patch { length, attributes, .. } => (*length, attributes),
+            _ => return None,
+        };
+        Some(Self { length, modified: attributes.modified.unwrap_or_default(), is_own: true })
+    }
+
+    pub fn matches(&self, metadata: &Metadata) -> bool {
+        let actual = Self::from_metadata(metadata);
+        let user_id = rustix::process::geteuid();
+        // Only its owner can set the time of a file that others may write.
+        let lacks_time = self.is_own && !user_id.is_root() && metadata.uid() != user_id.as_raw();
+        actual.length == self.length && (lacks_time || is_same_time(actual.modified, self.modified))
+    }
+
+    /// Encodes the revision for a marker.
+    pub fn format(&self) -> String {
+        format!("{} {} {} {}", self.length, self.modified.0, self.modified.1, self.is_own)
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut words = text.split(' ');
+        let length = words.next()?.parse().ok()?;
+        let modified = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        Some(Self { length, modified, is_own: words.next()?.parse().ok()? })
+    }
+}
+
+/// What the changes of one epoch say about one name.
+#[derive(Default)]
+pub(crate) struct NameRevisions {
+    /// Those that the changes overwrite or create.
+    revisions: Vec<Revision>,
+    /// Whether the program has removed the name, or renamed another file to it.
+    pub is_unlinked: bool,
+}
+
+impl NameRevisions {
+    pub fn contains(&self, metadata: &Metadata) -> bool {
+        self.revisions.iter().any(|revision| revision.matches(metadata))
+    }
+}
+
+pub(crate) fn index_revisions<'a>(
+    changes: impl IntoIterator<Item = &'a Change>,
+) -> HashMap<&'a OutputName, NameRevisions> {
+    let mut index = HashMap::<_, NameRevisions>::new();
+    for Change { name, kind, history, .. } in changes {
+        let entry = index.entry(name).or_default();
+        entry.revisions.extend(history.predecessors.into_iter().flatten());
+        entry.revisions.extend(Revision::from_change(kind));
+        entry.is_unlinked |= history.is_unlinked;
+    }
+    index
+}

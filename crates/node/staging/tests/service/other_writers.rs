@@ -1,0 +1,154 @@
+//! What a process outside the job does to a file is neither lost nor hidden from the program.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::process::Child;
+
+use respare_publisher::mark_job_finished;
+use respare_types::event::Outcome;
+use respare_types::{Epoch, JobId};
+
+use crate::Node;
+use crate::overlay::run_natively;
+
+/// Appends `own` to `log` without `O_APPEND`, as Fortran does.
+const SEEK_SCRIPT: &str = "echo own | dd of=log bs=4 seek=1 conv=notrunc";
+
+/// Returns a node whose job has published `log` with `old` in epoch 1.
+fn start_with_own_log() -> Node {
+    let mut node = Node::start();
+    node.launch_rank(0, true, "echo old > log").wait().unwrap();
+    node.publish(1, node.seal(1));
+    node
+}
+
+fn run_script(node: &mut Node, script: &str) -> String {
+    let output = node.launch_in_generation(&format!("({script}) >&2")).wait_with_output().unwrap();
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn descriptor_of_another_writer_stays_attached_unless_the_program_unlinks_the_file() {
+    let cases = [
+        (SEEK_SCRIPT, "old\nown\nlast\n"),
+        ("echo own > log", "own\nlast\n"),
+        ("echo own > new; mv new log", "own\n"),
+    ];
+    for (script, expected) in cases {
+        let mut node = start_with_own_log();
+        let mut file =
+            File::options().append(true).open(node.output_directory.join("log")).unwrap();
+        run_script(&mut node, script);
+        node.publish(2, node.seal(2));
+        file.write_all(b"last\n").unwrap();
+        assert_eq!(node.read_output("log"), expected, "{script}");
+    }
+}
+
+#[test]
+fn change_by_another_writer_before_the_publication_keeps_both_versions() {
+    let scripts = [
+        (SEEK_SCRIPT, Some("old\nown\n")),
+        ("echo own > log", Some("own\n")),
+        ("echo own > new; mv new log", Some("own\n")),
+        ("rm log", None),
+    ];
+    // The second edit keeps the length, and the clock may not have advanced.
+    let edits = [
+        ("echo other >> log", "old\nother\n"),
+        ("echo OLD > log; touch -d 2001-02-03 log", "OLD\n"),
+    ];
+    for (script, own_content) in scripts {
+        for (edit, other_content) in edits {
+            let mut node = start_with_own_log();
+            run_script(&mut node, script);
+            let record = node.seal(2);
+            run_natively(&node.output_directory, edit);
+            node.service.publish(Epoch(2), 0, record);
+            let event = format!("{:?}", node.receive_event());
+            assert!(event.contains("give each job its own file"), "{script}; {edit}: {event}");
+            mark_job_finished(&node.output_directory, JobId(1), &Outcome::Failed(event)).unwrap();
+            assert_eq!(node.read_output("log"), other_content, "{script}");
+            let kept = node.output_directory.join(".respare/unpublished/files/log");
+            assert_eq!(fs::read_to_string(kept).ok().as_deref(), own_content, "{script}");
+        }
+    }
+}
+
+#[test]
+fn lines_that_the_program_discards_later_are_no_conflict() {
+    let mut node = start_with_own_log();
+    run_script(&mut node, "echo first > log");
+    run_natively(&node.output_directory, "echo other >> log");
+    run_script(&mut node, "echo second > log");
+    node.publish(2, node.seal(2));
+    assert_eq!(node.read_output("log"), "second\n");
+}
+
+#[test]
+fn edit_of_a_published_file_is_visible_at_once() {
+    let edits = [
+        ("echo edited > log", "edited\n"),
+        ("sed -i s/old/edited/ log", "edited\n"),
+        ("echo other >> log", "old\nother\n"),
+        ("mv log moved", ""),
+    ];
+    for (edit, expected) in edits {
+        let mut node = start_with_own_log();
+        // A second edit finds a copy that was made from the published file.
+        for epoch in 2..4 {
+            run_natively(&node.output_directory, edit);
+            assert_eq!(run_script(&mut node, "cat log 2> /dev/null"), expected, "{edit}");
+            run_script(&mut node, "echo own >> log");
+            node.publish(2 * epoch, node.seal(2 * epoch));
+            assert_eq!(node.read_output("log"), format!("{expected}own\n"), "{edit}");
+            run_natively(&node.output_directory, "echo old > log; touch -d 2001-02-03 log");
+            assert_eq!(run_script(&mut node, "cat log"), "old\n", "{edit}");
+        }
+    }
+}
+
+#[test]
+fn file_that_the_user_creates_after_its_removal_is_visible_at_once() {
+    let mut node = start_with_own_log();
+    run_script(&mut node, "rm log");
+    node.publish(2, node.seal(2));
+    run_natively(&node.output_directory, "echo new > log");
+    assert_eq!(run_script(&mut node, "cat log; echo own >> log"), "new\n");
+    node.publish(3, node.seal(3));
+    assert_eq!(node.read_output("log"), "new\nown\n");
+}
+
+#[test]
+fn read_of_a_file_that_both_have_changed_ends_the_job() {
+    let mut node = start_with_own_log();
+    run_script(&mut node, "echo own >> log");
+    run_natively(&node.output_directory, "echo other >> log");
+    run_script(&mut node, "cat log");
+    let event = format!("{:?}", node.receive_event());
+    assert!(event.contains("give each job its own file"), "{event}");
+}
+
+/// Returns once the rank has opened `log`. It runs `script` when its stdin ends.
+fn launch_holder(node: &mut Node, script: &str) -> Child {
+    let mut rank =
+        node.launch_in_generation(&format!("exec 3<> log; echo >&2; read line; {script}"));
+    rank.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    rank
+}
+
+#[test]
+fn holder_that_misses_an_edit_is_refused() {
+    for (edit, is_refused) in [("echo edited > log", true), ("touch -d 2001-02-03 log", false)] {
+        let mut node = start_with_own_log();
+        let mut rank = launch_holder(&mut node, "true");
+        run_natively(&node.output_directory, edit);
+        node.service.seal(Epoch(2), true);
+        let event = format!("{:?}", node.receive_event());
+        assert!(
+            event.contains(if is_refused { "while a rank holds it" } else { "Sealed" }),
+            "{event}"
+        );
+        rank.wait().unwrap();
+    }
+}
