@@ -103,10 +103,11 @@ impl<'a> ChangeWriter<'a> {
         process_slices(&paths, SYNCS_PER_THREAD, sync_paths).map(drop)
     }
 
-    /// Returns whether another writer has changed the file at `path` since the job stopped.
-    fn is_superseded(&self, path: &Path) -> Result<bool> {
+    /// Returns whether another writer has changed the file `name` since the job stopped.
+    fn is_superseded(&self, name: &OutputName) -> Result<bool> {
         let Some(saved_at) = self.saved_at else { return Ok(false) };
-        let Some(metadata) = find_metadata(path)?.filter(|metadata| !metadata.is_dir()) else {
+        let metadata = self.directory.find_published_metadata(name)?;
+        let Some(metadata) = metadata.filter(|metadata| !metadata.is_dir()) else {
             return Ok(false);
         };
         // A time in the future was set, and says nothing.
@@ -118,7 +119,9 @@ impl<'a> ChangeWriter<'a> {
         let Change { name, kind, .. } = change;
         let path = self.directory.get_published_path(name);
         let parent = name.get_parent().unwrap_or_default();
-        let old_file = find_metadata(&path)?.filter(Metadata::is_file);
+        let old_entry = self.directory.find_published_metadata(name)?;
+        let has_directory = old_entry.as_ref().is_some_and(Metadata::is_dir);
+        let old_file = old_entry.filter(Metadata::is_file);
         let is_interrupted = self.lock.is_interrupted(name)?;
         if let Some(old_file) = old_file.as_ref().filter(|_| !is_interrupted)
             && !self.may_overwrite(change, old_file)?
@@ -127,12 +130,17 @@ impl<'a> ChangeWriter<'a> {
             let is_flag = matches!(kind, ChangeKind::Remove { .. }) && old_file.len() == 0;
             return if is_flag { Ok(()) } else { self.reject_change(report_conflict(&path)) };
         }
+        let is_file =
+            matches!(kind, ChangeKind::Replace { .. } | ChangeKind::MakeSymbolicLink { .. });
+        if is_file && has_directory && !self.remove_unlinked_tree(name)? {
+            return self.reject_change(report_conflict(&path));
+        }
         let result = match kind {
             ChangeKind::Patch { content, previous_length, length, attributes } => {
                 self.unsynced_paths.insert(path.clone());
                 self.patch_file(name, content, Some(*previous_length), *length, attributes)
             }
-            _ if !is_interrupted && self.is_superseded(&path)? => Ok(()),
+            _ if !is_interrupted && self.is_superseded(name)? => Ok(()),
             ChangeKind::Replace { content, attributes } => {
                 self.change_directory(&parent)?;
                 self.replace_file(change, content, attributes, old_file)?;
@@ -298,24 +306,45 @@ impl<'a> ChangeWriter<'a> {
 
     fn remove_old_file(&mut self, Change { name, kind, .. }: &Change) -> Result<()> {
         let ChangeKind::Replace { attributes, .. } = kind else { return Ok(()) };
-        let path = self.directory.get_published_path(name);
         // A predecessor may have published the new file.
         let is_old =
             |metadata: Metadata| Some(get_modification_time(&metadata)) != attributes.modified;
         let is_known =
             |metadata: &Metadata| !metadata.is_file() || self.revisions[name].contains(metadata);
-        if find_metadata(&path)?.filter(is_known).is_some_and(is_old)
-            && !self.is_superseded(&path)?
+        if self.directory.find_published_metadata(name)?.filter(is_known).is_some_and(is_old)
+            && !self.is_superseded(name)?
         {
             self.remove_entry(name, false)?;
         }
         Ok(())
     }
 
+    /// Removes `name` with all below it, as far as the program has done so in this epoch. Returns
+    /// whether it is gone. A name that changes its type cannot wait for the steps that remove them.
+    fn remove_unlinked_tree(&mut self, name: &OutputName) -> Result<bool> {
+        let Some(metadata) = self.directory.find_published_metadata(name)? else { return Ok(true) };
+        let is_removed = self.revisions.get(name).is_some_and(|revisions| {
+            revisions.is_unlinked && (!metadata.is_file() || revisions.contains(&metadata))
+        });
+        if !is_removed {
+            return Ok(false);
+        }
+        if metadata.is_dir() {
+            for path in list_directory(&self.directory.get_published_path(name))? {
+                let child = name.as_path().join(path.file_name().unwrap_or_default());
+                if !self.remove_unlinked_tree(&OutputName::from_path(&child).unwrap_or_default())? {
+                    return Ok(false);
+                }
+            }
+        }
+        self.remove_entry(name, false)?;
+        Ok(self.directory.find_published_metadata(name)?.is_none())
+    }
+
     /// A directory that holds files of which the program knows nothing stays, behind a tombstone.
     fn remove_entry(&mut self, name: &OutputName, needs_tombstone: bool) -> Result<()> {
         let path = self.directory.get_published_path(name);
-        let metadata = find_metadata(&path)?;
+        let metadata = self.directory.find_published_metadata(name)?;
         let is_directory = metadata.as_ref().is_some_and(Metadata::is_dir);
         let is_kept = is_directory && !list_directory(&path)?.is_empty();
         if needs_tombstone || is_kept {
@@ -325,6 +354,9 @@ impl<'a> ChangeWriter<'a> {
         }
         if is_directory {
             self.checked_directories.remove(name);
+            if !is_kept {
+                self.unsynced_paths.retain(|unsynced| !unsynced.starts_with(&path));
+            }
             self.lock.remove_entry(&self.directory.get_attributes_path(name))?;
         }
         if metadata.is_some() && !is_kept {
@@ -352,10 +384,10 @@ impl<'a> ChangeWriter<'a> {
         let path = self.directory.get_published_path(name);
         match find_metadata(&path)? {
             Some(metadata) if metadata.is_dir() => return Ok(()),
-            Some(_) => {
+            Some(_) if !self.remove_unlinked_tree(name)? => {
                 return Err(report_damage(&path, "expected a directory, not a file or a link"));
             }
-            None => self.change_directory(&parent)?,
+            _ => self.change_directory(&parent)?,
         }
         self.lock.use_temporary_path(&path, None, |temporary| {
             fs::create_dir(temporary).context("create", temporary)?;

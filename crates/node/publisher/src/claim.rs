@@ -288,7 +288,7 @@ fn check_last_claim(path: &Path, claim: Option<&Claim>, allow_continuation: bool
     let Some(&Claim { job_id, .. }) = claim else { return Ok(()) };
     let finished_path = OutputDirectory::new(path, job_id).get_finished_path();
     match find_metadata(&finished_path)? {
-        None => Err(OutputError::UnfinishedJob { path: path.into(), job_id }),
+        None => Err(OutputError::UnfinishedJob { path: path.into(), job_id, allow_continuation }),
         Some(_) if allow_continuation => Ok(()),
         Some(_) => Err(OutputError::FinishedJob { path: path.into(), job_id }),
     }

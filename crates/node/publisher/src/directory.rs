@@ -3,6 +3,7 @@
 //! ```text
 //! stdout/rank-N.log
 //! .respare/job, job.1, ...     the claims of the first job and of those that continue it
+//! .respare/lock-JOB            locked by the live agents of JOB
 //! .respare/finished-JOB        how JOB ended
 //! .respare/unpublished/        the logs and files of a failed job
 //! .respare/unpublished-before-JOB/   what that directory held when JOB ended
@@ -118,6 +119,15 @@ impl OutputDirectory {
         self.resolve_name(name.as_path())
     }
 
+    /// Returns the metadata of the published `name`, without following a link that is, or replaces, one
+    /// of its ancestors.
+    pub fn find_published_metadata(&self, name: &OutputName) -> Result<Option<Metadata>> {
+        let metadata = find_metadata(&self.get_published_path(name))?;
+        let get_path = |name: &OutputName| self.resolve_name(name.as_path());
+        let is_hidden = metadata.is_some() && has_link_ancestor(name, get_path, |_| Ok(true))?;
+        Ok(metadata.filter(|_| !is_hidden))
+    }
+
     /// Returns where the name with the path `name` is published.
     pub(crate) fn resolve_name(&self, name: &Path) -> PathBuf {
         name.strip_prefix("/").map_or(self.root.join(name), |rest| self.outside_root.join(rest))
@@ -177,6 +187,26 @@ pub fn find_metadata(path: &Path) -> Result<Option<Metadata>> {
     let result = result.tolerate(ErrorKind::NotADirectory);
     let result = result.tolerate(ErrorKind::NotFound).context("inspect", path)?;
     Ok(result.flatten())
+}
+
+/// Returns whether `name` has an ancestor for which `get_path` is a symbolic link and `is_selected` holds.
+pub fn has_link_ancestor(
+    name: &OutputName,
+    get_path: impl Fn(&OutputName) -> PathBuf,
+    is_selected: impl Fn(&OutputName) -> Result<bool>,
+) -> Result<bool> {
+    let ancestors = std::iter::successors(name.get_parent(), OutputName::get_parent);
+    for ancestor in ancestors.filter(|ancestor| !ancestor.is_root()) {
+        let path = get_path(&ancestor);
+        // An NFS client that has a directory in its cache follows no link there.
+        if path.is_symlink()
+            && find_metadata(&path)?.is_some_and(|metadata| metadata.is_symlink())
+            && is_selected(&ancestor)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns whether `path` is known not to exist. After an error, neither this nor [`is_present`] holds.

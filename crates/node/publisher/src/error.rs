@@ -17,13 +17,8 @@ pub enum OutputError {
         path.display()
     )]
     FinishedJob { path: PathBuf, job_id: JobId },
-    #[error(
-        "the output directory {} belongs to job {job_id}, which is running or was killed; choose \
-         another --output-directory, or once that job has ended, remove only .respare in it and \
-         pass --continue",
-        path.display()
-    )]
-    UnfinishedJob { path: PathBuf, job_id: JobId },
+    #[error("{}", describe_unfinished_job(path, *job_id, *allow_continuation))]
+    UnfinishedJob { path: PathBuf, job_id: JobId, allow_continuation: bool },
     #[error(
         "the output directory {} holds stdout/rank-0.log of an earlier job, whose output is never \
          overwritten; choose another --output-directory, or pass --continue to add to it",
@@ -66,6 +61,20 @@ impl OutputError {
     pub fn is_disk_full(&self) -> bool {
         self.get_io_kind().is_some_and(is_disk_full)
     }
+}
+
+fn describe_unfinished_job(path: &Path, job_id: JobId, allow_continuation: bool) -> String {
+    let path = path.display();
+    if !allow_continuation {
+        return format!(
+            "the output directory {path} belongs to job {job_id}, which is running or was killed; \
+             choose another --output-directory, or pass --continue to add to the output of a killed job"
+        );
+    }
+    format!(
+        "job {job_id} is still running in {path}; wait until all of its agents have exited, or add a \
+         spare to it with --join; if none of them exists, remove {path}/.respare"
+    )
 }
 
 fn is_disk_full(kind: ErrorKind) -> bool {

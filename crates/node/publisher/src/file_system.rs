@@ -65,6 +65,11 @@ fn find_sharing_obstacle(path: &Path) -> Result<Option<String>> {
     }))
 }
 
+/// Returns whether the agents of one job may use `path` from several hosts.
+pub(crate) fn is_shareable(path: &Path) -> Result<bool> {
+    Ok(find_sharing_obstacle(path)?.is_none())
+}
+
 /// Stores `value` in the marker `name` unless it has a value, and returns whether they are equal.
 fn match_marker(directory: &OutputDirectory, name: &str, value: &str) -> Result<bool> {
     let path = directory.staging.join(name);

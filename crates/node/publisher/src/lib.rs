@@ -3,7 +3,7 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | A job takes and releases the directory | `claim`, `completion`, `file_system`, `last_message` |
+//! | A job takes and releases the directory | `claim`, `liveness`, `completion`, `file_system`, `last_message` |
 //! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `identity`, `publishing_lock`, `remote` |
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
@@ -22,6 +22,7 @@ pub mod faults;
 pub mod file_system;
 pub mod identity;
 mod last_message;
+pub mod liveness;
 pub mod merger;
 pub mod name;
 pub mod nfs;

@@ -26,7 +26,11 @@ pub struct MountId(u64, u64);
 /// Returns the mount of `path`, or of its nearest ancestor that exists.
 pub fn find_mount(path: &Path) -> Result<MountId> {
     match (fs::metadata(path), path.parent()) {
-        (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => find_mount(parent),
+        (Err(error), Some(parent))
+            if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+        {
+            find_mount(parent)
+        }
         (result, _) => {
             // Before Linux 5.8 the id is 0, and only the device tells.
             let status = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID);

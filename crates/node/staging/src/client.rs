@@ -19,6 +19,7 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 
 use crate::readers::tolerate_exit;
+use crate::renamed_inputs::HeldInputs;
 use crate::rounds::{Usage, Usages, add_usage};
 use crate::unstaged::UnstagedFiles;
 use crate::workspace::{Access, Workspace};
@@ -44,6 +45,7 @@ pub struct Client {
     /// The process that makes the checkpoint calls.
     pub rank_process_id: Option<u32>,
     write_logs: WriteLogs,
+    held_inputs: HeldInputs,
     /// Whether the rank can have written a staged file in the current interval of `write_logs`.
     is_logging: bool,
     /// The rank and its descendants that have asked for a path.
@@ -99,6 +101,7 @@ impl Client {
             unstaged_files: UnstagedFiles::default(),
             rank_process_id: None,
             write_logs: WriteLogs::default(),
+            held_inputs: HeldInputs::default(),
             is_logging: false,
             process_ids: BTreeSet::new(),
         };
@@ -235,6 +238,7 @@ impl Client {
                 workspace.check_mappings(id, self.rank)?;
             }
         }
+        self.held_inputs.update_markers(workspace, self.rank, self.process_ids.iter().copied())?;
         self.unstaged_files.check_cut(&writable_paths)
     }
 

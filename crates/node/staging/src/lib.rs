@@ -3,7 +3,7 @@
 //! | Stage | Modules |
 //! |---|---|
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `path_calls`, `segments`, `preload/` |
-//! | Output that a restore would falsify is refused | `unstaged`, `readers`, `step_files` |
+//! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | Images save temporary files | `temporary`, `undo_log` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `origins` |
@@ -20,6 +20,7 @@ mod outside;
 mod path_calls;
 mod path_status;
 mod readers;
+mod renamed_inputs;
 mod rounds;
 mod sealed_copies;
 mod sealer;

@@ -154,7 +154,8 @@ impl Workspace {
                     && !self.accesses.contains_key(name)
                     && self.read_directory_attributes(name)?.is_none() =>
             {
-                Ok(reply_with_path(self.find_lower(name)?.unwrap_or(entry).path))
+                let lower = self.find_lower(name)?.filter(|lower| lower.metadata.is_dir());
+                Ok(reply_with_path(lower.unwrap_or(entry).path))
             }
             (_, Some(entry)) => Ok(reply_with_path(entry.path)),
         }
@@ -306,6 +307,7 @@ impl Workspace {
         let input = self.get_launch_directory().join(name.as_path());
         // A directory that the program has removed and made again is about to be removed there.
         if input.canonicalize().is_ok_and(|canonical| canonical == input)
+            && input.is_dir()
             && self.read_whiteout(name)?.is_none()
         {
             return Ok(input);
@@ -320,6 +322,13 @@ impl Workspace {
         let suffix = if name.is_outside() { "-outside" } else { "" };
         let view_root = self.root.join(format!("{prefix}{}{suffix}", self.worker_index));
         let view = view_root.join(name.to_staged_path());
+        // An earlier listing has an entry for a file or a link that has since become a directory.
+        let mut ancestors = Vec::from_iter(view.ancestors().take_while(|path| *path != view_root));
+        while let Some(path) = ancestors.pop() {
+            if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_dir()) {
+                remove_file_if_present(path)?;
+            }
+        }
         self.directory.create_staging_directory(&view)?;
         let mut stale_paths = std::collections::BTreeSet::from_iter(list_directory(&view)?);
         for (child, entry) in self.list_entries(name)? {
@@ -328,10 +337,14 @@ impl Workspace {
                 continue;
             }
             if stale_paths.remove(&path) {
-                if path.is_symlink() == entry.metadata.is_symlink() {
+                let get_kind = |metadata: &fs::Metadata| (metadata.is_dir(), metadata.is_symlink());
+                if path
+                    .symlink_metadata()
+                    .is_ok_and(|old| get_kind(&old) == get_kind(&entry.metadata))
+                {
                     continue;
                 }
-                remove_file_if_present(&path)?;
+                remove_file_if_present(&path).or_else(|_| remove_tree_if_present(&path))?;
             }
             let result = if entry.metadata.is_dir() {
                 fs::create_dir(&path)

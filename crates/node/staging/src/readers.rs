@@ -131,6 +131,7 @@ impl Workspace {
         else {
             return Ok(());
         };
+        self.check_input_holders(name)?;
         let inode = if entry.layer == Layer::Staged {
             let path = self.get_copy_marker_path(entry.metadata.ino());
             let text = read_marker(&path.with_extension(ORIGINAL_EXTENSION))?;
@@ -141,10 +142,20 @@ impl Workspace {
         match inode {
             Some(inode) if self.read_copy_names(inode)?.is_some_and(|[_, old]| old == *name) => {
                 let path = self.get_copy_marker_path(inode).with_extension(MOVED_EXTENSION);
+                self.create_marker(&self.get_rename_flag_path(), name.as_path())?;
                 self.replace_marker(&path, target.as_path())
             }
             _ => Ok(()),
         }
+    }
+
+    fn get_rename_flag_path(&self) -> PathBuf {
+        self.root.join(COPIED_DIRECTORY).join(MOVED_EXTENSION)
+    }
+
+    /// Returns `true` also if that cannot be told.
+    pub fn has_renamed_inputs(&self) -> bool {
+        !is_absent(&self.get_rename_flag_path())
     }
 
     /// Returns `true` also if that cannot be told.
@@ -203,15 +214,21 @@ impl Workspace {
         let mut names = self.renamed_inputs.lock().expect("only the output thread locks it");
         let key = (old_path.to_owned(), inode);
         if !names.contains_key(&key)
-            && let Some([name, new_name]) = self.read_copy_names(inode)?
-            && name != new_name
-            // An unlinked working copy can have the inode number of an earlier original.
-            && parse_path(old_path.as_os_str().as_bytes(), None, false).is_none()
-            && (old_path.file_name() == name.as_path().file_name() || is_temporary_path(old_path))
+            && let Some(new_name) = self.read_new_name(old_path, inode)?
         {
             names.insert(key.clone(), new_name);
         }
         Ok(names.get(&key).cloned())
+    }
+
+    /// Like [`Self::find_new_name`], for as long as the markers exist. The file may still be linked.
+    pub fn read_new_name(&self, old_path: &Path, inode: u64) -> Result<Option<OutputName>> {
+        let Some([name, new_name]) = self.read_copy_names(inode)? else { return Ok(None) };
+        let is_renamed = name != new_name
+            // An unlinked working copy can have the inode number of an earlier original.
+            && parse_path(old_path.as_os_str().as_bytes(), None, false).is_none()
+            && (old_path.file_name() == name.as_path().file_name() || is_temporary_path(old_path));
+        Ok(is_renamed.then_some(new_name))
     }
 
     /// Fails if `path`, which process `process_id` of `rank` holds open for reading, has a working copy

@@ -117,12 +117,12 @@ impl Sealer {
     }
 
     fn evict_file(&mut self, workspace: &Workspace, name: &OutputName) -> Result<()> {
-        match remove_file_if_present(&workspace.get_staged_path(name)) {
+        let copy = workspace.find_staged(name)?;
+        match copy.map_or(Ok(()), |copy| remove_file_if_present(&copy.path)) {
             // The program has made the directory read-only.
             Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => Ok(()),
-            // It has given the name of an ancestor to a file.
-            Err(error) if error.get_io_kind() != Some(ErrorKind::NotADirectory) => Err(error),
-            _ => {
+            Err(error) => Err(error),
+            Ok(()) => {
                 self.versions.remove(name);
                 workspace.remove_markers(name)
             }
@@ -202,6 +202,9 @@ impl Sealer {
                 },
             };
             let Some(kind) = kind else { continue };
+            if !history.is_unlinked {
+                workspace.check_input_holders(name)?;
+            }
             history.predecessors = workspace.advance_origin(name, &kind, epoch)?;
             let is_removal = matches!(kind, ChangeKind::Remove { .. });
             let identity = (!is_removal).then(|| workspace.assign_identity(name)).transpose()?;

@@ -34,8 +34,9 @@ use respare_publisher::attributes::{
 use respare_publisher::change_time::ChangeTime;
 use respare_publisher::claim::read_claim_time;
 use respare_publisher::directory::{
-    OWNER_PERMISSIONS, OutputDirectory, find_metadata, generate_unique_name, list_directory,
-    read_attributes_marker, read_marker, read_number_marker, remove_file_if_present, rename_path,
+    OWNER_PERMISSIONS, OutputDirectory, find_metadata, generate_unique_name, has_link_ancestor,
+    list_directory, read_attributes_marker, read_marker, read_number_marker,
+    remove_file_if_present, rename_path,
 };
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
@@ -195,7 +196,13 @@ impl Workspace {
         {
             (metadata, path) = (find_metadata(&target)?, target);
         }
-        Ok(metadata.map(|metadata| Entry { layer: Layer::Staged, path, metadata }))
+        let Some(metadata) = metadata else { return Ok(None) };
+        let is_own_link = |ancestor: &OutputName| {
+            let target = read_marker(&self.get_staged_path(ancestor))?;
+            Ok(target.is_some_and(|target| !self.is_remote_directory(ancestor, &target)))
+        };
+        let is_hidden = has_link_ancestor(name, |name| self.get_staged_path(name), is_own_link)?;
+        Ok((!is_hidden).then_some(Entry { layer: Layer::Staged, path, metadata }))
     }
 
     /// Returns the entry that a new generation would see.
@@ -237,8 +244,8 @@ impl Workspace {
             return Ok(None);
         }
         let path = self.directory.get_published_path(name);
-        let entry =
-            find_metadata(&path)?.map(|metadata| Entry { layer: Layer::Published, path, metadata });
+        let metadata = self.directory.find_published_metadata(name)?;
+        let entry = metadata.map(|metadata| Entry { layer: Layer::Published, path, metadata });
         Ok(entry.filter(|entry| !entry.is_special_file()))
     }
 
@@ -254,7 +261,11 @@ impl Workspace {
             Err(_) => find_metadata(&path)?,
         };
         let entry = metadata.map(|metadata| Entry { layer: Layer::Input, path, metadata });
-        Ok(entry.filter(|entry| !is_published_path || entry.is_special_file()))
+        let entry = entry.filter(|entry| !is_published_path || entry.is_special_file());
+        let get_path = |name: &OutputName| launch_directory.join(name.as_path());
+        let is_replaced = |name: &_| Ok(read_marker(&self.get_replaced_link_path(name))?.is_some());
+        let is_hidden = entry.is_some() && has_link_ancestor(name, get_path, is_replaced)?;
+        Ok(entry.filter(|_| !is_hidden))
     }
 
     /// Returns whether the removed entry was a directory, or `None` if `name` has no whiteout.
@@ -275,13 +286,13 @@ impl Workspace {
 
     /// Removes the markers of `name`, which no longer has a working copy.
     pub fn remove_markers(&self, name: &OutputName) -> Result<()> {
+        self.remove_origin(name)?;
         if self.read_whiteout(name)?.is_some() {
             remove_file_if_present(&self.get_writer_marker_path(name))?;
             self.remove_whiteout(name)?;
         }
         self.remove_sealed_marker(name)?;
-        self.remove_identity(name)?;
-        self.remove_origin(name)
+        self.remove_identity(name)
     }
 
     /// Stores `value` at `path`, unless a value is there already.
@@ -290,19 +301,20 @@ impl Workspace {
         symlink(value, path).tolerate(ErrorKind::AlreadyExists).map(drop).context("create", path)
     }
 
+    /// Returns the path of the marker of an input link whose name the program has given to a directory.
+    fn get_replaced_link_path(&self, name: &OutputName) -> PathBuf {
+        self.directory.staging.join("replaced-links").join(name.compute_key())
+    }
+
     /// Returns the staged path for a new entry `name`, whose parent must exist.
     pub fn prepare_new_entry(&self, name: &OutputName, is_directory: bool) -> Result<PathBuf> {
         self.stage_parent(name)?;
-        // An epoch has one change for each name.
-        let published = self.find_published(name)?.map(|entry| entry.metadata.is_dir());
-        if self.read_whiteout(name)?.or(published) == Some(!is_directory) {
-            // A program that ignored an error number would continue with other files than in a plain run.
-            let [old_kind, new_kind] =
-                if is_directory { ["file", "directory"] } else { ["directory", "file"] };
-            return Err(OutputError::Unprotected(format!(
-                "the program creates the {new_kind} \"{name}\" before its removal of the {old_kind} of \
-                 that name is published; use another name"
-            )));
+        if is_directory
+            && self.find_input(name)?.is_some_and(|input| input.metadata.is_symlink())
+            && (self.read_whiteout(name)?.is_some()
+                || read_marker(&self.directory.get_tombstone_path(name))?.is_some())
+        {
+            self.create_marker(&self.get_replaced_link_path(name), name.as_path())?;
         }
         Ok(self.get_staged_path(name))
     }
@@ -328,6 +340,7 @@ impl Workspace {
         if rustix::fs::access(&published, rustix::fs::Access::WRITE_OK)
             .is_err_and(|error| error != Errno::NOENT)
             && let Some(entry) = self.find_published(&parent)?
+            && entry.metadata.is_dir()
             && (entry.metadata.uid() != rustix::process::geteuid().as_raw()
                 || read_number_marker(&self.get_marker_path(&parent, MODE_SUFFIX))?.is_some())
         {

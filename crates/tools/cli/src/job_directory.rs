@@ -4,9 +4,11 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use respare_publisher::directory::{HIDDEN_DIRECTORY, find_launch_directory, list_job_directories};
+use respare_publisher::liveness::release_killed_job;
 use respare_publisher::{OutputError, check_output_directory, complete_last_publication};
 use rustix::process::geteuid;
 
@@ -14,6 +16,9 @@ use crate::options::JobOptions;
 
 /// Set for `--spare-command`.
 pub const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_OUTPUT_DIRECTORY";
+
+/// The time that the agents of a command get to exit after it was killed.
+pub const AGENT_EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl JobOptions {
     /// Completes what killed jobs had begun to publish in the current directory, or in the
@@ -34,6 +39,15 @@ impl JobOptions {
                 )
             })
         })
+    }
+
+    /// Frees `output_directory` if this job may follow another there, whose agents are dead or die
+    /// within `exit_timeout`.
+    pub fn release_output_directory(&self, exit_timeout: Duration) -> anyhow::Result<()> {
+        if self.allow_continuation {
+            release_killed_job(&self.output_directory, exit_timeout)?;
+        }
+        Ok(())
     }
 
     /// Sets `output_directory`: to the option, or else to the job directory `job_name`, which this

@@ -85,7 +85,7 @@ impl EndingRun<'_> {
         let (scenario, mut counts) = schedule.into_parts();
         let has_launcher = !config.has_partitions;
         let result = scenario.finish_with_check(ending.is_abrupt(), |result| {
-            let next_result = run_next_command(next_command, ending, &directory)?;
+            let next_result = next_command.run(TIMEOUT)?;
             let observations = observer.finish().context("while the job ran")?;
             counts.insert("pointers observed", observations.pointers.len());
             counts.insert("ready markers before their pointer", observations.late_pointer_count);
@@ -190,22 +190,6 @@ impl EndingRun<'_> {
         pids.into_iter().for_each(|pid| _ = session.signal_process(pid, signal));
         Ok(())
     }
-}
-
-/// The output directory of a killed job stays claimed. The command that it refuses completes the
-/// publication, and docs/troubleshooting.md says how to go on.
-fn run_next_command(
-    command: &JobCommand,
-    ending: Ending,
-    directory: &ChainDirectory,
-) -> Result<JobResult> {
-    let result = command.run(TIMEOUT)?;
-    let is_refused = result.stderr.contains("which is running or was killed");
-    if ending != Ending::Sigkill || command.is_in_place || !is_refused {
-        return Ok(result);
-    }
-    fs::remove_dir_all(directory.path.join(".respare"))?;
-    command.run(TIMEOUT)
 }
 
 fn check_next_stdout(result: &JobResult, step: u64) -> Result<()> {

@@ -73,12 +73,8 @@ fn check_ending(hosts: &[Host], name: &str, ending: Ending) -> Result<()> {
         Ending::Sigterm => vec![143; 3],
         Ending::HandledSigterm => vec![0; 3],
         Ending::Sigkill => {
-            // Agents cannot tell a killed job of the same seeds from one that is cut off. They
-            // complete its publication and refuse; docs/troubleshooting.md says how to go on.
-            let messages = start_job(hosts, name, "", "verify")?.wait()?.messages;
-            ensure!(messages.contains("which is running or was killed"), "{messages}");
-            directory.check_crash_state()?;
-            hosts[0].run_as_root(&format!("rm -r {MOUNT_DIRECTORY}/{name}/.respare"))?;
+            let result = start_job(hosts, name, "", "verify")?.wait()?;
+            ensure!(result.exit_codes == [0; 3], "{}", result.messages);
             Vec::new()
         }
     };

@@ -2,6 +2,7 @@
 
 mod bypass;
 mod identities;
+mod name_reuse;
 mod other_writers;
 mod overlay;
 mod write_log;

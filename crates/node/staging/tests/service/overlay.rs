@@ -441,13 +441,6 @@ fn descriptor_of_another_appender_stays_attached_to_the_published_file() {
 }
 
 #[test]
-fn name_that_changes_its_type_before_a_publication_ends_the_job() {
-    for script in ["touch name; rm name; mkdir name", "mkdir name; rmdir name; touch name"] {
-        check_refusal(&mut Node::start(), script, "\"name\" before its removal");
-    }
-}
-
-#[test]
 fn reader_of_renamed_input_is_refused_only_if_it_misses_a_write() {
     let append = "echo more >> moved";
     // The last rank exits, so its descriptor is closed before the cut.
@@ -477,6 +470,44 @@ fn reader_of_renamed_input_is_refused_only_if_it_misses_a_write() {
         let event = format!("{:?}", node.receive_event());
         let expected_text = if is_refused { "close it before the rename" } else { "Sealed" };
         assert!(event.contains(expected_text), "{event}");
+        rank.wait().unwrap();
+    }
+}
+
+#[test]
+fn write_that_a_mapping_or_a_restored_reader_of_a_renamed_input_misses_is_refused() {
+    let tools = tempfile::tempdir().unwrap();
+    let source = "int main() { int file = open(\"table\", O_RDONLY); \
+        if (mmap(0, 1, PROT_READ, MAP_SHARED, file, 0) == MAP_FAILED) return 1; \
+        close(file); rename(\"table\", \"moved\"); write(2, \"\\n\", 1); getchar(); }";
+    fs::write(tools.path().join("map.c"), source).unwrap();
+    let headers = "-include fcntl.h -include stdio.h -include sys/mman.h -include unistd.h";
+    run_natively(tools.path(), &format!("cc {headers} map.c -o map"));
+    let mapper = format!("exec {}/map", tools.path().display());
+    let reader = "exec 3< table; sh -c 'exec 3<&-; mv table moved'; echo >&2; read line";
+    // A holder that has exited two cuts before the write misses nothing.
+    for (script, generation, is_refused) in
+        [(&*mapper, 0, true), (reader, 1, true), (&mapper, 0, false)]
+    {
+        let mut node = Node::start();
+        fs::write(node.output_directory.join("table"), "old\n").unwrap();
+        run_natively(&node.output_directory, "touch -d tomorrow .respare/job");
+        let mut rank = node.launch_rank(0, true, script);
+        rank.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        for epoch in 1..=3 {
+            node.publish(epoch, node.seal(epoch));
+            if !is_refused {
+                rank.wait().unwrap();
+            }
+        }
+        let mut writer = match generation {
+            0 => node.launch_in_generation("echo more >> moved"),
+            _ => node.launch_rank(generation, true, "echo more >> moved"),
+        };
+        writer.wait().unwrap();
+        node.service.seal(respare_types::Epoch(4), true);
+        let event = format!("{:?}", node.receive_event());
+        assert!(event.contains(if is_refused { "before the rename" } else { "Sealed" }), "{event}");
         rank.wait().unwrap();
     }
 }

@@ -107,6 +107,8 @@ impl AgentArguments {
             )?;
             return self.discover_step_agents(step, secret);
         };
+        // An agent that joins a running job must not wait.
+        self.job.release_output_directory(Duration::ZERO)?;
         let seeds = self.seeds.iter().filter(|seed| !seed.trim().is_empty());
         let seeds: Vec<SocketAddr> =
             seeds.map(|seed| resolve_address("--seeds", seed, None)).collect::<Result<_, _>>()?;
@@ -141,6 +143,7 @@ impl AgentArguments {
         if self.job.allow_continuation {
             lifetime::release_abandoned_output(directory, step)?;
         }
+        self.job.release_output_directory(crate::job_directory::AGENT_EXIT_TIMEOUT)?;
         let secret = secret.map_or_else(|| rendezvous.agree_on_secret(), Ok)?;
         let (listener, address) = self.node.listen.bind_listener(0, || {
             let name = step

@@ -45,6 +45,7 @@ pub fn run_job(
     arguments.job.complete_killed_publications()?;
     arguments.job.choose_output_directory(&generate_unique_name("run"))?;
     let options = &arguments.job;
+    options.release_output_directory(crate::job_directory::AGENT_EXIT_TIMEOUT)?;
     respare_publisher::check_output_directory(
         &options.output_directory,
         options.allow_continuation,

@@ -1,0 +1,124 @@
+//! Tells a job that runs from one that was killed, so that the next job can use its directory.
+//!
+//! Every agent holds a shared lock on `.respare/lock-JOB`, which the kernel releases when it dies. A
+//! network file system may keep locks local to each host, so there the agents also touch that file.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use respare_types::JobId;
+use respare_types::event::Outcome;
+
+use crate::attributes::open_for_reading;
+use crate::claim::{
+    has_job_ended, has_staged_output, list_claiming_jobs, mark_job_finished, read_complete_outcome,
+};
+use crate::directory::{OutputDirectory, find_metadata};
+use crate::error::{IoContext, IoTolerance, Result};
+use crate::file_system::is_shareable;
+use crate::nfs;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Shows that a job has a live agent, until it is dropped.
+pub struct JobLock {
+    _file: Arc<File>,
+    /// The heartbeat thread ends with it.
+    _sender: mpsc::Sender<()>,
+}
+
+fn get_lock_path(path: &Path, job_id: JobId) -> PathBuf {
+    OutputDirectory::new(path, job_id).get_hidden_path(format!("lock-{job_id}"))
+}
+
+/// Runs `command` for a lock of the whole `file` with `lock_type`, and returns the resulting type.
+fn run_lock_command(file: &File, command: i32, lock_type: i32) -> io::Result<i32> {
+    // SAFETY: `flock` is plain data, and its zeros stand for the whole file.
+    let mut lock = libc::flock { l_type: lock_type as _, ..unsafe { std::mem::zeroed() } };
+    // SAFETY: the lock commands access only `lock`.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &mut lock) } {
+        0 => Ok(lock.l_type.into()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+impl JobLock {
+    /// Call it before `job_id` claims the output directory or job directory `path`.
+    pub fn acquire(path: &Path, job_id: JobId) -> Result<Self> {
+        let lock_path = get_lock_path(path, job_id);
+        let open = || {
+            fs::create_dir_all(lock_path.parent().unwrap_or(path))?;
+            File::options().read(true).write(true).create(true).truncate(false).open(&lock_path)
+        };
+        let file =
+            Arc::new(nfs::use_current_entry(&lock_path, open).context("create", &lock_path)?);
+        // Whoever tests the lock gets the same error, and then relies on the heartbeat.
+        let is_locked = run_lock_command(&file, libc::F_OFD_SETLK, libc::F_RDLCK).is_ok();
+        let (sender, receiver) = mpsc::channel();
+        if !is_locked || is_shareable(path)? {
+            let file = file.clone();
+            let send_heartbeats = move || {
+                while receiver.recv_timeout(HEARTBEAT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    // A missed heartbeat is followed by others.
+                    let _ = file.set_modified(SystemTime::now());
+                }
+            };
+            let result = thread::Builder::new().name("heartbeat".into()).spawn(send_heartbeats);
+            result.context("start the heartbeat of", &lock_path)?;
+        }
+        Ok(Self { _file: file, _sender: sender })
+    }
+}
+
+/// Returns whether all agents of `job_id` are dead, or die within `exit_timeout`.
+fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
+    let lock_path = get_lock_path(path, job_id);
+    let file = open_for_reading(&lock_path).tolerate(ErrorKind::NotFound);
+    // The agents of release 0.2.0 hold no lock.
+    let Some(file) = file.context("open", &lock_path)? else { return Ok(false) };
+    let is_locked = || {
+        run_lock_command(&file, libc::F_OFD_GETLK, libc::F_WRLCK).map(|kind| kind != libc::F_UNLCK)
+    };
+    let deadline = Instant::now() + exit_timeout;
+    loop {
+        match is_locked() {
+            Ok(true) if Instant::now() >= deadline => return Ok(false),
+            Ok(true) => thread::sleep(POLL_INTERVAL),
+            Ok(false) if !is_shareable(path)? => return Ok(true),
+            _ => break,
+        }
+    }
+    let read_time =
+        || find_metadata(&lock_path).map(|file| file.map(|file| (file.mtime(), file.mtime_nsec())));
+    let (first_time, deadline) = (read_time()?, Instant::now() + HEARTBEAT_TIMEOUT);
+    // Another agent of the next job may have waited for long enough.
+    while Instant::now() < deadline && !has_job_ended(path, job_id) {
+        thread::sleep(HEARTBEAT_INTERVAL / 4);
+        if read_time()? != first_time {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Ends the last job that has claimed `path`, if all of its agents are dead or die within
+/// `exit_timeout`. That completes its publication, and fences a node that was only unreachable.
+pub fn release_killed_job(path: &Path, exit_timeout: Duration) -> Result<()> {
+    nfs::detect_mount(path);
+    let Some(&job_id) = list_claiming_jobs(path)?.last() else { return Ok(()) };
+    let is_finished = has_job_ended(path, job_id) && !has_staged_output(path, job_id);
+    if is_finished || !is_job_dead(path, job_id, exit_timeout)? {
+        return Ok(());
+    }
+    let outcome = read_complete_outcome(path, job_id);
+    mark_job_finished(path, job_id, &outcome.unwrap_or(Outcome::Failed("it was killed".into())))
+}
