@@ -58,6 +58,29 @@ A repeated patch finds its own bytes in the file, and compares them. That would 
 so only a publisher that has taken the lock from a predecessor does so, and only for its first epoch.
 
 ## A name that changes its type
-An epoch has one change per name, so a file's name cannot become a directory before the removal is published. The call failed with
-`EPERM`, which a script can ignore; it now ends the job. Publishing both steps needs the removals below a directory to precede its
-replacement, against the delay of removals, and lookups that do not follow a published link; that is not built.
+With one change per name and epoch, a file's name could not become a directory before the removal was published. The call first failed
+with `EPERM`, which a script can ignore, and then ended the job, in both cases depending on where epochs fell.
+
+The order of the changes is left alone. When the publisher meets an entry of the wrong type, it removes that entry at once, with everything
+below it that the program has removed in this epoch. The program did so before it reused the name, so this is in order, and repeating it
+changes nothing. An entry that the program has not removed is another writer's, and ends the job.
+
+Symbolic links were the larger part. After `rm -r d; ln -s target d`, the removal of `d/child` would have removed `target/child`, and the
+eviction of its working copy likewise. Lookups in all three layers now treat a name below a link as absent, at the cost of one cached `lstat` per
+ancestor. The listings that a worker keeps for `opendir` had the same fault.
+
+## Following a killed job
+A killed job left its claim, so `--continue` and agents with the same seeds were refused until the user removed `.respare`. The claim is what
+stops restarted agents from running a job beside its survivors, so it may go only when no agent lives.
+
+| Option | Finding |
+|---|---|
+| Connect to the recorded addresses | With the same seeds, the new agents listen there. A suspended job does not answer either. |
+| Process ids | They mean nothing on another host. |
+| A heartbeat alone | It ends a job that is only suspended, and delays every restart. |
+| A lock alone | Lustre's `localflock` and NFS's `nolock` show a running job as dead to other hosts. |
+| **A lock, and on network file systems a heartbeat too** | A held lock decides at once. A wrong verdict needs both to fail, and then only fences the old job. |
+
+The lock is taken before the claim, or a late agent could find its own job claimed and unlocked. It is tested with `F_OFD_GETLK`, since
+agents that tested by acquiring it would take each other for the old job. A crashed NFS 3 client keeps its lock until it reboots; the
+message says what to remove.
