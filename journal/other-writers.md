@@ -16,7 +16,7 @@ file lost that edit.
 
 The price is that `touch` counts as a change. Only the owner of a file can set its time, so for another user's file the length decides.
 A check and a rename are not atomic, so the publisher keeps a link to the old file across the rename and checks it again. A new file is
-created with a link, which fails if the name exists.
+created with `RENAME_NOREPLACE` or a link, which fail if the name exists.
 
 ## Descriptors of other writers
 | Option | Finding |

@@ -9,6 +9,8 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use respare_coding::compute_checksum;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 
 use crate::appends::{Appender, report_growth};
 use crate::attributes::{Attributes, copy_file, open_for_reading, open_handle, reopen_handle};
@@ -251,8 +253,12 @@ impl<'a> ChangeWriter<'a> {
 
     /// Gives the file `temporary` the name `path`, which was no regular file.
     fn create_file(&self, temporary: &Path, path: &Path) -> Result<()> {
-        // Unlike a rename, a link keeps a file that another writer has just created.
-        let result = nfs::use_current_entry(path, || fs::hard_link(temporary, path));
+        // Both calls keep a file that another writer has just created. NFS and Lustre lack the first.
+        let create = || match renameat_with(CWD, temporary, CWD, path, RenameFlags::NOREPLACE) {
+            Err(Errno::INVAL | Errno::NOSYS) => fs::hard_link(temporary, path),
+            result => Ok(result?),
+        };
+        let result = nfs::use_current_entry(path, create);
         if result.tolerate(ErrorKind::AlreadyExists).context("create", path)?.is_some() {
             return Ok(());
         }

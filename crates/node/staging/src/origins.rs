@@ -136,6 +136,17 @@ impl Workspace {
         self.create_marker(&self.get_marker_path(name, ORIGIN_SUFFIX), origin.format())
     }
 
+    /// Records that the working copy of `name`, with the metadata `copy`, was just made from `original`.
+    pub fn replace_origin(
+        &self,
+        name: &OutputName,
+        original: &Entry,
+        copy: &Metadata,
+    ) -> Result<()> {
+        let origin = Origin { inode: original.metadata.ino(), ..Origin::from_metadata(copy) };
+        self.write_text_marker(name, ORIGIN_SUFFIX, &origin.format())
+    }
+
     /// Records which content `event` discards, if any.
     pub fn record_discard(&self, name: &OutputName, event: NameEvent) -> Result<()> {
         if !matches!(event, NameEvent::Rewrite | NameEvent::Replace | NameEvent::Remove) {
@@ -292,9 +303,7 @@ impl Workspace {
                             .context("copy", &original.path)?
                     }
                 };
-                let origin =
-                    Origin { inode: original.metadata.ino(), ..Origin::from_metadata(&copy) };
-                self.write_text_marker(name, ORIGIN_SUFFIX, &origin.format())?;
+                self.replace_origin(name, &original, &copy)?;
             }
             _ if self.read_text_marker(name, HELD_SUFFIX)?.is_some() => {
                 return Err(refuse_held_file(name));

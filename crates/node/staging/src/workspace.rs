@@ -41,6 +41,7 @@ use respare_publisher::directory::{
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
+use respare_publisher::revision::Revision;
 use respare_types::Generation;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -416,11 +417,11 @@ impl Workspace {
         } else if keeps_content && entry.metadata.len() > MAX_REDUNDANT_COPY_BYTES {
             let copy = || match self.find_staged(name)? {
                 Some(_) => Ok(()),
-                None => self.link_new_copy(&path, entry, true),
+                None => self.link_new_copy(name, entry, true),
             };
             self.run_locked(name, copy)?;
         } else {
-            self.link_new_copy(&path, entry, keeps_content)?;
+            self.link_new_copy(name, entry, keeps_content)?;
         }
         Ok(path)
     }
@@ -471,10 +472,18 @@ impl Workspace {
         }
     }
 
-    fn link_new_copy(&self, path: &Path, entry: &Entry, keeps_content: bool) -> Result<()> {
+    fn link_new_copy(&self, name: &OutputName, entry: &Entry, keeps_content: bool) -> Result<()> {
+        let path = &self.get_staged_path(name);
         let temporary = self.create_temporary_copy(path, entry, keeps_content)?;
+        let copy = temporary.metadata().context("inspect", &temporary)?;
         let result = fs::hard_link(&temporary, path).tolerate(ErrorKind::AlreadyExists);
-        result.context("create", path)?;
+        // Another process has changed the original since its origin was recorded.
+        if result.context("create", path)?.is_some()
+            && keeps_content
+            && !Revision::from_metadata(&entry.metadata).matches(&copy)
+        {
+            self.replace_origin(name, entry, &copy)?;
+        }
         remove_file_if_present(&temporary)
     }
 
