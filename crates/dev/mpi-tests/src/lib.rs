@@ -175,7 +175,6 @@ impl Program {
     /// Fails unless each kill is followed by a restore of that epoch or a later one.
     pub fn run_under_kills(&self) -> Result<JobResult> {
         let mut job = self.start_throttled()?;
-        let mut killed_generation_labels = Vec::new();
         for kill_index in 0..self.kill_count {
             // The first epoch after a start would mostly have the same position in a step.
             for _ in 0..2 {
@@ -183,8 +182,6 @@ impl Program {
             }
             let saved_epoch = job.get_cluster().saved.map(|(epoch, _)| epoch);
             let rank = Rank(kill_index * 3 % self.rank_count);
-            let generation = job.get_cluster().generation.0;
-            killed_generation_labels.push(format!(", generation {generation}] "));
             if kill_index % 2 == 0 {
                 job.signal_rank(rank, Signal::KILL)?;
             } else {
@@ -206,16 +203,8 @@ impl Program {
         // A restore that crashes is retried, and would otherwise go unnoticed.
         let recovery_count =
             result.count_events(|event| matches!(event, Event::RecoveryStarted { .. }));
-        // If UCX cannot send to a killed rank, MPICH 5's `MPIDI_NM_mpi_isend` writes through a null
-        // request. A generation is killed only after its restore and two saved epochs.
-        let is_caused_by_kill = |line: &str| {
-            self.mpi == Mpi::Mpich5
-                && killed_generation_labels.iter().any(|label| line.contains(label))
-        };
-        let has_crash =
-            stderr.lines().any(|line| line.contains("SIGSEGV") && !is_caused_by_kill(line));
         ensure!(
-            recovery_count <= 2 * self.kill_count as usize && !has_crash,
+            recovery_count <= 2 * self.kill_count as usize && !stderr.contains("SIGSEGV"),
             "{recovery_count} recoveries after {} kills:\n{stderr}",
             self.kill_count
         );

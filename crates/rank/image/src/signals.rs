@@ -14,6 +14,8 @@ use crate::lower::{call_with_pointer, find_upper_pointer};
 pub(crate) const SA_RESTORER: u64 = 0x0400_0000;
 /// `SIGCANCEL` and `SIGSETXID`.
 const GLIBC_SIGNALS: [c_int; 2] = [32, 33];
+/// Longer than the detection of a killed node and an election.
+const FAULT_DELAY_SECONDS: i64 = 10;
 const SIGNAL_COUNT: usize = *SIGNALS.end() as usize;
 
 static HANDLERS: [AtomicUsize; SIGNAL_COUNT + 1] = [const { AtomicUsize::new(0) }; _];
@@ -144,6 +146,21 @@ pub(crate) unsafe fn call_handler(
     }
 }
 
+/// MPICH 5 over UCX writes through a null pointer when it sends to a rank that has died. That is no
+/// crash of the program, so its handler runs only if no recovery has ended this rank meanwhile.
+fn delay_null_pointer_fault(context: &libc::ucontext_t) {
+    const PAGE_FAULT_TRAP: i64 = 14;
+    // The kernel fills a `siginfo_t` only for a handler that asks for it.
+    let [trap, address] =
+        [libc::REG_TRAPNO, libc::REG_CR2].map(|index| context.uc_mcontext.gregs[index as usize]);
+    if trap == PAGE_FAULT_TRAP && (0..4096).contains(&address) {
+        let mut remainder = libc::timespec { tv_sec: FAULT_DELAY_SECONDS, tv_nsec: 0 };
+        let arguments = [&raw mut remainder as usize; 2];
+        // SAFETY: the kernel uses only `remainder`.
+        while unsafe { invoke(libc::SYS_nanosleep, arguments) } == -libc::EINTR as isize {}
+    }
+}
+
 extern "C-unwind" fn dispatch_signal(
     signal: c_int,
     information: &libc::siginfo_t,
@@ -152,6 +169,9 @@ extern "C-unwind" fn dispatch_signal(
     let handler = HANDLERS[signal as usize].load(Relaxed);
     if !WINDOW.contains(&thread_pointer::get()) {
         crate::interpose::record_signal_handler();
+    } else if signal == libc::SIGSEGV {
+        // SAFETY: the kernel has passed the context.
+        delay_null_pointer_fault(unsafe { &*context.cast() });
     }
     let information = &crate::interpose::translate_sender(*information);
     // SAFETY: the application has installed the handler.
