@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::abi::{self, ANY_TAG, Status};
+use crate::abi::{self, ANY_TAG, Handle, Status};
 use crate::communicator::{Communicator, INTERNAL};
 use crate::handle_table::Entry;
 
@@ -66,22 +66,31 @@ fn get_receive_ordinal(request: &Request) -> Option<u64> {
 pub fn drain(state: &mut State) {
     // Other ranks may be buffering already, so no send is tested between the vote and its notice.
     send_notices(state);
-    // In the other order, a message could match a later receive instead of a withdrawn one.
-    let receives = state
-        .requests
-        .table
-        .sort_handles(|request| get_receive_ordinal(request).filter(|_| request.is_active()));
-    receives.into_iter().rev().for_each(|handle| point_to_point::suspend_receive(state, handle));
     probe::buffer_matched_messages(state);
-
-    loop {
+    // Receives stay posted until no message is in flight. MPICH reports a receive from any source
+    // as cancelled even if it has begun to take a long message from another node.
+    let receive_count = loop {
         buffer_unexpected_messages(state);
         request::test_active_requests(state);
-        let count = count_messages(state, |_| true) + request::count_active_requests(state) as i64;
-        if state.control.sum_over_ranks([count as u64]) == [0] {
-            return;
+        let receive_count = list_posted_receives(state).len();
+        let busy_count = request::count_active_requests(state) - receive_count;
+        let count = count_messages(state, |_| true) + busy_count as i64;
+        if let [0, sum] = state.control.sum_over_ranks([count as u64, receive_count as u64]) {
+            break sum;
         }
+    };
+    if receive_count != 0 {
+        for handle in list_posted_receives(state) {
+            point_to_point::suspend_receive(state, handle);
+        }
+        // No rank may resume and send before all have withdrawn their receives.
+        require_real!(Barrier, state.control.communicator);
     }
+}
+
+fn list_posted_receives(state: &State) -> Vec<Handle> {
+    let table = &state.requests.table;
+    table.list_handles(|request| request.is_active() && get_receive_ordinal(request).is_some())
 }
 
 fn send_notices(state: &mut State) {

@@ -506,7 +506,7 @@ pub fn detach_buffer(call: Call) -> Outcome {
     Ok(())
 }
 
-/// Withdraws an active receive. Its message, if it has matched one, is delivered instead.
+/// Withdraws an active receive while no message is in flight, or completes its cancellation.
 pub fn suspend_receive(state: &mut State, handle: Handle) {
     let request = &mut state.requests.table[handle];
     let (mut real, mut status) = (request.real, Status::default());
