@@ -39,13 +39,25 @@ The pins first were defaults, so a site's module file could bring the wrong bits
 overwrites them, the lower half sets them again after any wrapper script, and a rank with regions, whose
 MPI has started by then, refuses a changed value.
 
-## Why the first four collectives still differ
-Two ways to match `mpiexec` there were examined in the source of MPICH 5.0.2, and neither was built.
+## The first four collectives
+With the pin alone, they differ from `mpiexec`. The source of MPICH 5.0.2 allows three ways to match it.
 
-- Keep the counter in the image, and set the threshold through `MPI_T` before each call. There are two
-  counters, one on the communicator and one on its node's part. A call adds 0, 1 or 2 to one of them, by
-  the layout, the size, the operation and two tuning files that a site can replace. The wrappers would
-  have to copy that selection for each release.
-- Leave the threshold alone, and repeat a communicator's first calls after a restore. The library's
-  constructors, including the runtime's own, run collectives on the parent. One missed call would make a
-  restored run differ from an uninterrupted one, which is worse than the present difference.
+| Option | Verdict |
+|---|---|
+| Leave the threshold alone, and repeat a communicator's first calls after a restore | One missed call would make a restored run differ from an uninterrupted one. |
+| Save and restore the library's counters | They are in a private structure, whose address and layout no interface gives. |
+| **Keep the counters in the image, and raise the threshold through `MPI_T` for each early reduction** | Chosen, after a first rejection because it copies the library's selection. A mistake in the copy gives the difference that the pin has anyway, and never one between two runs. |
+
+There are two counters: one on the communicator, for `MPI_Allreduce` within one node, and one on its node's part, to
+which a call adds 0 to 3. The tuning files that decide this are the same from MPICH 4.1.2 to 5.0.3. A site's own
+tuning file, or a variable that selects an algorithm, is not followed, and neither are the reductions inside
+`MPI_Comm_split_type` with a network hint.
+
+`call_history.c` makes 1,127 pseudo-random calls on 161 communicators, including intercommunicators, windows and
+files. The first model, written from the source, differed from `mpiexec` on 3 communicators with 5 ranks on one
+node, and on 6 with 8 ranks on two. A communicator within one node does not count as "node consecutive", so its
+scan adds nothing. And `MPI_Intercomm_merge` checks its arguments with an `MPI_Allreduce` that is in the generated
+binding, not in the implementation. With both corrections no result differed in these layouts of ranks and nodes:
+5/1, 8/1, 8/2 and 9/3 over UCX, and 4/1 and 6/2 over OFI.
+
+Under regions there are no wrappers, and a restored program repeats its first calls, so the pin stays alone there.

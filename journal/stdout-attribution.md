@@ -59,3 +59,7 @@ communicator, the step of a line depended on timing, and merged stdout differed 
 Chosen: a communicator begins steps if the main thread has called its first blocking collective. The
 step of an epoch still counts all collectives, since it must be equal on all ranks. A thread that prints
 while another runs the collectives of such a communicator still races with it.
+
+That race cannot be removed without knowing which thread has written, or giving up steps in every threaded program.
+`mpiexec` has it too: the test of `printing_thread` requires that its plain runs merge the lines in different
+orders, and that each rank's lines keep theirs under kills.

@@ -21,11 +21,24 @@ Above 64 KiB a sender waits for its receiver in any case, so the wait is a barri
 of a long broadcast would still block (`root_in_long_broadcast`). Constructors of communicators get a
 barrier too.
 
-Each class has its own limit, so that broadcasts of a namelist cannot use up that of barriers: 65,536
-calls, but 256 for the exchanges on which solvers spend their time. At 30 microseconds a wait, a class
-costs a communicator at most 2 s.
+## Removing the limit
+At first each class had a limit of 65,536 calls. A model that had used it up got no epoch while a rank waited, and
+until then each `MPI_Bcast` was two collectives, which was suspected of slowing short ROMS jobs. None of the
+following was timed either.
+
+| Option | Verdict |
+|---|---|
+| Renew the limit at each cut, or let the root announce how many waits to skip | A burst of calls before a long wait still ends inside the blocking call. Any rule that enters it unannounced has this gap. |
+| Release a blocked rank with a dummy collective of the other members | They need its arguments, and it can send nothing. A reduction in place has overwritten its input by then. |
+| Take the cut from a signal handler or a progress callback | The drain needs MPI calls, and the libraries are not reentrant there. |
+| **Let the wait carry the data** | Chosen for `MPI_Barrier`, and for `MPI_Bcast` up to 8 KiB: one collective, and no limit. The data is packed into a buffer of the lower half, which answers the objection to `MPI_Ibcast` above. |
+| **Keep the wait, without a limit** | Chosen for the other rooted collectives. A nonblocking reduction gives other bits, so no design without a second collective was found for it. |
+
+The price: beyond 65,536 calls, reductions, gathers and scatters keep their doubled latency, and barriers and short
+broadcasts use the library's nonblocking algorithm instead of, in MPICH, shared memory. The exchanges on which
+solvers spend their time keep their limit of 256.
 
 ## What remains
-After a wait with a short message, a rank can still block in the real call: on a rank in the middle of
+After a wait without data, a rank can still block in the real call: on a rank in the middle of
 the library's tree that is far behind the root, or with a message between the transport's eager limit
 and 64 KiB. That delays an epoch, and cannot make one wrong.

@@ -1,6 +1,13 @@
 /* States in which a cut is hard to find, or easy to get wrong. */
 #include "common.h"
 
+#include <pthread.h>
+#include <signal.h>
+
+#ifndef EARLIER_CALL_COUNT
+#define EARLIER_CALL_COUNT 300
+#endif
+
 /* The sparse exchange of PETSc and hypre. It loses a message if a cut completes a synchronous send
  * that its receiver has not matched. */
 static void run_sparse_exchange(void) {
@@ -67,7 +74,7 @@ static void run_rank_in_barrier(void) {
 /* The last rank waits in one rooted collective for the whole run, after many others. */
 static void wait_in_collective(void (*call)(int *values, int count), int count) {
     static int values[LARGE_COUNT];
-    for (int index = 0; index < 300; index++) call(values, 1);
+    for (int index = 0; index < EARLIER_CALL_COUNT; index++) call(values, 1);
     compute_without_last_rank();
     fill_values(values, count);
     call(values, count);
@@ -171,6 +178,81 @@ static void run_short_lived_datatypes(void) {
     }
 }
 
+/* Broadcasts of every size class, with gaps in the receivers' datatype. */
+static void run_strided_broadcasts(void) {
+    static int values[2 * LARGE_COUNT];
+    FOR_EACH_STEP {
+        int count = (int[]){1, 7, 2048, 2049, LARGE_COUNT}[step % 5], root = step % rank_count;
+        MPI_Datatype vector;
+        MPI_Type_vector(count, 1, 2, MPI_INT, &vector);
+        MPI_Type_commit(&vector);
+        fill_values(values, 2 * count);
+        if (rank == root) delay_rank(), MPI_Bcast(values, count, MPI_INT, root, MPI_COMM_WORLD);
+        else MPI_Bcast(values, 1, vector, root, MPI_COMM_WORLD);
+        record_bytes(values, 2 * count * sizeof *values);
+        MPI_Type_free(&vector);
+    }
+}
+
+/* Cuts fall while receives from any source take long messages from another node. */
+static void run_long_wildcard_receives(void) {
+    enum { MESSAGE_COUNT = 4 };
+    static int outgoing[MESSAGE_COUNT][LARGE_COUNT], incoming[MESSAGE_COUNT][LARGE_COUNT];
+    int peer = (rank + rank_count / 2) % rank_count;
+    FOR_EACH_STEP {
+        MPI_Request requests[2 * MESSAGE_COUNT];
+        MPI_Status statuses[2 * MESSAGE_COUNT];
+        fill_values(outgoing[0], MESSAGE_COUNT * LARGE_COUNT);
+        for (int index = 0; index < MESSAGE_COUNT; index++)
+            MPI_Irecv(incoming[index], LARGE_COUNT, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &requests[index]);
+        for (int index = 0; index < MESSAGE_COUNT; index++) {
+            MPI_Request *request = &requests[MESSAGE_COUNT + index];
+            delay_rank();
+            MPI_Isend(outgoing[index], LARGE_COUNT, MPI_INT, peer, 0, MPI_COMM_WORLD, request);
+        }
+        MPI_Waitall(2 * MESSAGE_COUNT, requests, statuses);
+        RECORD(incoming);
+    }
+}
+
+static void *print_lines(void *unused) {
+    for (int index = 0; index < 400; index++) {
+        printf("rank %d line %03d\n", rank, index), fflush(stdout);
+        if (index % 10 == 0) usleep(1000);
+    }
+    return unused;
+}
+
+/* One thread prints while the main thread calls collectives. */
+static void run_printing_thread(void) {
+    pthread_t thread;
+    CHECK(pthread_create(&thread, NULL, print_lines, NULL) == 0);
+    for (step = 0; step < STEP_COUNT; step++) delay_rank(), MPI_Barrier(MPI_COMM_WORLD);
+    pthread_join(thread, NULL);
+}
+
+static void report_fault(int signal_number) {
+    (void)!write(STDERR_FILENO, "handler ran\n", 12);
+    _exit(signal_number);
+}
+
+/* The MPI library of rank 0 writes to the first page. */
+static void cause_library_fault(void) {
+    signal(SIGSEGV, report_fault);
+    if (rank == 0) MPI_Type_size(MPI_INT, (int *)8);
+    MPI_Barrier(MPI_COMM_WORLD);
+}
+
+static void run_library_fault(void) { cause_library_fault(); }
+
+/* In the first generation, the fault comes just before another rank's death is known. */
+static void run_library_fault_beside_kill(void) {
+    if (strcmp(getenv("RESPARE_GENERATION"), "0")) return;
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == rank_count - 1) usleep(200000), raise(SIGKILL);
+    cause_library_fault();
+}
+
 static MPI_Info early_info = MPI_INFO_NULL;
 
 /* MPI 4 allows info objects before MPI_Init. */
@@ -195,4 +277,6 @@ static void run_early_info(void) {
 MAIN(VARIANT(sparse_exchange), VARIANT(finalizing_rank), VARIANT(rank_in_barrier), VARIANT(leading_root),
      VARIANT(short_lived_datatypes), VARIANT(early_info), VARIANT(rank_in_broadcast),
      VARIANT(root_in_long_broadcast), VARIANT(root_in_reduction), VARIANT(rank_in_constructor),
-     VARIANT(send_after_broadcast), VARIANT(overlapping_duplications))
+     VARIANT(send_after_broadcast), VARIANT(overlapping_duplications), VARIANT(strided_broadcasts),
+     VARIANT(long_wildcard_receives), VARIANT(printing_thread, MPI_THREAD_FUNNELED), VARIANT(library_fault),
+     VARIANT(library_fault_beside_kill))

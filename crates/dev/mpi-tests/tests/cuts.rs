@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use anyhow::Result;
-use respare_driver::JobResult;
+use respare_driver::{Event, JobResult};
 use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path};
 
 /// The logic under test is the same for all libraries, so each binary interface runs once.
@@ -35,6 +35,83 @@ test_variants! {
     leading_root: mpich4 Mpich4, open_mpi5 OpenMpi5;
     short_lived_datatypes: mpich5 Mpich5, open_mpi4 OpenMpi4;
     early_info: mpich5 Mpich5, open_mpi5 OpenMpi5;
+    strided_broadcasts: mpich5 Mpich5, open_mpi4 OpenMpi4;
+    long_wildcard_receives: mpich5 Mpich5, open_mpi5 OpenMpi5;
+}
+
+fn compile_variant(mpi: Mpi, variant: &str, options: &[&str]) -> Result<Program> {
+    Ok(Program::compile(mpi, &get_program_path("cuts.c"), options)?.with_argument(variant))
+}
+
+#[test]
+fn rooted_collectives_allow_cuts_after_any_number_of_calls() -> Result<()> {
+    const CALL_COUNT: u64 = 70_000;
+    for variant in ["rank_in_broadcast", "root_in_reduction"] {
+        let option = format!("-DEARLIER_CALL_COUNT={CALL_COUNT}");
+        let mut program = compile_variant(Mpi::OpenMpi4, variant, &[&option])?;
+        program.rank_count = 2;
+        let mut job = program.start_throttled()?;
+        // Each earlier call is a step. The first of these epochs can precede the wait.
+        for _ in 0..3 {
+            job.wait_for_event(
+                TIMEOUT,
+                |event| matches!(event, Event::EpochSaved { step, .. } if step.0 >= CALL_COUNT),
+            )?;
+        }
+        std::fs::remove_file(program.get_path("throttled"))?;
+        job.wait(TIMEOUT)?.check_success()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn lines_of_a_printing_thread_keep_their_order_only_within_a_rank_as_under_mpiexec() -> Result<()> {
+    let program = compile_variant(Mpi::OpenMpi4, "printing_thread", &[])?;
+    // A line is "rank R ...", and the sort is stable.
+    let group_by_rank = |stdout: &str| {
+        let mut lines = Vec::from_iter(stdout.lines().map(str::to_owned));
+        lines.sort_by_key(|line| line.split(' ').nth(1).map(str::to_owned));
+        lines
+    };
+    let stdout = String::from_utf8(program.run_under_kills()?.stdout)?;
+    let rank_lines = group_by_rank(&stdout);
+    assert_eq!(rank_lines.len(), 4 * 401);
+    // `mpiexec` can also split a line, so its ranks' own lines are compared in a run with one rank.
+    let mut single_rank = compile_variant(Mpi::OpenMpi4, "printing_thread", &[])?;
+    single_rank.rank_count = 1;
+    let (expected, _) = single_rank.run_reference()?;
+    for (rank, lines) in rank_lines.chunks(401).enumerate() {
+        let expected = expected.replace("rank 0", &format!("rank {rank}"));
+        assert_eq!(lines, Vec::from_iter(expected.lines()));
+    }
+    let (first_stdout, _) = program.run_reference()?;
+    for _ in 0..20 {
+        if program.run_reference()?.0 != first_stdout {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("21 runs of mpiexec have merged the lines in one order")
+}
+
+fn run_without_epochs(variant: &str) -> Result<JobResult> {
+    let mut program = compile_variant(Mpi::Mpich4, variant, &[])?;
+    program.options.push(("--checkpoint-interval", "never".into()));
+    program.create_job()?.run(TIMEOUT)
+}
+
+#[test]
+fn library_fault_beside_a_kill_does_not_reach_the_program() -> Result<()> {
+    let result = run_without_epochs("library_fault_beside_kill")?;
+    result.check_success()?;
+    assert!(!result.stderr.contains("handler ran"), "{}", result.stderr);
+    Ok(())
+}
+
+#[test]
+fn library_fault_alone_reaches_the_program() -> Result<()> {
+    let JobResult { status, stderr, .. } = run_without_epochs("library_fault")?;
+    assert!(status.code() == Some(11) && stderr.contains("handler ran"), "{status}:\n{stderr}");
+    Ok(())
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Waits for the other members of a blocking collective in a way that allows cuts.
 //!
 //! A rank inside the lower half's blocking call cannot take part in a cut, and it can stay there for
-//! a whole run. So it first completes a nonblocking collective without data. That one is counted when
-//! it completes: a cut treats it as not begun, and a restored rank begins it again.
+//! a whole run. So it first completes a nonblocking collective. That one is counted when it
+//! completes: a cut treats it as not begun, and a restored rank begins it again. For a barrier or a
+//! short broadcast it is the whole call. Otherwise it has no data, and the blocking call follows.
 
 use std::sync::atomic::AtomicU64;
 
@@ -14,15 +15,19 @@ use crate::collective::record_collective;
 use crate::function::{Function, Outcome};
 use crate::predefined::Predefined;
 use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{call_real, cut, request};
+use crate::{call_real, cut, datatype, probe, request, require_real};
 
 /// Above this many bytes per rank, libraries make a sender wait for its receiver.
 const MAX_EAGER_SIZE: i64 = 64 << 10;
+/// Above this many bytes, the libraries' blocking broadcasts have better algorithms.
+const MAX_STAGED_SIZE: i64 = 8 << 10;
+/// Solvers depend on the latency of exchanges, so only a communicator's first ones have a wait.
+const MAX_EXCHANGE_WAIT_COUNT: u32 = 256;
 
-/// The send and the receive buffer of every wait. Both stay 0.
+/// The send and the receive buffer of every wait without data. Both stay 0.
 static BUFFERS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 
-/// Collectives that share a limit on the number of waits.
+/// Which ranks wait for which in a collective.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Class {
     /// No rank can leave these before all have entered.
@@ -46,23 +51,40 @@ impl Class {
             _ => return None,
         })
     }
+}
 
-    /// A wait doubles the latency of a call, so only a communicator's first calls have one. A
-    /// communicator with more of them is unlikely to be idle, and solvers depend on the latency of
-    /// exchanges.
-    #[inline(always)]
-    fn get_wait_limit(self) -> u32 {
-        if self == Self::Exchange { 256 } else { 65_536 }
-    }
+/// The nonblocking collective of a wait.
+#[derive(Clone, Copy)]
+enum Pattern {
+    Barrier,
+    FromRoot,
+    ToRoot,
+    /// The application's broadcast of this many bytes.
+    StagedBroadcast(i64),
 }
 
 /// The waits of one communicator.
 #[derive(Default)]
 pub(crate) struct Arrivals {
     /// The real request of the current wait.
-    pub request: Option<RealHandle>,
-    /// By class.
-    wait_counts: [u32; 4],
+    request: Option<RealHandle>,
+    /// The packed data of a broadcast, or 0. It is memory of the lower half, since a peer that has
+    /// resumed from a cut can write it while this rank's image is copied.
+    staging_address: usize,
+    exchange_count: u32,
+}
+
+impl Arrivals {
+    /// Follows a restore.
+    pub fn forget_real_objects(&mut self) {
+        (self.request, self.staging_address) = (None, 0);
+    }
+
+    pub fn free_staging_buffer(&self) {
+        if self.staging_address != 0 {
+            require_real!(Free_mem, self.staging_address);
+        }
+    }
 }
 
 /// Returns the number of bytes that a rooted collective moves for each rank, if all ranks know it.
@@ -78,72 +100,102 @@ fn find_message_size(state: &State, call: Call, handle: Handle) -> Option<i64> {
         Scatter | Scatter_c => [4, 1][usize::from(is_root)],
         _ => return None,
     };
-    let datatype = state.get_real(Kind::Datatype, call.arguments[count_index + 1].get_word());
-    let mut element_size = 0_i64;
-    (datatype != Kind::Datatype.get_real_null()).then_some(())?;
-    call_real!(Type_size_x, datatype, &mut element_size).ok()?;
+    let element_size = datatype::find_size(state, call.arguments[count_index + 1].get_word())?;
     Some(element_size.saturating_mul(call.arguments[count_index].get_count()))
 }
 
-/// Returns the class whose pattern the wait has, or `None` if the call waits for no rank. A barrier
-/// before a short broadcast would deadlock a program that relies on its root not waiting.
-fn select_pattern(state: &State, call: Call, handle: Handle, class: Class) -> Option<Class> {
+/// Returns `None` if the call waits for no rank. A barrier before a short rooted collective would
+/// deadlock a program that relies on its senders not waiting.
+fn select_pattern(state: &State, call: Call, handle: Handle, class: Class) -> Option<Pattern> {
     if matches!(class, Class::Exchange | Class::Barrier) {
-        return Some(Class::Barrier);
+        return Some(Pattern::Barrier);
     }
-    match find_message_size(state, call, handle) {
-        Some(..=0) => None,
-        Some(size) if size > MAX_EAGER_SIZE => Some(Class::Barrier),
-        _ => Some(class),
+    let is_broadcast = matches!(call.function, Function::Bcast | Function::Bcast_c);
+    Some(match find_message_size(state, call, handle) {
+        Some(..=0) => return None,
+        Some(size @ ..=MAX_STAGED_SIZE) if is_broadcast => Pattern::StagedBroadcast(size),
+        Some(size) if size > MAX_EAGER_SIZE => Pattern::Barrier,
+        _ if class == Class::FromRoot => Pattern::FromRoot,
+        _ => Pattern::ToRoot,
+    })
+}
+
+/// Copies the `size` bytes of a broadcast to its staging buffer, or with `is_unpacking` from it.
+fn copy_staged_data(
+    state: &State,
+    call: Call,
+    handle: Handle,
+    size: i64,
+    is_unpacking: bool,
+) -> Outcome {
+    let ([buffer, count, datatype], entry) = (call.get_arguments(), &state.communicators[handle]);
+    let datatype = state.get_real(Kind::Datatype, datatype.get_word());
+    let (staging, real) = (entry.arrivals.staging_address, entry.real);
+    // MPICH 4.0 cannot pack or unpack `MPI_BOTTOM`.
+    if buffer.get_word() == 0 {
+        let typed = (0, count.get_count(), datatype);
+        let packed = (staging, size, Predefined::Packed.get_real());
+        let (source, target) = if is_unpacking { (packed, typed) } else { (typed, packed) };
+        return probe::copy_data(state, source, target);
+    }
+    match is_unpacking {
+        true => call_real!(Unpack, staging, size, &mut 0_i32, buffer, count, datatype, real),
+        false => call_real!(Pack, buffer, count, datatype, staging, size, &mut 0_i32, real),
     }
 }
 
-fn start_wait(call: Call, communicator: RealHandle, pattern: Class) -> Outcome<RealHandle> {
+fn start_wait(
+    state: &mut State,
+    call: Call,
+    handle: Handle,
+    pattern: Pattern,
+) -> Outcome<RealHandle> {
     let (word, sum) = (Predefined::Unsigned64.get_real(), Predefined::Sum.get_real());
     let ([source, target], mut request) = (BUFFERS.each_ref().map(AtomicU64::as_ptr), 0_usize);
-    let get_root = || call.get_last_arguments::<2>()[0];
+    let (get_root, real) = (|| call.get_last_arguments::<2>()[0], state.communicators[handle].real);
     match pattern {
-        Class::FromRoot => {
-            call_real!(Ibcast, target, 1, word, get_root(), communicator, &mut request)
+        Pattern::Barrier => call_real!(Ibarrier, real, &mut request),
+        Pattern::FromRoot => call_real!(Ibcast, target, 1, word, get_root(), real, &mut request),
+        Pattern::ToRoot => {
+            call_real!(Ireduce, source, target, 1, word, sum, get_root(), real, &mut request)
         }
-        Class::ToRoot => {
-            call_real!(
-                Ireduce,
-                source,
-                target,
-                1,
-                word,
-                sum,
-                get_root(),
-                communicator,
-                &mut request
-            )
+        Pattern::StagedBroadcast(size) => {
+            let address = &mut state.communicators[handle].arrivals.staging_address;
+            if *address == 0 {
+                call_real!(Alloc_mem, MAX_STAGED_SIZE, Kind::Info.get_real_null(), &mut *address)?;
+            }
+            let (address, byte) = (*address, Predefined::Byte.get_real());
+            // On all ranks, so that a root with a smaller count leaves the rest of a buffer unchanged.
+            copy_staged_data(state, call, handle, size, false)?;
+            call_real!(Ibcast, address, size, byte, get_root(), real, &mut request)
         }
-        Class::Exchange | Class::Barrier => call_real!(Ibarrier, communicator, &mut request),
     }?;
     Ok(request)
 }
 
 /// Starts the wait if necessary, and returns whether it is complete.
-fn test_wait(state: &mut State, call: Call, handle: Handle, pattern: Class) -> Outcome<bool> {
+fn test_wait(state: &mut State, call: Call, handle: Handle, pattern: Pattern) -> Outcome<bool> {
     // The wait must follow all rounds of a duplication on every rank.
     if state.duplicated_communicators.contains(&handle) {
         request::test_active_requests(state);
         return Ok(false);
     }
-    let (communicator, mut flag) = (&mut state.communicators[handle], 0_i32);
-    let mut request = match communicator.arrivals.request.take() {
+    let mut request = match state.communicators[handle].arrivals.request.take() {
         Some(request) => request,
-        None => start_wait(call, communicator.real, pattern)?,
+        None => start_wait(state, call, handle, pattern)?,
     };
+    let mut flag = 0_i32;
     call_real!(Test, &mut request, &mut flag, abi::get_status_ignore())?;
-    communicator.arrivals.request = (flag == 0).then_some(request);
+    state.communicators[handle].arrivals.request = (flag == 0).then_some(request);
     Ok(flag != 0)
 }
 
-#[cold]
-fn run_wait(call: Call, handle: Handle, class: Class) -> Outcome {
-    let Some(pattern) = select_pattern(&lock_state(), call, handle, class) else { return Ok(()) };
+/// Returns whether the wait has done all that `call` does.
+#[inline(never)]
+fn run_wait(call: Call, handle: Handle, class: Class) -> Outcome<bool> {
+    let Some(pattern) = select_pattern(&lock_state(), call, handle, class) else {
+        return Ok(false);
+    };
     let mut backoff = Backoff::default();
     loop {
         let mut state = lock_state();
@@ -151,10 +203,17 @@ fn run_wait(call: Call, handle: Handle, class: Class) -> Outcome {
         let is_holding = is_cut_requested() && cut::serve_cut(&mut state, !is_begun);
         if !is_holding && test_wait(&mut state, call, handle, pattern)? {
             let communicator = &mut state.communicators[handle];
-            communicator.arrivals.wait_counts[class as usize] += 1;
-            let sequence = communicator.sequence;
+            communicator.arrivals.exchange_count += u32::from(class == Class::Exchange);
+            let (sequence, rank) = (communicator.sequence, communicator.rank);
             record_collective(&mut state, sequence);
-            return Ok(());
+            let Pattern::StagedBroadcast(size) = pattern else {
+                return Ok(call.function == Function::Barrier);
+            };
+            // The root's buffer can be read-only.
+            if call.get_last_arguments::<2>()[0].get_integer() != rank {
+                copy_staged_data(&state, call, handle, size, true)?;
+            }
+            return Ok(true);
         }
         drop(state);
         report_waiting(true);
@@ -162,18 +221,21 @@ fn run_wait(call: Call, handle: Handle, class: Class) -> Outcome {
     }
 }
 
-/// Precedes `call`, a blocking collective on the communicator with the table entry `handle`.
+/// Precedes `call`, a blocking collective on the communicator with the table entry `handle`. Also
+/// returns whether the wait has done all that `call` does.
 #[inline(always)]
 pub(crate) fn wait_for_members(
     state: StateGuard,
     call: Call,
     handle: Handle,
     class: Class,
-) -> Outcome<StateGuard> {
-    if state.communicators[handle].arrivals.wait_counts[class as usize] >= class.get_wait_limit() {
-        return Ok(state);
+) -> Outcome<(StateGuard, bool)> {
+    if class == Class::Exchange
+        && state.communicators[handle].arrivals.exchange_count >= MAX_EXCHANGE_WAIT_COUNT
+    {
+        return Ok((state, false));
     }
     drop(state);
-    run_wait(call, handle, class)?;
-    Ok(lock_state())
+    let is_complete = run_wait(call, handle, class)?;
+    Ok((lock_state(), is_complete))
 }

@@ -10,7 +10,7 @@ use crate::lifecycle::is_on_main_thread;
 use crate::negotiation::compute_hash;
 use crate::request::{Definition, Operation, Phase, Request};
 use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{arrival, call_real, communicator, cut};
+use crate::{arrival, call_history, call_real, communicator, cut};
 
 #[inline(always)]
 pub(crate) fn record_collective(state: &mut State, sequence: Handle) {
@@ -71,8 +71,9 @@ pub fn run_blocking(call: Call) -> Outcome {
     let [communicator] = call.get_last_arguments();
     let mut state = lock_state();
     let handle = communicator::resolve(&state, communicator.get_word())?;
+    let mut is_complete = false;
     if let Some(class) = arrival::Class::find(call.function) {
-        state = arrival::wait_for_members(state, call, handle, class)?;
+        (state, is_complete) = arrival::wait_for_members(state, call, handle, class)?;
     }
     let communicator = &mut state.communicators[handle];
     let (sequence, is_world) = (communicator.sequence, communicator.is_world);
@@ -80,6 +81,7 @@ pub fn run_blocking(call: Call) -> Outcome {
     let mut state = count_collective(state, sequence);
     let step = is_world.then(|| enter_world_collective(orders_stdout)).flatten();
     let real_call = RealCall::translate(&state, call);
+    let update = call_history::begin_call(&state, call, handle);
     // SAFETY: the arguments are the application's, with real handles.
     let code = run_blocking_call(
         &mut state,
@@ -88,10 +90,13 @@ pub fn run_blocking(call: Call) -> Outcome {
             call_lower_in_step(
                 step,
                 #[inline(always)]
-                || call.function.invoke(real_call.get_words()),
+                || if is_complete { 0 } else { call.function.invoke(real_call.get_words()) },
             )
         },
     );
+    if let Some(update) = update {
+        call_history::finish_call(&mut state, handle, update, code as i32 == 0);
+    }
     Error::check(code as i32)
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crate::abi::{self, Handle, Kind, RealHandle};
 use crate::arrival::{self, Arrivals};
 use crate::call::{Call, Parameter, RealCall};
+use crate::call_history::{self, Counters};
 use crate::collective::{self, begin_collective, run_blocking_call};
 use crate::function::{Error, Function, Outcome};
 use crate::handle_table::VIRTUAL_HANDLES;
@@ -40,6 +41,7 @@ pub struct Communicator {
     pub(crate) message_balance: i64,
     pub(crate) buffered_messages: VecDeque<BufferedMessage>,
     pub(crate) arrivals: Arrivals,
+    pub(crate) counters: Counters,
     /// Whether the main thread has called its first blocking collective. Timing decides how the
     /// collectives of another thread interleave with the main thread's output.
     pub(crate) orders_stdout: Option<bool>,
@@ -114,6 +116,7 @@ fn insert(
         rank,
         is_world: remote_members.is_none()
             && members.iter().copied().eq(0..state.control.rank_count),
+        counters: state.call_history.create_counters(&members),
         members,
         remote_members,
         message_balance: 0,
@@ -172,6 +175,7 @@ pub(crate) fn destroy_retired(state: &mut State, kept_count: usize) {
         let mut communicator =
             state.communicators.remove(handle).expect("a retired communicator is in the table");
         state.negotiator.sequences.remove(communicator.sequence);
+        communicator.arrivals.free_staging_buffer();
         require_real!(Comm_free, &mut communicator.real);
     }
 }
@@ -295,7 +299,11 @@ pub fn create(call: Call) -> Outcome {
     let (state, parent) = (lock_state(), call.arguments[0].get_word());
     let handle = resolve(&state, parent)?;
     drop(arrival::wait_for_members(state, call, handle, arrival::Class::Barrier)?);
-    run_constructor(begin_collective(parent)?, call)
+    let mut state = begin_collective(parent)?;
+    if let Some(update) = call_history::begin_call(&state, call, handle) {
+        call_history::finish_call(&mut state, handle, update, true);
+    }
+    run_constructor(state, call)
 }
 
 /// The call belongs to no sequence. A cut after it needs the new communicator on all its members.

@@ -193,3 +193,10 @@ pub(crate) fn recreate_all(state: &mut State) {
         }
     }
 }
+
+/// Returns the number of bytes in one element, or `None` for an invalid handle.
+pub(crate) fn find_size(state: &State, handle: Handle) -> Option<i64> {
+    let (datatype, mut size) = (state.get_real(Kind::Datatype, handle), 0_i64);
+    (datatype != Kind::Datatype.get_real_null()).then_some(())?;
+    crate::call_real!(Type_size_x, datatype, &mut size).ok().map(|()| size)
+}

@@ -11,6 +11,7 @@ pub mod abi;
 mod arrival;
 pub mod attribute;
 pub mod call;
+mod call_history;
 mod clock;
 pub mod collective;
 pub mod communicator;

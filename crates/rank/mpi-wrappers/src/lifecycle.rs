@@ -19,7 +19,9 @@ use crate::point_to_point::{FINALIZATION_TAG, receive_internal, send_internal};
 use crate::predefined::{self, Predefined};
 use crate::request;
 use crate::state::{get_thread_pointer, initialize_state, lock_state};
-use crate::{attribute, call_real, clock, cut, early_calls, history_probe, require_real};
+use crate::{
+    attribute, call_history, call_real, clock, cut, early_calls, history_probe, require_real,
+};
 
 /// `MPI_Alloc_mem` aligns to cache lines unless a hint asks for more.
 const MIN_ALIGNMENT: usize = 64;
@@ -63,6 +65,7 @@ pub(crate) fn initialize(library: &Library, required_level: c_int) -> c_int {
     clock::start_clock();
     let mut state = lock_state();
     state.control.connect();
+    call_history::connect_history(&mut state);
     state.negotiator =
         Negotiator::new(state.control.rank, state.control.rank_count, clock::read_clock());
     communicator::insert_predefined(&mut state);

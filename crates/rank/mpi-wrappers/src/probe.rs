@@ -55,7 +55,7 @@ impl Drop for PackedLayout {
 
 /// Copies between two descriptions of data by a message to this rank, which has the exact semantics
 /// of a receive for short and for truncated messages.
-fn copy_data(
+pub(crate) fn copy_data(
     state: &State,
     source: (usize, i64, RealHandle),
     target: (usize, i64, RealHandle),

@@ -8,7 +8,8 @@ use crate::predefined::Predefined;
 use crate::state::State;
 use crate::topology::Topology;
 use crate::{
-    clock, collective, datatype, error_handler, group, lifecycle, operation, require_real,
+    call_history, clock, collective, datatype, error_handler, group, lifecycle, operation,
+    require_real,
 };
 
 /// Every library allows tags below this.
@@ -38,6 +39,7 @@ pub fn recreate_objects(state: &mut State) {
     lifecycle::find_lower_symbols();
     clock::restore_clock();
     state.control.connect();
+    call_history::connect_history(state);
     communicator::connect_predefined(state);
     error_handler::repeat_code_changes(state);
     for (_, group) in state.groups.iter_mut() {
@@ -56,7 +58,7 @@ pub fn recreate_objects(state: &mut State) {
         .sort_handles(|communicator| Some(sequences.get(communicator.sequence).id))
     {
         let communicator = &mut state.communicators[handle];
-        communicator.arrivals.request = None;
+        communicator.arrivals.forget_real_objects();
         if handle > INTERNAL {
             let tag = sequences.get(communicator.sequence).id % TAG_COUNT;
             communicator.real = recreate_communicator(communicator, tag as i32);

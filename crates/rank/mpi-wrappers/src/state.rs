@@ -11,6 +11,7 @@ use respare_image::CriticalSection;
 
 use crate::abi::{Handle, Kind, RealHandle};
 use crate::attribute::Keyval;
+use crate::call_history::CallHistory;
 use crate::communicator::{self, Communicator};
 use crate::cut::Control;
 use crate::datatype::{self, Datatypes};
@@ -51,6 +52,7 @@ pub struct State {
     pub windows: Table<crate::window::Window>,
     pub properties: BTreeMap<(Kind, Handle), Properties>,
     pub negotiator: Negotiator,
+    pub(crate) call_history: CallHistory,
     pub(crate) control: Control,
     pub(crate) traffic: Traffic,
     /// The virtual handle of each info object that is older than `MPI_Init`.

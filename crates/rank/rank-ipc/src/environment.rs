@@ -26,7 +26,8 @@ pub const STDERR_INODE: &str = "RESPARE_STDERR_INODE";
 /// on timing or on the host. The user cannot change these values. See journal/reduction-order.md.
 pub const REDUCTION_ORDER_VARIABLES: &[(&str, &str)] = &[
     // The MPICH family switches to shared memory at a communicator's fifth collective. It compares
-    // this value with an `int` counter, which can wrap.
+    // this value with an `int` counter, which can wrap. Under images, the MPI wrappers raise it for
+    // the first calls.
     ("MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD", "-2147483648"),
     // Beyond this many KiB, the algorithm depends on which communicators were used first.
     ("MPIR_CVAR_COLL_SHM_LIMIT_PER_NODE", "2097151"),

@@ -131,18 +131,22 @@ fn mpi_writes_in_the_spool_directory_of_the_launcher() -> Result<()> {
 }
 
 #[test]
-fn reduction_order_is_constant_and_that_of_mpiexec() -> Result<()> {
+fn reduction_order_is_that_of_mpiexec_and_under_regions_constant() -> Result<()> {
     for mpi in Mpi::ALL {
         let workspace = Workspace::create()?;
         let program = workspace.compile_with_mpi(mpi, "reduction_order.c")?;
-        let run_job = |rank_count, ranks_per_node| {
-            let command = workspace.create_job(&program, rank_count)?;
+        let run_job = |rank_count, ranks_per_node, snapshot| {
+            let command = workspace.create_job(&program, rank_count)?.with_arguments([snapshot]);
+            let command = command.with_option("--snapshot", snapshot);
             let result = command.with_option("--ranks-per-node", ranks_per_node).run(TIMEOUT)?;
             result.check_success().with_context(|| format!("{mpi:?}")).map(|()| result.stdout)
         };
-        run_job(5, 3)?;
-        let reference = mpi.create_mpiexec(4).arg(&program).arg("reference").output()?;
-        assert_eq!(str::from_utf8(&run_job(4, 4)?)?, str::from_utf8(&reference.stdout)?, "{mpi:?}");
+        run_job(5, 3, "regions")?;
+        for (snapshot, argument) in [("regions", "last"), ("image", "image")] {
+            let reference = mpi.create_mpiexec(4).arg(&program).arg(argument).output()?.stdout;
+            let stdout = run_job(4, 4, snapshot)?;
+            assert_eq!(str::from_utf8(&stdout)?, str::from_utf8(&reference)?, "{mpi:?}");
+        }
     }
     Ok(())
 }
@@ -155,9 +159,11 @@ fn user_cannot_override_the_reduction_order() -> Result<()> {
     let command = workspace.create_job(program, 4)?.with_option("--ranks-per-node", 4);
     let mut wrapped = command.clone();
     wrapped.program.splice(0..0, ["env".into(), format!("{NAME}=5").into()]);
-    let use_regions = |command: JobCommand| command.with_option("--snapshot", "regions");
+    let use_regions = |command: JobCommand| {
+        command.with_arguments(["regions"]).with_option("--snapshot", "regions")
+    };
     use_regions(command).with_variable(NAME, "5").run(TIMEOUT)?.check_success()?;
-    wrapped.run(TIMEOUT)?.check_success()?;
+    wrapped.clone().with_arguments(["image"]).run(TIMEOUT)?.check_success()?;
     check_failure(&use_regions(wrapped).run(TIMEOUT)?, 2, &format!("has {NAME}=5"))
 }
 

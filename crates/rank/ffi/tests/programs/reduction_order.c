@@ -1,5 +1,6 @@
 /* Repeats reductions of the same values on new communicators, with ranks arriving in a changing
- * order. Fails if a result depends on the call's index, and prints a digest of the last results. */
+ * order. It prints a digest of each last result, and if argv[1] is "image" also of the earlier ones.
+ * If it is "regions", the program fails if a result depends on the call's index. */
 #include <mpi.h>
 #include <string.h>
 #include <unistd.h>
@@ -44,8 +45,8 @@ int main(int argc, char **argv) {
             for (int call = 0; call < CALL_COUNT; call++) {
                 if (call % rank_count == rank) usleep(200);
                 digests[call] = compute_digest(operation, counts[index], communicator, rank_count);
-                /* With an argument, the run is a reference whose first calls may differ. */
-                CHECK(argc > 1 || digests[call] == digests[0]);
+                CHECK(strcmp(argv[1], "regions") || digests[call] == digests[0]);
+                if (rank == 0 && !strcmp(argv[1], "image")) printf("%lx ", digests[call]);
             }
             if (rank == 0) printf("%d %d %lx\n", operation, counts[index], digests[CALL_COUNT - 1]);
         }

@@ -77,6 +77,7 @@ pub(crate) fn open(call: Call) -> Outcome {
     unsafe { result.write_handle(Kind::File, 0, Kind::File.get_null()) };
     let directory = std::env::current_dir().ok();
     let communicator = create_private_communicator(parent.get_word())?;
+    crate::call_history::count_internal_calls(parent.get_word(), 1, 0);
     let outcome = collective::run_collective(communicator, |state| {
         let mut real_call = RealCall::translate(state, call);
         real_call.words[0] = state.get_real(Kind::Communicator, communicator);

@@ -26,7 +26,7 @@ use crate::info::Hints;
 use crate::predefined::Predefined;
 use crate::reentry::{call_virtual, create_private_communicator, free_private_communicator};
 use crate::state::{State, StateGuard, lock_state};
-use crate::{attribute, call_real, collective, cut, properties, require_real};
+use crate::{attribute, call_history, call_real, collective, cut, properties, require_real};
 
 const RANK_ERROR: i32 = 6;
 
@@ -190,6 +190,8 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
         return Err(Error::new(if size < 0 { select(51, 49) } else { select(52, 26) }));
     };
     let communicator = create_private_communicator(call.get_handle(Kind::Communicator))?;
+    let barrier_count = u8::from(flavor != Flavor::Created);
+    call_history::count_internal_calls(call.get_handle(Kind::Communicator), 1, barrier_count);
     let (mut rank, mut rank_count) = (0, 0);
     call_virtual!(Comm_rank, communicator, &mut rank)?;
     call_virtual!(Comm_size, communicator, &mut rank_count)?;
