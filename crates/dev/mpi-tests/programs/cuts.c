@@ -196,22 +196,23 @@ static void run_strided_broadcasts(void) {
 
 /* Cuts fall while receives from any source take long messages from another node. */
 static void run_long_wildcard_receives(void) {
-    enum { MESSAGE_COUNT = 4 };
-    static int outgoing[MESSAGE_COUNT][LARGE_COUNT], incoming[MESSAGE_COUNT][LARGE_COUNT];
-    int peer = (rank + rank_count / 2) % rank_count;
+    enum { MESSAGE_COUNT = 4, COUNT = 1 << 20 };
+    static int values[MESSAGE_COUNT][COUNT];
     FOR_EACH_STEP {
-        MPI_Request requests[2 * MESSAGE_COUNT];
-        MPI_Status statuses[2 * MESSAGE_COUNT];
-        fill_values(outgoing[0], MESSAGE_COUNT * LARGE_COUNT);
-        for (int index = 0; index < MESSAGE_COUNT; index++)
-            MPI_Irecv(incoming[index], LARGE_COUNT, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &requests[index]);
+        MPI_Request requests[MESSAGE_COUNT];
+        MPI_Status statuses[MESSAGE_COUNT];
+        if (rank == 1) delay_rank();
         for (int index = 0; index < MESSAGE_COUNT; index++) {
-            MPI_Request *request = &requests[MESSAGE_COUNT + index];
-            delay_rank();
-            MPI_Isend(outgoing[index], LARGE_COUNT, MPI_INT, peer, 0, MPI_COMM_WORLD, request);
+            int *message = values[index];
+            requests[index] = MPI_REQUEST_NULL;
+            if (rank == 1) {
+                message[0] = message[COUNT - 1] = step + index;
+                MPI_Isend(message, COUNT, MPI_INT, 3, 0, MPI_COMM_WORLD, &requests[index]);
+            }
+            if (rank == 3) MPI_Irecv(message, COUNT, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &requests[index]);
         }
-        MPI_Waitall(2 * MESSAGE_COUNT, requests, statuses);
-        RECORD(incoming);
+        MPI_Waitall(MESSAGE_COUNT, requests, statuses);
+        for (int index = 0; index < MESSAGE_COUNT; index++) RECORD(values[index][0]), RECORD(values[index][COUNT - 1]);
     }
 }
 
