@@ -67,8 +67,8 @@ The usual drain exchanges a count for each pair of ranks. But no rank sends duri
 of sent less received messages suffices. It rides on the vote, and a clean cut has no drain at all.
 
 - Posted receives are cancelled and posted again, also without a restore, since faster ranks resume
-  while slower ones still copy. They are cancelled newest first: otherwise a message can match a later
-  receive instead of the withdrawn one.
+  while slower ones still copy. They are cancelled once no message is in flight, because
+  [MPICH mishandles a cancellation during a transfer](mpich-test-suite.md).
 - Buffering a message completes its `MPI_Issend`. The sparse exchange of PETSc and hypre takes that as
   proof of a match, and then loses the message. So the sender names such messages to the receiver, and
   its request becomes the receive of an acknowledgement.
@@ -126,6 +126,9 @@ thread takes every cut.
 
 ## Behaviour of the libraries
 
+- MPICH 5.0.2 over UCX writes through a null request when it sends to a killed rank. The coordinator already blamed
+  the kill, but gfortran's handler printed a backtrace, and for a while the tests accepted that. Skipping the handler
+  would hide the backtrace of a program that passes a null pointer. So it waits 10 s, in which a recovery ends the rank.
 - MPICH 5.0.2 over UCX hangs in a receive with `MPI_ANY_SOURCE` and `MPI_ANY_TAG` between nodes, also under its
   own `mpiexec` with `MPIR_CVAR_NOLOCAL=1`. Over OFI it does not.
 - Intel MPI's sums depend on the number of ranks per node. A comparison with `mpiexec` needs the same layout.

@@ -26,16 +26,28 @@ builds of the fixes below, except those of the window tests.
 | A keyval freed twice, the handle after a failed copy callback, the error field of an empty status | They now follow MPICH. |
 | A session without `MPI_Init` failed only at its end | It is refused by name. |
 
-## What remains
-- Three tests create 1,000 windows. Each takes three of MPICH's 2,048 context ids, so they abort.
-- `huge_anysrc` hangs in the drain with MPICH 5 over UCX. To cancel an `MPI_ANY_SOURCE` receive, MPICH cancels
-  its shared-memory half even if the network half has matched a long message. The message is then sent and
-  never counted as received, so the drain does not end and the epoch is not saved. It passed twice over OFI. A fix
-  must leave wildcard receives posted during a cut.
-- `irsendf` expects `MPI_Waitany` to return a send before the receive of its answer. The wrappers find both complete.
-- Three more also fail without the wrappers: `gather` in Open MPI 5's `han` component between nodes, `probe_unexp`
-  with MPICH 5 over UCX, and `comm_idup_nb`, which hung in 4 of 5 plain runs of Open MPI 4.1.
-- The other timeouts were not explained one by one. Most are loops of locks and flushes, which the wrappers
-  emulate with several round trips; those that were inspected kept saving epochs.
+## Each failure and timeout
+All were run again with a checkpoint interval of 0.3 to 1 s, at a load of 70 to 115. The first count had compared
+two-node runs with a reference on one node. So these references have two nodes as well: `MPIR_CVAR_NUM_CLIQUES=2` for
+MPICH, and two host names for Open MPI.
+
+| MPI | Test | Cause |
+|---|---|---|
+| MPICH 5 | `huge_anysrc` | A hang of the drain, which is fixed (below). It passes. |
+| MPICH 4 | `ctxsplit`, `cas_flush_get` | Slow under that load. Both pass with two kills. |
+| Open MPI 5 | `threads/pt2pt/alltoall` | The same. Over TCP, `mpiexec` also needed more than 45 s. |
+| Open MPI 5 | `atomic_get_2int`, `atomic_rmw_gacc` | Very many atomic operations over TCP. The ranks' call counts kept rising. `mpiexec` needed more than 200 s, and 182 s. |
+| Open MPI 5 | `gather` | The `han` component: `mpiexec` gives the same 2,816 errors, and none without it. |
+| Open MPI 5 | `comm_create_group_threads2` | It hangs with `han`, in 3 of 3 runs of `mpiexec` too. Without it, it passes under both. |
+| MPICH 5 | `probe_unexp` | It hangs between nodes over UCX under `mpiexec` too, and passes there over OFI. |
+| Open MPI 4 | `comm_idup_nb` | It hung in 4 of 5 runs of `mpiexec`. |
+| MPICH 4 and 5 | `window_creation`, `window_allocation`, `window_noncontig_allocation` | They hold 1,000 windows. Each takes three of MPICH's 2,048 context ids, so MPICH 4 aborts. With MPICH 5 between nodes, `window_allocation` was still saving epochs at its timeout. Not fixed: the manual has the limit. |
+| MPICH 4 | `irsendf` | It expects `MPI_Waitany` to return a send before the receive of its answer. After a cut both are complete, and the standard then allows either. Preferring sends would change the order in other programs, where `mpiexec` returns the lowest index. Not changed. |
+
+To cancel an `MPI_ANY_SOURCE` receive, MPICH cancels its shared-memory half even if the network half has matched a
+long message, which was then never counted as received. The drain now leaves all receives posted until no message is
+in flight, cancels them then, and ends with a barrier, since a rank that had resumed could send the next message. A
+first test with 400 KB messages did not reliably hang without the fix: its transfers ended before the vote did. The
+present one, with 16 MB on a connection that the vote does not use, hung in 3 of 3 runs.
 
 Two hangs in `MPI_Comm_idup` first looked like the runtime's. The shim's own `MPI_Iprobe` caused them, under `mpiexec` too.
