@@ -53,7 +53,7 @@ which a call adds 0 to 3. The tuning files that decide this are the same from MP
 tuning file, or a variable that selects an algorithm, is not followed, and neither are the reductions inside
 `MPI_Comm_split_type` with a network hint.
 
-`call_history.c` makes 1,127 pseudo-random calls on 161 communicators, including intercommunicators, windows and
+`call_history.c`, at twice its committed length, makes 1,127 pseudo-random calls on 161 communicators, including intercommunicators, windows and
 files. The first model, written from the source, differed from `mpiexec` on 3 communicators with 5 ranks on one
 node, and on 6 with 8 ranks on two. A communicator within one node does not count as "node consecutive", so its
 scan adds nothing. And `MPI_Intercomm_merge` checks its arguments with an `MPI_Allreduce` that is in the generated

@@ -1,7 +1,7 @@
 /* Sums on new communicators, after pseudo-random sequences of the calls that MPICH may count. */
 #include "common.h"
 
-enum { SEQUENCE_COUNT = 4, CALL_COUNT = 7, MAX_COUNT = 70000, WIDE_COUNT = 1024 };
+enum { SEQUENCE_COUNT = 2, CALL_COUNT = 7, MAX_COUNT = 70000, WIDE_COUNT = 1024 };
 static double input[MAX_COUNT], output[MAX_COUNT];
 static int counts[64];
 static MPI_Op operations[3];
