@@ -129,6 +129,7 @@ thread takes every cut.
 - MPICH 5.0.2 over UCX writes through a null request when it sends to a killed rank. The coordinator already blamed
   the kill, but gfortran's handler printed a backtrace, and for a while the tests accepted that. Skipping the handler
   would hide the backtrace of a program that passes a null pointer. So it waits 10 s, in which a recovery ends the rank.
+  With a rank that sends without pause to one that is killed, the handler ran in 9 of 12 runs before, and in 0 of 12 after.
 - MPICH 5.0.2 over UCX hangs in a receive with `MPI_ANY_SOURCE` and `MPI_ANY_TAG` between nodes, also under its
   own `mpiexec` with `MPIR_CVAR_NOLOCAL=1`. Over OFI it does not.
 - Intel MPI's sums depend on the number of ranks per node. A comparison with `mpiexec` needs the same layout.
