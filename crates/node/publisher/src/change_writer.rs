@@ -226,7 +226,8 @@ impl<'a> ChangeWriter<'a> {
             }
             // Other writers keep their descriptors wherever they would in a plain run.
             if !self.revisions[name].is_unlinked
-                && has_old_writer.unwrap_or(length <= MAX_REWRITE_BYTES)
+                && (has_old_writer.unwrap_or(length <= MAX_REWRITE_BYTES)
+                    || self.lock.is_interrupted(name)?)
             {
                 self.unsynced_paths.insert(path);
                 return self.patch_file(name, content, history.base_length, length, attributes);
@@ -455,20 +456,22 @@ impl<'a> ChangeWriter<'a> {
                 format!("expected a file of {previous_length} bytes, found {}", metadata.len());
             return Err(report_damage(path, reason));
         }
-        let is_repeated = self.lock.is_interrupted(name)?
+        // The appender compares what an interrupted change has left with `content`.
+        let is_interrupted = self.lock.is_interrupted(name)?;
+        let is_repeated = is_interrupted
             || self.lock.may_repeat_changes && self.revisions[name].contains(&metadata);
         self.lock.write_in_place(name, || {
             if is_truncated {
                 let file = reopen_handle(&handle, true).context("open the published file", path)?;
                 // Bytes that arrive between this check and the truncation precede the truncation.
                 let current = file.metadata().context("inspect", path)?;
-                if !is_repeated
-                    && !self.revisions[name].contains(&current)
-                    && current.len() != length
+                if self.revisions[name].contains(&current)
+                    || !is_interrupted && current.len() == length
                 {
+                    file.set_len(0).context("truncate", path)?;
+                } else if !is_interrupted {
                     return self.reject_change(report_conflict(path));
                 }
-                file.set_len(0).context("truncate", path)?;
             }
             let mut appender = Appender::open(path, &handle)?;
             let initial_length = appender.get_initial_length();
@@ -486,7 +489,8 @@ impl<'a> ChangeWriter<'a> {
             })?;
             // A change of only the attributes discards no bytes of another writer.
             let is_old = |extent: &Extent| extent.offset < previous_length;
-            if !is_sole_writer && (length != previous_length || content.extents.iter().any(is_old))
+            if !is_sole_writer
+                && (is_truncated || length != previous_length || content.extents.iter().any(is_old))
             {
                 let length = find_metadata(path)?.map_or(0, |metadata| metadata.len());
                 return self.reject_change(report_growth(path, previous_length, length));

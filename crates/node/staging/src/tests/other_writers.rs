@@ -102,3 +102,26 @@ fn successor_does_not_take_an_equal_line_for_its_own() {
         scenario.publish_last().unwrap_err().to_string().contains("give each job its own file")
     );
 }
+
+#[test]
+fn interrupted_rewrite_in_place_is_completed_and_keeps_a_later_line() {
+    for has_other_line in [false, true] {
+        for point_index in 0.. {
+            let scenario =
+                Scenario::seal_script(&vec![vec![(0, Edit::Rewrite { length: 100_000 })]]);
+            let mut file = open_appender(&scenario);
+            if run_with_fault(point_index, crash, || scenario.publish_last()).is_none() {
+                assert!(point_index > 5);
+                break;
+            }
+            if has_other_line {
+                file.write_all(OTHER_LINE).unwrap();
+                let result = scenario.publish_last();
+                assert_eq!(count_other_lines(&scenario), 1, "{point_index}: {result:?}");
+            } else {
+                scenario.publish_last().unwrap();
+                scenario.assert_all_published();
+            }
+        }
+    }
+}

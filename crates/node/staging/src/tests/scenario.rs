@@ -52,6 +52,10 @@ pub enum Edit {
         offset: usize,
         length: usize,
     },
+    /// With `O_TRUNC`, which keeps the inode.
+    Rewrite {
+        length: usize,
+    },
     Remove,
     Rename {
         target_index: usize,
@@ -205,13 +209,13 @@ impl Scenario {
                 content[offset..offset + length].copy_from_slice(&generate_bytes(length));
             }
             Edit::Truncate { length } if exists => {
-                open_existing(&mut self.workspace, locate(name)).set_len(length as u64).unwrap();
+                open_existing(&mut self.workspace, locate(name), 0).set_len(length as u64).unwrap();
                 // `truncate` makes the rank's log invalid.
                 self.workspace.accesses.insert(OutputName::parse(name).unwrap(), Access::Write);
                 self.model.entry(name.into()).or_default().resize(length, 0);
             }
             Edit::Logged { offset, length } if exists => {
-                let file = open_existing(&mut self.workspace, locate(name));
+                let file = open_existing(&mut self.workspace, locate(name), 0);
                 let content = self.model.entry(name.into()).or_default();
                 let end_block = if length == 0 {
                     file.set_len(offset as u64).unwrap();
@@ -226,7 +230,13 @@ impl Scenario {
                 let blocks = self.logged_blocks.entry(OutputName::parse(name).unwrap());
                 blocks.or_default().push((offset / BLOCK) as u64..end_block);
             }
-            Edit::Truncate { .. } | Edit::Logged { .. } => {}
+            Edit::Rewrite { length } if exists => {
+                let file = open_existing(&mut self.workspace, locate(name), libc::O_TRUNC);
+                file.write_all_at(&generate_bytes(length), 0).unwrap();
+                file.set_len(length as u64).unwrap();
+                self.model.insert(name.into(), generate_bytes(length));
+            }
+            Edit::Truncate { .. } | Edit::Logged { .. } | Edit::Rewrite { .. } => {}
             Edit::Remove => {
                 let result =
                     serve_call(&mut self.workspace, &PathCall::RemoveFile { path: locate(name) });
@@ -279,8 +289,9 @@ fn serve_call(workspace: &mut Workspace, call: &PathCall) -> error::Result<Reply
     workspace.serve_path_call(call, located, false, std::process::id())
 }
 
-fn open_existing(workspace: &mut Workspace, path: ProgramPath) -> fs::File {
-    let reply = serve_call(workspace, &PathCall::Open { path, flags: libc::O_WRONLY as u32 });
+fn open_existing(workspace: &mut Workspace, path: ProgramPath, flags: i32) -> fs::File {
+    let reply =
+        serve_call(workspace, &PathCall::Open { path, flags: (libc::O_WRONLY | flags) as u32 });
     let Ok(Reply::Path(path) | Reply::CopiedPath { path, .. }) = reply else {
         panic!("expected a path, found {reply:?}");
     };
