@@ -295,3 +295,13 @@ limit of 4.4 s, a minute after the last recorded fault. The trace showed delayed
 network unreliable before it asked whether the profile allows the fault, and recorded nothing if it did not. The old limit had been wide
 enough to hide that. Omitting those delays would have removed faults from the schedules, so they stay and the checker now knows when they end. They
 excuse no fence and no stop. The seed is a test.
+
+Seeds 96,000,000 to 96,999,999 then ran once on 5d81f23, **without a violation**: 5.8 billion events, 4,152,700 faults and 3,463,878 saved epochs.
+
+| Result | Schedules |
+|---|---|
+| Succeeded without a fault | 67,337 |
+| Succeeded within the tolerance | 771,080 |
+| Succeeded beyond the tolerance | 102,623 |
+| Stopped by the log, or without a quorum, with a sufficient cause | 15,934 and 15,673 |
+| Failed for the program's defect | 27,353 |
