@@ -79,6 +79,7 @@ pub enum Mark {
     UpdateRelayed,
     SavedAfterLongCatchUp,
     DelaysAtToleranceLimit,
+    CommitAndOpeningAfterSignal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -90,3 +90,9 @@ fn a_job_at_its_tolerance_limit_outlasts_an_unreliable_network() {
     let summary = run_schedules(95_328_896..95_328_897, Focus::Everything);
     check_scenario(summary, Mark::DelaysAtToleranceLimit);
 }
+
+#[test]
+fn a_signal_may_follow_the_cut_of_an_epoch_whose_commit_opens_the_next() {
+    let summary = run_schedules(97_062_665..97_062_666, Focus::Everything);
+    check_scenario(summary, Mark::CommitAndOpeningAfterSignal);
+}

@@ -42,6 +42,13 @@ impl Checker<'_> {
                     context.record_mark(Mark::SavedAfterLongCatchUp, host);
                 }
                 self.check_saved_epoch(previous, state, context.now);
+                // One transition can commit an epoch and open the next, so this follows that check.
+                if state
+                    .open
+                    .is_some_and(|open| previous.open.is_none_or(|old| old.epoch != open.epoch))
+                {
+                    self.opening_signal_count = state.signals.len();
+                }
                 self.check_services(hosts, previous, state, context.now);
                 self.check_refused_start(context, hosts, host, previous, state);
                 find_marks(previous, state).for_each(|mark| context.record_mark(mark, host));
@@ -101,9 +108,6 @@ impl Checker<'_> {
         );
         if previous.recovery.is_some() {
             self.saved_at = now;
-        }
-        if state.open.is_some_and(|open| previous.open.is_none_or(|old| old.epoch != open.epoch)) {
-            self.opening_signal_count = state.signals.len();
         }
         let Some(saved) = state.saved.filter(|_| old_epoch != epoch) else { return };
         let step = self.shards.check_commit(
@@ -246,6 +250,10 @@ fn find_marks(old: &JobState, new: &JobState) -> impl Iterator<Item = Mark> {
         (
             Mark::VoterAddedAfterCompaction,
             new.index > COMPACTED_INDEX && new.voters.len() > old.voters.len(),
+        ),
+        (
+            Mark::CommitAndOpeningAfterSignal,
+            is_saved && new.open.is_some() && !new.signals.is_empty(),
         ),
         (Mark::CommitAndRollbackSeenTogether, is_saved && new.generation > old.generation),
         (Mark::PublishingReassigned, old.is_finished() && !old.get_workers().eq(new.get_workers())),
