@@ -49,7 +49,7 @@ With `--partitions`, nodes have separate addresses and so encode in slices. None
 
 | Finding | Now |
 |---|---|
-| Ready markers are visible before the pointer that the program renamed before them, in most runs. Only the pointer's last version in an epoch is published, and that follows them. | Open: it is weaker than the rule of the design. The soak counts it, and requires the order once publication has ended. Closing it needs every version of a replaced file. |
+| Ready markers are visible before the pointer that the program renamed before them, in most runs. Only the pointer's last version in an epoch is published, and that follows them. | Fixed; see publishing-versions.md. The observer now fails on it. |
 | After SIGKILL, `--continue` is refused, and so are agents with the same seeds and no `--output-directory`. | Documented, since a killed job looks like one that is cut off. The first version of the check expected success; it now follows the manual. |
 | That refusal advised removing the output directory, which holds the only results. | It names `.respare`. |
 | The job directory of agents remains after a success. | Documented. The old rule took it for staged output, and now looks inside it. |

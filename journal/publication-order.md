@@ -25,7 +25,8 @@ An epoch has one change per name, so sorting by the last change is not enough ei
 epoch, the removal of restart 0 sorts before the only restart that is published. Keeping every intermediate version
 would be exact, but holds each scratch file until the epoch ends. Instead a removal waits for whatever has superseded the
 versions that were complete before it. A name that is removed and made again, as a "ready" marker is, gets two steps.
-What remains is two overwrites of the same files in one epoch; docs/output.md states it.
+That left two overwrites of the same files in one epoch wrong. publishing-versions.md replaces this order, which now
+serves only an epoch with too many versions.
 
 A file that the program has replaced by a rename could be published as a patch in place, if few blocks differed. That is
 not atomic, so it is now always replaced.

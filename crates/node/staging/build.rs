@@ -20,6 +20,7 @@ const SOURCES: &[&str] = &[
     "preload/system_calls.c",
     "preload/tree_walk.c",
     "preload/wrappers.c",
+    "preload/write_order.c",
     "preload/writes.c",
 ];
 

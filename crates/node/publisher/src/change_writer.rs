@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use respare_coding::compute_checksum;
+use respare_types::Epoch;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
@@ -20,6 +21,7 @@ use crate::directory::{
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::identity::publish_identities;
+use crate::journal::Journal;
 use crate::name::OutputName;
 use crate::nfs;
 use crate::order::{FileTime, Step, order_changes};
@@ -28,6 +30,7 @@ use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind, Content, Extent, Storage};
+use crate::replay::Replay;
 use crate::revision::{NameRevisions, Revision, index_revisions};
 
 /// Up to this length, a file that the program has rewritten is updated in place if other hosts may hold
@@ -35,15 +38,21 @@ use crate::revision::{NameRevisions, Revision, index_revisions};
 const MAX_REWRITE_BYTES: u64 = 1 << 20;
 
 pub struct ChangeWriter<'a> {
-    directory: &'a OutputDirectory,
-    lock: &'a PublishingLock,
+    pub(crate) directory: &'a OutputDirectory,
+    pub(crate) lock: &'a PublishingLock,
     /// If the job may have been dead for long: the time after which a file is another writer's work.
     saved_at: Option<FileTime>,
     checked_directories: BTreeSet<OutputName>,
-    unsynced_paths: BTreeSet<PathBuf>,
+    pub(crate) unsynced_paths: BTreeSet<PathBuf>,
     /// The complete files that wait for their rename, by name.
-    prepared_paths: HashMap<&'a OutputName, PathBuf>,
-    revisions: HashMap<&'a OutputName, NameRevisions>,
+    pub(crate) prepared_paths: HashMap<&'a OutputName, PathBuf>,
+    /// Whether a later step of the epoch supersedes the current one, which then needs no sync.
+    pub(crate) is_intermediate: bool,
+    /// Whether the entry that the current step changes is known not to be another writer's.
+    pub(crate) is_own_entry: bool,
+    pub(crate) revisions: HashMap<&'a OutputName, NameRevisions>,
+    /// Whether an earlier holder of the lock may have begun the current step.
+    pub(crate) may_be_repeated: bool,
 }
 
 fn get_modification_time(metadata: &Metadata) -> FileTime {
@@ -69,11 +78,19 @@ impl<'a> ChangeWriter<'a> {
             unsynced_paths,
             prepared_paths,
             revisions,
+            is_intermediate: false,
+            is_own_entry: false,
+            may_be_repeated: lock.may_repeat_changes,
         }
     }
 
     /// Does all work that has no order first, so that the files change within a short time.
-    pub fn apply_changes(mut self, changes: &'a [Change]) -> Result<()> {
+    pub fn apply_changes(
+        mut self,
+        epoch: Epoch,
+        changes: &'a [Change],
+        journal: &'a Journal,
+    ) -> Result<()> {
         self.revisions = index_revisions(changes);
         let prepared_paths = process_slices(changes, SYNCS_PER_THREAD, |changes| {
             let mut paths = Vec::new();
@@ -88,10 +105,14 @@ impl<'a> ChangeWriter<'a> {
         })?;
         self.prepared_paths.extend(prepared_paths.into_iter().flatten());
         publish_identities(self.directory, self.lock, changes)?;
-        for step in order_changes(changes) {
-            match step {
-                Step::Apply(change) => self.apply_change(change)?,
-                Step::RemoveOldFile(change) => self.remove_old_file(change)?,
+        match Replay::create(changes, journal) {
+            Some(replay) => self.apply_replay(epoch, &replay)?,
+            None => {
+                tracing::info!("publishing only the last version of each file in epoch {epoch}");
+                order_changes(changes).into_iter().try_for_each(|step| match step {
+                    Step::Apply(change) => self.apply_change(change),
+                    Step::RemoveOldFile(change) => self.remove_old_file(change),
+                })?
             }
         }
         let paths = Vec::from_iter(self.unsynced_paths);
@@ -106,8 +127,8 @@ impl<'a> ChangeWriter<'a> {
     }
 
     /// Returns whether another writer has changed the file `name` since the job stopped.
-    fn is_superseded(&self, name: &OutputName) -> Result<bool> {
-        let Some(saved_at) = self.saved_at else { return Ok(false) };
+    pub(crate) fn is_superseded(&self, name: &OutputName) -> Result<bool> {
+        let Some(saved_at) = self.saved_at.filter(|_| !self.is_own_entry) else { return Ok(false) };
         let metadata = self.directory.find_published_metadata(name)?;
         let Some(metadata) = metadata.filter(|metadata| !metadata.is_dir()) else {
             return Ok(false);
@@ -117,7 +138,7 @@ impl<'a> ChangeWriter<'a> {
         Ok(saved_at < time && time <= (metadata.ctime(), metadata.ctime_nsec()))
     }
 
-    fn apply_change(&mut self, change: &Change) -> Result<()> {
+    pub(crate) fn apply_change(&mut self, change: &Change) -> Result<()> {
         let Change { name, kind, .. } = change;
         let path = self.directory.get_published_path(name);
         let parent = name.get_parent().unwrap_or_default();
@@ -172,7 +193,11 @@ impl<'a> ChangeWriter<'a> {
                 self.lock.remove_entry(&self.directory.get_tombstone_path(name))
             }
         };
-        if is_interrupted && result.is_ok() && Revision::from_change(kind).is_some() {
+        if is_interrupted
+            && self.may_be_repeated
+            && result.is_ok()
+            && Revision::from_change(kind).is_some()
+        {
             record_own_tail(self.directory, &path)?;
         }
         result
@@ -422,7 +447,12 @@ impl<'a> ChangeWriter<'a> {
             Storage::Inline(bytes) => {
                 let mut file = File::create_new(path)?;
                 file.write_all(bytes)?;
-                return attributes.apply(&file).and_then(|()| file.sync_all());
+                attributes.apply(&file)?;
+                return if self.is_intermediate {
+                    nfs::flush_writes(&file)
+                } else {
+                    file.sync_all()
+                };
             }
             Storage::File(name) => name,
         };
@@ -512,9 +542,16 @@ impl<'a> ChangeWriter<'a> {
     }
 }
 
-/// Checks the sealed content of the whole files among `changes`. A patch is checked as it is applied.
-pub fn verify_files(directory: &OutputDirectory, changes: &[Change]) -> Result<()> {
-    let verify_file = |Change { name, kind, .. }: &Change| match kind {
+/// Checks the sealed content of the whole files in `changes` and `journal`. A patch is checked as it is
+/// applied.
+pub fn verify_files(
+    directory: &OutputDirectory,
+    changes: &[Change],
+    journal: &Journal,
+) -> Result<()> {
+    let files = changes.iter().map(|change| (&change.name, &change.kind));
+    let files = Vec::from_iter(files.chain(journal.list_superseded()));
+    let verify_file = |(name, kind): &(&OutputName, &ChangeKind)| match kind {
         ChangeKind::Replace { content, .. } => read_verified(
             directory,
             &directory.get_published_path(name),
@@ -524,12 +561,12 @@ pub fn verify_files(directory: &OutputDirectory, changes: &[Change]) -> Result<(
         ),
         _ => Ok(()),
     };
-    process_slices(changes, SYNCS_PER_THREAD, |changes| changes.iter().try_for_each(verify_file))
+    process_slices(&files, SYNCS_PER_THREAD, |files| files.iter().try_for_each(verify_file))
         .map(drop)
 }
 
 /// Passes the selected extents of `content`, the new content of `path`, to `consume` after checking each.
-fn read_verified(
+pub(crate) fn read_verified(
     directory: &OutputDirectory,
     path: &Path,
     content: &Content,

@@ -66,7 +66,7 @@ fn find_sharing_obstacle(path: &Path) -> Result<Option<String>> {
 }
 
 /// Returns whether the agents of one job may use `path` from several hosts.
-pub(crate) fn is_shareable(path: &Path) -> Result<bool> {
+pub fn is_shareable(path: &Path) -> Result<bool> {
     Ok(find_sharing_obstacle(path)?.is_none())
 }
 

@@ -6,6 +6,7 @@
 //! | A job takes and releases the directory | `claim`, `liveness`, `completion`, `file_system`, `last_message` |
 //! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `identity`, `publishing_lock`, `remote` |
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends` |
+//! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
 //! | File operations that all hosts see alike | `directory`, `attributes`, `nfs`, `change_time` |
 
@@ -21,6 +22,7 @@ pub mod error;
 pub mod faults;
 pub mod file_system;
 pub mod identity;
+pub mod journal;
 mod last_message;
 pub mod liveness;
 pub mod merger;
@@ -34,9 +36,13 @@ pub mod publisher;
 pub mod publishing_lock;
 pub mod record;
 pub mod remote;
+mod replay;
+mod replay_writer;
 pub mod revision;
 mod spool;
 pub mod stdout_publisher;
+mod version_content;
+mod versions;
 
 pub use claim::{
     check_output_directory, claim_output_directory, complete_last_publication,

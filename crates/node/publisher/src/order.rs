@@ -1,8 +1,9 @@
-//! Puts the changes of one epoch in the order in which the program has made them. No I/O.
+//! Orders the last versions of the names that one epoch has changed. No I/O. `replay` also shows the
+//! earlier versions; this order serves an epoch that exceeds its limits.
 //!
 //! The calls that change a name get tickets from a counter that all workers share, so a call has a
 //! larger ticket than every call that has returned before it began, whatever the hosts' clocks say.
-//! Only writes through an open descriptor have no ticket; their modification time stands in.
+//! A write through an open descriptor has no ticket; here its modification time stands in.
 
 use std::cmp::Reverse;
 
@@ -123,7 +124,7 @@ pub enum Step<'a> {
 }
 
 /// A call with ticket `t` is at position `2t`, and what follows it without a ticket at `2t + 1`.
-type Position = u64;
+pub type Position = u64;
 
 /// The largest value among the entries whose key is below a limit.
 struct PrefixMaximum<K>(Vec<(K, u64)>);
@@ -158,7 +159,7 @@ fn is_removal(change: &Change) -> bool {
 }
 
 /// Returns the position of the last call or write that has made each of `changes`.
-fn find_positions(changes: &[Change]) -> Vec<Position> {
+pub(crate) fn find_positions(changes: &[Change]) -> Vec<Position> {
     // Within one tick of the clock, a write follows the completion of a file that was begun earlier,
     // as a line in a log does, and precedes a file that is begun in that tick, as a marker is.
     let tickets = PrefixMaximum::new(changes.iter().flat_map(|Change { history, .. }| {

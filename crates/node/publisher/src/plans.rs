@@ -17,6 +17,7 @@ use crate::directory::{
     report_damage,
 };
 use crate::error::{IoContext, Result};
+use crate::journal::Journal;
 use crate::order::FileTime;
 use crate::record::{Batch, Change, encode};
 
@@ -35,6 +36,7 @@ pub struct Plan {
     pub plan_count: u32,
     pub previous_epoch: Epoch,
     pub changes: Vec<Change>,
+    pub journal: Journal,
     pub saved_at: FileTime,
 }
 
@@ -53,7 +55,12 @@ pub fn write_plan(directory: &OutputDirectory, worker_index: u32, batch: &Batch)
     let temporary = path.with_file_name(generate_unique_name("plan"));
     let write = || {
         let mut file = fs::File::create_new(&temporary)?;
-        file.write_all(&encode(&(batch.plan_count, batch.previous_epoch, &batch.changes)))?;
+        file.write_all(&encode(&(
+            batch.plan_count,
+            batch.previous_epoch,
+            &batch.changes,
+            &batch.journal,
+        )))?;
         file.sync_data()
     };
     write().context("write", &temporary)?;
@@ -100,12 +107,13 @@ impl PlanFile {
         let mut file = open_for_reading(path).context("open", path)?;
         let metadata =
             file.read_to_end(&mut bytes).and_then(|_| file.metadata()).context("read", path)?;
-        let (plan_count, previous_epoch, changes) = postcard::from_bytes(&bytes)
+        let (plan_count, previous_epoch, changes, journal) = postcard::from_bytes(&bytes)
             .map_err(|error| report_damage(path, format!("expected a plan: {error}")))?;
         Ok(Plan {
             plan_count,
             previous_epoch,
             changes,
+            journal,
             saved_at: (metadata.mtime(), metadata.mtime_nsec()),
         })
     }

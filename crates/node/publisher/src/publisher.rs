@@ -19,11 +19,12 @@ use respare_types::Epoch;
 use crate::change_writer::{ChangeWriter, verify_files};
 use crate::directory::{OutputDirectory, is_absent, is_present, remove_file_if_present};
 use crate::error::{OutputError, Result};
+use crate::journal::Journal;
 use crate::order::FileTime;
 use crate::other_writers::check_displaced_files;
 use crate::plans::{PlanFile, list_plans, mark_plan_verified, remove_plan, write_plan};
 use crate::publishing_lock::PublishingLock;
-use crate::record::{Batch, Change, OutputRecord};
+use crate::record::{Batch, OutputRecord};
 use crate::stdout_publisher::{StdoutSink, send_to_sink, write_logs};
 
 /// Two nodes can take the lock from each other while one has yet to learn that it is fenced. The
@@ -91,7 +92,7 @@ impl Publisher {
     }
 
     fn publish_files(&mut self, batches: &[Arc<Batch>]) -> Result<()> {
-        let own_batches = || batches.iter().filter(|batch| !batch.changes.is_empty());
+        let own_batches = || batches.iter().filter(|batch| batch.has_plan());
         for batch in own_batches() {
             self.repeat_until_published(batch.epoch, |this| {
                 write_plan(&this.directory, this.worker_index, batch)
@@ -118,10 +119,10 @@ impl Publisher {
             )
         };
         // A predecessor, or an earlier attempt, may have verified the plan.
-        if !batch.changes.is_empty()
+        if batch.has_plan()
             && !find_plans(self)?.get(&self.worker_index).is_some_and(|plan| plan.is_verified)
         {
-            verify_files(&self.directory, &batch.changes)?;
+            verify_files(&self.directory, &batch.changes, &batch.journal)?;
             reach_fault_point()?;
             mark_plan_verified(&self.directory, self.worker_index, batch.epoch)?;
         }
@@ -202,13 +203,15 @@ impl Publisher {
     ) -> Result<()> {
         let directory = &self.directory;
         let (mut changes, mut saved_at) = (Vec::new(), FileTime::default());
+        let mut journal = Journal::default();
         for file in files {
             let plan = file.read()?;
             if !file.is_verified {
-                verify_files(directory, &plan.changes)?;
+                verify_files(directory, &plan.changes, &plan.journal)?;
             }
             saved_at = saved_at.max(plan.saved_at);
             changes.extend(plan.changes);
+            journal.merge(plan.journal);
         }
         let lock = match &mut self.lock {
             Some(lock) => lock,
@@ -221,7 +224,8 @@ impl Publisher {
         if lock.get_progress()? >= epoch {
             return Ok(());
         }
-        ChangeWriter::new(directory, lock, is_late.then_some(saved_at)).apply_changes(&changes)?;
+        ChangeWriter::new(directory, lock, is_late.then_some(saved_at))
+            .apply_changes(epoch, &changes, &journal)?;
         lock.set_progress(epoch)
     }
 
@@ -265,6 +269,6 @@ fn start_delay_warning(epoch: Epoch) -> mpsc::Sender<()> {
 }
 
 pub fn remove_sealed_files(directory: &OutputDirectory, batch: &Batch) -> Result<()> {
-    let mut names = batch.changes.iter().filter_map(Change::get_sealed_file_name);
+    let mut names = batch.list_sealed_file_names();
     names.try_for_each(|name| remove_file_if_present(&directory.get_sealed_path().join(name)))
 }

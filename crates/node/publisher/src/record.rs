@@ -1,6 +1,7 @@
 //! The output record: the part of a worker's shard from which any node can publish its output.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attributes::Attributes;
 use crate::identity::Identity;
+use crate::journal::{FileStatus, Journal};
 use crate::merger::{StdoutChunk, StdoutPosition};
 use crate::name::OutputName;
 use crate::order::History;
@@ -38,9 +40,10 @@ pub struct Batch {
     pub preceding_bytes: u64,
     /// Ordered by rank, then by offset.
     pub chunks: Vec<StdoutChunk>,
-    /// At most one per name, so that repeating them has the same result.
+    /// The last version of each changed name that this worker owns.
     pub changes: Vec<Change>,
-    /// The number of workers whose batch of this epoch has changes.
+    pub journal: Journal,
+    /// The number of workers whose batch of this epoch has a plan.
     pub plan_count: u32,
     /// The last earlier epoch in which any worker has changed a file.
     pub previous_epoch: Epoch,
@@ -65,7 +68,7 @@ pub struct Change {
     pub identity: Option<Identity>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChangeKind {
     /// `content` is the whole file.
     Replace { content: Content, attributes: Attributes },
@@ -81,7 +84,7 @@ pub enum ChangeKind {
     },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Content {
     pub extents: Vec<Extent>,
     /// The bytes of the extents, concatenated.
@@ -96,7 +99,7 @@ pub struct Extent {
     pub checksum: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Storage {
     Inline(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The name of a file in the `sealed` directory, or an absolute path on another file system.
@@ -113,15 +116,42 @@ impl Content {
     }
 }
 
-impl Change {
-    pub fn get_sealed_file_name(&self) -> Option<&Path> {
-        match &self.kind {
-            ChangeKind::Replace { content, .. } | ChangeKind::Patch { content, .. } => {
-                content.get_file_name()
-            }
+impl ChangeKind {
+    pub fn get_content(&self) -> Option<&Content> {
+        match self {
+            Self::Replace { content, .. } | Self::Patch { content, .. } => Some(content),
             _ => None,
         }
     }
+
+    /// Returns the status of the file after this change, if it makes a regular file.
+    pub fn get_file_status(&self) -> Option<FileStatus> {
+        match *self {
+            Self::Replace { ref content, attributes } => {
+                let length = content.extents.last().map_or(0, |last| last.offset + last.length);
+                Some(FileStatus { length, attributes })
+            }
+            Self::Patch { length, attributes, .. } => Some(FileStatus { length, attributes }),
+            _ => None,
+        }
+    }
+}
+
+impl Batch {
+    pub fn has_plan(&self) -> bool {
+        !self.changes.is_empty() || !self.journal.is_empty()
+    }
+
+    pub fn list_sealed_file_names(&self) -> impl Iterator<Item = &Path> {
+        let names = self.changes.iter().filter_map(|it| it.kind.get_content()?.get_file_name());
+        names.chain(self.journal.list_sealed_file_names())
+    }
+}
+
+/// Splits `range` into ranges of at most [`BLOCK_BYTES`].
+pub fn split_at_blocks(range: Range<u64>) -> Vec<Range<u64>> {
+    let starts = range.clone().step_by(BLOCK_BYTES as usize);
+    starts.map(|start| start..range.end.min(start + BLOCK_BYTES)).collect()
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

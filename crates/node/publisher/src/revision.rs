@@ -75,6 +75,15 @@ pub(crate) struct NameRevisions {
 }
 
 impl NameRevisions {
+    /// Adds that of an intermediate version. Those of the sealed change and the latest others stay.
+    pub fn add(&mut self, revision: Revision) {
+        const MAX_REVISION_COUNT: usize = 8;
+        if self.revisions.len() == MAX_REVISION_COUNT {
+            self.revisions.remove(MAX_REVISION_COUNT / 2);
+        }
+        self.revisions.push(revision);
+    }
+
     pub fn contains(&self, metadata: &Metadata) -> bool {
         self.revisions.iter().any(|revision| revision.matches(metadata))
     }

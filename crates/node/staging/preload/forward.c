@@ -18,7 +18,8 @@
 #include <unistd.h>
 
 /* The variants of Operation and Reply. */
-enum { OPERATION_PATH, OPERATION_ANNOUNCE_WRITE_LOG, OPERATION_REPORT_UNPROTECTED = 8, OPERATION_CHECK_MAPPINGS = 10 };
+enum { OPERATION_PATH, OPERATION_ANNOUNCE_WRITE_LOG, OPERATION_REPORT_UNPROTECTED = 8, OPERATION_CHECK_MAPPINGS = 10,
+       OPERATION_REPORT_WRITE };
 enum { REPLY_UNCHANGED, REPLY_PATH, REPLY_DONE, REPLY_ERROR, REPLY_COPIED_PATH, REPLY_READ_ONLY_PATH,
        REPLY_IDENTIFIED };
 
@@ -303,6 +304,17 @@ void check_mappings(void) {
     DECLARE_MESSAGE(message);
     if (start_operation(&message, OPERATION_CHECK_MAPPINGS)) exchange_message(&message);
     errno = saved_errno;
+}
+
+void send_write_report(int descriptor, uint64_t ticket, bool is_first, uint64_t file_length, uint64_t offset,
+                       uint64_t overwritten_length) {
+    DECLARE_MESSAGE(message);
+    char *path = (char *)message.bytes + sizeof message.bytes - PATH_MAX;
+    read_descriptor_path(descriptor, path);
+    if (!start_operation(&message, OPERATION_REPORT_WRITE) || !put_text(&message, path)) return;
+    const uint64_t fields[] = {ticket, is_first, file_length, offset, overwritten_length};
+    for (size_t index = 0; index < sizeof fields / sizeof *fields; index++) put_integer(&message, fields[index]);
+    exchange_message(&message);
 }
 
 int refuse_process(const char *start, const char *middle, const char *end) {

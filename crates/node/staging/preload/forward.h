@@ -100,11 +100,15 @@ void check_failed_change(int descriptor);
 bool has_agent(void);
 const char *get_launch_directory(void);
 const char *get_output_directory(void);
+const char *get_outside_flag_path(void);
 /* Every path in a staging directory contains this. */
 #define STAGING_MARKER "/.respare/staging-"
 /* Writes the path of `descriptor` to a buffer of PATH_MAX bytes, or "" if it has none. */
 void read_descriptor_path(int descriptor, char *path);
 void announce_write_log(bool is_restored);
+/* The arguments are the fields of WriteReport in protocol.rs. */
+void send_write_report(int descriptor, uint64_t ticket, bool is_first, uint64_t file_length, uint64_t offset,
+                       uint64_t overwritten_length);
 /* Lets the agent check that no mapping of this process has missed a write. */
 void check_mappings(void);
 /* Ends the job. The three strings together complete "rank N ...". Returns -1 with errno set. */
@@ -151,6 +155,10 @@ long execute_program(int directory, const char *path, char *const *words, char *
 
 /* Defined in wrappers.c. Serves the system call `getcwd`. */
 long read_working_directory(char *result, size_t size);
+
+/* Defined in write_order.c. Call it before the bytes from `start` up to `end` change. With `can_append`,
+ * the call obeys O_APPEND. */
+void report_write(int descriptor, uint64_t start, uint64_t end, bool can_append);
 
 /* Defined in writes.c. */
 uint64_t get_write_log_address(void);

@@ -94,11 +94,12 @@ static void log_sequential_write(int descriptor, int64_t start, int64_t byte_cou
         log_range(descriptor, 0, FILE_END);
 }
 
-/* Evaluates `call`, which writes at `offset`, or at the descriptor's offset if that is -1. */
-#define LOG_WRITE(descriptor, offset, call)                                                        \
+/* Evaluates `call`, which writes `size` bytes at `offset`, or at the descriptor's offset if that is -1. */
+#define LOG_WRITE(descriptor, offset, size, call)                                                  \
     ({                                                                                             \
         write_log.active_count++;                                                                  \
         int64_t start = offset == -1 ? read_offset(descriptor) : offset;                           \
+        if (start >= 0) report_write(descriptor, start, start + (size), true);                     \
         ssize_t result = call;                                                                     \
         if (result > 0 && start >= 0 && offset == -1)                                              \
             log_sequential_write(descriptor, start, result);                                       \
@@ -110,13 +111,20 @@ static void log_sequential_write(int descriptor, int64_t start, int64_t byte_cou
         result;                                                                                    \
     })
 
-#define WRAP_WRITE(name, parameters, arguments, offset)                                            \
-    DEFINE(ssize_t, name, parameters) { return LOG_WRITE(file, offset, NEXT(name) arguments); }
+static uint64_t count_bytes(const struct iovec *parts, int count) {
+    uint64_t byte_count = 0;
+    for (int index = 0; parts && index < count && count <= IOV_MAX; index++) byte_count += parts[index].iov_len;
+    return byte_count;
+}
+
+#define WRAP_WRITE(name, parameters, arguments, offset, size)                                      \
+    DEFINE(ssize_t, name, parameters) { return LOG_WRITE(file, offset, size, NEXT(name) arguments); }
 
 /* For a call that changes the bytes from `start` on, which the kernel does not count as written. */
 #define WRAP_CHANGE(type, name, parameters, arguments, is_change, start)                           \
     DEFINE(type, name, parameters) {                                                               \
         write_log.active_count++;                                                                  \
+        if (is_change) report_write(file, start, FILE_END, false);                                 \
         if (is_change) log_range(file, start, FILE_END);                                           \
         write_log.active_count--;                                                                  \
         type result = NEXT(name) arguments;                                                        \
@@ -126,9 +134,9 @@ static void log_sequential_write(int descriptor, int64_t start, int64_t byte_cou
 
 #define WRAP_OFFSET_CALLS(suffix)                                                                  \
     WRAP_WRITE(pwrite##suffix, (int file, void *bytes, size_t size, off_t offset),                 \
-               (file, bytes, size, offset), offset)                                                \
+               (file, bytes, size, offset), offset, size)                                          \
     WRAP_WRITE(pwritev##suffix, (int file, void *parts, int count, off_t offset),                  \
-               (file, parts, count, offset), offset)                                               \
+               (file, parts, count, offset), offset, count_bytes(parts, count))                    \
     WRAP_CHANGE(int, ftruncate##suffix, (int file, off_t length), (file, length), true, length)    \
     WRAP_CHANGE(int, fallocate##suffix, (int file, int mode, off_t offset, off_t length),          \
                 (file, mode, offset, length), mode & ~FALLOC_FL_KEEP_SIZE, offset)
@@ -138,8 +146,8 @@ static bool is_clone_request(unsigned request) {
 }
 
 /* clang-format off */
-WRAP_WRITE(write, (int file, void *bytes, size_t size), (file, bytes, size), -1)
-WRAP_WRITE(writev, (int file, void *parts, int count), (file, parts, count), -1)
+WRAP_WRITE(write, (int file, void *bytes, size_t size), (file, bytes, size), -1, size)
+WRAP_WRITE(writev, (int file, void *parts, int count), (file, parts, count), -1, count_bytes(parts, count))
 WRAP_OFFSET_CALLS()
 WRAP_OFFSET_CALLS(64)
 WRAP_CHANGE(ssize_t, splice, (int source, void *from, int file, void *to, size_t size, int flags),
@@ -221,7 +229,7 @@ typedef ssize_t stream_function(FILE *stream, const void *bytes, ssize_t size);
 static stream_function *next_stream_write;
 
 static ssize_t write_stream(FILE *stream, const void *bytes, ssize_t size) {
-    return LOG_WRITE(stream->_fileno, -1, next_stream_write(stream, bytes, size));
+    return LOG_WRITE(stream->_fileno, -1, size, next_stream_write(stream, bytes, size));
 }
 
 /* Streams write through an internal call, which is an entry of a read-only table of glibc. If this

@@ -16,7 +16,7 @@ use respare_publisher::directory::{
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::parallel::{SYNCS_PER_THREAD, process_slices};
 use respare_publisher::publisher::Publisher;
-use respare_publisher::record::{Change, OutputRecord, encode};
+use respare_publisher::record::{OutputRecord, encode};
 use respare_types::{Epoch, Generation};
 
 use crate::server::Command;
@@ -120,11 +120,8 @@ impl Background {
         stall: Duration,
     ) -> Result<()> {
         let sealed = self.directory.get_sealed_path();
-        let changes = record.batches.iter().flat_map(|batch| &batch.changes);
-        let paths: Vec<_> = changes
-            .filter_map(Change::get_sealed_file_name)
-            .map(|name| sealed.join(name))
-            .collect();
+        let names = record.batches.iter().flat_map(|batch| batch.list_sealed_file_names());
+        let paths = Vec::from_iter(names.map(|name| sealed.join(name)));
         let event = OutputEvent::Sealed { epoch, stall, record: encode(record) };
         if paths.is_empty() {
             self.sender.send(Command::FinishSealing(Ok(event)));

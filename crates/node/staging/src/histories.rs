@@ -8,15 +8,19 @@ use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, ErrorKind, Seek, Write};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::Duration;
 
 use respare_output_client::open_files::parse_path;
 use respare_publisher::error::{IoContext, IoTolerance, Result};
+use respare_publisher::file_system::is_shareable;
+use respare_publisher::journal::{EventKind, Journal};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::{History, NameEvent, Stamp};
 
+use crate::journal::SEAL_TIME_NAME;
 use crate::workspace::{Access, Workspace};
 
 #[derive(Default)]
@@ -29,18 +33,47 @@ pub struct Histories {
     pub current_stamp: Option<Stamp>,
 }
 
-fn take_ticket(path: &Path) -> io::Result<Stamp> {
-    let mut file =
-        nfs::use_current_entry(path, || File::options().create(true).append(true).open(path))?;
+const TICKETS_NAME: &str = "tickets";
+/// On a network file system, a call is answered no earlier than this after its ticket, so that
+/// `preload/write_order.c` need not ask the server for the counter at each write.
+const TICKET_DELAY: Duration = Duration::from_millis(1);
+/// Set in the mode of the counter where calls are delayed.
+const DELAY_MODE_BIT: u32 = 0o100;
+
+/// Returns the new value of the counter `path`, and whether its mode has [`DELAY_MODE_BIT`].
+fn append_byte(path: &Path, create_mode: Option<u32>) -> io::Result<(Stamp, bool)> {
+    let mut options = File::options();
+    options.append(true).create(create_mode.is_some()).mode(create_mode.unwrap_or(0));
+    let mut file = nfs::use_current_entry(path, || options.open(path))?;
     file.write_all(&[0])?;
     nfs::flush_writes(&file)?;
     let metadata = file.metadata()?;
-    Ok(Stamp { ticket: file.stream_position()?, time: (metadata.mtime(), metadata.mtime_nsec()) })
+    let stamp =
+        Stamp { ticket: file.stream_position()?, time: (metadata.mtime(), metadata.mtime_nsec()) };
+    Ok((stamp, metadata.mode() & DELAY_MODE_BIT != 0))
 }
 
 impl Workspace {
-    fn get_tickets_path(&self) -> PathBuf {
-        self.root.join("tickets")
+    /// Increments the counter `file_name` of this generation; returns as [`append_byte`] does.
+    pub fn extend_counter(&self, file_name: &str) -> Result<(Stamp, bool)> {
+        let path = self.root.join(file_name);
+        if let Some(result) =
+            append_byte(&path, None).tolerate(ErrorKind::NotFound).context("write", &path)?
+        {
+            return Ok(result);
+        }
+        self.directory.create_staging_directory(&self.root)?;
+        let mode = if is_shareable(&self.root)? { 0o600 | DELAY_MODE_BIT } else { 0o600 };
+        append_byte(&path, Some(mode)).context("write", &path)
+    }
+
+    fn take_ticket(&mut self) -> Result<Stamp> {
+        let (stamp, is_delayed) = self.extend_counter(TICKETS_NAME)?;
+        self.journal_writer.ticket_count += 1;
+        if is_delayed {
+            std::thread::sleep(TICKET_DELAY);
+        }
+        Ok(stamp)
     }
 
     /// Records that a rank makes the change `event` to `name`, or fails if it may not.
@@ -55,17 +88,8 @@ impl Workspace {
         let stamp = match self.histories.current_stamp {
             Some(stamp) => stamp,
             None => {
-                let path = self.get_tickets_path();
-                let stamp = take_ticket(&path)
-                    .tolerate(ErrorKind::NotFound)
-                    .transpose()
-                    .unwrap_or_else(|| {
-                        self.directory
-                            .create_staging_directory(&self.root)
-                            .map_err(io::Error::other)?;
-                        take_ticket(&path)
-                    });
-                *self.histories.current_stamp.insert(stamp.context("write", &path)?)
+                let stamp = self.take_ticket()?;
+                *self.histories.current_stamp.insert(stamp)
             }
         };
         self.histories.by_name.entry(name.clone()).or_default().add_event(event, stamp);
@@ -81,19 +105,20 @@ impl Workspace {
                 .and_then(|parent| self.histories.segment_names.get(parent.file_name()?))
                 .cloned(),
         };
-        name.map_or(Ok(()), |name| self.record_change(&name, Access::Read, NameEvent::Close))
+        let Some(name) = name else { return Ok(()) };
+        self.record_change(&name, Access::Read, NameEvent::Close)?;
+        self.add_event(&name, EventKind::Close)
     }
 
-    /// Starts the histories of the next epoch. Call it in a round, when no worker takes tickets.
-    pub fn clear_histories(&mut self) -> Result<()> {
+    /// Starts the histories of the next epoch, and returns the journal of this one. Call it in a round,
+    /// when no other worker takes tickets.
+    pub fn finish_histories(&mut self) -> Result<Journal> {
         self.histories = Histories::default();
-        if self.worker_index != 0 {
-            return Ok(());
+        if self.worker_index == 0 && self.is_shared_file_system {
+            // After a ticket, each process reports its next write.
+            self.take_ticket()?;
+            self.extend_counter(SEAL_TIME_NAME)?;
         }
-        let path = self.get_tickets_path();
-        let result = nfs::use_current_entry(&path, || {
-            File::options().write(true).truncate(true).open(&path)
-        });
-        result.tolerate(ErrorKind::NotFound).map(drop).context("truncate", &path)
+        Ok(self.journal_writer.take_journal())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | Stage | Modules |
 //! |---|---|
-//! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `path_calls`, `segments`, `preload/` |
+//! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `segments`, `preload/` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | Images save temporary files | `temporary`, `undo_log` |
@@ -13,6 +13,7 @@ mod background;
 mod client;
 mod histories;
 mod identities;
+mod journal;
 mod listener;
 mod location;
 mod origins;

@@ -13,10 +13,12 @@ use respare_publisher::directory::{
     remove_tree_if_present, rename_path,
 };
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
+use respare_publisher::journal::EventKind;
 use respare_publisher::name::OutputName;
 use respare_publisher::order::NameEvent;
 use rustix::fs::Access as Permission;
 
+use crate::journal::get_file_status;
 use crate::location::{LocatedCall, Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
 use crate::readers::check_unmapped;
 use crate::unstaged::refuse_static_program;
@@ -171,6 +173,9 @@ impl Workspace {
         if !name.is_root() {
             self.record_change(name, Access::Logged, NameEvent::Update)?;
         }
+        if entry.metadata.is_file() {
+            self.add_event(name, EventKind::Update(get_file_status(&entry.metadata)))?;
+        }
         if !entry.metadata.is_dir() {
             return self.reply_with_copy(name, entry, true, process_id);
         }
@@ -263,6 +268,10 @@ impl Workspace {
                     true => self.record_change(name, Access::Logged, NameEvent::Open)?,
                     false => self.record_change(name, Access::Write, NameEvent::Rewrite)?,
                 }
+                match keeps_content {
+                    true => self.add_open_event(name, Some(&entry.metadata))?,
+                    false => self.add_rewrite_event(name)?,
+                }
                 return self.reply_with_copy(name, &entry, keeps_content, process_id);
             }
         };
@@ -276,7 +285,13 @@ impl Workspace {
         event: NameEvent,
     ) -> Result<PathBuf> {
         self.record_change(name, Access::Write, event)?;
-        self.prepare_new_entry(name, is_directory)
+        let path = self.prepare_new_entry(name, is_directory)?;
+        if event == NameEvent::Replace {
+            self.save_superseded_entry(name)?;
+        }
+        let is_open = matches!(event, NameEvent::Append | NameEvent::Rewrite);
+        self.add_event(name, EventKind::Create { is_open, is_absent: event != NameEvent::Replace })
+            .map(|()| path)
     }
 
     fn remove_entry(&mut self, name: &OutputName, is_directory: bool) -> Result<()> {
@@ -290,6 +305,8 @@ impl Workspace {
         self.record_change(name, Access::Write, NameEvent::Remove)?;
         self.stage_parent(name)?;
         self.create_whiteout(name, is_directory)?;
+        self.save_superseded_entry(name)?;
+        self.add_event(name, EventKind::Remove)?;
         if is_directory && entry.layer == Layer::Staged {
             self.restore_directory_mode(name)?;
         }
@@ -451,6 +468,7 @@ impl Workspace {
         }
         if let Location::Staged { name, .. } = source {
             self.create_whiteout(name, false)?;
+            self.add_move_event(name, &source_path, target)?;
         }
         match (source, target) {
             (Location::Staged { .. }, Location::Staged { .. }) => {

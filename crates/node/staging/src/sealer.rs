@@ -20,7 +20,9 @@ use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::History;
 use respare_publisher::parallel::process_slices;
-use respare_publisher::record::{BLOCK_BYTES, Change, ChangeKind, Content, Extent, Storage};
+use respare_publisher::record::{
+    BLOCK_BYTES, Change, ChangeKind, Content, Extent, Storage, split_at_blocks,
+};
 use respare_publisher::revision::{Revision, is_same_time};
 use respare_types::Epoch;
 
@@ -28,7 +30,7 @@ use crate::rounds::{Usage, Usages};
 use crate::workspace::{Access, Entry, Layer, Workspace};
 
 /// Content up to this size travels in the output record, and needs no sync before the commit.
-const MAX_INLINE_BYTES: u64 = 16 << 10;
+pub const MAX_INLINE_BYTES: u64 = 16 << 10;
 const MAX_INLINE_BYTES_PER_SEAL: u64 = 4 << 20;
 
 /// 16 MiB, which takes milliseconds to read.
@@ -153,21 +155,9 @@ impl Sealer {
             let is_published =
                 retention.as_ref().is_none_or(|retention| retention.epoch <= self.published_epoch);
             let kind = match workspace.find_staged(name)? {
-                Some(Entry { metadata, .. }) if metadata.is_dir() => {
+                Some(entry) if entry.metadata.is_dir() || entry.metadata.is_symlink() => {
                     self.versions.insert(name.clone(), Version::NoFile);
-                    let mut attributes = Attributes::from_metadata(&metadata);
-                    // Only a time that the program has set is kept, since entries may follow.
-                    attributes
-                        .modified
-                        .take_if(|time| *time == (metadata.ctime(), metadata.ctime_nsec()));
-                    Some(ChangeKind::MakeDirectory { attributes })
-                }
-                Some(entry) if entry.metadata.is_symlink() => {
-                    self.versions.insert(name.clone(), Version::NoFile);
-                    let target = read_marker(&entry.path)?.unwrap_or_default();
-                    Some(ChangeKind::MakeSymbolicLink {
-                        target: target.into_os_string().into_vec(),
-                    })
+                    Some(seal_directory_or_link(&entry)?)
                 }
                 Some(entry)
                     if is_published && self.is_outdated(workspace, name, &entry, usage)? =>
@@ -297,7 +287,7 @@ impl Sealer {
         };
         self.versions.insert(name.clone(), Version::File(version));
         let ranges = split_at_blocks(previous_length..length);
-        let content = self.copy_ranges(workspace, &source, ranges, None)?;
+        let content = copy_ranges(&mut self.inline_bytes, workspace, &source, ranges, None)?;
         let modified =
             Attributes::from_metadata(&source.file.metadata().context("inspect", tail)?).modified;
         let attributes = Attributes { modified, ..attributes };
@@ -377,7 +367,7 @@ impl Sealer {
         let content = if whole_file.is_some() && is_closed && length > MAX_INLINE_BYTES {
             link_file(workspace, name, entry, &source, ranges)?
         } else {
-            self.copy_ranges(workspace, &source, ranges, whole_file)?
+            copy_ranges(&mut self.inline_bytes, workspace, &source, ranges, whole_file)?
         };
         checksums.resize(block_count, None);
         for extent in &content.extents {
@@ -392,45 +382,70 @@ impl Sealer {
             None => ChangeKind::Replace { content, attributes },
         }))
     }
+}
 
-    /// Copies, because a process may still be able to write to the original. A
-    /// file that will itself be published gets its `attributes`.
-    fn copy_ranges(
-        &mut self,
-        workspace: &Workspace,
-        source: &BlockReader,
-        ranges: Vec<Range<u64>>,
-        attributes: Option<&Attributes>,
-    ) -> Result<Content> {
-        let byte_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
-        let (file_name, path) = generate_sealed_name(workspace, source.path)?;
-        let mut extents = Vec::with_capacity(ranges.len());
-        let mut copy_to = |writer: &mut dyn Write| {
-            source.read_ranges(&ranges, |offset, bytes| {
-                let (length, checksum) = (bytes.len() as u64, compute_checksum(bytes));
-                extents.push(Extent { offset, length, checksum });
-                writer.write_all(bytes).context("write", &path)
-            })
-        };
-        let is_inline = byte_count <= MAX_INLINE_BYTES
-            && self.inline_bytes + byte_count <= MAX_INLINE_BYTES_PER_SEAL;
-        let storage = if is_inline {
-            self.inline_bytes += byte_count;
-            let mut bytes = Vec::new();
-            copy_to(&mut bytes)?;
-            Storage::Inline(bytes)
-        } else {
-            workspace.directory.create_staging_parents(&path)?;
-            let mut file = File::create_new(&path).context("create", &path)?;
-            copy_to(&mut file)?;
-            nfs::flush_writes(&file).context("write", &path)?;
-            attributes
-                .map_or(Ok(()), |attributes| attributes.apply(&file))
-                .context("write", &path)?;
-            Storage::File(file_name)
-        };
-        Ok(Content { extents, storage })
+/// Copies, because a process may still be able to write to the original. A
+/// file that will itself be published gets its `attributes`.
+fn copy_ranges(
+    inline_bytes: &mut u64,
+    workspace: &Workspace,
+    source: &BlockReader,
+    ranges: Vec<Range<u64>>,
+    attributes: Option<&Attributes>,
+) -> Result<Content> {
+    let byte_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+    let (file_name, path) = generate_sealed_name(workspace, source.path)?;
+    let mut extents = Vec::with_capacity(ranges.len());
+    let mut copy_to = |writer: &mut dyn Write| {
+        source.read_ranges(&ranges, |offset, bytes| {
+            let (length, checksum) = (bytes.len() as u64, compute_checksum(bytes));
+            extents.push(Extent { offset, length, checksum });
+            writer.write_all(bytes).context("write", &path)
+        })
+    };
+    let is_inline =
+        byte_count <= MAX_INLINE_BYTES && *inline_bytes + byte_count <= MAX_INLINE_BYTES_PER_SEAL;
+    let storage = if is_inline {
+        *inline_bytes += byte_count;
+        let mut bytes = Vec::new();
+        copy_to(&mut bytes)?;
+        Storage::Inline(bytes)
+    } else {
+        workspace.directory.create_staging_parents(&path)?;
+        let mut file = File::create_new(&path).context("create", &path)?;
+        copy_to(&mut file).inspect_err(|_| drop(remove_file_if_present(&path)))?;
+        nfs::flush_writes(&file).context("write", &path)?;
+        attributes.map_or(Ok(()), |attributes| attributes.apply(&file)).context("write", &path)?;
+        Storage::File(file_name)
+    };
+    Ok(Content { extents, storage })
+}
+
+/// Returns the change that would create `entry`, a working copy that the program is about to discard.
+pub fn seal_superseded_entry(
+    workspace: &Workspace,
+    entry: &Entry,
+    inline_bytes: &mut u64,
+) -> Result<ChangeKind> {
+    if !entry.metadata.is_file() {
+        return seal_directory_or_link(entry);
     }
+    let (source, attributes) =
+        (BlockReader::open(&entry.path)?, Attributes::from_metadata(&entry.metadata));
+    let ranges = split_at_blocks(0..source.length);
+    let content = copy_ranges(inline_bytes, workspace, &source, ranges, Some(&attributes))?;
+    Ok(ChangeKind::Replace { content, attributes })
+}
+
+fn seal_directory_or_link(Entry { path, metadata, .. }: &Entry) -> Result<ChangeKind> {
+    if metadata.is_symlink() {
+        let target = read_marker(path)?.unwrap_or_default().into_os_string().into_vec();
+        return Ok(ChangeKind::MakeSymbolicLink { target });
+    }
+    let mut attributes = Attributes::from_metadata(metadata);
+    // Only a time that the program has set is kept, since entries may follow.
+    attributes.modified.take_if(|time| *time == (metadata.ctime(), metadata.ctime_nsec()));
+    Ok(ChangeKind::MakeDirectory { attributes })
 }
 
 /// Fails if another writer has extended the published file `name` beyond `max_length`.
@@ -558,11 +573,6 @@ fn find_changed_ranges(
     let changed = changed.filter(|&(index, sum)| previous.checksums[index as usize] != Some(sum));
     let indexes = changed.map(|(index, _)| index).chain(common_count..block_count);
     Ok(indexes.map(|index| get_range(source.length, index)).collect())
-}
-
-fn split_at_blocks(range: Range<u64>) -> Vec<Range<u64>> {
-    let starts = range.clone().step_by(BLOCK_BYTES as usize);
-    starts.map(|start| start..range.end.min(start + BLOCK_BYTES)).collect()
 }
 
 struct BlockReader<'a> {

@@ -21,6 +21,7 @@ use respare_publisher::directory::{
     remove_tree_if_present, report_damage,
 };
 use respare_publisher::error::{IoContext, OutputError, Result, refuse_with_message};
+use respare_publisher::journal::EventKind;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::NameEvent;
@@ -82,7 +83,9 @@ impl Workspace {
         self.segment_states.insert(name.clone(), SegmentState { writer, mode, call, index });
         if mode == OutputMode::Update {
             self.complete_working_copy(name, call)?;
-            return match self.find_output(name)? {
+            let entry = self.find_output(name)?;
+            self.add_open_event(name, entry.as_ref().map(|entry| &entry.metadata))?;
+            return match entry {
                 Some(entry) => {
                     let path = self.copy_up(name, &entry, true)?;
                     forget_cached_content(&path).map(|()| path)
@@ -93,10 +96,29 @@ impl Workspace {
         if writer.is_some() && previous.is_some_and(|previous| previous.call < call) {
             self.fold_segments(name, call - 1)?;
         }
+        self.add_segment_event(name, is_append)?;
         let directory = self.get_segment_path(name, "");
         self.directory.create_staging_directory(&directory)?;
         let tag = if is_append { APPEND_TAG } else { CREATE_TAG };
         Ok(directory.join(format!("{call:020}-{index:010}-{tag}-{}", get_name_suffix(name))))
+    }
+
+    /// Adds the request for a segment to the journal. The content of `name` is known only if all
+    /// earlier segments are folded.
+    fn add_segment_event(&mut self, name: &OutputName, is_append: bool) -> Result<()> {
+        let tail = find_metadata(&self.get_segment_path(name, ".tail"))?;
+        match (is_append, self.has_segments(name)?) {
+            (true, true) => return Ok(()),
+            (true, false) => {
+                if let Some(metadata) = tail.or(self.find_output(name)?.map(|entry| entry.metadata))
+                {
+                    return self.add_open_event(name, Some(&metadata));
+                }
+            }
+            (false, false) if tail.is_none() => self.save_superseded_entry(name)?,
+            (false, _) => self.add_event(name, EventKind::Supersede(None))?,
+        }
+        self.add_event(name, EventKind::Prepare)
     }
 
     pub fn get_writer_marker_path(&self, name: &OutputName) -> PathBuf {

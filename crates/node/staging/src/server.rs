@@ -194,7 +194,13 @@ impl Server {
 
     fn execute_command(&mut self, command: Command) -> Result<()> {
         match (command, &mut self.timeline) {
-            (Command::StartGeneration { plan, ranks }, _) => {
+            (Command::StartGeneration { plan, ranks }, old_timeline) => {
+                // Whatever remains is removed at the job's end.
+                if let Some(Err(error)) =
+                    old_timeline.as_mut().map(|old| old.workspace.discard_journal())
+                {
+                    tracing::debug!("{error}");
+                }
                 let workspace = self.create_workspace(
                     plan.generation,
                     plan.worker_index,
@@ -347,6 +353,7 @@ impl Server {
         client.add_process(call.process_id);
         let awaits_record = timeline.awaits_record();
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
+        workspace.journal_writer.process_id = call.process_id;
         // The holder of an old generation's lock may be dead.
         let refuse_old_lock = |error| match error {
             OutputError::Locked if !is_current => refuse(libc::ESTALE),
@@ -394,6 +401,12 @@ impl Server {
                     workspace.record_close(OsStr::from_bytes(&path.path).as_ref())?;
                 }
                 Reply::Unchanged
+            }
+            Operation::ReportWrite(report) => {
+                if is_current && !must_wait {
+                    workspace.record_write(report)?;
+                }
+                Reply::Done
             }
             // A call that concerns no staged name does not wait for a round.
             Operation::Path(path_call) => {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use respare_publisher::directory::find_metadata;
 use respare_publisher::error::{OutputError, Result};
+use respare_publisher::journal::Journal;
 use respare_publisher::merger::StdoutPosition;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
@@ -50,6 +51,7 @@ pub struct Timeline {
     pending_seals: BTreeMap<Epoch, PendingSeal>,
     /// The changes of the round in progress.
     changes: Vec<Change>,
+    journal: Journal,
     /// The number of workers that have changes in the round that has just ended.
     plan_count: u32,
     /// The files that were open for writing at the start of the round in progress.
@@ -79,6 +81,7 @@ impl Timeline {
             sealer: Sealer::default(),
             pending_seals: BTreeMap::new(),
             changes: Vec::new(),
+            journal: Journal::default(),
             plan_count: 0,
             open_accesses: BTreeMap::new(),
             changed_blocks: Some(ChangedBlocks::new()),
@@ -268,7 +271,8 @@ impl Timeline {
                     !ids.is_empty() && self.open_accesses.contains_key(name)
                 });
                 nfs::run_in_snapshot(|| self.process_owned_names(round, usages))?;
-                let confirmation = if self.changes.is_empty() { Vec::new() } else { vec![1] };
+                let has_plan = !self.changes.is_empty() || !self.journal.is_empty();
+                let confirmation = if has_plan { vec![1] } else { Vec::new() };
                 self.start_exchange(confirmation, Vec::new(), clients)
             }
             Action::Finish(round) => {
@@ -287,7 +291,10 @@ impl Timeline {
         // A file that is open now can change and be closed before the next seal.
         self.workspace.accesses = std::mem::take(&mut self.open_accesses);
         self.workspace.segment_states.clear();
-        self.workspace.clear_histories()?;
+        if round == Round::Reset {
+            self.workspace.discard_journal()?;
+        }
+        self.journal = self.workspace.finish_histories()?;
         let Round::Seal(epoch) = round else { return reset_names(&self.workspace, &usages) };
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch)?;
         self.changes = self.sealer.seal_names(&self.workspace, &usages, epoch)?;
@@ -309,6 +316,7 @@ impl Timeline {
             preceding_bytes,
             chunks: Vec::new(),
             changes,
+            journal: std::mem::take(&mut self.journal),
             plan_count,
             previous_epoch,
         };

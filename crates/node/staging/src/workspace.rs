@@ -11,6 +11,7 @@
 //!     markers/KEY.sealed       see `sealed_copies`
 //!     markers/KEY.mode         the mode of a directory whose working copy has more permissions
 //!     tickets                  see `histories`
+//!     writes, seal-time        see `journal`
 //!     segments/                see `segments`
 //!     copied/INODE             see `readers`
 //!     view-W/NAME/             a directory's merged listing, for the ranks of worker W
@@ -47,6 +48,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::histories::Histories;
+use crate::journal::JournalWriter;
 use crate::location::UnstagedDirectories;
 use crate::segments::SegmentState;
 
@@ -104,6 +106,7 @@ pub struct Workspace {
     /// The names that local ranks have changed since the last seal.
     pub accesses: BTreeMap<OutputName, Access>,
     pub histories: Histories,
+    pub journal_writer: JournalWriter,
     /// The names in use, with the processes that opened them for writing while not being ranks.
     pub unlogged_writers: BTreeMap<OutputName, BTreeSet<u32>>,
     /// The names whose paths local ranks have asked for since the last seal.
@@ -131,6 +134,7 @@ impl Workspace {
             is_shared_file_system,
             accesses: BTreeMap::new(),
             histories: Histories::default(),
+            journal_writer: JournalWriter::default(),
             unlogged_writers: BTreeMap::new(),
             segment_states: HashMap::new(),
             unchanged_copies: Mutex::default(),

@@ -68,6 +68,22 @@ pub enum Operation {
     ListTemporaryPaths { previous_path: Vec<u8> },
     /// Ends the job if a mapping of the calling process has missed a write to a working copy.
     CheckMappings,
+    /// A process is about to write to a working copy, or to truncate it.
+    ReportWrite(WriteReport),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WriteReport {
+    pub path: Vec<u8>,
+    /// The last ticket that any call of the job has taken.
+    pub ticket: u64,
+    /// Whether the process has not written to the file since that ticket.
+    pub is_first: bool,
+    /// The length before the first such write.
+    pub file_length: u64,
+    /// The bytes that the write discards, among those that the file had at the ticket.
+    pub offset: u64,
+    pub overwritten_length: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -17,9 +17,6 @@ pub struct Observations {
     pub pointers: Vec<(u64, f64)>,
     /// The last step whose ready marker was seen.
     pub ready_step: u64,
-    /// How often a ready marker preceded the pointer of its step. docs/output.md allows that,
-    /// since only the last version of a file in an epoch is published.
-    pub late_pointer_count: usize,
 }
 
 impl Observations {
@@ -40,10 +37,37 @@ impl Observations {
         }
         while directory.has_entry(&format!("ready-{}", self.ready_step + 1)) {
             self.ready_step += 1;
-            self.late_pointer_count += usize::from(directory.read_pointer()? < self.ready_step);
+            let (ready_step, step) = (self.ready_step, directory.read_pointer()?);
+            ensure!(
+                step >= ready_step,
+                "ready-{ready_step} exists while the pointer names step {step}"
+            );
+            let old_restart = format!("restart-{}", ready_step - 1);
+            ensure!(
+                !directory.has_entry(&old_restart),
+                "ready-{ready_step} precedes the removal of {old_restart}"
+            );
             let data_name = format!("data-{}", self.ready_step);
             ensure!(directory.has_entry(&data_name), "a ready marker precedes {data_name}");
             directory.check_content(&data_name, self.ready_step, 0)?;
+        }
+        ensure!(
+            self.ready_step + 1 >= step,
+            "the pointer names step {step} before ready-{}",
+            step - 1
+        );
+        for rank in 0..directory.rank_count {
+            // Line S follows `ready-{S - 1}`, and precedes the pointer of step S.
+            let line_count = directory.read_log(rank)?.len() as u64;
+            ensure!(
+                line_count >= step,
+                "log-{rank} has {line_count} lines while the pointer names step {step}"
+            );
+            let marker = format!("ready-{}", line_count.saturating_sub(1));
+            ensure!(
+                line_count <= 1 || directory.has_entry(&marker),
+                "line {line_count} of log-{rank} precedes {marker}"
+            );
         }
         let [next_marker, later_marker] =
             [1, 2].map(|distance| format!("ready-{}", self.ready_step + distance));

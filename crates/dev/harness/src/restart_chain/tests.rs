@@ -59,7 +59,9 @@ fn final_check_rejects_each_impossible_state() {
 
 #[test]
 fn observer_rejects_each_change_out_of_order() {
-    let damages: [(&str, Option<&[u8]>); 5] = [
+    let damages: [(&str, Option<&[u8]>); 7] = [
+        ("log-1", Some(b"1 0\n")),
+        ("log-1", Some(b"1 0\n2 0\n3 0\n4 0\n")),
         ("restart-2/rank-0", None),
         ("pointer", Some(b"3\n")),
         ("pointer", Some(b"1\n")),
@@ -73,4 +75,13 @@ fn observer_rejects_each_change_out_of_order() {
         let result = observations.observe_directory(&directory);
         assert!(result.is_err(), "{name} with {content:?} is accepted");
     }
+}
+
+#[test]
+fn observer_rejects_a_ready_marker_before_its_pointer() {
+    let (_root, directory) = create_directory();
+    replace_file(&directory, "data-3", Some(&create_content(3, 0)));
+    replace_file(&directory, "ready-3", Some(b""));
+    let error = Observations::default().observe_directory(&directory).unwrap_err();
+    assert_eq!(error.to_string(), "ready-3 exists while the pointer names step 2");
 }

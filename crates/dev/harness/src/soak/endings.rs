@@ -88,7 +88,6 @@ impl EndingRun<'_> {
             let next_result = next_command.run(TIMEOUT)?;
             let observations = observer.finish().context("while the job ran")?;
             counts.insert("pointers observed", observations.pointers.len());
-            counts.insert("ready markers before their pointer", observations.late_pointer_count);
             next_result.check_success().context("the next command failed")?;
             let step = directory.check_crash_state()?;
             check_next_stdout(&next_result, step)?;

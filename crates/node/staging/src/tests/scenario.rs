@@ -136,7 +136,7 @@ impl Scenario {
             (name, Usage { access, is_open: false, blocks, history })
         }));
         self.workspace.segment_states.clear();
-        self.workspace.clear_histories().unwrap();
+        let journal = self.workspace.finish_histories().unwrap();
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch).unwrap();
         let changes = self.sealer.seal_names(&self.workspace, &usages, epoch).unwrap();
 
@@ -153,16 +153,18 @@ impl Scenario {
         let mut record = self.records.last().cloned().unwrap_or_default();
         record.ranks = vec![RankState { stdout_length: log.len() as u64, ..RankState::default() }];
         let previous_epoch = record.last_changed_epoch;
-        if !changes.is_empty() {
+        let has_plan = !changes.is_empty() || !journal.is_empty();
+        if has_plan {
             record.last_changed_epoch = epoch;
         }
         record.batches.push(Arc::new(Batch {
-            plan_count: u32::from(!changes.is_empty()),
+            plan_count: u32::from(has_plan),
             previous_epoch,
             epoch,
             preceding_bytes: offset,
             chunks: vec![chunk],
             changes,
+            journal,
         }));
         self.records.push(record);
         self.expected_trees.push(self.model.clone());

@@ -3,6 +3,7 @@
 mod bypass;
 mod identities;
 mod name_reuse;
+mod order;
 mod other_writers;
 mod overlay;
 mod write_log;

@@ -1,0 +1,225 @@
+//! Selects the versions that a publication shows, in the program's order. No I/O.
+//!
+//! A version is needed only if another name changes between it and its successor.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use crate::attributes::Attributes;
+use crate::journal::Journal;
+use crate::name::OutputName;
+use crate::order::FileTime;
+use crate::record::{Change, ChangeKind};
+use crate::versions::{Cause, End, Lifetime, Version, Versions};
+
+/// One epoch publishes at most this many versions beside the last one of each name, and
+/// [`INTERMEDIATES_PER_MILLISECOND`] more for its duration. A replay that is slower than the program
+/// would otherwise make each epoch longer than the one before.
+const BASE_INTERMEDIATE_COUNT: u128 = 4096;
+const INTERMEDIATES_PER_MILLISECOND: u128 = 2;
+const MAX_INTERMEDIATE_COUNT: u128 = 65_536;
+/// The most bytes of whole files that one epoch copies to show them while they were incomplete.
+const MAX_COPIED_BYTES: u64 = 128 << 20;
+/// A larger file is not copied only to show attributes that the program has later changed.
+const MAX_ATTRIBUTE_COPY_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Step<'a> {
+    /// Among all versions of the epoch.
+    pub version_index: usize,
+    pub version: Version<'a>,
+    /// The last version of the name.
+    pub change: &'a Change,
+    /// The entry at the end of its lifetime; `None` if the step removes the name.
+    pub end: Option<&'a ChangeKind>,
+    /// Whether the version differs from `end`.
+    pub is_partial: bool,
+}
+
+pub struct Replay<'a> {
+    pub steps: Vec<Step<'a>>,
+    pub lifetimes: Vec<Lifetime<'a>>,
+    absent_names: HashSet<&'a OutputName>,
+}
+
+impl<'a> Replay<'a> {
+    /// Returns `None` if a needed version was not saved, or if there are too many.
+    pub fn create(changes: &'a [Change], journal: &'a Journal) -> Option<Self> {
+        if journal.has_overflowed {
+            return None;
+        }
+        let Versions { versions, lifetimes, absent_names, .. } =
+            Versions::reconstruct(changes, journal);
+        let changes_by_name = HashMap::<_, _>::from_iter(changes.iter().map(|it| (&it.name, it)));
+        let create_step = |(version_index, version): (usize, Version<'a>)| {
+            let change = *changes_by_name.get(version.name)?;
+            let mut step = Step { version_index, version, change, end: None, is_partial: false };
+            let Some(index) = version.lifetime_index else { return Some(step) };
+            match lifetimes[index].end {
+                End::Void if version.cause != Cause::Rename => return None,
+                End::Void | End::Unsaved => {}
+                End::Known(end) => step.set_end(end, &lifetimes[index]),
+            }
+            Some(step).filter(|step| !step.discards_published_bytes())
+        };
+        let mut steps = Vec::from_iter(versions.into_iter().enumerate().filter_map(create_step));
+        steps.sort_by_key(|step| (step.version.position, step.get_write_time()));
+        let mut this = Self { steps, lifetimes, absent_names };
+        this.remove_concurrent_creations();
+        this.merge_adjacent_steps();
+        this.complete_lifetimes(&this.find_costly_lifetimes());
+        let count =
+            BASE_INTERMEDIATE_COUNT + INTERMEDIATES_PER_MILLISECOND * journal.duration.as_millis();
+        let max_step_count = changes.len() + count.min(MAX_INTERMEDIATE_COUNT) as usize;
+        if this.steps.len() > max_step_count {
+            this.complete_lifetimes(&HashSet::from_iter(0..this.lifetimes.len()));
+        }
+        let is_valid = |Step { version, change, end, .. }: &Step| {
+            // A patch needs the published file, so no other entry can precede it.
+            let has_patch = [Some(&change.kind), *end]
+                .iter()
+                .any(|kind| matches!(kind, Some(ChangeKind::Patch { .. })));
+            end.is_some() == version.lifetime_index.is_some()
+                && (!has_patch || end.is_some_and(|end| std::ptr::eq(end, &change.kind)))
+        };
+        let last_steps =
+            HashMap::<_, _>::from_iter(this.steps.iter().map(|it| (it.version.name, it)));
+        let is_complete =
+            last_steps.values().filter(|it| it.version.is_final).count() == changes.len();
+        (is_complete && this.steps.len() <= max_step_count && this.steps.iter().all(is_valid))
+            .then_some(this)
+    }
+
+    /// Removes each empty new file that the program later fills, unless its own process changes another
+    /// name before that. Ranks that write their restart files at the same time then need one step each.
+    fn remove_concurrent_creations(&mut self) {
+        let mut next_indexes = HashMap::<&OutputName, usize>::new();
+        let mut next_indexes_by_process = HashMap::new();
+        let mut is_kept = vec![true; self.steps.len()];
+        for (index, Step { version, .. }) in self.steps.iter().enumerate().rev() {
+            let next_index = next_indexes.insert(version.name, index);
+            let own_index = next_indexes_by_process.insert(version.process, index);
+            if let (Cause::Creation, Some(0), Some(next)) =
+                (version.cause, version.length, next_index)
+            {
+                is_kept[index] = own_index.is_some_and(|own_index| own_index < next);
+            }
+        }
+        let mut is_kept = is_kept.into_iter();
+        self.steps.retain(|_| is_kept.next() == Some(true));
+    }
+
+    fn merge_adjacent_steps(&mut self) {
+        // Each step comes with whether its name is absent before it.
+        let mut steps = Vec::<(Step, bool)>::new();
+        let mut absent_names = self.absent_names.clone();
+        for step in std::mem::take(&mut self.steps) {
+            let Version { name, lifetime_index, cause, position, .. } = step.version;
+            let mut was_absent = match lifetime_index {
+                Some(_) => absent_names.remove(name),
+                None => !absent_names.insert(name),
+            };
+            // A temporary file that is renamed at once need not appear.
+            let is_temporary_file = matches!(&steps[..], [.., (source, true), (target, _)]
+                if source.version.name == name
+                    && (lifetime_index, cause) == (None, Cause::Rename)
+                    && (target.version.cause, target.version.position) == (cause, position));
+            let target = steps.pop_if(|_| is_temporary_file);
+            // A removal stays before an entry of the other kind, which cannot replace its predecessor.
+            let is_superseded = |(last, _): &mut (Step, bool)| {
+                last.version.name == name
+                    && (last.version.lifetime_index.is_some() || lifetime_index.is_none())
+            };
+            while let Some((_, was_absent_earlier)) = steps.pop_if(is_superseded) {
+                was_absent = was_absent_earlier;
+                if is_temporary_file {
+                    break;
+                }
+            }
+            // Only the last removal of a name has an effect on a name that is absent.
+            let is_needed = lifetime_index.is_some() || !was_absent || step.version.is_final;
+            if let Some((target, was_target_absent)) = target {
+                let previous = steps.pop_if(|(last, _)| {
+                    last.version.name == target.version.name && last.end.is_some()
+                });
+                steps.push((
+                    target,
+                    previous.map_or(was_target_absent, |(_, was_absent)| was_absent),
+                ));
+            }
+            steps.extend(is_needed.then_some((step, was_absent)));
+        }
+        self.steps = Vec::from_iter(steps.into_iter().map(|(step, _)| step));
+    }
+
+    /// Returns the lifetimes whose partial versions cannot be reconstructed, or would cost too many bytes.
+    fn find_costly_lifetimes(&self) -> HashSet<usize> {
+        let (mut costs, mut costly_indexes) = (BTreeSet::new(), HashSet::new());
+        for step in self.steps.iter().filter(|step| step.is_partial) {
+            let Some(index) = step.version.lifetime_index else { continue };
+            if self.lifetimes[index].has_unsaved_overwrite {
+                costly_indexes.insert(index);
+            } else if let Some(end @ ChangeKind::Replace { .. }) = step.end
+                && let Some(status) = end.get_file_status()
+                && (step.get_length() > 0 || step.change.history.is_appended)
+            {
+                costs.insert((status.length.max(step.get_length()), index));
+            }
+        }
+        let mut byte_count = 0;
+        for (length, index) in costs {
+            byte_count += length;
+            if byte_count > MAX_COPIED_BYTES {
+                costly_indexes.insert(index);
+            }
+        }
+        costly_indexes
+    }
+
+    /// Shows the lifetimes with `indexes` only with their last content.
+    fn complete_lifetimes(&mut self, indexes: &HashSet<usize>) {
+        self.steps.retain_mut(|step| {
+            let is_selected = step.version.lifetime_index.is_some_and(|it| indexes.contains(&it));
+            // The target of a rename must appear before its source disappears.
+            !is_selected
+                || !std::mem::take(&mut step.is_partial)
+                || step.version.cause == Cause::Rename
+        });
+        self.merge_adjacent_steps();
+    }
+}
+
+impl<'a> Step<'a> {
+    fn set_end(&mut self, end: &'a ChangeKind, lifetime: &Lifetime) {
+        self.end = Some(end);
+        let Some(status) = end.get_file_status().filter(|_| !self.version.is_final) else { return };
+        self.is_partial = self.version.length.is_some()
+            || lifetime.overwrites.last().is_some_and(|it| it.version_index > self.version_index)
+            || self.version.attributes.is_some()
+                && (status.length <= MAX_ATTRIBUTE_COPY_BYTES
+                    || matches!(end, ChangeKind::Patch { .. }));
+    }
+
+    /// Returns the length of the file in this version.
+    pub fn get_length(&self) -> u64 {
+        let end_length = self.end.and_then(ChangeKind::get_file_status).map(|status| status.length);
+        self.version.length.filter(|_| self.is_partial).or(end_length).unwrap_or(0)
+    }
+
+    /// Returns the attributes of this version, if it is a regular file.
+    pub fn get_attributes(&self) -> Option<Attributes> {
+        let end_attributes = self.end?.get_file_status()?.attributes;
+        Some(self.version.attributes.filter(|_| self.is_partial).unwrap_or(end_attributes))
+    }
+
+    /// Returns whether the version lacks published bytes that the sealed patch relies on.
+    fn discards_published_bytes(&self) -> bool {
+        matches!(self.end, Some(ChangeKind::Patch { previous_length, length, .. })
+            if self.get_length() < *previous_length.min(length))
+    }
+
+    /// Orders the writes to different files between the same two tickets.
+    fn get_write_time(&self) -> Option<FileTime> {
+        let status = self.end?.get_file_status().filter(|_| self.version.position % 2 == 1)?;
+        status.attributes.modified
+    }
+}

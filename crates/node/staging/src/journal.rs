@@ -1,0 +1,236 @@
+//! Records the calls of local ranks, and saves what they discard, so that the publisher can show every
+//! version of a file that the program has had beside another change.
+//!
+//! `preload/write_order.c` reports the first write to a file after each ticket. Such a report takes no
+//! ticket, or two writers would make each other report every write. It extends the file
+//! `generation-G/writes` instead, so that other workers can tell that a file has changed.
+
+use std::fs::Metadata;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::time::Instant;
+
+use respare_output_client::open_files::parse_path;
+use respare_output_client::protocol::WriteReport;
+use respare_publisher::attributes::{Attributes, open_for_reading};
+use respare_publisher::directory::{find_metadata, remove_file_if_present};
+use respare_publisher::error::{IoContext, Result};
+use respare_publisher::journal::{Event, EventKind, FileStatus, Journal};
+use respare_publisher::name::OutputName;
+use respare_publisher::order::Position;
+use respare_publisher::record::ChangeKind;
+
+use crate::location::Location;
+use crate::sealer::{MAX_INLINE_BYTES, seal_superseded_entry};
+use crate::workspace::{Entry, Workspace};
+
+/// The limits of one worker in one epoch. Beyond them, only the last version of each file is published.
+const MAX_EVENT_COUNT: usize = 65_536;
+const MAX_SAVED_BYTES: u64 = 1 << 30;
+/// This many files are saved whatever their size, which suffices for a restart file of each rank.
+const MIN_SAVED_FILE_COUNT: usize = 256;
+/// The most overwritten bytes that one worker keeps in memory in one epoch.
+const MAX_OVERWRITTEN_BYTES: u64 = 4 << 20;
+
+const WRITES_NAME: &str = "writes";
+/// Of a file whose change time is that of the last seal.
+pub const SEAL_TIME_NAME: &str = "seal-time";
+
+#[derive(Default)]
+pub struct JournalWriter {
+    journal: Journal,
+    first_event_time: Option<Instant>,
+    /// The process whose call is being served.
+    pub process_id: u32,
+    /// How often this worker has extended the files `tickets` and `writes`.
+    pub ticket_count: u64,
+    write_count: u64,
+    last_saved: Option<SavedVersion>,
+    saved_file_count: usize,
+    saved_bytes: u64,
+    inline_bytes: u64,
+    overwritten_bytes: u64,
+}
+
+/// The state just after a version was saved.
+struct SavedVersion {
+    name: OutputName,
+    event_count: usize,
+    /// The tickets and the write reports of other workers.
+    foreign_counts: (u64, u64),
+}
+
+impl JournalWriter {
+    pub fn take_journal(&mut self) -> Journal {
+        let Self { journal, first_event_time, .. } = std::mem::take(self);
+        Journal {
+            duration: first_event_time.map(|time| time.elapsed()).unwrap_or_default(),
+            ..journal
+        }
+    }
+}
+
+pub fn get_file_status(metadata: &Metadata) -> FileStatus {
+    FileStatus { length: metadata.len(), attributes: Attributes::from_metadata(metadata) }
+}
+
+impl Workspace {
+    /// Adds an event of the call that [`Self::record_change`] has just recorded.
+    pub fn add_event(&mut self, name: &OutputName, kind: EventKind) -> Result<()> {
+        let ticket = self.histories.current_stamp.map_or(0, |stamp| stamp.ticket);
+        self.add_event_at(name, 2 * ticket, kind)
+    }
+
+    fn add_event_at(
+        &mut self,
+        name: &OutputName,
+        position: Position,
+        kind: EventKind,
+    ) -> Result<()> {
+        let writer = &mut self.journal_writer;
+        let process = (self.worker_index, writer.process_id);
+        if writer.journal.has_overflowed || name.is_mpi_scratch_file() {
+            return Ok(());
+        }
+        writer.first_event_time.get_or_insert_with(Instant::now);
+        writer.journal.events.push(Event { name: name.clone(), position, process, kind });
+        if writer.journal.events.len() > MAX_EVENT_COUNT
+            || writer.saved_bytes > MAX_SAVED_BYTES
+                && writer.saved_file_count > MIN_SAVED_FILE_COUNT
+        {
+            self.discard_journal()?;
+            self.journal_writer.journal.has_overflowed = true;
+        }
+        Ok(())
+    }
+
+    /// Saves the working copy of `name`, which the current call is about to discard.
+    pub fn save_superseded_entry(&mut self, name: &OutputName) -> Result<()> {
+        if self.journal_writer.journal.has_overflowed || name.is_mpi_scratch_file() {
+            return Ok(());
+        }
+        let Some(entry) = self.find_staged(name)? else { return Ok(()) };
+        let foreign_counts = self.read_foreign_counts()?;
+        let JournalWriter { journal, last_saved, .. } = &mut self.journal_writer;
+        // Nothing but this name has changed since its last saved version, so this one is never shown.
+        if let Some(saved) = last_saved
+            && (&saved.name, saved.foreign_counts) == (name, foreign_counts)
+            && journal.events[saved.event_count..].iter().all(|event| event.name == *name)
+        {
+            journal.events.truncate(saved.event_count);
+            return Ok(());
+        }
+        let kind = self.copy_entry(&entry).unwrap_or_else(|error| {
+            // Another node can discard the file at the same time, and the program's call must not fail.
+            tracing::debug!("cannot save a version of {name}: {error}");
+            None
+        });
+        self.add_event(name, EventKind::Supersede(kind))?;
+        let event_count = self.journal_writer.journal.events.len();
+        self.journal_writer.last_saved =
+            Some(SavedVersion { name: name.clone(), event_count, foreign_counts });
+        Ok(())
+    }
+
+    /// Records that the current call opens `name`, which is `entry`, for writing.
+    pub fn add_open_event(&mut self, name: &OutputName, entry: Option<&Metadata>) -> Result<()> {
+        let open = entry.map(|metadata| EventKind::Open(get_file_status(metadata)));
+        self.add_event(name, open.unwrap_or(EventKind::Create { is_open: true, is_absent: false }))
+    }
+
+    /// Records that the current call replaces `name` with an empty file.
+    pub fn add_rewrite_event(&mut self, name: &OutputName) -> Result<()> {
+        self.save_superseded_entry(name)?;
+        self.add_open_event(name, None)
+    }
+
+    /// Records that the current call renames `name`, whose working copy is `path`, to `target`.
+    pub fn add_move_event(
+        &mut self,
+        name: &OutputName,
+        path: &Path,
+        target: &Location,
+    ) -> Result<()> {
+        let (Location::Staged { name: target, .. }, Some(metadata)) =
+            (target, find_metadata(path)?)
+        else {
+            self.save_superseded_entry(name)?;
+            return self.add_event(name, EventKind::Remove);
+        };
+        self.add_event(
+            name,
+            EventKind::Move { target: target.clone(), status: get_file_status(&metadata) },
+        )
+    }
+
+    fn read_foreign_counts(&self) -> Result<(u64, u64)> {
+        let ticket = self.histories.current_stamp.map_or(0, |stamp| stamp.ticket);
+        let write_count = find_metadata(&self.root.join(WRITES_NAME))?.map_or(0, |it| it.len());
+        let writer = &self.journal_writer;
+        Ok((ticket.wrapping_sub(writer.ticket_count), write_count.wrapping_sub(writer.write_count)))
+    }
+
+    /// Returns `None` for a file that is unchanged since the last seal, or would fill the disk.
+    fn copy_entry(&mut self, entry: &Entry) -> Result<Option<ChangeKind>> {
+        let length = entry.metadata.len();
+        if entry.metadata.is_file() && length > MAX_INLINE_BYTES {
+            let get_time = |metadata: &Metadata| (metadata.ctime(), metadata.ctime_nsec());
+            let seal_time = find_metadata(&self.root.join(SEAL_TIME_NAME))?;
+            let space = rustix::fs::statvfs(&entry.path).map_err(std::io::Error::from);
+            let space = space.context("inspect", &entry.path)?;
+            // Only a sealed file has a second link. Publishing it changes its time.
+            if seal_time.is_some_and(|it| get_time(&entry.metadata) < get_time(&it))
+                || entry.metadata.nlink() > 1
+                || self.journal_writer.saved_bytes + length > space.f_bavail * space.f_frsize / 2
+            {
+                return Ok(None);
+            }
+            self.journal_writer.saved_file_count += 1;
+            self.journal_writer.saved_bytes += length;
+        }
+        let mut inline_bytes = self.journal_writer.inline_bytes;
+        let kind = seal_superseded_entry(self, entry, &mut inline_bytes)?;
+        self.journal_writer.inline_bytes = inline_bytes;
+        Ok(Some(kind))
+    }
+
+    /// Records a write that a process is about to make.
+    pub fn record_write(&mut self, report: &WriteReport) -> Result<()> {
+        let name = parse_path(&report.path, None, true);
+        let Some(name) = name.and_then(|file| OutputName::from_path(&file.name)) else {
+            return Ok(());
+        };
+        let position = 2 * report.ticket + 1;
+        if report.is_first {
+            self.extend_counter(WRITES_NAME)?;
+            self.journal_writer.write_count += 1;
+            self.add_event_at(&name, position, EventKind::Write { length: report.file_length })?;
+        }
+        if report.overwritten_length == 0 {
+            return Ok(());
+        }
+        let total = self.journal_writer.overwritten_bytes.saturating_add(report.overwritten_length);
+        let bytes = (total <= MAX_OVERWRITTEN_BYTES).then(|| {
+            self.journal_writer.overwritten_bytes = total;
+            read_range(&self.get_staged_path(&name), report.offset, report.overwritten_length)
+        });
+        let kind = match bytes {
+            Some(Ok(bytes)) => EventKind::Overwrite { offset: report.offset, bytes },
+            _ => EventKind::UnsavedOverwrite,
+        };
+        self.add_event_at(&name, position, kind)
+    }
+
+    pub fn discard_journal(&mut self) -> Result<()> {
+        let journal = self.journal_writer.take_journal();
+        let mut names = journal.list_sealed_file_names();
+        names.try_for_each(|name| {
+            remove_file_if_present(&self.directory.get_sealed_path().join(name))
+        })
+    }
+}
+
+fn read_range(path: &Path, offset: u64, length: u64) -> std::io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length as usize];
+    open_for_reading(path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)
+}
