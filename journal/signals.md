@@ -42,8 +42,9 @@ replaced after each signal. Another node's copy can reach the log before Slurm r
 therefore waits for the probe: 250 ms after this node's agent has got it, or else 2 s.
 
 A direct signal cannot be delayed, which leaves three cases. During a snapshot, it refuses that epoch. During a restore, or if
-it kills a rank whose handler a rollback may have undone, the job rolls back and the logged signal is sent in the usual way;
-that counts as a crash, of which four are allowed without a new epoch. What remains is a sender that stalls between a rank and
+it kills a rank whose handler a rollback may have undone, the job rolls back and the logged signal is sent in the usual way.
+At first that counted as a crash, and a campaign with ten signals a second beside a kill ended its job after four. It now has
+its own limit of 256, and the recovery completes in the first pause between signals. What remains is a sender that stalls between a rank and
 its probe for a whole snapshot, or for over 250 ms between the agent and its probe.
 
 ## The handler may not exist yet
@@ -67,7 +68,8 @@ as in a job with one worker.
 Slurm signals all agents, and with `scancel --full` the launcher too, within milliseconds. Numbering the
 signals per agent loses one that is later sent to another agent. A signal now carries its receiver and its
 time, and those of different receivers within 2 s are one. This needs clocks that agree within 2 s; if they do
-not, the ranks get the signal more than once.
+not, the ranks get the signal more than once. If the receiver of a logged signal dies, another one with that number
+within those 2 s is taken for it.
 
 SIGTERM has a second meaning: systemd sends it when one host shuts down, and slurmd when one node is set DOWN.
 Neither `srun` nor `mpiexec` forwards a signal that one task or one daemon has got; they lose that node. Users run

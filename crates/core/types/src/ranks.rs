@@ -268,6 +268,8 @@ pub enum RankFailureKind {
     /// A signal with this number, which the job may have forwarded. If it has, this counts as
     /// `Errored`, and otherwise as `Crashed`.
     Signaled(i32),
+    /// A scheduler's signal has reached a restored rank too early. The job rolls back to repeat it.
+    Interrupted,
     /// Another signal, the step timeout or a broken channel. The job rolls back once every worker
     /// has answered a probe.
     Crashed,

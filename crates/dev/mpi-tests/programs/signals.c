@@ -39,13 +39,22 @@ static void run_late_handlers(void) {
     run_handlers();
 }
 
-/* Installs the handlers directly after a long step, which no cut can divide. It begins when the file
- * $GATE_FILE exists, so that the saved epoch is a later one than the first. */
-static void run_handlers_after_long_step(void) {
+static void wait_for_gate_file(void) {
     for (int is_open = 0; !is_open; usleep(5000)) {
         is_open = access(getenv("GATE_FILE"), F_OK) == 0;
         MPI_Allreduce(MPI_IN_PLACE, &is_open, 1, MPI_INT, MPI_LAND, MPI_COMM_WORLD);
     }
+}
+
+static void run_gated_handlers(void) {
+    wait_for_gate_file();
+    run_handlers();
+}
+
+/* Installs the handlers directly after a long step, which no cut can divide. It begins when the file
+ * $GATE_FILE exists, so that the saved epoch is a later one than the first. */
+static void run_handlers_after_long_step(void) {
+    wait_for_gate_file();
     sleep(4);
     signal(SIGTERM, count_signal);
     if (rank == 0) fprintf(stderr, "the handler is installed\n");
@@ -72,4 +81,4 @@ static void run_slow_steps(void) {
 static void run_no_handlers(void) { compute_until_termination(); }
 
 MAIN(VARIANT(handlers), VARIANT(late_handlers), VARIANT(handlers_after_long_step),
-     VARIANT(until_usr2), VARIANT(slow_steps), VARIANT(no_handlers))
+     VARIANT(until_usr2), VARIANT(slow_steps), VARIANT(gated_handlers), VARIANT(no_handlers))

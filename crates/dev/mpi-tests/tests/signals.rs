@@ -148,6 +148,28 @@ fn signal_to_all_processes_during_a_repeated_initialization_is_repeated() -> Res
     check_counts(job, "0 1 1")
 }
 
+/// A crash may cause only four rollbacks without a new epoch.
+#[test]
+fn signals_to_all_processes_can_interrupt_many_recoveries() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let gate_path = directory.path().join("gate");
+    let mut program = compile_variant(Mpi::Mpich5, "gated_handlers")?;
+    program.variables.push(("GATE_FILE", gate_path.clone().into()));
+    program.options.push(("--checkpoint-interval", "1h".into()));
+    let mut job = program.create_job()?.start()?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::EpochSaved { .. }))?;
+    kill_worker(&mut job)?;
+    // The former spare cannot know whether its ranks have had handlers.
+    let node = job.get_cluster().find_worker(Rank(3)).context("the rank has no worker")?;
+    for _ in 0..6 {
+        job.signal_node(node, Signal::USR2)?;
+        job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. }))?;
+    }
+    std::fs::write(&gate_path, [])?;
+    signal_launcher(&job, Signal::TERM)?;
+    check_counts(job, "0 6 1")
+}
+
 /// Each signal follows as soon as the log has its predecessor, and a cut takes several steps.
 #[test]
 fn frequent_signals_allow_epochs_and_arrive_once_each() -> Result<()> {

@@ -99,20 +99,25 @@ impl Worker {
     fn count_direct_signal(&mut self, index: usize, number: i32) {
         let is_final = !self.is_signal_premature(index, number);
         let rank = &mut self.ranks[index];
-        let Some(process) = &rank.process else { return };
+        let Some(process) = rank.process.as_ref().filter(|process| process.exit_status.is_none())
+        else {
+            return;
+        };
         let status = read_status(process.get_rank_pid());
         let is_handled =
             status.is_some_and(|status| contains_signal(get_handled_mask(&status), number));
         if is_final && !is_handled {
             rank.signals.fatal_signal = Some(number);
         }
-        if self.plan.resume.is_none() || rank.is_initialized() {
-            *rank.signals.received_counts.entry(number).or_default() += 1;
-        } else {
+        let description = if self.plan.resume.is_some() && !rank.is_initialized() {
             // It is unknown whether the restore has overwritten the effect.
-            let description = format!("received signal {number} while it was being restored");
-            self.fail_rank(index, RankFailureKind::Crashed, description);
-        }
+            format!("received signal {number} while it was being restored")
+        } else if !is_final && !is_handled && !rank.is_finalized() {
+            format!("received signal {number} before it had a handler")
+        } else {
+            return *rank.signals.received_counts.entry(number).or_default() += 1;
+        };
+        self.fail_rank(index, RankFailureKind::Interrupted, description);
     }
 
     /// Returns whether a rank that dies of a direct signal might have survived the forwarded one,

@@ -17,6 +17,8 @@ use crate::{JobConfig, JobState};
 const MAX_KILL_COUNT: u32 = 16;
 /// The same for crashed ranks, whose cause is more likely to repeat.
 const MAX_CRASH_COUNT: u32 = 4;
+/// The same for premature signals. It bounds only a program that signals its own process group.
+const MAX_INTERRUPTION_COUNT: u32 = 256;
 /// The most doublings of a deadline.
 const MAX_DEADLINE_COUNT: u32 = 16;
 /// The transfer rate that deadlines assume, in bytes per second.
@@ -198,6 +200,9 @@ impl Coordinator {
         }
         let (count, limit) = match failure.kind {
             RankFailureKind::Killed => (state.counters.kill_count, MAX_KILL_COUNT),
+            RankFailureKind::Interrupted => {
+                (state.counters.interruption_count, MAX_INTERRUPTION_COUNT)
+            }
             RankFailureKind::Signaled(_) | RankFailureKind::Crashed => {
                 (state.counters.crash_count, MAX_CRASH_COUNT)
             }

@@ -64,6 +64,7 @@ impl JobState {
             {
                 match failure.kind {
                     RankFailureKind::Killed => self.counters.kill_count += 1,
+                    RankFailureKind::Interrupted => self.counters.interruption_count += 1,
                     _ => self.counters.crash_count += 1,
                 }
                 self.counters.failure_count += 1;

@@ -59,6 +59,7 @@ impl JobState {
         if self.saved.is_none_or(|saved| saved.step != step) {
             self.counters.kill_count = 0;
             self.counters.crash_count = 0;
+            self.counters.interruption_count = 0;
             self.counters.fault_count = 0;
         }
         self.counters.abort_count = 0;

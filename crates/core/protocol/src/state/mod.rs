@@ -132,6 +132,8 @@ pub struct Counters {
     pub kill_count: u32,
     /// Rollbacks for a crashed rank since the saved step last advanced.
     pub crash_count: u32,
+    /// Rollbacks for a premature signal since the saved step last advanced.
+    pub interruption_count: u32,
     /// Nodes fenced for a fault of their own since the saved step last advanced.
     pub fault_count: u32,
     /// The number of the last request for a spare.
