@@ -41,6 +41,8 @@ Since that code cannot run here, it verifies itself:
 
 A frame that declares 64 bytes more than the thread's buffer is what a frame with tiles is to a new thread. The kernel here
 accepted it without an error and cleared the upper halves of the vector registers, as its source says; two unit tests expect that to be detected.
+With the component numbers changed by hand to two of AVX-512, for which every process has the permission, the whole path ran
+inside real jobs: the trial at the first cut, the request and the comparisons. 10 tests passed.
 
 ## Attributes that a restore lost
 
