@@ -305,3 +305,7 @@ Seeds 96,000,000 to 96,999,999 then ran once on 5d81f23, **without a violation**
 | Succeeded beyond the tolerance | 102,623 |
 | Stopped by the log, or without a quorum, with a sufficient cause | 15,934 and 15,673 |
 | Failed for the program's defect | 27,353 |
+
+Signals then changed, so that they no longer abort an epoch. A range from 97,000,000 had three violations in its first 100,000 schedules, all
+from the checker: if one transition committed an epoch and opened the next, it compared the commit with the signals that preceded the
+next one. Seed 97062665 is a test. After that fix, on a298f12, the first 425,000 seeds from 98,000,000 had no violation.
