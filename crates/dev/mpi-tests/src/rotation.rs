@@ -8,10 +8,14 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
-/// Records the renames with which files appear in `directory` and disappear from it.
+/// Records the renames and links with which files appear in `directory` and disappear from it.
 pub fn watch_restart_directory(directory: &Path) -> Result<OwnedFd> {
     let descriptor = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
-    inotify::add_watch(&descriptor, directory, WatchFlags::MOVED_TO | WatchFlags::MOVED_FROM)?;
+    inotify::add_watch(
+        &descriptor,
+        directory,
+        WatchFlags::CREATE | WatchFlags::MOVED_TO | WatchFlags::MOVED_FROM,
+    )?;
     Ok(descriptor)
 }
 
@@ -21,9 +25,14 @@ pub fn check_all_states(watch: &OwnedFd, rank_count: u32) -> Result<()> {
     let mut buffer = [MaybeUninit::uninit(); 4096];
     let mut reader = inotify::Reader::new(watch, &mut buffer);
     let (mut names, mut pointed_cycle, mut event_count) = (BTreeSet::<String>::new(), None, 0);
+    let mut seen_names = BTreeSet::new();
     while let Ok(event) = reader.next() {
         let name = event.file_name().context("events were lost")?.to_str()?.to_owned();
-        let is_added = event.events().contains(ReadFlags::MOVED_TO);
+        // An NFS client that refreshes a removed name can create it for an instant.
+        if !seen_names.insert(name.clone()) && event.events().contains(ReadFlags::CREATE) {
+            continue;
+        }
+        let is_added = !event.events().contains(ReadFlags::MOVED_FROM);
         _ = if is_added { names.insert(name.clone()) } else { names.remove(&name) };
         let is_complete = |cycle: &u32| {
             (0..rank_count).all(|rank| names.contains(&format!("restart.{cycle}.{rank}")))

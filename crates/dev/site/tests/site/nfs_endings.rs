@@ -74,7 +74,7 @@ fn check_ending(hosts: &[Host], name: &str, ending: Ending) -> Result<()> {
         Ending::HandledSigterm => vec![0; 3],
         Ending::Sigkill => {
             let result = start_job(hosts, name, "", "verify")?.wait()?;
-            ensure!(result.exit_codes == [0; 3], "{}", result.messages);
+            ensure!(result.exit_codes == vec![0; hosts.len()], "{}", result.messages);
             Vec::new()
         }
     };

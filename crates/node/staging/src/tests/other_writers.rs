@@ -6,13 +6,19 @@ use std::path::Path;
 use std::rc::Rc;
 
 use respare_publisher::directory::list_directory;
+use respare_publisher::error::{IoContext, Result};
 use respare_publisher::faults::run_with_fault;
 
 use super::publishing::crash;
 use super::scenario::{Edit, Scenario};
 
 const NAME: &str = "published";
-const OTHER_LINE: &[u8] = b"other\n";
+pub const OTHER_LINE: &[u8] = b"other\n";
+
+pub fn append_other_line(path: &Path) -> Result<()> {
+    let file = File::options().create(true).append(true).open(path);
+    file.and_then(|mut file| file.write_all(OTHER_LINE)).context("append to", path)
+}
 
 fn open_appender(scenario: &Scenario) -> File {
     File::options().append(true).open(scenario.directory.root.join(NAME)).unwrap()
@@ -35,11 +41,7 @@ fn line_that_is_appended_during_a_replacement_or_removal_is_kept() {
         for point_index in 0.. {
             let scenario = Scenario::seal_script(&vec![vec![(0, edit.clone())]]);
             let path = scenario.directory.root.join(NAME);
-            let append_line = move || {
-                let mut file = File::options().create(true).append(true).open(path).unwrap();
-                file.write_all(OTHER_LINE).unwrap();
-                Ok(())
-            };
+            let append_line = move || append_other_line(&path);
             let Some(result) = run_with_fault(point_index, append_line, || scenario.publish_last())
             else {
                 assert!(point_index > 3);

@@ -1,6 +1,5 @@
 //! The published files equal a model after a crash or a pause at every step of publishing.
 
-use std::io::Write;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -18,6 +17,7 @@ use respare_publisher::{complete_last_publication, mark_job_finished};
 use respare_types::Epoch;
 use respare_types::event::Outcome;
 
+use super::other_writers::{OTHER_LINE, append_other_line};
 use super::scenario::{Edit, Scenario, Script, generate_script};
 
 pub fn crash() -> Result<()> {
@@ -240,7 +240,6 @@ fn next_command_completes_a_killed_publication_and_keeps_newer_files() {
 /// Appends `OTHER_LINE` to `name` at each fault point of the publication of an append to that file.
 #[test]
 fn bytes_that_another_writer_appends_during_publication_are_kept() {
-    const OTHER_LINE: &[u8] = b"other\n";
     let append = |name_index| vec![(name_index, Edit::Append { length: 9 })];
     let cases =
         [("published", vec![append(0)]), ("other", vec![append(1)]), ("other", vec![append(1); 2])];
@@ -256,12 +255,7 @@ fn bytes_that_another_writer_appends_during_publication_are_kept() {
             }
             let path = scenario.directory.root.join(name);
             let other_path = path.clone();
-            let append_line = move || {
-                let mut file =
-                    fs::File::options().create(true).append(true).open(other_path).unwrap();
-                file.write_all(OTHER_LINE).unwrap();
-                Ok(())
-            };
+            let append_line = move || append_other_line(&other_path);
             let Some(result) = run_with_fault(point_index, append_line, || scenario.publish_last())
             else {
                 assert!(point_index > 3);
