@@ -342,4 +342,4 @@ cover each row; the first six fail with the reviewed code.
 
 The same cut can cause a false alarm in another rule, which was found by reading and has not occurred. If a rank is cut after it
 has flushed the line of step N and before it reports step N + 1, a rollback to that epoch counts as a repetition of published
-output. Only seeds with a listener thread can do that, and the fault tests use none.
+output. Only workloads with a listener thread can do that, which are one in eight. The phase tests' workload has none.
