@@ -21,6 +21,9 @@ const NODE_BROADCAST_WINDOW: Duration = Duration::from_millis(250);
 /// How often a rank is checked whose previous signal is still pending.
 const PENDING_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
+/// A mask with this many of the 64 signals stands for all that can be blocked.
+const FULL_MASK_COUNT: u32 = 48;
+
 /// By signal number.
 pub(crate) type SignalCounts = BTreeMap<i32, u32>;
 
@@ -134,9 +137,13 @@ impl LocalRank {
         let has_own_handlers = is_initialized
             || !phase.is_resuming && control.is_some_and(|control| !control.is_waiting());
         // A program can block a signal for `sigwait`, but the cut of an image blocks all of them.
-        let is_mask_own = is_initialized && !(self.uses_images && phase.is_in_epoch);
-        let is_handled = has_own_handlers && has_signal(|status| status.sigcgt)
-            || is_mask_own && has_signal(|status| status.sigblk);
+        // A rank can still be in its cut or its restore when no epoch is open.
+        let blocks_all =
+            status.as_ref().is_some_and(|status| status.sigblk.count_ones() >= FULL_MASK_COUNT);
+        let is_mask_own =
+            is_initialized && !(self.uses_images && (phase.is_in_epoch || blocks_all));
+        let is_caught = has_own_handlers && has_signal(|status| status.sigcgt);
+        let is_handled = is_caught || is_mask_own && has_signal(|status| status.sigblk);
         let is_ignored = has_signal(|status| status.sigign);
         let has_timed_out =
             self.signals.computing_since.is_some_and(|time| time.elapsed() >= handler_timeout);

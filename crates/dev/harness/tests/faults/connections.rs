@@ -118,8 +118,8 @@ fn idle_and_garbled_connections_are_closed() -> Result<()> {
 
 /// Returns an oversized, truncated or well-delimited frame of random content.
 fn create_bad_frame(random: &mut StdRng, service: Service) -> Vec<u8> {
-    // A shorter frame can be an operator's valid request to stop the job or to drain a node.
-    let minimum_length = if service == Service::Admin { 7 } else { 0 };
+    // A shorter frame can be an operator's valid request to stop or signal the job, or to drain a node.
+    let minimum_length = if service == Service::Admin { 8 } else { 0 };
     // Small bytes are valid enum tags and lengths, so they get further into a decoder.
     let limit = *[2, 8, 255].choose(random).expect("the list is not empty");
     let body: Vec<u8> = (0..random.random_range(minimum_length..200))
