@@ -57,4 +57,9 @@ files at every fault point to be a state of a model, never an earlier one.
 By reading I found that the next command took a symbolic link of its own replay for a user's newer file, since a link
 has the time of its publication; the restart test now replaces one.
 
+After these fixes, 600 seeds passed; 60 are committed. The soak's observer now fails on a marker before its pointer, on a
+log line out of order, and on a late removal. It found none in 64 runs, but 3 of them never ended, for another reason: a rank that was
+still leaving its cut had all signals blocked, which was taken for a handler. The waiting SIGTERM or SIGUSR1 then killed it, that
+counted as a crash, and each generation saved one more epoch. With a full mask no longer trusted, the same 64 seeds passed.
+
 A rename is still two steps. One `rename` between published names could not be fenced, and POSIX allows a moment with both names.
