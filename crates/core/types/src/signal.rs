@@ -13,7 +13,7 @@ pub const BROADCAST_WINDOW: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSignal {
     pub number: i32,
-    /// Identifies the process that has received or requested the signal.
+    /// Identifies the process that has received the signal. It is 0 for a request.
     pub receiver: u64,
     /// Unix time, on the host of `receiver`.
     pub received_at: Duration,
@@ -21,6 +21,16 @@ pub struct JobSignal {
     pub requests_stop: bool,
     /// Whether it comes from a scheduler, which may also send it to the ranks itself.
     pub is_broadcast: bool,
+    pub burst: Burst,
+}
+
+/// The signals with one number that one process has received in quick succession.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Burst {
+    /// `received_at` of the first one.
+    pub started_at: Duration,
+    /// How many precede this one.
+    pub earlier_count: u32,
 }
 
 /// How a worker sends one signal to its ranks.
@@ -44,15 +54,37 @@ impl JobSignal {
             received_at: Duration::ZERO,
             requests_stop,
             is_broadcast: false,
+            burst: Burst::default(),
         }
     }
 
-    /// Returns whether both are one signal, which a request has repeated or which several
-    /// processes have received. A job is terminated only once.
-    pub fn is_same(&self, other: &Self) -> bool {
-        let is_broadcast = self.receiver != other.receiver
-            && self.received_at.abs_diff(other.received_at) < BROADCAST_WINDOW;
-        self.number == other.number && (self == other || is_broadcast || self.number == SIGTERM)
+    /// Returns the burst of the same receiver's next signal with this number, at `received_at`.
+    pub fn extend_burst(&self, received_at: Duration) -> Burst {
+        // At a greater distance, no signal of another receiver can match both.
+        match received_at.abs_diff(self.received_at) < 2 * BROADCAST_WINDOW {
+            true => Burst { earlier_count: self.burst.earlier_count + 1, ..self.burst },
+            false => Burst { started_at: received_at, earlier_count: 0 },
+        }
+    }
+
+    /// Returns whether `log` has this signal, which a request may have repeated or which another
+    /// process may have received too. A job is terminated only once.
+    pub fn is_logged_in<'a>(&self, log: impl IntoIterator<Item = &'a Self>) -> bool {
+        let (mut has_copy, mut burst_signal_count) = (false, 0);
+        let burst_times = self.burst.started_at.saturating_sub(BROADCAST_WINDOW)
+            ..self.received_at.saturating_add(BROADCAST_WINDOW);
+        for other in log.into_iter().filter(|other| other.number == self.number) {
+            if self == other || self.number == SIGTERM {
+                return true;
+            }
+            if self.receiver != 0 && other.receiver != 0 {
+                has_copy |= self.receiver != other.receiver
+                    && self.received_at.abs_diff(other.received_at) < BROADCAST_WINDOW;
+                burst_signal_count += u32::from(burst_times.contains(&other.received_at));
+            }
+        }
+        // One logged signal stands for at most one signal of each receiver.
+        has_copy && burst_signal_count > self.burst.earlier_count
     }
 }
 
@@ -60,20 +92,42 @@ impl JobSignal {
 mod tests {
     use super::*;
 
+    /// Returns how many signals are logged of `arrivals`, which are receivers and milliseconds.
+    fn count_logged_signals(number: i32, arrivals: &[(u64, u64)]) -> usize {
+        let (mut received, mut log) = (Vec::<JobSignal>::new(), Vec::new());
+        for &(receiver, milliseconds) in arrivals {
+            let received_at = Duration::from_millis(milliseconds);
+            let previous = received.iter().rfind(|signal| signal.receiver == receiver);
+            let first_burst = Burst { started_at: received_at, earlier_count: 0 };
+            let burst = previous.map_or(first_burst, |signal| signal.extend_burst(received_at));
+            let shared = JobSignal::create_shared(number, false);
+            let signal = JobSignal { receiver, received_at, burst, ..shared };
+            received.push(signal);
+            if !signal.is_logged_in(&log) {
+                log.push(signal);
+            }
+        }
+        assert!(received.iter().all(|signal| signal.is_logged_in(&log)));
+        log.len()
+    }
+
     #[test]
     fn a_broadcast_is_one_signal_and_a_repetition_is_another() {
-        let create_signal = |number, receiver, milliseconds| JobSignal {
-            number,
-            receiver,
-            received_at: Duration::from_millis(milliseconds),
-            requests_stop: false,
-            is_broadcast: true,
-        };
-        let first = create_signal(10, 1, 5000);
-        assert!(first.is_same(&first) && first.is_same(&create_signal(10, 2, 4900)));
-        for (number, receiver, milliseconds) in [(10, 1, 5100), (10, 2, 8000), (12, 2, 5000)] {
-            assert!(!first.is_same(&create_signal(number, receiver, milliseconds)));
+        for (arrivals, expected) in [
+            (&[(1, 5000), (2, 4900)][..], 1),
+            (&[(1, 5000), (1, 5100)], 2),
+            (&[(1, 5000), (2, 8000)], 2),
+            (&[(1, 5000), (2, 5000), (2, 5500), (1, 5500), (3, 5000), (3, 5500)], 2),
+            // Receiver 1 dies after its first signal; in the second row its clock is ahead.
+            (&[(1, 5000), (2, 5000), (3, 5000), (2, 5500), (3, 5500), (3, 6000), (2, 6000)], 3),
+            (&[(1, 6500), (2, 5000), (2, 7500)], 2),
+            // Requests are never broadcasts.
+            (&[(1, 5000), (0, 5100), (0, 5200)], 3),
+        ] {
+            assert_eq!(count_logged_signals(10, arrivals), expected, "{arrivals:?}");
         }
-        assert!(create_signal(SIGTERM, 1, 0).is_same(&create_signal(SIGTERM, 2, 9000)));
+        assert_eq!(count_logged_signals(SIGTERM, &[(1, 0), (2, 9000), (2, 9100)]), 1);
+        let other_number = JobSignal::create_shared(12, false);
+        assert!(!JobSignal::create_shared(10, false).is_logged_in([&other_number]));
     }
 }

@@ -59,9 +59,7 @@ fn signals_before_the_saved_epoch_are_not_repeated() -> Result<()> {
     wait_for_signals(&job, 0, 2)?;
     wait_for_epoch(&mut job)?;
     kill_worker(&mut job)?;
-    let mut stop = Command::new(get_binary("respare"));
-    stop.args(["stop", "--signal", "term", "--output-directory"]).arg(job.get_output_directory());
-    ensure!(stop.status()?.success());
+    send_stop_signal(&job, "term")?;
     check_counts(job, "1 1 1")
 }
 
@@ -95,6 +93,46 @@ fn signal_to_all_agents_is_one_signal() -> Result<()> {
         wait_for_signals(&job, 0, 1)?;
     }
     check_counts(job, "0 1 1")
+}
+
+/// The log has the first signal from an agent, and only the launcher gets the second one.
+#[test]
+fn second_signal_arrives_after_the_death_of_the_first_receiver() -> Result<()> {
+    let program = compile_variant(Mpi::Mpich5, "handlers")?;
+    let mut job = program.create_job()?.start()?;
+    wait_for_signals(&job, 0, 0)?;
+    job.skip_events()?;
+    let parity_node = job.get_cluster().list_parity_nodes(0)[0];
+    let mut nodes = Vec::from_iter(&job.get_cluster().nodes);
+    nodes.sort_by_key(|&(&node, _)| node != parity_node);
+    for pid in nodes.iter().filter_map(|(_, node)| node.pid) {
+        job.get_session().signal_process(pid, Signal::USR2)?;
+    }
+    signal_launcher(&job, Signal::USR2)?;
+    wait_for_signals(&job, 0, 1)?;
+    job.signal_node(parity_node, Signal::KILL)?;
+    signal_launcher(&job, Signal::USR2)?;
+    wait_for_signals(&job, 0, 2)?;
+    signal_launcher(&job, Signal::TERM)?;
+    check_counts(job, "0 2 1")
+}
+
+fn send_stop_signal(job: &Job, name: &str) -> Result<()> {
+    let mut stop = Command::new(get_binary("respare"));
+    stop.args(["stop", "--signal", name, "--output-directory"]).arg(job.get_output_directory());
+    ensure!(stop.status()?.success());
+    Ok(())
+}
+
+#[test]
+fn each_stop_command_sends_its_own_signal() -> Result<()> {
+    let program = compile_variant(Mpi::Mpich5, "handlers")?;
+    let job = program.create_job()?.start()?;
+    wait_for_signals(&job, 0, 0)?;
+    for name in ["USR2", "USR2", "TERM"] {
+        send_stop_signal(&job, name)?;
+    }
+    check_counts(job, "0 2 1")
 }
 
 fn wait_for_forwarding(job: &mut Job) -> Result<()> {

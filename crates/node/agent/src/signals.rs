@@ -1,11 +1,12 @@
 //! The signals that are forwarded to the ranks, or that end a job or an agent in an orderly way.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 use std::time::UNIX_EPOCH;
 
 use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
-use respare_types::signal::JobSignal;
+use respare_types::signal::{Burst, JobSignal};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// The signals that are only forwarded.
@@ -15,14 +16,20 @@ pub const USER_SIGNALS: [i32; 2] = [SIGUSR1, SIGUSR2];
 /// the stop flag. With `is_broadcast`, its sender may signal the ranks too.
 pub fn create_job_signal(number: i32, is_broadcast: bool) -> JobSignal {
     static RECEIVER: LazyLock<u64> = LazyLock::new(rand::random);
+    static LAST_SIGNALS: Mutex<BTreeMap<i32, JobSignal>> = Mutex::new(BTreeMap::new());
+    let mut last_signals = LAST_SIGNALS.lock().unwrap();
     let received_at = UNIX_EPOCH.elapsed().unwrap_or_default();
-    JobSignal {
+    let first_burst = Burst { started_at: received_at, earlier_count: 0 };
+    let signal = JobSignal {
         number,
         receiver: *RECEIVER,
         received_at,
         requests_stop: number == SIGUSR1,
         is_broadcast,
-    }
+        burst: last_signals.get(&number).map_or(first_burst, |last| last.extend_burst(received_at)),
+    };
+    last_signals.insert(number, signal);
+    signal
 }
 
 /// Returns the signals with which terminals and batch systems end a process. Apart from SIGINT and

@@ -14,7 +14,7 @@ const UNPROTECTED_INTERVAL: Duration = Duration::from_secs(30 * 60);
 
 impl JobState {
     pub fn has_signal(&self, signal: &JobSignal) -> bool {
-        self.signals.iter().rev().any(|(other, _)| other.is_same(signal))
+        signal.is_logged_in(self.signals.iter().rev().map(|(other, _)| other))
     }
 
     pub fn has_signal_number(&self, number: i32) -> bool {

@@ -8,7 +8,9 @@ use rand::prelude::*;
 use respare_driver::{Cluster, Rank};
 use respare_harness::frames::create_raw_frame;
 use respare_harness::{Scenario, TIMEOUT};
+use respare_net::frame::encode_frame;
 use respare_net::{ConnectError, Dialer, PROTOCOL_VERSION, Secret, Service};
+use respare_types::signal::JobSignal;
 use respare_types::{JobId, Peer};
 use tokio::runtime::Runtime;
 
@@ -119,7 +121,9 @@ fn idle_and_garbled_connections_are_closed() -> Result<()> {
 /// Returns an oversized, truncated or well-delimited frame of random content.
 fn create_bad_frame(random: &mut StdRng, service: Service) -> Vec<u8> {
     // A shorter frame can be an operator's valid request to stop or signal the job, or to drain a node.
-    let minimum_length = if service == Service::Admin { 8 } else { 0 };
+    let request = encode_frame(&(0u8, JobSignal::create_shared(1, false))).expect("it is short");
+    let request_length = request.len() - create_raw_frame(&[]).len();
+    let minimum_length = if service == Service::Admin { request_length + 1 } else { 0 };
     // Small bytes are valid enum tags and lengths, so they get further into a decoder.
     let limit = *[2, 8, 255].choose(random).expect("the list is not empty");
     let body: Vec<u8> = (0..random.random_range(minimum_length..200))

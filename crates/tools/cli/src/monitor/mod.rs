@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use respare_agent::admin::AdminRequest;
-use respare_agent::signals::create_job_signal;
 use respare_types::NodeId;
 use respare_types::signal::JobSignal;
 
@@ -135,7 +134,8 @@ pub fn request_stop(
     StopArguments { location, signal }: &StopArguments,
 ) -> anyhow::Result<ExitCode> {
     let request = signal.map_or(AdminRequest::Stop, |number| {
-        AdminRequest::Signal(JobSignal { requests_stop: true, ..create_job_signal(number, false) })
+        let received_at = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        AdminRequest::Signal(JobSignal { received_at, ..JobSignal::create_shared(number, true) })
     });
     // An agent's answer precedes the request, and the job can end right after it.
     if !request.is_logged(&location.send_request(request)?.state) {
