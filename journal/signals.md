@@ -68,8 +68,13 @@ as in a job with one worker.
 Slurm signals all agents, and with `scancel --full` the launcher too, within milliseconds. Numbering the
 signals per agent loses one that is later sent to another agent. A signal now carries its receiver and its
 time, and those of different receivers within 2 s are one. This needs clocks that agree within 2 s; if they do
-not, the ranks get the signal more than once. If the receiver of a logged signal dies, another one with that number
-within those 2 s is taken for it.
+not, the ranks get the signal more than once.
+
+At first one logged signal stood for any number of another receiver's signals in those 2 s. A second signal was then lost unless the first
+one's receiver got it and lived, and so was the second of two `respare stop --signal` commands. Tests reproduced both. A signal now also
+carries how many with its number its receiver has had in the current burst, and it is new while the log has no more than that for the burst's
+time. The request of a command has no receiver and matches only itself. One signal to agent A and another to agent B within 2 s remain
+one: nothing tells them from a broadcast.
 
 SIGTERM has a second meaning: systemd sends it when one host shuts down, and slurmd when one node is set DOWN.
 Neither `srun` nor `mpiexec` forwards a signal that one task or one daemon has got; they lose that node. Users run
@@ -87,6 +92,18 @@ If the probe shows that its ranks have got the signal too, they may be writing t
 
 A rank that Slurm signals directly can die before the log has the signal. The supervisor therefore reports
 only the number, and the coordinator decides after its probe whether that was the program's end or a crash.
+
+## The `srun` of `--mpi-launcher`
+It is a descendant of an agent, so `proctrack/linuxproc` signals it too, and at SIGTERM it asks for its step to be killed. After a plain
+`scancel` the step survived that. After `scancel --signal=TERM` it was killed, the job failed, and no rank wrote its restart.
+
+| Option | Verdict |
+|---|---|
+| Start `srun` with SIGTERM ignored or blocked | Not tried: it sets up its own handling of signals. |
+| Let the ranks go on without the launcher | `MPI_Finalize` needs the process manager, so the status would be wrong. |
+| Start `srun` from an orphan in its own process group | Chosen. The orphan terminates it when the agent's child dies. The ranks stay in Slurm's tracking. |
+
+A site that signals every process of the cgroup still reaches `srun`; that was not tried.
 
 ## Programs that test the flag
 They have no handler, and 0.2.0 told their users to send SIGUSR1. Under Slurm it therefore started every rank with SIGUSR1 ignored,

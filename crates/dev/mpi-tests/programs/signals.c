@@ -8,6 +8,8 @@ static volatile sig_atomic_t counts[NSIG];
 
 /* Signals do not shorten it. */
 static long step_nanoseconds;
+/* The time between the last step and the writing of the counts. */
+static unsigned restart_seconds;
 
 static void count_signal(int number) { counts[number]++; }
 
@@ -21,6 +23,7 @@ static void compute_until_termination(void) {
         if (rank == 0 && previous_sum != minimum[0] + minimum[1])
             fprintf(stderr, "all ranks have %d signals\n", previous_sum = minimum[0] + minimum[1]);
     }
+    sleep(restart_seconds);
     char path[32];
     sprintf(path, "counts-%d", rank);
     FILE *file = fopen(path, "w");
@@ -78,7 +81,13 @@ static void run_slow_steps(void) {
     run_handlers();
 }
 
+static void run_slow_restart(void) {
+    restart_seconds = 3;
+    run_handlers();
+}
+
 static void run_no_handlers(void) { compute_until_termination(); }
 
 MAIN(VARIANT(handlers), VARIANT(late_handlers), VARIANT(handlers_after_long_step),
-     VARIANT(until_usr2), VARIANT(slow_steps), VARIANT(gated_handlers), VARIANT(no_handlers))
+     VARIANT(until_usr2), VARIANT(slow_steps), VARIANT(gated_handlers),
+     VARIANT(slow_restart), VARIANT(no_handlers))

@@ -4,6 +4,7 @@ mod agent;
 mod binding;
 mod console;
 mod demo;
+mod detached;
 mod domains;
 mod events;
 mod host;
@@ -24,7 +25,6 @@ mod table;
 mod values;
 mod verify;
 
-use std::os::unix::process::CommandExt;
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -122,7 +122,7 @@ fn main() -> ExitCode {
         Command::Cleanup { ram_directory } => run::clean_up_after_launcher(&ram_directory),
         Command::SrunStep { output_directory, arguments } => {
             respare_slurm::launcher::create_srun_command(&output_directory, &arguments)
-                .and_then(|mut srun| Err(srun.exec()).context("cannot run srun"))
+                .and_then(|srun| detached::run_detached(srun).context("cannot run srun"))
         }
         Command::PmixServer => respare_process_manager::run_pmix_server(),
         Command::MpiProxy { namespace, ranks_per_node } => {

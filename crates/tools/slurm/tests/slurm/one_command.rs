@@ -185,3 +185,33 @@ $RUN -- sh -c "$print; exec ./model no_handlers" rank"#;
     );
     Ok(())
 }
+
+/// Slurm also signals the `srun` of `--mpi-launcher`, which then tries to kill its step.
+fn check_termination_under_srun_launcher(
+    scancel_options: &str,
+    expected_state: &str,
+) -> Result<()> {
+    let cluster = SlurmCluster::start(6, "CPUs=2")?;
+    cluster
+        .run_shell("mpicc.mpich $REPOSITORY/crates/dev/mpi-tests/programs/signals.c -o model")?;
+    let script = "$RUN --mpi-launcher 'srun --mpi=pmi2' -- ./model slow_restart";
+    let job = submit_script(&cluster, "--nodes=6", script)?;
+    wait_for_text(&cluster, &job, "all ranks have 0 signals", 1)?;
+    cluster.run_shell(&format!("scancel --signal=USR1 {job}"))?;
+    wait_for_text(&cluster, &job, "all ranks have 1 signals", 1)?;
+    cluster.run_shell(&format!("scancel {scancel_options} {job}"))?;
+    let (state, log) = (cluster.wait_for_job(&job)?, read_log(&cluster, &job));
+    assert_eq!(cluster.run_shell("cat counts-* || true")?, "1 0 1".repeat(4), "{log}");
+    assert!(state == expected_state && log.contains("job finished: succeeded"), "{state}: {log}");
+    Ok(())
+}
+
+#[test]
+fn ranks_of_an_srun_launcher_write_their_restart_in_a_cancelled_job() -> Result<()> {
+    check_termination_under_srun_launcher("", "CANCELLED")
+}
+
+#[test]
+fn ranks_of_an_srun_launcher_write_their_restart_after_sigterm_to_all_steps() -> Result<()> {
+    check_termination_under_srun_launcher("--signal=TERM", "COMPLETED")
+}
