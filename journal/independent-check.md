@@ -76,6 +76,26 @@ whole job that shows those lines. It also read these changes:
 | The restart chain counts a ready marker before its pointer instead of failing | No. It follows the manual, which is weaker than the rule of the design. |
 | After SIGKILL, the restart chain accepts a refusal and removes `.respare` | Justified. The next command must still succeed and read the same restart. |
 
+### Changed tests of signals, reductions and the replay of publications
+
+The reviewer wrote none of these changes, and judged them by reading.
+
+| Test or checker | Verdict |
+|---|---|
+| The simulator's limit between commits | Right, and lower for small leads. It would excuse a rank that is held wrongly while uncoupled ranks run ahead; coupled programs bound the lead, and show that. |
+| The simulator's uncounted network delays | Right: they are real faults, and excuse only time. |
+| The simulator's signal count at a commit | Right for per-rank counts: a lost signal fails in the next epoch that opens, a repeated one at once. The final epoch was exempt from both bounds, and **now has the upper one**. The simulator sends neither SIGTERM nor broadcasts. |
+| `user_cannot_override_the_reduction_order` | **Was weaker**: under images it checked only the status. It now sets a threshold that is not the default, and compares every sum with `mpiexec`. |
+| The other test of the reduction order | Stricter on one node, where it compares every call. Its uneven layout runs only under regions; `call_history` covers images. |
+| `rotation.rs`, which counts a name's creation as its appearance | **Was weaker**: a file that is created empty counted as complete. That now holds only on NFS, where links need it and the restart chain's observer checks contents. |
+| `malformed_frames_after_the_handshake_are_harmless` | Right to skip valid requests. Their length is now computed. |
+| `spawn.rs` | As strict: the shell dies unless the mask is set. The ignored signal no longer exists. |
+| `closed_file_is_published_without_a_copy` | As strict: a copy has another inode. It needs Linux 5.14, and fails on older kernels. |
+| `node_windows` | As strict, together with `disjoint_windows`, which has the concurrent creation. |
+| `child_without_the_library_cannot_change_a_file`, `heap_of_huge_pages` | The assertions are unchanged. |
+| The removed refusal of a name that changes its type | `name_reuse.rs` checks the result instead. |
+| The chain's observer, the temporary file's rules, the command after SIGKILL, SIGSEGV in `run_under_kills`, the planted bugs | Stricter. |
+
 ## The check of process images
 
 The checker again wrote none of the product, except the three fixes below. All runs were on one machine with

@@ -9,13 +9,12 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 /// Records the renames and links with which files appear in `directory` and disappear from it.
-pub fn watch_restart_directory(directory: &Path) -> Result<OwnedFd> {
+pub fn watch_restart_directory(directory: &Path, is_nfs_export: bool) -> Result<OwnedFd> {
     let descriptor = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
-    inotify::add_watch(
-        &descriptor,
-        directory,
-        WatchFlags::CREATE | WatchFlags::MOVED_TO | WatchFlags::MOVED_FROM,
-    )?;
+    let mut flags = WatchFlags::MOVED_TO | WatchFlags::MOVED_FROM;
+    // Only NFS needs links. The event of a link is also that of a file that is still empty.
+    flags.set(WatchFlags::CREATE, is_nfs_export);
+    inotify::add_watch(&descriptor, directory, flags)?;
     Ok(descriptor)
 }
 

@@ -186,7 +186,7 @@ fn paths_outside_the_launch_directory_are_published_where_they_lead() -> Result<
 /// Kills each worker in turn as soon as a new pointer appears, which is in the middle of a publication.
 fn check_publication_under_kills(model: &Model, last_cycle: u32) -> Result<()> {
     const CYCLE_COUNT: u32 = 60;
-    let watch = watch_restart_directory(&model.get_path("RESTART"))?;
+    let watch = watch_restart_directory(&model.get_path("RESTART"), false)?;
     let mut job = model.start_job(CYCLE_COUNT, "100ms")?;
     for rank in [0, 2, 0] {
         let pointer = model.read_pointer();

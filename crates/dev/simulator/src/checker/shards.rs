@@ -102,9 +102,10 @@ impl ShardChecker {
                 // The ranks of a failed program are killed at different steps.
                 common_step.take_if(|_| previous.program_failure.is_some());
                 // Signals that follow the exit of the ranks reach nobody.
+                let is_final = previous.open.is_some_and(|open| open.cut == Some(Cut::Final));
+                let minimum_count = if is_final { 0 } else { opening_signal_count };
                 assert!(
-                    (opening_signal_count..=previous.signals.len()).contains(&content.signal_count)
-                        || previous.open.is_some_and(|open| open.cut == Some(Cut::Final)),
+                    (minimum_count..=previous.signals.len()).contains(&content.signal_count),
                     "epoch {epoch} saves rank {} after {} of {} signals",
                     content.first_rank,
                     content.signal_count,

@@ -124,7 +124,7 @@ fn check_restart_rotation(hosts: &[Host]) -> Result<()> {
     for host in hosts {
         host.run_as_root(&format!("mount --bind {MOUNT_DIRECTORY}/scratch /mnt/scratch"))?;
     }
-    let watch = watch_restart_directory(&restarts)?;
+    let watch = watch_restart_directory(&restarts, true)?;
     let program = get_guest_binary(ROTATION_PROGRAM);
     run_with_faults(
         hosts,

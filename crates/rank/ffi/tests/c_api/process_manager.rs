@@ -156,15 +156,19 @@ fn user_cannot_override_the_reduction_order() -> Result<()> {
     const NAME: &str = "MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD";
     let workspace = Workspace::create()?;
     let program = workspace.compile_with_mpi(Mpi::Mpich5, "reduction_order.c")?;
-    let command = workspace.create_job(program, 4)?.with_option("--ranks-per-node", 4);
+    let command = workspace.create_job(&program, 4)?.with_option("--ranks-per-node", 4);
     let mut wrapped = command.clone();
-    wrapped.program.splice(0..0, ["env".into(), format!("{NAME}=5").into()]);
+    // The value is not MPICH's default, which is 5.
+    wrapped.program.splice(0..0, ["env".into(), format!("{NAME}=7").into()]);
     let use_regions = |command: JobCommand| {
         command.with_arguments(["regions"]).with_option("--snapshot", "regions")
     };
     use_regions(command).with_variable(NAME, "5").run(TIMEOUT)?.check_success()?;
-    wrapped.clone().with_arguments(["image"]).run(TIMEOUT)?.check_success()?;
-    check_failure(&use_regions(wrapped).run(TIMEOUT)?, 2, &format!("has {NAME}=5"))
+    let result = wrapped.clone().with_arguments(["image"]).run(TIMEOUT)?;
+    result.check_success()?;
+    let expected = Mpi::Mpich5.create_mpiexec(4).arg(&program).arg("image").output()?.stdout;
+    assert_eq!(str::from_utf8(&result.stdout)?, str::from_utf8(&expected)?);
+    check_failure(&use_regions(wrapped).run(TIMEOUT)?, 2, &format!("has {NAME}=7"))
 }
 
 #[test]
