@@ -30,9 +30,8 @@ pairs that look like a displacement would have left 57 libraries, but is a guess
   again. The audit of kernel state therefore ignores the number of filters while staging is on.
 - A mapping with more than 1,024 sites is mostly data, and is trapped as a range. A child whose loader lands there is
   killed, which ends the job with a message. So does the kernel's limit of 32,768 instructions in all filters.
-- glibc, the loader, respare's libraries and the lower half are not searched. Neither is anonymous memory, so generated code
-  is not trapped. Nor are the reads of a static tool in an unprotected directory, and the few functions of glibc whose entries
-  are not redirected, if they are called through a handle of libc: `faccessat`, `execve`, and `__xstat` before 2.33.
+- glibc, the loader, respare's libraries and the lower half are not searched. Neither is anonymous memory;
+  journal/generated-code.md covers that, handles of libc and static tools.
 
 ## Runtimes
 Go 1.26 was run from `system` and from a wrapper script. The tool read, listed and inspected files that the job had

@@ -9,6 +9,7 @@ const SOURCES: &[&str] = &[
     "preload/filter.c",
     "preload/filter_signal.c",
     "preload/forward.c",
+    "preload/generated_code.c",
     "preload/identity.c",
     "preload/inline_calls.c",
     "preload/libc_entries.c",

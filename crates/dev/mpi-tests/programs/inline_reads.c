@@ -13,6 +13,7 @@ long open_inline(const char *path) {
 
 #include <dlfcn.h>
 #include <signal.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 
 typedef long open_function(const char *path);
@@ -25,9 +26,7 @@ static open_function *load_library(void) {
     return dlsym(library, "open_inline");
 }
 
-/* A restored process has not called `dlopen`. */
-static void run_loaded_library(void) {
-    open_function *open_inline = load_library();
+static void check_reads(open_function *open_inline) {
     char name[32];
     sprintf(name, "result-%d", rank);
     FOR_EACH_STEP {
@@ -40,11 +39,21 @@ static void run_loaded_library(void) {
     }
 }
 
+/* A restored process has not called `dlopen`. */
+static void run_loaded_library(void) { check_reads(load_library()); }
+
+static void run_generated_code(void) {
+    void *code = mmap(NULL, 1, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK(code != MAP_FAILED);
+    /* mov $SYS_open, %eax; xor %esi, %esi; syscall; ret */
+    check_reads(memcpy(code, "\xb8\x02\0\0\0\x31\xf6\x0f\x05\xc3", 10));
+}
+
 static void run_blocked_signal(void) {
     open_function *open_inline = load_library();
     syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(long){1L << (SIGSYS - 1)}, NULL, sizeof(long));
     open_inline("absent");
 }
 
-MAIN(VARIANT(loaded_library), VARIANT(blocked_signal))
+MAIN(VARIANT(loaded_library), VARIANT(generated_code), VARIANT(blocked_signal))
 #endif

@@ -1,4 +1,4 @@
-//! The inline system calls of a library that a rank loads stay trapped after a restore.
+//! The inline system calls of a loaded library and of generated code stay trapped after a restore.
 
 #![cfg(target_arch = "x86_64")]
 
@@ -18,6 +18,11 @@ fn compile_program(mpi: Mpi, variant: &str) -> Result<Program> {
 #[test]
 fn loaded_library_reads_staged_files_after_restores() -> Result<()> {
     compile_program(Mpi::Mpich4, "loaded_library")?.check_restores()
+}
+
+#[test]
+fn generated_code_reads_staged_files_after_restores() -> Result<()> {
+    compile_program(Mpi::Mpich4, "generated_code")?.check_restores()
 }
 
 #[test]

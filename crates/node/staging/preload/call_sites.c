@@ -74,7 +74,7 @@ static bool is_exempt(const struct mapping *mapping, text path) {
     return is_part_of(mapping, &libc_code, gnu_get_libc_version) || is_part_of(mapping, &own_code, is_exempt) ||
            has_prefix(name, "ld-linux-x86-64.so") || has_prefix(name, "ld-2.") || has_prefix(name, "libpthread-2.") ||
            has_prefix(name, "libpthread.so") || has_prefix(name, "librespare.so") ||
-           has_prefix(name, "memfd:respare-") || is_decided_by_first_filter(mapping->start);
+           has_prefix(name, "memfd:respare-");
 }
 
 /* Parses a line of /proc/self/maps. */
@@ -88,7 +88,8 @@ static void add_mapping(struct mapping_list *list, text line) {
     mapping.offset = parse_number(&line, 16);
     while (*line++ != ' ') {}
     mapping.inode = parse_number(&line, 10);
-    if (!mapping.inode || is_exempt(&mapping, line)) return;
+    if (!mapping.inode || is_decided_by_first_filter(mapping.start)) return;
+    if (is_exempt(&mapping, line)) return record_exempt_code(mapping.start, mapping.end);
     if (list->count == MAPPING_CAPACITY) return record_status(-ENOMEM);
     list->items[list->count++] = mapping;
 }
@@ -163,7 +164,7 @@ static bool trap_new_sites(void) {
     }
     unsigned first_index = installed_site_count;
     installed_site_count = site_count;
-    record_status(install_site_filters(sites + first_index, site_count - first_index));
+    record_status(install_site_filters(sites + first_index, site_count - first_index, TRAP_READING_CALLS));
     return site_count > first_index;
 }
 
@@ -222,8 +223,9 @@ void check_loaded_sites(void) {
 }
 
 void restore_site_filters(void) {
-    record_status(install_site_filters(sites, installed_site_count));
+    record_status(install_site_filters(sites, installed_site_count, TRAP_READING_CALLS));
     check_status();
+    restore_range_filters();
 }
 
 #endif

@@ -2,7 +2,7 @@
  * counted as written bytes, unless the call carries PASS_MARK in the unused half of an argument.
  * It also traps the reads that the code of a position-independent executable makes inline.
  * No rule depends on the addresses of one process, since children inherit the filter. The reads of
- * other code are trapped by further filters, for the addresses that call_sites.c finds. */
+ * other code are trapped by further filters, for the addresses that call_sites.c and generated_code.c find. */
 #include "filter.h"
 
 #ifdef __x86_64__
@@ -58,7 +58,7 @@ static const struct rule {
     ALWAYS(SYS_removexattr), ALWAYS(SYS_lremovexattr), ALWAYS(SYS_fremovexattr),
     /* clang-format on */
 };
-enum { RULE_COUNT = sizeof RULES / sizeof *RULES, MAX_RULE_LENGTH = 5, MAX_OTHER_LENGTH = 128 };
+enum { RULE_COUNT = sizeof RULES / sizeof *RULES, MAX_RULE_LENGTH = 5, MAX_OTHER_LENGTH = 160 };
 
 /* The calls that are trapped only in inline code: those that look up a path, `close`, at which a reader
  * is checked, and `rt_sigaction`, whose mask must not hold SIGSYS. */
@@ -67,10 +67,12 @@ static const uint32_t READING_CALLS[] = {
     SYS_open, SYS_openat, SYS_stat, SYS_lstat, SYS_newfstatat, SYS_statx, SYS_statfs,
     SYS_access, SYS_faccessat, FACCESSAT2_NUMBER, SYS_readlink, SYS_readlinkat,
     SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr,
-    SYS_chdir, SYS_getcwd, SYS_execve, SYS_execveat, SYS_close, SYS_rt_sigaction,
+    SYS_chdir, SYS_execve, SYS_execveat,
+    SYS_getcwd, SYS_close, SYS_rt_sigaction,
     /* clang-format on */
 };
-enum { READING_CALL_COUNT = sizeof READING_CALLS / sizeof *READING_CALLS };
+/* The calls of the last line take no path. */
+enum { READING_CALL_COUNT = sizeof READING_CALLS / sizeof *READING_CALLS, PATH_CALL_COUNT = READING_CALL_COUNT - 3 };
 /* The upper 32 bits of the addresses at which the kernel loads a position-independent executable that
  * has a loader: from ELF_ET_DYN_BASE on, with up to 32 random bits of the page number. Its code runs
  * only after the handler is installed. The loader, libc and static executables lie elsewhere. */
@@ -116,6 +118,8 @@ bool is_lower_half(void) {
 bool is_filtered_call(long number) {
     for (const struct rule *rule = RULES; rule < RULES + RULE_COUNT; rule++)
         if (rule->number == number) return !is_lower_half();
+    for (int index = 0; index < PATH_CALL_COUNT; index++)
+        if (READING_CALLS[index] == number) return !is_lower_half();
     return false;
 }
 
@@ -175,18 +179,30 @@ static struct sock_filter *emit_executable_decision(struct sock_filter *end) {
 }
 
 /* Allows a call, unless inline code must not make it unseen. Go and LeakSanitizer block SIGSYS inline,
- * and a read-only shared mapping can become writable. */
-enum { READING_TEST_LENGTH = READING_CALL_COUNT + 8 };
+ * a read-only shared mapping can become writable, and executable memory can hold inline calls. */
+enum { READING_TEST_LENGTH = READING_CALL_COUNT + 12 };
 static struct sock_filter *emit_reading_test(struct sock_filter *end) {
     for (int index = 0; index < READING_CALL_COUNT; index++)
         BRANCH(BPF_JEQ, READING_CALLS[index], READING_TEST_LENGTH - index - 1, 0);
     BRANCH(BPF_JEQ, SYS_rt_sigprocmask, 0, 2);
     LOAD(LOW_OFFSET(0));
-    BRANCH(BPF_JEQ, SIG_UNBLOCK, 4, 5);
-    BRANCH(BPF_JEQ, SYS_mmap, 0, 3);
+    BRANCH(BPF_JEQ, SIG_UNBLOCK, 8, 9);
+    BRANCH(BPF_JEQ, SYS_mprotect, 5, 0);
+    BRANCH(BPF_JEQ, SYS_pkey_mprotect, 4, 0);
+    BRANCH(BPF_JEQ, SYS_mmap, 0, 5);
     LOAD(LOW_OFFSET(3));
     EMIT(BPF_ALU | BPF_AND | BPF_K, MAP_SHARED | MAP_ANONYMOUS);
-    BRANCH(BPF_JEQ, MAP_SHARED, 1, 0);
+    BRANCH(BPF_JEQ, MAP_SHARED, 3, 0);
+    LOAD(LOW_OFFSET(2));
+    BRANCH(BPF_JSET, PROT_EXEC, 1, 0);
+    RETURN(SECCOMP_RET_ALLOW);
+    return end;
+}
+
+/* Allows a call, unless it looks up a path. */
+static struct sock_filter *emit_path_test(struct sock_filter *end) {
+    for (int index = 0; index < PATH_CALL_COUNT; index++)
+        BRANCH(BPF_JEQ, READING_CALLS[index], PATH_CALL_COUNT - index, 0);
     RETURN(SECCOMP_RET_ALLOW);
     return end;
 }
@@ -288,7 +304,7 @@ static struct sock_filter *emit_site_group(struct sock_filter *end, const struct
     return end;
 }
 
-long install_site_filters(const struct site *sites, unsigned count) {
+long install_site_filters(const struct site *sites, unsigned count, enum trapped_calls calls) {
     /* The loader may run on a small stack. */
     size_t size = BPF_MAXINSNS * sizeof(struct sock_filter);
     if (count == 0) return 0;
@@ -298,7 +314,7 @@ long install_site_filters(const struct site *sites, unsigned count) {
     for (const struct site *sites_end = sites + count; sites < sites_end && status == 0;) {
         struct sock_filter *instructions = (void *)address, *end = instructions;
         LOAD(NUMBER_OFFSET);
-        end = emit_mark_test(emit_reading_test(end));
+        end = emit_mark_test(calls == TRAP_PATH_CALLS ? emit_path_test(end) : emit_reading_test(end));
         for (int index = 0; index < MAX_GROUP_COUNT && sites < sites_end; index++)
             end = emit_site_group(end, &sites, sites_end);
         RETURN(SECCOMP_RET_ALLOW);

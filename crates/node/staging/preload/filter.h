@@ -18,6 +18,8 @@ struct site {
     uint64_t first, last;
 };
 
+enum trapped_calls { TRAP_PATH_CALLS, TRAP_READING_CALLS };
+
 /* The kernel's `struct sigaction`. */
 struct kernel_action {
     void *handler;
@@ -31,7 +33,7 @@ struct kernel_action {
 /* Returns 0, or the negated error number. It needs no relocation and no function of glibc. */
 long install_filter(void);
 /* Likewise adds filters that trap the inline reads at `sites`, for all threads. */
-long install_site_filters(const struct site *sites, unsigned count);
+long install_site_filters(const struct site *sites, unsigned count, enum trapped_calls calls);
 /* Returns whether code at `address` needs no such filter. */
 bool is_decided_by_first_filter(uint64_t address);
 /* Returns whether the filter examines the system call `number` for this copy of the library. */
@@ -49,6 +51,20 @@ void unblock_filter_signal(void);
 /* Defined in inline_calls.c. */
 void record_thread_pointer(void);
 void serve_trapped_call(const siginfo_t *information, ucontext_t *context);
+/* Calls `function(argument)` on a stack of its own, with all other signals blocked, and leaves them
+ * blocked. Returns 0, or the negated error number. */
+long call_on_new_stack(void *argument, void (*function)(void *));
+
+/* Defined in generated_code.c. The first needs no function of glibc. */
+void record_exempt_code(uint64_t start, uint64_t end);
+/* Traps the code that a call of `mmap`, `mprotect`, `mremap` or the like has made executable. Returns `result`. */
+long check_memory_call(long number, const long arguments[6], long result);
+int enter_mprotect(void *address, size_t size, int protection);
+/* Traps the lookups of glibc's functions that have no exported entry, such as the one below `nftw`. */
+void trap_libc_code(void);
+void restore_range_filters(void);
+/* Keeps the program of the next `execve` out of the trapped ranges. Returns the previous personality. */
+long select_address_layout(bool is_ldconfig);
 
 /* Defined in call_sites.c. The first runs during relocation, and the second reports its failure. */
 void trap_initial_sites(void);
@@ -70,6 +86,8 @@ bool write_jump(int memory, const void *code, const void *target);
 #define unblock_filter_signal() (void)0
 #define check_loaded_sites() (void)0
 #define restore_site_filters() (void)0
+#define check_memory_call(number, arguments, result) (result)
+#define trap_libc_code() (void)0
 #endif
 
 #endif

@@ -150,6 +150,8 @@ void check_new_libraries(void);
 
 /* Defined in programs.c. */
 void prepare_shell(void);
+/* Replaces the entry of glibc's `execve`. */
+int enter_execve(const char *path, char *const *words, char *const *variables);
 /* Serves the system call `execveat`. */
 long execute_program(int directory, const char *path, char *const *words, char *const *variables, int flags);
 

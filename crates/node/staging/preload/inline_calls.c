@@ -70,15 +70,16 @@ __attribute__((noinline)) static void stage_call(struct trap *trap) {
 
 /* A signal must not start at the top of the alternate stack, where the frame of this one is. The return
  * from the handler restores that stack. */
-static void stage_call_from_signal_stack(struct trap *trap) {
+static void stage_call_from_signal_stack(void *argument) {
+    struct trap *trap = argument;
     CALL_KERNEL(SYS_sigaltstack, &trap->signal_stack);
     set_signal_mask(&trap->context->uc_sigmask);
     stage_call(trap);
     block_other_signals();
 }
 
-static void refuse_foreign_thread(struct trap *trap) {
-    (void)trap;
+static void refuse_foreign_thread(void *argument) {
+    (void)argument;
     CALL_KERNEL(SYS_arch_prctl, ARCH_SET_FS, initial_thread_pointer);
     refuse_process("runs code that makes inline system calls on threads that glibc has not created, so its files "
                    "cannot be staged; build a Go program with cgo and -ldflags=-linkmode=external, or ",
@@ -86,20 +87,19 @@ static void refuse_foreign_thread(struct trap *trap) {
     CALL_KERNEL(SYS_exit_group, REFUSAL_STATUS);
 }
 
-__attribute__((visibility("hidden"))) void call_on_stack(struct trap *, void (*function)(struct trap *), char *top);
+__attribute__((visibility("hidden"))) void call_on_stack(void *, void (*function)(void *), char *top);
 __asm__(".pushsection .text; call_on_stack: .cfi_startproc\n"
         "push %rbp; .cfi_def_cfa_offset 16; .cfi_offset %rbp, -16; mov %rsp, %rbp; .cfi_def_cfa_register %rbp\n"
         "mov %rdx, %rsp; call *%rsi; leave; .cfi_def_cfa %rsp, 8; ret\n"
         ".cfi_endproc; .popsection");
 
-/* Calls `function` with all other signals blocked. */
-static void call_on_new_stack(struct trap *trap, void (*function)(struct trap *)) {
+long call_on_new_stack(void *argument, void (*function)(void *)) {
     block_other_signals();
     long stack = CALL_KERNEL(SYS_mmap, NULL, STACK_SIZE, PROT_READ | PROT_WRITE,
                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1);
-    if (stack < 0) return (void)(trap->result = stack);
-    call_on_stack(trap, function, (char *)stack + STACK_SIZE);
-    CALL_KERNEL(SYS_munmap, stack, STACK_SIZE);
+    if (stack < 0) return stack;
+    call_on_stack(argument, function, (char *)stack + STACK_SIZE);
+    return CALL_KERNEL(SYS_munmap, stack, STACK_SIZE);
 }
 
 void serve_trapped_call(const siginfo_t *information, ucontext_t *context) {
@@ -117,11 +117,12 @@ void serve_trapped_call(const siginfo_t *information, ucontext_t *context) {
     } else if (trap.is_native && trap.number == SYS_rt_sigaction) {
         trap.result = change_signal_action(trap.arguments);
     } else if (has_foreign_thread_pointer()) {
-        call_on_new_stack(&trap, refuse_foreign_thread);
+        trap.result = call_on_new_stack(NULL, refuse_foreign_thread);
     } else if (free_size < context->uc_stack.ss_size) {
         trap.signal_stack = (stack_t){context->uc_stack.ss_sp, free_size < MIN_SIGNAL_STACK_SIZE ? SS_DISABLE : 0,
                                       free_size - RESERVED_FRAME_SIZE};
-        call_on_new_stack(&trap, stage_call_from_signal_stack);
+        long status = call_on_new_stack(&trap, stage_call_from_signal_stack);
+        if (status < 0) trap.result = status;
     } else {
         stage_call(&trap);
     }

@@ -6,8 +6,11 @@
 
 #ifdef __x86_64__
 
+#include <errno.h>
 #include <gnu/lib-names.h>
 #include <pthread.h>
+#include <stdlib.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 /* clang-format off */
@@ -17,7 +20,8 @@
     X(link) X(linkat) X(symlink) X(symlinkat) X(chmod) X(fchmod) X(chown) X(lchown) X(fchown)      \
     X(fchownat) X(utime) X(utimes) X(setxattr) X(lsetxattr) X(fsetxattr) X(removexattr)            \
     X(lremovexattr) X(fremovexattr) X(stat) X(lstat) X(access) X(readlink) X(chdir)                \
-    X(readlinkat) X(statx) X(statfs) X(getxattr) X(lgetxattr) X(listxattr) X(llistxattr)
+    X(readlinkat) X(statx) X(statfs) X(getxattr) X(lgetxattr) X(listxattr) X(llistxattr)                  \
+    X(execveat)
 /* clang-format on */
 
 #define DEFINE_ENTRY(name, function, number)                                                       \
@@ -44,12 +48,49 @@ DEFINE_ENTRY(openat, call_cancellably, SYS_openat)
 DEFINE_ENTRY(__open_nocancel, call_for_libc, SYS_open)
 DEFINE_ENTRY(fstatat, call_for_libc, SYS_newfstatat)
 
+#define CALL_FOR_LIBC(number, ...) call_for_libc(number, (long[]){CAST_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0)})
+
+/* The first argument selects the same structure on all 64-bit systems. */
+#define DEFINE_VERSIONED_ENTRY(name, number)                                                       \
+    static long enter_##name(int version, long first, long second, long third, long fourth) {      \
+        return (void)version, CALL_FOR_LIBC(number, first, second, third, fourth);                 \
+    }
+DEFINE_VERSIONED_ENTRY(__xstat, SYS_stat)
+DEFINE_VERSIONED_ENTRY(__lxstat, SYS_lstat)
+DEFINE_VERSIONED_ENTRY(__fxstatat, SYS_newfstatat)
+
+static long enter___readlink_chk(text path, char *result, size_t size, size_t capacity) {
+    if (size > capacity) abort();
+    return CALL_FOR_LIBC(SYS_readlink, path, result, size);
+}
+
+/* Linux before 5.8 takes no flags. As glibc does in a program that is not setuid, this then ignores AT_EACCESS. */
+static int enter_faccessat(int at, text path, int mode, int flags) {
+    if (flags) {
+        long result = CALL_FOR_LIBC(FACCESSAT2_NUMBER, at, path, mode, flags);
+        if (result == 0 || errno != ENOSYS) return result;
+    }
+    if (flags & ~(AT_SYMLINK_NOFOLLOW | AT_EACCESS)) return errno = EINVAL, -1;
+    if (flags & AT_SYMLINK_NOFOLLOW) {
+        struct stat status;
+        if (CALL_FOR_LIBC(SYS_newfstatat, at, path, &status, AT_SYMLINK_NOFOLLOW) != 0) return -1;
+        if (S_ISLNK(status.st_mode)) return 0;
+    }
+    return CALL_FOR_LIBC(SYS_faccessat, at, path, mode);
+}
+
+static int enter_pkey_mprotect(void *address, size_t size, int protection, int key) {
+    return CALL_FOR_LIBC(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, size, protection, key);
+}
+
 #define LIST_ENTRY(name) {#name, enter_##name},
 static const struct entry {
     text name;
     void *target;
 } ENTRIES[] = {FOR_EACH_CALL(LIST_ENTRY) LIST_ENTRY(open) LIST_ENTRY(openat)
-                   LIST_ENTRY(__open_nocancel) LIST_ENTRY(fstatat)};
+                   LIST_ENTRY(__open_nocancel) LIST_ENTRY(fstatat) LIST_ENTRY(__xstat) LIST_ENTRY(__lxstat)
+                       LIST_ENTRY(__fxstatat) LIST_ENTRY(__readlink_chk) LIST_ENTRY(faccessat) LIST_ENTRY(execve)
+                           LIST_ENTRY(mprotect) LIST_ENTRY(pkey_mprotect)};
 
 bool write_jump(int memory, const void *code, const void *target) {
     enum { JUMP_OPCODE = 0xe9, JUMP_LENGTH = 5 };

@@ -182,9 +182,11 @@ __attribute__((noinline)) static void *load_staged_library(text path, int flags,
 __attribute__((noinline)) static void check_binding(text path, int flags, void *caller) {
     if (!(flags & RTLD_DEEPBIND) && !(path && starts_with(basename(path), "libc.so"))) return;
     Dl_info object;
-    if (!dladdr(caller, &object) || !(starts_with(object.dli_fname, AGENT_LIBRARY_PREFIX) ||
-                                      starts_with(basename(object.dli_fname), "librespare")))
-        disable_write_log();
+    if (dladdr(caller, &object) && (starts_with(object.dli_fname, AGENT_LIBRARY_PREFIX) ||
+                                    starts_with(basename(object.dli_fname), "librespare")))
+        return;
+    disable_write_log();
+    trap_libc_code();
 }
 
 DEFINE(int, dlclose, (void *handle)) {

@@ -1,6 +1,7 @@
 /* Runs the files that the job has written, and keeps child processes staged.
  *
  * The exec functions run after vfork, so they allocate only on the stack. */
+#include "filter.h"
 #include "programs.h"
 
 #include <elf.h>
@@ -52,12 +53,13 @@ static text search_file(struct message *message, char candidate[PATH_MAX], text 
     return NULL;
 }
 
+static bool is_ldconfig(text path) { return starts_with(basename(path), "ldconfig"); }
+
 /* Returns whether `path` is an executable that cannot load this library. It exempts the loader
  * itself, and `ldconfig`, with which programs such as Python look for libraries. */
 static bool is_static_executable(text path) {
     text name = basename(path);
-    if (starts_with(name, "ld-") || starts_with(name, "ld.so") || starts_with(name, "ldconfig"))
-        return false;
+    if (starts_with(name, "ld-") || starts_with(name, "ld.so") || is_ldconfig(path)) return false;
     int file = call_unstaged(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
     Elf64_Ehdr header;
     bool is_static = file >= 0 && pread(file, &header, sizeof header, 0) == sizeof header &&
@@ -152,6 +154,20 @@ static char *const *fill_environment(char **entries, char *preload_entry, char *
     return entries;
 }
 
+/* Returns whether `variables` has the agent's variables and libraries of this generation. */
+static bool is_environment_complete(char *const *variables) {
+    for (char *const *own = agent_entries; *own; own++) {
+        char *const *entry = variables;
+        while (entry && *entry && strcmp(*entry, *own) != 0) entry++;
+        if (!starts_with(*own, PRELOAD_PREFIX) && (!entry || !*entry)) return false;
+    }
+    text list = find_preload_list(variables), own_list = find_preload_list(agent_entries);
+    char libraries[strlen(list) + 2], own_libraries[strlen(own_list) + 2];
+    append_libraries(libraries, list, true);
+    append_libraries(own_libraries, own_list, true);
+    return strcmp(libraries, own_libraries) == 0;
+}
+
 /* Replaces `variables` until the end of the enclosing block. */
 #define COMPLETE_ENVIRONMENT(variables)                                                            \
     char *entries[count_entries(variables) + MAX_AGENT_ENTRY_COUNT + 1];                           \
@@ -178,6 +194,56 @@ DEFINE(int, fexecve, (int descriptor, char *const *words, char *const *variables
     return NEXT(fexecve)(descriptor, words, variables);
 }
 
+/* Makes the system call `execveat` for the executable `file`, which is staged already. */
+static long start_program(text file, const long arguments[6]) {
+#ifdef __x86_64__
+    long personality = select_address_layout(file && is_ldconfig(file));
+    long result = call_kernel_directly(SYS_execveat, arguments);
+    CALL_KERNEL(SYS_personality, personality);
+    return result;
+#else
+    return (void)file, call_kernel_directly(SYS_execveat, arguments);
+#endif
+}
+
+#ifdef __x86_64__
+struct program_lookup {
+    text path;
+    bool is_found;
+    char staged_path[PATH_MAX];
+};
+
+static void look_up_program(void *argument) {
+    struct program_lookup *lookup = argument;
+    struct message message;
+    text path = lookup->path;
+    lookup->is_found = find_program(&message, &path, false);
+    if (lookup->is_found && path != lookup->path) {
+        lookup->is_found = strlen(path) < sizeof lookup->staged_path;
+        if (lookup->is_found) lookup->path = strcpy(lookup->staged_path, path);
+        else errno = ENAMETOOLONG;
+    }
+}
+
+/* The child of `posix_spawn` has 32 KiB of stack, which is too small for the lookup or a large environment. */
+int enter_execve(text path, char *const *words, char *const *variables) {
+    struct program_lookup lookup = {.path = path, .is_found = true};
+    if (!staged_call_depth) {
+        uint64_t mask;
+        CALL_KERNEL(SYS_rt_sigprocmask, SIG_BLOCK, NULL, &mask, sizeof mask);
+        long status = call_on_new_stack(&lookup, look_up_program);
+        CALL_KERNEL(SYS_rt_sigprocmask, SIG_SETMASK, &mask, NULL, sizeof mask);
+        if (status < 0) return errno = -status, -1;
+    }
+    if (!lookup.is_found) return -1;
+    long arguments[6] = {AT_FDCWD, (long)lookup.path, (long)words, (long)variables};
+    if (is_environment_complete(variables)) return note_unlogged_writes(), start_program(lookup.path, arguments);
+    COMPLETE_ENVIRONMENT(variables);
+    arguments[3] = (long)variables;
+    return start_program(lookup.path, arguments);
+}
+#endif
+
 long execute_program(int directory, text path, char *const *words, char *const *variables, int flags) {
     char own_path[PATH_MAX];
     text staged_path = path;
@@ -191,7 +257,7 @@ long execute_program(int directory, text path, char *const *words, char *const *
     if (!find_program(&message, &staged_path, false)) return -1;
     COMPLETE_ENVIRONMENT(variables);
     if (path && *path && staged_path != own_path) path = staged_path;
-    return call_kernel_directly(SYS_execveat, (long[6]){directory, (long)path, (long)words, (long)variables, flags});
+    return start_program(staged_path, (long[6]){directory, (long)path, (long)words, (long)variables, flags});
 }
 
 #define WRAP_EXEC_LIST(name, target, has_variables)                                                \
@@ -245,19 +311,10 @@ DEFINE(int, posix_spawn_file_actions_addchdir_np, (void *actions, text path)) {
 }
 #endif
 
-static bool is_environment_complete(void) {
-    for (char *const *own = agent_entries; *own; own++) {
-        char *const *entry = environ;
-        while (entry && *entry && strcmp(*entry, *own) != 0) entry++;
-        if (!entry || !*entry) return false;
-    }
-    return true;
-}
-
 /* `system` and `popen` start their shell with an internal call, so `environ` must be complete. */
 void prepare_shell(void) {
     note_unlogged_writes();
-    if (!has_agent() || is_environment_complete()) return;
+    if (!has_agent() || is_environment_complete(environ)) return;
     char *const *variables = environ;
     COMPLETE_ENVIRONMENT(variables);
     for (char *const *own = agent_entries; *own; own++)

@@ -165,6 +165,9 @@ long call_for(enum caller caller, long number, long *arguments) {
     if (number == SYS_seccomp ? (int)arguments[0] == SECCOMP_SET_MODE_FILTER
                               : number == SYS_prctl && (int)arguments[0] == PR_SET_SECCOMP)
         return add_foreign_filter(call);
+    if (number == SYS_mmap || number == SYS_mprotect || number == SYS_pkey_mprotect || number == SYS_mremap ||
+        number == SYS_shmat)
+        return check_memory_call(number, arguments, call_next(call));
     if (caller != CALLER_SYSCALL && staged_call_depth) return call_next(call);
     switch (number) {
 #ifdef SYS_open

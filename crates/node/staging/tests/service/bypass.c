@@ -2,9 +2,11 @@
 #define _GNU_SOURCE
 #include <asm/prctl.h>
 #include <assert.h>
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <ftw.h>
 #include <pthread.h>
 #include <signal.h>
 #include <spawn.h>
@@ -12,6 +14,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/shm.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -56,6 +59,82 @@ static void use_libc_handle(void) {
     assert(HIDDEN(statx)(AT_FDCWD, "tree/second", 0, STATX_SIZE, &(struct statx){0}) == 0);
     assert(HIDDEN(statfs)("tree/second", &(struct statfs){0}) == 0);
     assert(read(HIDDEN(open)("input", O_RDONLY), text, sizeof text) > 0 && fputs(text, stdout) >= 0);
+}
+
+static int print_entry(const char *path, const struct stat *status, int kind) {
+    return printf("%s %ld\n", path, kind == FTW_F ? (long)status->st_size : 0) < 0;
+}
+
+/* Looks up staged paths through a handle of the library `name`, and then runs a staged script as `way` says. */
+static void look_up_through_handle(const char *name, const char *way) {
+    void *libc = dlopen(name, RTLD_NOW);
+    write_text("input", O_APPEND, "appended\n");
+    assert(mkdir("tree", 0755) == 0 && mkdir("tree/sub", 0755) == 0 && symlink("absent", "link") == 0);
+    write_text("tree/sub/script", O_CREAT, "#!/bin/sh\n/bin/cat input\n");
+    assert(chmod("tree/sub/script", 0755) == 0);
+    for (int flags = 0; flags <= AT_EACCESS; flags += AT_EACCESS)
+        assert(HIDDEN(faccessat)(AT_FDCWD, "tree/sub/script", X_OK, flags) == 0);
+    assert(HIDDEN(faccessat)(AT_FDCWD, "link", F_OK, AT_SYMLINK_NOFOLLOW) == 0);
+    assert(HIDDEN(faccessat)(AT_FDCWD, "link", F_OK, 0) == -1 && HIDDEN(eaccess)("tree", R_OK) == 0);
+    struct stat status;
+#define HIDDEN_VERSION(name, version) ((int (*)(long, ...))dlvsym(libc, name, "GLIBC_" version))
+    assert(HIDDEN_VERSION("__xstat", "2.2.5")(1, "input", &status) == 0 && status.st_size == 15);
+    assert(HIDDEN_VERSION("__lxstat64", "2.2.5")(1, "link", &status) == 0 && S_ISLNK(status.st_mode));
+    assert(HIDDEN_VERSION("__fxstatat", "2.4")(1, AT_FDCWD, "input", &status, 0) == 0 && status.st_size == 15);
+    assert(HIDDEN_VERSION("__readlink_chk", "2.4")((long)"link", (char[8]){0}, 8L, 8L) == 6);
+    if (strcmp(name, "libc.so.6") == 0) {
+        assert(HIDDEN(scandirat)(AT_FDCWD, "tree/sub", &(struct dirent **){0}, NULL, NULL) == 3);
+        assert(HIDDEN(ftw)("tree", print_entry, 8) == 0 && fflush(stdout) == 0);
+    }
+    char *words[] = {"tree/sub/script", NULL};
+    int exit_status;
+    if (strcmp(way, "execve") == 0) HIDDEN(execve)(words[0], words, (char *[]){NULL});
+    if (strcmp(way, "execvp") == 0) HIDDEN(execvp)(words[0], words);
+    assert(strcmp(way, "spawn") == 0 && HIDDEN(posix_spawn)(NULL, words[0], NULL, NULL, words, NULL) == 0);
+    assert(wait(&exit_status) > 0 && exit_status == 0);
+}
+
+enum { CODE_SIZE = 4096, WRITABLE = PROT_READ | PROT_WRITE, EXECUTABLE = PROT_READ | PROT_EXEC };
+
+/* Writes a function that opens its argument for reading: mov $2, %eax; xor %esi, %esi; syscall; ret */
+static void *generate_code(void *memory) {
+    assert(memory != MAP_FAILED);
+    return memcpy(memory, "\xb8\x02\0\0\0\x31\xf6\x0f\x05\xc3", 10);
+}
+
+static void *map_anonymous(size_t size, int protection) {
+    return mmap(NULL, size, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+}
+
+static void check_generated_read(void *code) {
+    int file = ((int (*)(const char *))code)("input");
+    assert(lseek(file, 0, SEEK_END) == 15 && close(file) == 0);
+}
+
+/* Makes code executable as `way` says, in more mappings than a process can have filters. */
+static void read_from_generated_code(const char *way) {
+    write_text("input", O_APPEND, "appended\n");
+    for (int index = 0; index < 2000; index++) {
+        char *code = generate_code(map_anonymous(16 * CODE_SIZE, WRITABLE));
+        if (strcmp(way, "mprotect") == 0) assert(mprotect(code, CODE_SIZE, EXECUTABLE) == 0);
+        if (strcmp(way, "pkey") == 0) assert(pkey_mprotect(code, CODE_SIZE, EXECUTABLE, -1) == 0);
+        if (strcmp(way, "syscall") == 0) assert(syscall(SYS_mprotect, code, CODE_SIZE, EXECUTABLE) == 0);
+        if (strcmp(way, "inline") == 0) assert(INLINE(mprotect, code, CODE_SIZE, EXECUTABLE, 0) == 0);
+        if (strcmp(way, "mmap") == 0 || strcmp(way, "mremap") == 0)
+            code = generate_code(map_anonymous(CODE_SIZE, WRITABLE | EXECUTABLE));
+        if (strcmp(way, "mremap") == 0)
+            code = mremap(code, CODE_SIZE, CODE_SIZE, MREMAP_MAYMOVE | MREMAP_FIXED, (3L << 40) + index * CODE_SIZE);
+        if (strcmp(way, "file") == 0) {
+            int file = memfd_create("code", 0);
+            assert(ftruncate(file, CODE_SIZE) == 0);
+            code = mmap(NULL, CODE_SIZE, EXECUTABLE, MAP_SHARED, file, 0);
+            generate_code(mmap(NULL, CODE_SIZE, WRITABLE, MAP_SHARED, file, 0));
+            close(file);
+        }
+        if (index < 50 || index % 50 == 0) check_generated_read(code);
+    }
+    /* Children inherit the filters. */
+    assert(system("cat input && /sbin/ldconfig -p > /dev/null") == 0);
 }
 
 static void change_attributes(void) {
@@ -186,6 +265,13 @@ int main(int count, char **words) {
 #define WAY(name) else if (strcmp(way, name) == 0)
     if (count < 2) abort();
     WAY("handle") use_libc_handle();
+    WAY("lookup") look_up_through_handle(words[2], words[3]);
+    WAY("generate") read_from_generated_code(words[2]);
+    WAY("segment") {
+        int segment = shmget(IPC_PRIVATE, CODE_SIZE, 0700);
+        assert(shmat(segment, NULL, 0) != MAP_FAILED && shmctl(segment, IPC_RMID, NULL) == 0);
+        shmat(segment, NULL, SHM_EXEC);
+    }
     WAY("attributes") change_attributes();
     WAY("read") read_inline();
     WAY("runtime") act_as_runtime();

@@ -54,6 +54,28 @@ fn calls_inside_glibc_and_through_syscall_are_staged() {
 }
 
 #[test]
+fn lookups_through_a_handle_see_staged_files() {
+    for library in ["libc.so.6", "libm.so.6"] {
+        for way in ["execve", "execvp", "spawn"] {
+            check_scripts(&[&format!("{} lookup {library} {way}", *PROGRAM)], false);
+        }
+    }
+}
+
+#[test]
+fn generated_code_sees_staged_files() {
+    for launcher in ["", "setarch -R"] {
+        for way in ["mmap", "mprotect", "pkey", "syscall", "mremap", "file"] {
+            check_scripts(&[&format!("{launcher} {} generate {way}", *PROGRAM)], false);
+        }
+    }
+    for program in list_programs() {
+        check_scripts(&[&format!("{program} generate inline")], false);
+    }
+    check_early_refusal("", &format!("{} segment", *PROGRAM), "SHM_EXEC");
+}
+
+#[test]
 fn inline_reads_see_staged_files() {
     for launcher in ["", "setarch -R", "setarch -L"] {
         for program in list_programs() {
@@ -155,11 +177,10 @@ fn constructor_of_a_library_meets_the_handler() {
 
 #[test]
 fn child_without_the_library_cannot_change_a_file() {
-    let source = r#"int main() { char *words[] = {"rm", "input", 0};
-                                 int (*run)() = dlsym(dlopen("libc.so.6", RTLD_NOW), "execve");
-                                 run("/bin/rm", words, 0); }"#;
-    let preparation = format!("echo '{source}' | cc -xc - -include dlfcn.h -ldl -o run");
-    check_early_refusal(&preparation, "./run; true", "killed by SIGSYS");
+    // A static executable with this name may start.
+    let source = r#"int main() { unlink("input"); }"#;
+    let preparation = format!("echo '{source}' | cc -static -xc - -include unistd.h -o ldconfig");
+    check_early_refusal(&preparation, "./ldconfig; true", "killed by SIGSYS");
 }
 
 #[test]
