@@ -26,6 +26,16 @@ fn generated_code_reads_staged_files_after_restores() -> Result<()> {
 }
 
 #[test]
+fn rank_works_with_the_filters_of_its_wrapper() -> Result<()> {
+    let script = "#!/usr/bin/python3
+import ctypes, mmap, os, sys
+ctypes.CDLL('libc.so.6')
+mappings = [mmap.mmap(-1, 4096 << index // 100, prot=7) for index in range(1000)]
+os.execv(sys.argv[0] + '.wrapped', sys.argv)";
+    compile_program(Mpi::Mpich4, "generated_code")?.wrap_in_script(script)?.check_restores()
+}
+
+#[test]
 fn rank_that_the_filter_kills_gets_an_explanation() -> Result<()> {
     let result =
         compile_program(Mpi::Mpich4, "blocked_signal")?.start_throttled()?.wait(TIMEOUT)?;
