@@ -28,10 +28,13 @@ Children inherit the ranges, and have other code there.
 | glibc, which closes files and sets masks while all signals are blocked | These filters trap only calls that take a path. glibc makes those through redirected entries, with the mark. The library's own lookups now carry it too. |
 | The loader | A process with ranges starts its children without randomization. Their loader then lies at the top of the mappings, where the parent has its own loader or nothing. |
 | respare's library for images, which opens files with all signals blocked | It is preloaded, so it has the same address in a wrapper and in its rank. |
-| `ldconfig`, which is static, larger than the loader, and at that top too | It starts with randomization. |
+| `ldconfig`, which is static, larger than the loader, and at that top too | It starts with the other of the kernel's two layouts (`ADDR_COMPAT_LAYOUT`). Randomization, the first choice, would hit 256 MiB of ranges in one of 4,000 starts. |
 
-A child can still land in a range: after a change of `ulimit -s`, as another static position-independent tool, or as
-`ldconfig`, with the probability that the ranges' share of 1 TiB gives. It is then killed by SIGSYS, which ends the job.
+A child can still land in a range: after a change of `ulimit -s`, as another static position-independent tool, or where a
+container forbids `personality`. It is then killed by SIGSYS, which ends the job.
+
+With the library preloaded and no agent, LuaJIT had 2 filters in all after 900 compiled loops. Python had 37 after 60 Numba
+functions and 20,000 ctypes callbacks, and started 200 children. Nothing was timed.
 
 ## Handles of libc
 The disassembly of glibc 2.28 and 2.36 gave every site of a call that looks up a path. `faccessat`, `execve`, `execveat`,

@@ -157,10 +157,10 @@ void restore_range_filters(void) {
 }
 
 /* Without randomization, the next loader lies at the top of the mappings, where no process has other code.
- * The static `ldconfig` would lie there too, but is larger than the loader, so it gets a random address. */
+ * The static `ldconfig` would lie there too, but is larger than the loader, so it gets the other layout. */
 long select_address_layout(bool is_ldconfig) {
     long previous = CALL_KERNEL(SYS_personality, UINT32_MAX);
-    if (is_ldconfig) CALL_KERNEL(SYS_personality, previous & ~ADDR_NO_RANDOMIZE);
+    if (is_ldconfig) CALL_KERNEL(SYS_personality, previous ^ ADDR_COMPAT_LAYOUT);
     else if (trapped_ranges.count) CALL_KERNEL(SYS_personality, previous | ADDR_NO_RANDOMIZE);
     return previous;
 }
