@@ -18,6 +18,8 @@ const SOCKET_BUFFER_FRACTION: f64 = 0.02;
 const MAX_COPY_THREAD_COUNT: usize = 16;
 /// About 10 cores fill 100 Gb/s.
 const MAX_DEFAULT_TRANSFER_THREAD_COUNT: usize = 12;
+/// See `choose_lane_count`.
+const BUSY_HOST_LANE_COUNT: usize = 4;
 
 /// The measured file descriptors of an agent: its own, and those for each local rank.
 const AGENT_DESCRIPTOR_COUNT: u64 = 80;
@@ -55,7 +57,7 @@ pub fn divide_host(options: &JobOptions, load: &HostLoad) -> anyhow::Result<Host
     let usable_bytes = (available_bytes - overhead_bytes) as f64 * (1.0 - MEMORY_RESERVE_FRACTION);
     let cpu_count = std::thread::available_parallelism()?.get();
     let cpu_share = cpu_count as f64 / f64::from(load.member_count);
-    let lane_count = (cpu_share as usize).min(max_lane_count).max(1);
+    let lane_count = choose_lane_count(cpu_count, load).min(max_lane_count).max(1);
     let choose_thread_count = |default| options.transfer_threads.map_or(default, usize::from);
     Ok(HostResources {
         memory_budget_bytes: options.node_memory.unwrap_or((usable_bytes / share_count) as u64),
@@ -71,6 +73,19 @@ pub fn divide_host(options: &JobOptions, load: &HostLoad) -> anyhow::Result<Host
             as usize,
         open_file_limit: limit.current,
     })
+}
+
+/// Returns a node's share of `cpu_count`, or more if the ranks leave less than a third of the CPUs
+/// idle. A lane that preempts one rank then delays all of them, so it is cheaper to preempt them
+/// together for a shorter time. On an oversubscribed host, the ranks have a lower priority instead.
+fn choose_lane_count(cpu_count: usize, load: &HostLoad) -> usize {
+    let share = cpu_count / load.member_count as usize;
+    match cpu_count.checked_sub(load.rank_count as usize) {
+        Some(idle_count) if 3 * idle_count < cpu_count => {
+            share.max(cpu_count.min(BUSY_HOST_LANE_COUNT))
+        }
+        _ => share,
+    }
 }
 
 /// Returns how many lanes of the data plane fit within `hard_limit` open files. An agent that cannot
@@ -90,4 +105,21 @@ fn count_possible_lanes(layout: &Layout, hard_limit: u64) -> anyhow::Result<usiz
 
 pub fn get_host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_exceed_their_cpu_share_only_on_a_busy_host() {
+        let choose = |cpu_count, rank_count, member_count| {
+            choose_lane_count(cpu_count, &HostLoad { rank_count, member_count, spare_count: 2 })
+        };
+        assert_eq!(choose(4, 4, 6), 4);
+        assert_eq!(choose(2, 2, 4), 2);
+        assert_eq!(choose(32, 32, 1), 32, "one agent per host");
+        assert_eq!(choose(32, 16, 18), 1, "half of the CPUs are idle");
+        assert_eq!(choose(32, 64, 10), 3, "oversubscribed");
+    }
 }
