@@ -22,6 +22,8 @@ const MIN_COLLAPSING_PROCESS_BYTES: usize = 256 << 20;
 static MAPPED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// From `linux/mman.h`; the `libc` crate defines it for glibc targets only.
 const MADV_COLLAPSE: libc::c_int = 25;
+/// From `linux/mempolicy.h`.
+const MPOL_MF_MOVE: usize = 2;
 
 /// A readable and writable mapping that dereferences to its bytes.
 #[derive(Debug)]
@@ -77,7 +79,7 @@ impl Mapping {
     }
 
     /// Like `new`, but first allocates the pages from `allocated_bytes` to `length`, so that a lack
-    /// of memory is an error here and never a SIGBUS later.
+    /// of memory is an error here and never a SIGBUS later. They are on `numa_node` if it has room.
     ///
     /// # Safety
     /// As for `new`.
@@ -85,6 +87,7 @@ impl Mapping {
         file: BorrowedFd,
         allocated_bytes: usize,
         length: usize,
+        numa_node: Option<u32>,
     ) -> io::Result<Self> {
         check_available_memory(length.saturating_sub(allocated_bytes))?;
         rustix::fs::ftruncate(file, length as u64)?;
@@ -92,7 +95,12 @@ impl Mapping {
         let mut mapping = unsafe { Self::map_aligned(file, length) }?;
         mapping.counted_bytes = length;
         MAPPED_BYTES.fetch_add(length, Ordering::Relaxed);
-        let allocated_bytes = allocated_bytes.min(length);
+        numa_node.inspect(|&node| mapping.prefer_numa_node(node));
+        let allocated_bytes = match allocated_bytes < MIN_COLLAPSED_BUFFER_BYTES {
+            // A buffer that grows in steps ends with the same huge pages as a new one.
+            true if length >= MIN_COLLAPSED_BUFFER_BYTES => 0,
+            _ => allocated_bytes.min(length),
+        };
         mapping.allocate_range(file, allocated_bytes..length, length)?;
         mapping.populate_page_tables(0..allocated_bytes);
         Ok(mapping)
@@ -157,6 +165,29 @@ impl Mapping {
             let end = range.end.min(start + HUGE_PAGE_BYTES);
             self.advise_range(start..end, libc::MADV_POPULATE_READ);
         }
+    }
+
+    /// Makes the file's future pages in this range prefer `node`, whichever process allocates them.
+    pub(crate) fn prefer_numa_node(&self, node: u32) {
+        self.set_memory_policy(node, 0);
+    }
+
+    /// Like `prefer_numa_node`, and migrates the existing pages that no other process has mapped.
+    pub(crate) fn move_to_numa_node(&self, node: u32) {
+        self.set_memory_policy(node, MPOL_MF_MOVE);
+    }
+
+    /// The policy affects only speed, so a refusal by the kernel is not an error.
+    fn set_memory_policy(&self, node: u32, flags: usize) {
+        let mut mask = vec![0; (node / libc::c_ulong::BITS) as usize];
+        mask.push((1 as libc::c_ulong) << (node % libc::c_ulong::BITS));
+        // The kernel reads one bit fewer than this count.
+        let bit_count = node as usize + 2;
+        let (address, length, mode) = (self.address, self.length, libc::MPOL_PREFERRED as usize);
+        // SAFETY: the call reads `mask`, and changes no byte of the mapping.
+        unsafe {
+            libc::syscall(libc::SYS_mbind, address, length, mode, mask.as_ptr(), bit_count, flags)
+        };
     }
 
     /// The advice affects only speed, so a refusal by the kernel is not an error.

@@ -47,6 +47,7 @@ pub struct BufferPool {
 struct SharedPool {
     state: Mutex<PoolState>,
     reservation_progressed: Condvar,
+    rank_numa_nodes: Vec<Option<u32>>,
 }
 
 #[derive(Default)]
@@ -62,21 +63,37 @@ impl BufferPool {
         Self::default()
     }
 
+    /// Returns a pool that places the buffers of rank r on the NUMA node
+    /// `rank_numa_nodes[r % rank_numa_nodes.len()]`, if there is one and it has room.
+    pub fn with_numa_nodes(rank_numa_nodes: Vec<Option<u32>>) -> Self {
+        Self { shared: Arc::new(SharedPool { rank_numa_nodes, ..SharedPool::default() }) }
+    }
+
     /// Returns a buffer of at least `length` bytes with unspecified contents. It prefers one that
     /// `rank` used last, which that rank still has mapped. Blocks while pages are allocated.
     pub fn acquire(&self, length: usize, rank: Option<Rank>) -> Result<Buffer, AllocationError> {
-        let idle = self.take_idle(|allocation| {
-            (allocation.last_rank != rank, allocation.mapping.len().abs_diff(length))
+        let numa_node = rank.and_then(|rank| self.shared.find_numa_node(rank.0 as usize));
+        let idle = self.take_idle(|idle| {
+            let length_difference = idle.mapping.len().abs_diff(length);
+            (idle.last_rank != rank, !idle.is_on_node(numa_node), length_difference)
         });
-        let mut allocation = Allocation::fit_to_length(idle, length)?;
+        let mut allocation = Allocation::fit_to_length(idle, length, numa_node)?;
+        if let Some(node) = numa_node.filter(|_| !allocation.is_on_node(numa_node)) {
+            allocation.mapping.move_to_numa_node(node);
+            allocation.numa_node = numa_node;
+        }
         allocation.last_rank = rank;
         Ok(self.lend_allocation(allocation))
     }
 
-    /// Like `acquire`, but never blocks: returns only an idle buffer that needs no resizing.
+    /// Like `acquire`, but never blocks: returns only an idle buffer that needs no resizing
+    /// and no migration.
     pub fn try_acquire(&self, length: usize, rank: Rank) -> Option<Buffer> {
         let mut state = self.shared.lock_state();
-        let fitting = state.idle.iter().enumerate().filter(|(_, idle)| idle.is_fitting(length));
+        let numa_node = self.shared.find_numa_node(rank.0 as usize);
+        let idle = state.idle.iter().enumerate();
+        let fitting =
+            idle.filter(|(_, idle)| idle.is_fitting(length) && idle.is_on_node(numa_node));
         let (index, _) = fitting.min_by_key(|(_, idle)| idle.last_rank != Some(rank))?;
         let mut allocation = state.idle.swap_remove(index);
         allocation.last_rank = Some(rank);
@@ -93,7 +110,7 @@ impl BufferPool {
             {
                 // Growing by a quarter is cheaper than cutting down another idle buffer.
                 Some(idle) if idle.mapping.len() + idle.mapping.len() / 4 < missing_bytes => idle,
-                idle => Allocation::fit_to_length(idle, missing_bytes)?,
+                idle => Allocation::fit_to_length(idle, missing_bytes, None)?,
             };
             missing_bytes = missing_bytes.saturating_sub(allocation.mapping.len());
             buffers.push(self.lend_allocation(allocation));
@@ -156,13 +173,19 @@ impl SharedPool {
         self.state.lock().expect(POISONED)
     }
 
+    fn find_numa_node(&self, rank_index: usize) -> Option<u32> {
+        self.rank_numa_nodes[rank_index.checked_rem(self.rank_numa_nodes.len())?]
+    }
+
     fn allocate_pending(&self) {
         let mut state = self.lock_state();
         while let Some(&length) = state.pending_lengths.last() {
             let smaller = state.idle.iter().position(|idle| idle.mapping.len() < length);
             let smaller = smaller.map(|index| state.idle.swap_remove(index));
+            // A reservation has about one buffer for each rank of a worker.
+            let numa_node = self.find_numa_node(state.pending_lengths.len() - 1);
             drop(state);
-            let result = Allocation::fit_to_length(smaller, length);
+            let result = Allocation::fit_to_length(smaller, length, numa_node);
             state = self.lock_state();
             let Ok(allocation) = result else { break };
             // `reserve` or `trim` can have replaced the reservation in the meantime.
@@ -188,7 +211,7 @@ impl fmt::Debug for BufferPool {
 /// multiple of `SEGMENT_BYTES`, and returns to its pool when dropped.
 #[derive(Debug)]
 pub struct Buffer {
-    /// `None` only during `drop`.
+    /// `None` only during `drop` and `fit_to_length`.
     allocation: Option<Allocation>,
     pool: Weak<SharedPool>,
 }
@@ -201,6 +224,16 @@ impl Buffer {
     /// Returns whether `BufferPool::acquire` would return this buffer for `length` unchanged.
     pub fn is_fitting(&self, length: usize) -> bool {
         self.get_allocation().is_fitting(length)
+    }
+
+    /// Resizes the buffer unless it fits `length`, and keeps its touched pages. Blocks.
+    pub fn fit_to_length(mut self, length: usize) -> Result<Self, AllocationError> {
+        self.allocation = Some(Allocation::fit_to_length(self.allocation.take(), length, None)?);
+        Ok(self)
+    }
+
+    pub(crate) fn get_numa_node(&self) -> Option<u32> {
+        self.get_allocation().numa_node
     }
 
     pub(crate) fn get_mapping(&self) -> &Mapping {
@@ -252,6 +285,7 @@ struct Allocation {
     file: OwnedFd,
     mapping: Mapping,
     last_rank: Option<Rank>,
+    numa_node: Option<u32>,
 }
 
 fn round_up(length: usize) -> usize {
@@ -264,10 +298,19 @@ impl Allocation {
         (length..=round_up(length + length / 32)).contains(&self.mapping.len())
     }
 
-    /// Returns `idle`, resized unless it fits `length`, or else a new allocation.
-    fn fit_to_length(idle: Option<Self>, length: usize) -> Result<Self, AllocationError> {
+    /// Every allocation is on the node `None`.
+    fn is_on_node(&self, numa_node: Option<u32>) -> bool {
+        numa_node.is_none() || self.numa_node == numa_node
+    }
+
+    /// Returns `idle`, resized unless it fits `length`, or else a new allocation on `numa_node`.
+    fn fit_to_length(
+        idle: Option<Self>,
+        length: usize,
+        numa_node: Option<u32>,
+    ) -> Result<Self, AllocationError> {
         let result = match idle {
-            None => Self::create(round_up(length)),
+            None => Self::create(round_up(length), numa_node),
             Some(idle) if idle.is_fitting(length) => Ok(idle),
             // A size that has changed once is likely to change again.
             Some(idle) => idle.resize(round_up(length + length / 128)),
@@ -275,23 +318,29 @@ impl Allocation {
         result.map_err(|source| AllocationError { length, source })
     }
 
-    fn create(length: usize) -> io::Result<Self> {
+    fn create(length: usize, numa_node: Option<u32>) -> io::Result<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let file = memfd_create("respare-buffer", MemfdFlags::CLOEXEC)?;
-        let mapping = Self::allocate_pages(file.as_fd(), 0, length)?;
+        let mapping = Self::allocate_pages(file.as_fd(), 0, length, numa_node)?;
         let id = BufferId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
-        Ok(Self { id, file, mapping, last_rank: None })
+        Ok(Self { id, file, mapping, last_rank: None, numa_node })
     }
 
     fn resize(mut self, length: usize) -> io::Result<Self> {
-        self.mapping = Self::allocate_pages(self.file.as_fd(), self.mapping.len(), length)?;
+        self.mapping =
+            Self::allocate_pages(self.file.as_fd(), self.mapping.len(), length, self.numa_node)?;
         Ok(self)
     }
 
-    fn allocate_pages(file: BorrowedFd, old_length: usize, length: usize) -> io::Result<Mapping> {
+    fn allocate_pages(
+        file: BorrowedFd,
+        old_length: usize,
+        length: usize,
+        numa_node: Option<u32>,
+    ) -> io::Result<Mapping> {
         // SAFETY: only the owner of the `Allocation` resizes the file. A rank writes to it only
         // while the supervisor holds the `Buffer` and borrows no bytes of it.
-        unsafe { Mapping::allocate(file, old_length, length) }
+        unsafe { Mapping::allocate(file, old_length, length, numa_node) }
     }
 }
 

@@ -181,6 +181,7 @@ impl SlotList {
                 // that are not lent are read through it.
                 let mapping = unsafe { Mapping::new_sparse(buffer, extended_bytes, 0) }?;
                 rustix::fs::ftruncate(buffer, extended_bytes as u64)?;
+                buffer.get_numa_node().inspect(|&node| mapping.prefer_numa_node(node));
                 store.extension.get_or_init(|| mapping);
                 store.lock_usage().reference_counts.resize(extended_bytes / SEGMENT_BYTES, 0);
             }
@@ -280,6 +281,13 @@ impl SlotLoan {
         let free_slots = SlotList::from_buffer(buffer, slot_count);
         let base_slots = SlotList::new(&free_slots.store, Vec::new());
         Self { free_slots, base_slots, base: Weak::new() }
+    }
+
+    /// Ends the loan, and returns the buffer if it came from `from_buffer`.
+    pub fn into_buffer(self) -> Option<Buffer> {
+        let store = Arc::clone(&self.free_slots.store);
+        drop(self);
+        Arc::into_inner(store).filter(|store| store.extension.get().is_none())?.buffer.take()
     }
 
     /// Returns whether this loan suits a snapshot of `length` bytes that follows `base`.

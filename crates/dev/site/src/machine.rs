@@ -24,6 +24,8 @@ const SUCCESS_LINE: &str = "guest test exit status: 0";
 pub struct VirtualMachine {
     pub cpu_count: u32,
     pub memory_mebibytes: u32,
+    /// The nodes get equal shares of the CPUs and of the memory.
+    pub numa_node_count: u32,
     pub kernel_arguments: Vec<String>,
     /// Files for [`get_guest_binary`], beside `respare` and `respare-ocean`.
     pub files: Vec<PathBuf>,
@@ -35,6 +37,7 @@ impl Default for VirtualMachine {
         Self {
             cpu_count: thread::available_parallelism().map_or(1, |count| count.get().min(4) as u32),
             memory_mebibytes: 2048,
+            numa_node_count: 1,
             kernel_arguments: Vec::new(),
             files: Vec::new(),
             timeout: Duration::from_secs(1200),
@@ -85,7 +88,8 @@ impl VirtualMachine {
         command
             .args(["-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot"])
             .args(["-accel", "tcg,thread=multi", "-cpu", "max"])
-            .args(["-smp", &self.cpu_count.to_string(), "-m", &self.memory_mebibytes.to_string()])
+            .args(["-m", &self.memory_mebibytes.to_string()])
+            .args(self.list_topology_arguments())
             .args(["-kernel", &format!("/boot/vmlinuz-{version}"), "-initrd"])
             .arg(initramfs)
             .arg("-append")
@@ -109,6 +113,19 @@ impl VirtualMachine {
             "{test_name} failed in the guest"
         );
         Ok(())
+    }
+
+    fn list_topology_arguments(&self) -> Vec<String> {
+        let Self { cpu_count, numa_node_count: node_count, .. } = *self;
+        let mut words = format!("-smp {cpu_count},sockets={node_count}");
+        for node in (0..node_count).filter(|_| node_count > 1) {
+            let mebibytes = self.memory_mebibytes / node_count;
+            words += &format!(
+                " -object memory-backend-ram,id=ram{node},size={mebibytes}M \
+                 -numa node,nodeid={node},memdev=ram{node} -numa cpu,node-id={node},socket-id={node}"
+            );
+        }
+        words.split(' ').map(Into::into).collect()
     }
 
     fn create_initramfs(&self, parent: &Path, version: &str, test_name: &str) -> Result<PathBuf> {

@@ -40,7 +40,8 @@ pub(crate) struct Components<'a> {
 
 impl<'a> Components<'a> {
     pub fn spawn(config: &'a AgentConfig, dialer: Dialer, inbox: Inbox) -> io::Result<Self> {
-        let (pool, clock) = (BufferPool::new(), JobClock::default());
+        let pool = BufferPool::with_numa_nodes(config.rank_numa_nodes.clone());
+        let clock = JobClock::default();
         let transfer_config = TransferConfig {
             thread_count: config.resources.transfer_thread_count,
             sliced_thread_count: config.resources.sliced_thread_count,

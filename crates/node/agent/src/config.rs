@@ -69,6 +69,8 @@ pub struct AgentConfig {
     pub max_encoding_rate: Option<NonZeroU64>,
     pub resources: HostResources,
     pub configure_rank: Option<RankConfigurator>,
+    /// By index of the local rank, the NUMA node to which `configure_rank` binds it. Can be empty.
+    pub rank_numa_nodes: Vec<Option<u32>>,
     pub spare_provider: Option<Arc<dyn SpareProvider>>,
     pub reporter: Arc<dyn Reporter>,
 }

@@ -63,6 +63,23 @@ pub fn plan_binding(
     Ok(shares.map(create_cpu_set).collect())
 }
 
+/// Returns the NUMA node that has all of `cpus`.
+pub fn find_numa_node(cpus: &CpuSet) -> Option<u32> {
+    let mut nodes = iterate_cpus(cpus).map(read_numa_node);
+    let first_node = nodes.next()?;
+    first_node.filter(|_| nodes.all(|node| node == first_node))
+}
+
+fn iterate_cpus(cpus: &CpuSet) -> impl Iterator<Item = usize> {
+    (0..CpuSet::MAX_CPU).filter(|&cpu| cpus.is_set(cpu))
+}
+
+/// Returns `None` on a kernel without NUMA support.
+fn read_numa_node(cpu: usize) -> Option<u32> {
+    let mut entries = std::fs::read_dir(format!("{CPU_DIRECTORY}/cpu{cpu}")).ok()?.flatten();
+    entries.find_map(|entry| entry.file_name().to_str()?.strip_prefix("node")?.parse().ok())
+}
+
 fn create_cpu_set(cpus: impl IntoIterator<Item = usize>) -> CpuSet {
     let mut set = CpuSet::new();
     cpus.into_iter().for_each(|cpu| set.set(cpu));
@@ -88,15 +105,11 @@ fn select_cpus(binding: Binding, cores: &[Core], index: usize, rank_count: usize
 fn read_cores() -> anyhow::Result<Vec<Core>> {
     let allowed = sched_getaffinity(None)?;
     let mut cores = BTreeMap::<(u32, usize), Vec<usize>>::new();
-    for cpu in (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)) {
+    for cpu in iterate_cpus(&allowed) {
         let directory = Path::new(CPU_DIRECTORY).join(format!("cpu{cpu}"));
-        // A kernel without NUMA support has no `nodeN` entry.
-        let numa_node = std::fs::read_dir(&directory)?
-            .flatten()
-            .find_map(|entry| entry.file_name().to_str()?.strip_prefix("node")?.parse().ok());
         let siblings = std::fs::read_to_string(directory.join("topology/thread_siblings_list"))?;
         let first_sibling = siblings.trim().split([',', '-']).next().unwrap_or_default().parse()?;
-        cores.entry((numa_node.unwrap_or(0), first_sibling)).or_default().push(cpu);
+        cores.entry((read_numa_node(cpu).unwrap_or(0), first_sibling)).or_default().push(cpu);
     }
     Ok(cores.into_iter().map(|((numa_node, _), cpus)| Core { numa_node, cpus }).collect())
 }

@@ -371,6 +371,7 @@ impl JobOptions {
                 configure_stdin(rank, child);
                 environment.configure_rank(rank, &mut child.command);
             })),
+            rank_numa_nodes: Vec::new(),
             spare_provider: None,
             reporter,
         })

@@ -3,4 +3,5 @@
 mod cgroup;
 mod nfs;
 mod nfs_endings;
+mod numa;
 mod rdma;

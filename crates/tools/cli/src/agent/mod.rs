@@ -20,7 +20,7 @@ use respare_types::Rank;
 use respare_types::event::Outcome;
 use rustix::thread::CpuSet;
 
-use crate::binding::{adopt_allocated_cpus, plan_binding};
+use crate::binding::{adopt_allocated_cpus, find_numa_node, plan_binding};
 use crate::events::EventWriter;
 use crate::host::{HostLoad, divide_host, get_host_name};
 use crate::link::{AgentMessage, LauncherLink};
@@ -136,6 +136,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         stdin,
     };
     let mut config = options.create_agent_config(settings, reporter.clone())?;
+    config.rank_numa_nodes = rank_cpus.iter().map(find_numa_node).collect();
     let configure_stdin = config.configure_rank.take();
     config.configure_rank = Some(Arc::new(move |rank, child| {
         configure_stdin.iter().for_each(|configure| configure(rank, child));
