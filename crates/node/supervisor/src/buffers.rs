@@ -11,6 +11,7 @@ use respare_types::ranks::CheckpointMode;
 
 use crate::event_loop::Input;
 use crate::generation::Worker;
+use crate::rank::LocalRank;
 
 pub(crate) enum NextBuffer {
     Absent,
@@ -42,11 +43,20 @@ fn run_on_snapshots(
 impl Worker {
     /// Returns the memory that the live state and the shards need in `mode`.
     fn compute_required_bytes(&self, mode: CheckpointMode) -> u64 {
+        self.sum_required_bytes(mode, |rank| rank.size.total_bytes)
+    }
+
+    /// Like `compute_required_bytes`, for snapshots of the lengths that `get_length` returns.
+    pub(crate) fn sum_required_bytes(
+        &self,
+        mode: CheckpointMode,
+        get_length: fn(&LocalRank) -> usize,
+    ) -> u64 {
         let region_copy_count = mode.get_copy_count() as usize;
         // Restart files are a copy from the start, of a live state that is about as large.
         let ranks = self.ranks.iter();
         ranks
-            .map(|rank| region_copy_count * rank.size.total_bytes + 3 * rank.restart_file_bytes)
+            .map(|rank| region_copy_count * get_length(rank) + 3 * rank.restart_file_bytes)
             .sum::<usize>() as u64
     }
 
@@ -70,16 +80,24 @@ impl Worker {
 
     /// Moves the first touch of new buffers out of the next stall, if memory allows.
     pub(crate) fn prepare_buffers_for_next_epoch(&mut self) {
+        if self.can_prepare_buffers() {
+            (0..self.ranks.len()).for_each(|index| self.prepare_buffer(index));
+        }
+    }
+
+    /// Returns whether the next epoch is expected to need buffers beside those of the saved shard.
+    pub(crate) fn can_prepare_buffers(&self) -> bool {
         let mode = match self.checkpoints.has_saved_shard {
             true => CheckpointMode::Background,
             false => CheckpointMode::Blocking,
         };
         let expected_mode = self.checkpoints.latest_mode.or(self.context.config.checkpoint_mode);
-        if self.is_within_budget(mode)
+        self.is_within_budget(mode)
             && (mode == CheckpointMode::Blocking || expected_mode != Some(CheckpointMode::Blocking))
-        {
-            (0..self.ranks.len()).for_each(|index| self.prepare_buffer(index));
-        }
+    }
+
+    pub(crate) fn is_allocating(&self) -> bool {
+        self.ranks.iter().any(|rank| matches!(rank.next_buffer, NextBuffer::Allocating))
     }
 
     /// Fits the stores of the saved snapshots to the recent changes, if memory allows.
@@ -93,33 +111,46 @@ impl Worker {
         }
     }
 
-    /// Sets aside slots for the current size of the rank, at once or through `store_buffer`. They
+    /// Sets aside slots for the expected size of the rank, at once or through `store_buffer`. They
     /// are in the store of its saved snapshot if possible, and otherwise in a buffer of the pool.
-    fn prepare_buffer(&mut self, index: usize) {
+    pub(crate) fn prepare_buffer(&mut self, index: usize) {
         let rank = &mut self.ranks[index];
-        let (number, length) = (rank.rank, rank.size.total_bytes);
+        let (number, length) = (rank.rank, rank.get_expected_bytes());
+        let is_forecast = length != rank.size.total_bytes;
         let base = self.checkpoints.find_saved_snapshot(number);
         match &rank.next_buffer {
             NextBuffer::Allocating => return,
             NextBuffer::Ready(loan) if loan.is_fitting(length, base.as_ref()) => return,
-            // The pool resizes a buffer that this returns to it.
-            _ => rank.next_buffer = NextBuffer::Allocating,
+            _ => {}
         }
+        let mut old_buffer = match std::mem::replace(&mut rank.next_buffer, NextBuffer::Allocating)
+        {
+            NextBuffer::Ready(loan) => loan.into_buffer(),
+            _ => None,
+        };
         let pool = self.context.pool.clone();
         let loan = match &base {
+            _ if old_buffer.is_some() => None,
             Some(base) => base.try_lend_slots(length),
             None => pool.try_acquire(length, number).map(SlotLoan::from_buffer),
         };
         let acquire_loan = move || {
             if let Some(base) = base {
+                drop(old_buffer.take_if(|_| base.can_store_successor(length)));
                 // A former spare or parity node has idle buffers, which the store cannot use.
                 pool.trim(0);
                 match base.lend_slots(length)? {
                     Some(loan) => return Ok(loan),
+                    // The store must remain usable in case the growth is temporary.
+                    None if is_forecast => {}
                     None => base.retire_store(),
                 }
             }
-            pool.acquire(length, Some(number)).map(SlotLoan::from_buffer)
+            let buffer = match old_buffer {
+                Some(buffer) => buffer.fit_to_length(length),
+                None => pool.acquire(length, Some(number)),
+            };
+            buffer.map(SlotLoan::from_buffer)
         };
         match loan {
             Some(loan) => rank.next_buffer = NextBuffer::Ready(loan),
@@ -146,6 +177,10 @@ impl Worker {
         let index = self.find_index(rank).expect("the local ranks never change");
         match result {
             Ok(buffer) => self.ranks[index].next_buffer = NextBuffer::Ready(buffer),
+            // The length was a forecast, or is outdated. The cut asks again for the exact one.
+            Err(error) if error.length != self.ranks[index].size.total_bytes => {
+                self.ranks[index].next_buffer = NextBuffer::Absent;
+            }
             Err(error) => self.context.emit_node_fault(format!(
                 "not enough memory for the snapshot of rank {rank}: {error}; lower \
                  --ranks-per-node, or use --checkpoint-mode blocking"

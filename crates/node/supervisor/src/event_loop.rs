@@ -72,6 +72,7 @@ pub(crate) enum TaskResult {
     JobComputing(LaunchRuns),
     LaunchesOffered(LaunchRuns),
     AllWorkersWaited,
+    GrowthSampleDue,
     HangDecided(Option<u8>),
     RestartFilesCopied(Rank, Result<TempDir, ReadError>),
     RestartFilesChecksummed(Epoch, Rank, io::Result<Vec<Part>>),

@@ -21,6 +21,7 @@ use crate::connection::NewConnection;
 use crate::direct_signals::SignalProbe;
 use crate::epoch::Checkpoints;
 use crate::event_loop::{Context, Input, ProcessInput, TaskResult};
+use crate::growth::Preallocation;
 use crate::hang::HangDetector;
 use crate::images::{JobLaunches, LaunchRuns};
 use crate::rank::{LocalRank, RankProcess, Stage};
@@ -34,6 +35,7 @@ pub(crate) struct Worker {
     pub ranks: Vec<LocalRank>,
     pub exchange: Exchange,
     pub checkpoints: Checkpoints,
+    pub preallocation: Preallocation,
     pub watchdog: Watchdog,
     pub signals: WorkerSignals,
     /// It starts before the first rank.
@@ -70,6 +72,7 @@ impl Worker {
             ranks: ranks.map(|rank| LocalRank::new(Rank(rank), &plan)).collect(),
             exchange: Exchange::new(dialer, plan.generation, plan.worker_index, workers),
             checkpoints: Checkpoints::new(&plan),
+            preallocation: Preallocation::new(),
             watchdog: Watchdog::new(),
             signals: WorkerSignals::default(),
             signal_probe: None,
@@ -231,6 +234,7 @@ impl Worker {
                 self.watchdog.is_job_computing = true;
                 self.store_job_launches(launches);
             }
+            TaskResult::GrowthSampleDue => self.sample_growth(),
             TaskResult::AllWorkersWaited => self.confirm_waiting(),
             TaskResult::HangDecided(earlier_count) => self.finish_hang_round(earlier_count),
             TaskResult::LaunchesOffered(launches) => self.accept_launches(&launches),
@@ -375,6 +379,9 @@ impl Worker {
     fn record_computing(&mut self, index: usize) {
         if !self.ranks[index].is_initialized() {
             self.count_direct_signals();
+            if self.resumes_images() {
+                self.ranks[index].restart_forecast();
+            }
         }
         self.ranks[index].stage = Stage::Computing;
         self.ranks[index].finish_restore();

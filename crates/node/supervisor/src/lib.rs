@@ -14,6 +14,7 @@ mod epoch;
 mod event_loop;
 mod exits;
 mod generation;
+mod growth;
 mod handle;
 mod hang;
 mod images;

@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use crate::buffers::NextBuffer;
 use crate::connection::{MessageSender, NewConnection};
 use crate::event_loop::{Context, ProcessInput};
+use crate::growth::GrowthForecast;
 use crate::restore::RestoreProgress;
 use crate::signals::RankSignals;
 use crate::watchdog::Activity;
@@ -61,6 +62,7 @@ pub(crate) struct LocalRank {
     pub size: SnapshotSize,
     pub restart_file_bytes: usize,
     pub next_buffer: NextBuffer,
+    pub growth: GrowthForecast,
     pub restore: RestoreProgress,
     /// The channels that arrived before the rank started the generation.
     pub pending_channels: Vec<(SupervisorMessage, OwnedFd)>,
@@ -83,6 +85,7 @@ impl LocalRank {
             size: SnapshotSize::default(),
             restart_file_bytes: 0,
             next_buffer: NextBuffer::Absent,
+            growth: GrowthForecast::default(),
             restore: RestoreProgress::Waiting,
             pending_channels: Vec::new(),
             activity: Activity::default(),

@@ -114,6 +114,10 @@ impl Worker {
         directory: Option<TempDir>,
     ) -> RestoreProgress {
         let rank = &mut self.ranks[index];
+        // An image reports no size before its next cut.
+        if rank.uses_images {
+            rank.size.total_bytes = snapshot.get_manifest().length;
+        }
         let slots = snapshot.get_slot_list().expect("a saved snapshot is in slots");
         match share_store(slots.describe_store()) {
             Ok((buffer, file)) => {

@@ -31,6 +31,7 @@ pub(crate) enum CutVote {
 impl Worker {
     pub(crate) fn hold_ranks(&mut self, epoch: Epoch) {
         self.checkpoints.queued_epoch = Some(epoch);
+        self.start_preallocation();
     }
 
     pub(super) fn open_epoch(&mut self, epoch: Epoch) {

@@ -51,7 +51,7 @@ impl Worker {
         size: SnapshotSize,
         held_since: MonotonicTime,
     ) {
-        self.ranks[index].size = size;
+        self.ranks[index].record_image_size(size);
         let open = self.get_open_epoch();
         let cut = &mut open.ranks[index];
         cut.held_since = Some(held_since.max(open.opened_at));

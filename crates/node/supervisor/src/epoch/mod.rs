@@ -26,9 +26,10 @@ const INITIAL_DECISION_DELAY: Duration = Duration::from_millis(2);
 /// The checkpoints of one generation.
 pub(crate) struct Checkpoints {
     open: Option<OpenEpoch>,
-    /// An epoch whose `HoldRanks` waits for the ranks' initialization or for the end of `open`.
-    queued_epoch: Option<Epoch>,
-    is_holding_first_call: bool,
+    /// An epoch whose `HoldRanks` waits for the ranks' initialization, for the end of `open`, or for
+    /// its buffers.
+    pub queued_epoch: Option<Epoch>,
+    pub is_holding_first_call: bool,
     /// The latest time from `CallLimit` to `TakeSnapshot`.
     decision_delay: Duration,
     slowdown: slowdown::SlowdownMeter,
@@ -187,8 +188,10 @@ impl Worker {
         }
         if self.checkpoints.open.is_none()
             && self.has_reported_computing
-            && let Some(epoch) = self.checkpoints.queued_epoch.take()
+            && let Some(epoch) = self.checkpoints.queued_epoch
+            && self.advance_preallocation()
         {
+            self.checkpoints.queued_epoch = None;
             self.open_epoch(epoch);
         }
     }
@@ -204,7 +207,9 @@ impl Worker {
     /// Returns whether ranks of other nodes can be held at their limits.
     pub(crate) fn is_choosing_cut(&self) -> bool {
         let open = self.checkpoints.open.as_ref();
-        open.is_some_and(|open| matches!(open.phase, Phase::Holding | Phase::Agreeing { .. }))
+        open.map_or(self.checkpoints.queued_epoch.is_some(), |open| {
+            matches!(open.phase, Phase::Holding | Phase::Agreeing { .. })
+        })
     }
 
     /// Returns whether the rank is in the runtime's part of the cut.

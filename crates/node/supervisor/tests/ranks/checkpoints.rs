@@ -15,6 +15,7 @@ pub fn list_trials() -> Vec<libtest_mimic::Trial> {
         survivors_roll_back_in_place,
         raw_ranks_are_relaunched,
         each_rank_keeps_one_buffer,
+        epoch_opens_after_its_allocation,
         discards_at_any_point_lose_nothing,
         overlapping_rollbacks_converge,
         corrupt_snapshot_waits_for_another_restore,
@@ -66,6 +67,23 @@ fn each_rank_keeps_one_buffer() {
         }
         assert_eq!(buffer_ids.len(), 2, "{mode}");
     }
+}
+
+fn epoch_opens_after_its_allocation() {
+    let mut cluster = Cluster::start(&["safe"], |_| {});
+    // A blocking epoch extends no store, so that begins only when the ranks compute again.
+    cluster.save_epoch(Blocking, 0);
+    cluster.roll_back();
+    cluster.hold_ranks();
+    for node in &cluster.nodes {
+        for part in node.saved_shard.as_ref().unwrap().get_parts() {
+            let Some(slots) = part.get_slot_list() else { continue };
+            let allocated_bytes = slots.describe_store().0.allocated_bytes;
+            assert!(allocated_bytes >= 2 * part.get_manifest().length, "{allocated_bytes} bytes");
+        }
+    }
+    cluster.discard_epoch();
+    cluster.stop_and_check_output();
 }
 
 fn discards_at_any_point_lose_nothing() {
