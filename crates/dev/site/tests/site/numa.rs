@@ -55,7 +55,8 @@ fn stores_are_on_the_numa_nodes_of_their_ranks() -> Result<()> {
     }
     .run_test(|| {
         run_script("install -d -o nobody /tmp/job")?;
-        let hosts = Host::create_all(3)?;
+        // The worker, a parity node, a voter and a spare.
+        let hosts = Host::create_all(4)?;
         let arguments = format!(
             "--ranks 2 --ranks-per-node 2 --bind cores --parity 1 --spares 1 --failure-timeout 60s \
              --checkpoint-interval 1ms -- {} --state-size {STATE_MEBIBYTES}MiB --steps 1000000",
@@ -64,8 +65,12 @@ fn stores_are_on_the_numa_nodes_of_their_ranks() -> Result<()> {
         let arguments = Vec::from_iter(arguments.split_whitespace());
         let mut job = SiteJob::start(&hosts, Path::new("/tmp/job"), &arguments)?;
         check_placement(&mut job)?;
-        job.signal_node(job.cluster.list_workers(0)[0], Signal::KILL)?;
-        job.wait_for_event(|event| matches!(event, Event::RecoveryCompleted { .. }))?;
-        check_placement(&mut job)
+        // The spare takes over first, and then the parity node.
+        for _ in 0..2 {
+            job.signal_node(job.cluster.list_workers(0)[0], Signal::KILL)?;
+            job.wait_for_event(|event| matches!(event, Event::RecoveryCompleted { .. }))?;
+            check_placement(&mut job)?;
+        }
+        Ok(())
     })
 }
