@@ -127,7 +127,12 @@ mod tests {
             assert_eq!(count_logged_signals(10, arrivals), expected, "{arrivals:?}");
         }
         assert_eq!(count_logged_signals(SIGTERM, &[(1, 0), (2, 9000), (2, 9100)]), 1);
-        let other_number = JobSignal::create_shared(12, false);
-        assert!(!JobSignal::create_shared(10, false).is_logged_in([&other_number]));
+        // These signals would be one broadcast if their numbers were equal.
+        let create_signal =
+            |number, receiver| JobSignal { receiver, ..JobSignal::create_shared(number, false) };
+        assert!(create_signal(12, 1).is_logged_in([&create_signal(12, 2)]));
+        for number in [10, SIGTERM] {
+            assert!(!create_signal(number, 1).is_logged_in([&create_signal(12, 2)]));
+        }
     }
 }
