@@ -64,16 +64,24 @@ impl Pacing {
         position: Option<usize>,
         lane: usize,
     ) -> SliceSchedule {
+        let base_period = Duration::from_micros(crate::knob("P", 700.0) as u64);
         let max_node_bytes = plan.get_max_sent_bytes().max(1) as f64;
         let max_lane_bytes = max_node_bytes / plan.get_lane_count() as f64;
         let (period_count, max_time_fraction) = match self {
             Self::Rate(rate) => {
                 let seconds = max_node_bytes / rate.get() as f64;
-                (seconds / BASE_PERIOD.as_secs_f64(), MAX_TIME_FRACTION_AT_RATE)
+                (seconds / base_period.as_secs_f64(), MAX_TIME_FRACTION_AT_RATE)
             }
             Self::Duration(duration) => {
-                let min_count = max_lane_bytes / MAX_SLICE_BYTES;
-                (duration.div_duration_f64(BASE_PERIOD).max(min_count), MAX_TIME_FRACTION)
+                let min_count = max_lane_bytes / (crate::knob("B", MAX_SLICE_BYTES / 1e3) * 1e3);
+                (
+                    if crate::knob("NOPACE", 1.0) > 0.0 {
+                        min_count
+                    } else {
+                        duration.div_duration_f64(base_period).max(min_count)
+                    },
+                    crate::knob("T", 700.0 * MAX_TIME_FRACTION) / crate::knob("P", 700.0),
+                )
             }
         };
         let slice_bytes = max_lane_bytes / period_count;
@@ -84,7 +92,7 @@ impl Pacing {
             let lane_bytes = plan.count_lane_bytes(position, lane) as f64 + MIN_SLICE_BYTES;
             lane_bytes * f64::from(factor) / period_count
         });
-        let max_time = BASE_PERIOD.mul_f64(max_time_fraction);
-        SliceSchedule { period: BASE_PERIOD * factor, max_time, quota_bytes }
+        let max_time = base_period.mul_f64(max_time_fraction);
+        SliceSchedule { period: base_period * factor, max_time, quota_bytes }
     }
 }

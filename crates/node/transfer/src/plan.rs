@@ -144,7 +144,8 @@ impl Plan {
     }
 
     pub fn list_blocks(&self, reducer: usize, lane: usize) -> Vec<&[usize]> {
-        self.iterate_chunks(reducer, lane).flat_map(|chunk| chunk.chunks(BLOCK_SEGMENTS)).collect()
+        let size = crate::knob("BL", 4.0) as usize;
+        self.iterate_chunks(reducer, lane).flat_map(|chunk| chunk.chunks(size)).collect()
     }
 }
 
