@@ -102,10 +102,6 @@ impl Lane<'_> {
                 ),
             }
             tasks.push(reduce_chunks(self, source, inputs, to_destinations).boxed());
-            let order = crate::knob("ORD", 0.0) as usize;
-            if self.slicer.is_some() && (order == 2 || order == 1 && self.index % 2 == 1) {
-                tasks.reverse();
-            }
         }
         if let Some(destination) = destination {
             let receive_results = |stream| destination.receive_results(self, stream).boxed();

@@ -36,11 +36,3 @@ mod wire;
 
 pub use clock::JobClock;
 pub use engine::{TransferConfig, TransferEngine};
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(format!("X_{name}")).map_or(default, |text| {
-        let values: Vec<f64> = text.split(',').map(|v| v.parse().unwrap()).collect();
-        values[EPOCH.load(std::sync::atomic::Ordering::Relaxed) as usize % values.len()]
-    })
-}
-pub(crate) static EPOCH: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

@@ -11,8 +11,11 @@ use crate::plan::Plan;
 /// A shorter period spends more on timers and context switches. A longer one sends bursts that
 /// queue before the link, and the kernel then transmits them between the slices.
 const BASE_PERIOD: Duration = Duration::from_micros(700);
-/// Three packets of 64 KiB. That is 268 MB/s per CPU, and takes about a fifth of its time.
+/// Three packets of 64 KiB. That is 268 MB/s per CPU, and takes 15 to 25% of its time.
 const MAX_SLICE_BYTES: f64 = 188e3;
+/// A requested duration follows the measured ones, which exceed that of full slices by the start
+/// and the end of the pipeline. Up to this factor it is no sign of a slower link.
+const MAX_FULL_SLICE_FACTOR: f64 = 1.2;
 /// A slow CPU prolongs the encoding, and not the slices of all others.
 const MAX_TIME_FRACTION: f64 = 0.29;
 /// A configured rate can ask for more than `MAX_SLICE_BYTES`.
@@ -64,24 +67,15 @@ impl Pacing {
         position: Option<usize>,
         lane: usize,
     ) -> SliceSchedule {
-        let base_period = Duration::from_micros(crate::knob("P", 700.0) as u64);
         let max_node_bytes = plan.get_max_sent_bytes().max(1) as f64;
         let max_lane_bytes = max_node_bytes / plan.get_lane_count() as f64;
         let (period_count, max_time_fraction) = match self {
             Self::Rate(rate) => {
                 let seconds = max_node_bytes / rate.get() as f64;
-                (seconds / base_period.as_secs_f64(), MAX_TIME_FRACTION_AT_RATE)
+                (seconds / BASE_PERIOD.as_secs_f64(), MAX_TIME_FRACTION_AT_RATE)
             }
             Self::Duration(duration) => {
-                let min_count = max_lane_bytes / (crate::knob("B", MAX_SLICE_BYTES / 1e3) * 1e3);
-                (
-                    if crate::knob("NOPACE", 1.0) > 0.0 {
-                        min_count
-                    } else {
-                        duration.div_duration_f64(base_period).max(min_count)
-                    },
-                    crate::knob("T", 700.0 * MAX_TIME_FRACTION) / crate::knob("P", 700.0),
-                )
+                (count_periods(max_lane_bytes, duration), MAX_TIME_FRACTION)
             }
         };
         let slice_bytes = max_lane_bytes / period_count;
@@ -92,7 +86,28 @@ impl Pacing {
             let lane_bytes = plan.count_lane_bytes(position, lane) as f64 + MIN_SLICE_BYTES;
             lane_bytes * f64::from(factor) / period_count
         });
-        let max_time = base_period.mul_f64(max_time_fraction);
-        SliceSchedule { period: base_period * factor, max_time, quota_bytes }
+        let max_time = BASE_PERIOD.mul_f64(max_time_fraction);
+        SliceSchedule { period: BASE_PERIOD * factor, max_time, quota_bytes }
+    }
+}
+
+/// Returns the periods over which `lane_bytes` are spread if `duration` is requested. Each slice
+/// costs the program a wake-up, so the slices are full unless the link is too slow for that.
+fn count_periods(lane_bytes: f64, duration: Duration) -> f64 {
+    let (full_count, requested_count) =
+        (lane_bytes / MAX_SLICE_BYTES, duration.div_duration_f64(BASE_PERIOD));
+    if requested_count > MAX_FULL_SLICE_FACTOR * full_count { requested_count } else { full_count }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slices_are_full_unless_the_link_is_slower() {
+        let count =
+            |milliseconds| count_periods(188e6, Duration::from_millis(milliseconds)).round();
+        assert_eq!([0, 500, 700, 805].map(count), [1000.0; 4]);
+        assert_eq!([875, 7000].map(count), [1250.0, 10_000.0]);
     }
 }

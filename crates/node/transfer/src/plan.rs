@@ -144,8 +144,7 @@ impl Plan {
     }
 
     pub fn list_blocks(&self, reducer: usize, lane: usize) -> Vec<&[usize]> {
-        let size = crate::knob("BL", 4.0) as usize;
-        self.iterate_chunks(reducer, lane).flat_map(|chunk| chunk.chunks(size)).collect()
+        self.iterate_chunks(reducer, lane).flat_map(|chunk| chunk.chunks(BLOCK_SEGMENTS)).collect()
     }
 }
 

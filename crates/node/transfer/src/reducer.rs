@@ -14,7 +14,7 @@ use crate::wire::{CHECKSUM_BYTES, decode_checksums, encode_checksums};
 /// Returns room for the segments of one block and their checksums. A mapping is aligned for SIMD,
 /// and returns to the kernel at once, where the allocator would keep megabytes per thread.
 pub fn allocate_block_buffer() -> Result<MmapMut> {
-    MmapMut::map_anon(4 * BLOCK_SEGMENTS * (SEGMENT_BYTES + CHECKSUM_BYTES))
+    MmapMut::map_anon(BLOCK_SEGMENTS * (SEGMENT_BYTES + CHECKSUM_BYTES))
         .map_err(|error| TransferError::OutOfMemory(error.to_string()))
 }
 
@@ -62,71 +62,42 @@ pub async fn reduce_chunks(
         input_checksums.push(input.read_checksums(count).await?.into_iter());
     }
 
-    let fine = crate::knob("FINE", 0.0) > 0.0;
     let rows = outputs.iter().map(|_| allocate_block_buffer()).collect::<Result<_>>()?;
     let mut accumulator = Accumulator { matrix: &session.roles.matrix, rows };
     let (mut received, mut scratch, mut delta) = (allocate_block_buffer()?, Vec::new(), Vec::new());
-    let double = crate::knob("D", 0.0) > 0.0;
-    let mut other_rows: Vec<MmapMut> =
-        outputs.iter().map(|_| allocate_block_buffer()).collect::<Result<_>>()?;
-    let mut previous: Option<&[usize]> = None;
     for block in plan.list_blocks(source.position, index) {
-        let reduce = async {
-            let find_slot = |index| block.partition_point(|&other| other < index);
+        let find_slot = |index| block.partition_point(|&other| other < index);
+        lane.wait_for_time().await;
+        accumulator.clear_slots(block.len());
+        for (index, _) in plan.iterate_segments(source.position, block) {
             lane.wait_for_time().await;
-            accumulator.clear_slots(block.len());
-            for (index, _) in plan.iterate_segments(source.position, block) {
-                if let Some(slicer) = lane.slicer {
-                    slicer.wait_for_work(SEGMENT_BYTES / 2).await;
-                }
-                let segment = if is_delta(index) {
-                    source.compute_delta(index, &mut delta, &mut scratch)?;
-                    &delta
-                } else {
-                    source.read_segment(index, &mut scratch)?
-                };
-                accumulator.add_segment(source.position, find_slot(index), segment);
+            let segment = if is_delta(index) {
+                source.compute_delta(index, &mut delta, &mut scratch)?;
+                &delta
+            } else {
+                source.read_segment(index, &mut scratch)?
+            };
+            accumulator.add_segment(source.position, find_slot(index), segment);
+        }
+        for (input, checksums) in inputs.iter_mut().zip(&mut input_checksums) {
+            let segments = plan.iterate_segments(input.position, block);
+            let count_bytes =
+                |(index, length)| length + usize::from(is_delta(index)) * CHECKSUM_BYTES;
+            let mut bytes = &mut received[..segments.clone().map(count_bytes).sum()];
+            input.read_bytes(bytes).await?;
+            for (index, length) in segments {
+                lane.wait_for_time().await;
+                let entry = bytes.split_off_mut(..count_bytes((index, length)));
+                let (segment, trailer) = entry.expect("the lengths add up").split_at(length);
+                let checksum = decode_checksums(trailer).next().or_else(|| checksums.next());
+                input.verify_segment(index, segment, checksum.expect("the counts add up"))?;
+                accumulator.add_segment(input.position, find_slot(index), segment);
             }
-            for (input, checksums) in inputs.iter_mut().zip(&mut input_checksums) {
-                let segments = plan.iterate_segments(input.position, block);
-                let count_bytes =
-                    |(index, length)| length + usize::from(is_delta(index)) * CHECKSUM_BYTES;
-                let mut bytes = &mut received[..segments.clone().map(count_bytes).sum()];
-                let is_fine = fine && lane.slicer.is_some();
-                if is_fine {
-                    input.wait_for_bytes(bytes.len()).await?;
-                } else {
-                    input.read_bytes(bytes).await?;
-                }
-                for (index, length) in segments {
-                    if let Some(slicer) = lane.slicer {
-                        slicer.wait_for_work(length).await;
-                    }
-                    let entry = if is_fine {
-                        let entry = &mut bytes[..count_bytes((index, length))];
-                        input.read_arrived_bytes(entry).await?;
-                        Some(entry)
-                    } else {
-                        bytes.split_off_mut(..count_bytes((index, length)))
-                    };
-                    let (segment, trailer) = entry.expect("the lengths add up").split_at(length);
-                    let checksum = decode_checksums(trailer).next().or_else(|| checksums.next());
-                    input.verify_segment(index, segment, checksum.expect("the counts add up"))?;
-                    accumulator.add_segment(input.position, find_slot(index), segment);
-                }
-            }
-            Ok(())
-        };
-        if double {
-            futures::try_join!(
-                send_results(lane, &mut outputs, &mut other_rows, previous),
-                reduce
-            )?;
-            std::mem::swap(&mut other_rows, &mut accumulator.rows);
-            previous = Some(block);
-        } else {
-            reduce.await?;
-            send_results(lane, &mut outputs, &mut accumulator.rows, Some(block)).await?;
+        }
+        for (output, row) in outputs.iter_mut().zip(&mut accumulator.rows) {
+            lane.wait_for_time().await;
+            let bytes = pack_result(row, plan.iterate_segments(output.position, block));
+            output.write_bytes(bytes).await?;
         }
         // Lets this lane's senders refill their sockets, on which the other reducers wait.
         if lane.slicer.is_none() {
@@ -134,7 +105,6 @@ pub async fn reduce_chunks(
         }
     }
 
-    send_results(lane, &mut outputs, &mut other_rows, previous).await?;
     for input in inputs {
         session.connections.finish_incoming(input).await?;
     }
@@ -158,19 +128,4 @@ fn pack_result(row: &mut [u8], segments: impl Iterator<Item = (usize, usize)>) -
     let trailer = encode_checksums(&checksums);
     row[end..][..trailer.len()].copy_from_slice(&trailer);
     &row[..end + trailer.len()]
-}
-
-async fn send_results(
-    lane: &Lane<'_>,
-    outputs: &mut [Stream],
-    rows: &mut [MmapMut],
-    block: Option<&[usize]>,
-) -> Result<()> {
-    let Some(block) = block else { return Ok(()) };
-    for (output, row) in outputs.iter_mut().zip(rows) {
-        lane.wait_for_time().await;
-        let bytes = pack_result(row, lane.plan.iterate_segments(output.position, block));
-        output.write_bytes(bytes).await?;
-    }
-    Ok(())
 }

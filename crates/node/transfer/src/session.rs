@@ -53,7 +53,6 @@ pub async fn run_transfer(
     request: &TransferRequest<Arc<Shard>>,
     lanes: &mut JoinSet<Result<()>>,
 ) -> Result<Completion> {
-    crate::EPOCH.store(request.epoch.0 as u64, std::sync::atomic::Ordering::Relaxed);
     let connections = Arc::clone(&resources.connections);
     let roles = Roles::new(request, connections.get_local_peer())?;
     connections

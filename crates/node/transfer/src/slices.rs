@@ -46,27 +46,10 @@ struct State {
     /// The unused quota; negative after a packet that has exceeded it.
     credit_bytes: f64,
     is_result_waiting: bool,
-    work_bytes: f64,
-    margin: f64,
-    /// The part of the quota that is released during the slice.
-    withheld_bytes: f64,
-    release_rate: f64,
-    released_at: Option<Instant>,
-    is_sender_waiting: bool,
     has_progressed: bool,
 }
 
 impl State {
-    fn release(&mut self) {
-        if self.withheld_bytes > 0.0 {
-            let now = Instant::now();
-            let bytes =
-                (now - self.released_at.replace(now).unwrap()).as_secs_f64() * self.release_rate;
-            let bytes = bytes.min(self.withheld_bytes);
-            self.withheld_bytes -= bytes;
-            self.credit_bytes += bytes;
-        }
-    }
     fn has_time(&self) -> bool {
         self.deadline.is_none_or(|deadline| Instant::now() < deadline)
     }
@@ -86,51 +69,26 @@ impl Slicer {
     pub async fn run_in_slices<T>(&self, clock: &JobClock, work: impl Future<Output = T>) -> T {
         let SliceSchedule { max_time, quota_bytes, .. } = self.schedule;
         let (mut work, mut mean_time) = (pin!(work), max_time);
-        let factor = crate::knob("F", TIME_LIMIT_FACTOR);
-        let (spread, reach, lazy) =
-            (crate::knob("S", 0.0), crate::knob("R", 1.0), crate::knob("LAZY", 0.0) > 0.0);
-        let (work_factor, strict) = (crate::knob("W", 99.0), crate::knob("STRICT", 0.0));
         loop {
             let (started_at, period_count) = self.sleep_until_slice(clock);
-            let time_limit = mean_time.mul_f64(factor);
+            let time_limit = mean_time.mul_f64(TIME_LIMIT_FACTOR);
             let time_limit = time_limit.clamp(max_time.mul_f64(MIN_TIME_FRACTION), max_time);
             {
                 let mut state = self.lock_state();
                 state.slice_index += 1;
                 state.credit_bytes = state.credit_bytes.min(0.0)
                     + quota_bytes.unwrap_or(f64::INFINITY) * f64::from(period_count);
-                if let Some(quota) = quota_bytes {
-                    state.work_bytes =
-                        state.work_bytes.min(0.0) + quota * work_factor * f64::from(period_count);
-                    state.margin = strict;
-                    state.withheld_bytes = quota * spread;
-                    state.credit_bytes -= state.withheld_bytes;
-                    state.release_rate = state.withheld_bytes / (time_limit.as_secs_f64() * reach);
-                    state.released_at = Some(started_at);
-                }
                 state.deadline = quota_bytes.map(|_| started_at + time_limit * period_count);
             }
-            let mut needs_events = true;
             loop {
                 // Lets the runtime read which sockets are ready.
-                if needs_events {
-                    tokio::task::yield_now().await;
-                }
+                tokio::task::yield_now().await;
                 if let Poll::Ready(result) = futures::poll!(&mut work) {
                     return result;
                 }
                 let mut state = self.lock_state();
-                if !state.has_time() {
-                    state.has_progressed = false;
+                if !std::mem::take(&mut state.has_progressed) || !state.has_time() {
                     break;
-                }
-                let has_progressed = std::mem::take(&mut state.has_progressed);
-                needs_events = !(state.is_sender_waiting && state.credit_bytes > 0.0) && !lazy;
-                if !has_progressed {
-                    if state.withheld_bytes == 0.0 {
-                        break;
-                    }
-                    state.credit_bytes += std::mem::take(&mut state.withheld_bytes);
                 }
             }
             // A longer slice was preempted.
@@ -156,42 +114,19 @@ impl Slicer {
 
     /// Waits until a slice has time left for one more operation.
     pub async fn wait_for_time(&self) {
-        self.wait_until(|state| {
-            !(state.release_rate > 0.0
-                && state.is_sender_waiting
-                && state.credit_bytes > 0.0
-                && !state.is_result_waiting
-                && state.has_progressed)
-        })
-        .await
-    }
-
-    pub async fn wait_for_work(&self, length: usize) {
-        self.wait_until(|state| {
-            state.work_bytes > 0.0
-                && !(state.release_rate > 0.0
-                    && state.is_sender_waiting
-                    && state.credit_bytes > 0.0
-                    && !state.is_result_waiting
-                    && state.has_progressed)
-        })
-        .await;
-        self.lock_state().work_bytes -= length as f64;
+        self.wait_until(|_| true).await
     }
 
     /// Like `wait_for_time`, and takes `length` bytes from the quota.
     pub async fn wait_for_quota(&self, traffic: Traffic, length: usize) {
         self.lock_state().is_result_waiting |= traffic == Traffic::Results;
-        self.lock_state().is_sender_waiting |= traffic == Traffic::Inputs;
         self.wait_until(|state| {
-            state.credit_bytes > state.margin * length as f64
-                && (traffic == Traffic::Results || !state.is_result_waiting)
+            state.credit_bytes > 0.0 && (traffic == Traffic::Results || !state.is_result_waiting)
         })
         .await;
         let mut state = self.lock_state();
         state.credit_bytes -= length as f64;
         state.is_result_waiting = false;
-        state.is_sender_waiting &= traffic != Traffic::Inputs;
     }
 
     /// Like `wait_for_time`, in a later slice.
@@ -203,7 +138,6 @@ impl Slicer {
     async fn wait_until(&self, is_satisfied: impl Fn(&State) -> bool) {
         poll_fn(|_| {
             let mut state = self.lock_state();
-            state.release();
             // The first operation of a poll has no limit, so that every slice makes progress.
             let is_ready = is_satisfied(&state) && (!state.has_progressed || state.has_time());
             state.has_progressed |= is_ready;

@@ -117,26 +117,6 @@ impl Stream {
         Ok(())
     }
 
-    pub async fn wait_for_bytes(&mut self, length: usize) -> Result<()> {
-        let Some(Slicing { slicer, .. }) = &self.slicing else { return Ok(()) };
-        if length == 0 {
-            return Ok(());
-        }
-        self.socket.readable().await.map_err(|error| self.create_error(error))?;
-        if (rustix::io::ioctl_fionread(&self.socket).map_err(|error| self.create_error(error))?
-            as usize)
-            < length
-        {
-            slicer.wait_for_next_slice().await;
-        }
-        Ok(())
-    }
-
-    pub async fn read_arrived_bytes(&mut self, bytes: &mut [u8]) -> Result<()> {
-        let length = self.socket.try_read(bytes).unwrap_or(0);
-        self.read_bytes(&mut bytes[length..]).await
-    }
-
     async fn read_some_bytes(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         if let Some(Slicing { slicer, .. }) = &self.slicing {
             self.socket.readable().await?;
