@@ -12,6 +12,7 @@ use crate::destination::Destination;
 use crate::lane_thread::ThreadBinding;
 use crate::plan::Plan;
 use crate::reducer::reduce_chunks;
+use crate::send_window::SendWindow;
 use crate::sender::{send_inputs, send_inputs_in_turn};
 use crate::session::Session;
 use crate::slices::{Slicer, Traffic};
@@ -26,6 +27,8 @@ pub struct Lane<'a> {
     pub index: usize,
     /// `None` at full speed.
     pub slicer: Option<&'a Slicer>,
+    /// Limits the senders at full speed. In slices, the quota does that.
+    pub window: &'a SendWindow,
 }
 
 /// The local ends of one lane's streams, each list in the order of positions.
@@ -43,13 +46,14 @@ pub async fn run_lane(
     mut streams: LaneStreams,
     destination: Option<&Destination>,
 ) -> Result<()> {
+    let position = session.roles.source.as_ref().map(|source| source.position);
+    let window = &SendWindow::new(streams.to_reducers.len(), position.unwrap_or(0));
     let Some(pacing) = session.pacing else {
-        let lane = Lane { session, plan, index, slicer: None };
+        let lane = Lane { session, plan, index, slicer: None, window };
         return FuturesUnordered::from_iter(lane.list_tasks(streams, destination))
             .try_collect()
             .await;
     };
-    let position = session.roles.source.as_ref().map(|source| source.position);
     let slicer = Arc::new(Slicer::new(pacing.create_schedule(plan, position, index)));
     for stream in streams.to_reducers.iter_mut().chain(&mut streams.inputs) {
         stream.start_slicing(&slicer, Traffic::Inputs)?;
@@ -59,7 +63,7 @@ pub async fn run_lane(
     }
     let cpu = session.lane_cpus.iter().cycle().nth(index);
     let _binding = cpu.copied().map(ThreadBinding::bind_to_cpu);
-    let lane = Lane { session, plan, index, slicer: Some(&slicer) };
+    let lane = Lane { session, plan, index, slicer: Some(&slicer), window };
     slicer.run_in_slices(&session.clock, join_in_order(lane.list_tasks(streams, destination))).await
 }
 

@@ -27,6 +27,7 @@ mod reducer;
 mod result_memory;
 mod roles;
 mod selection;
+mod send_window;
 mod sender;
 mod session;
 mod slices;

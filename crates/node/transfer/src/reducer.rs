@@ -85,6 +85,7 @@ pub async fn reduce_chunks(
                 |(index, length)| length + usize::from(is_delta(index)) * CHECKSUM_BYTES;
             let mut bytes = &mut received[..segments.clone().map(count_bytes).sum()];
             input.read_bytes(bytes).await?;
+            lane.window.permit_next_turn();
             for (index, length) in segments {
                 lane.wait_for_time().await;
                 let entry = bytes.split_off_mut(..count_bytes((index, length)));
@@ -104,6 +105,7 @@ pub async fn reduce_chunks(
             tokio::task::yield_now().await;
         }
     }
+    lane.window.permit_all_turns();
 
     for input in inputs {
         session.connections.finish_incoming(input).await?;

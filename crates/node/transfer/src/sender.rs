@@ -12,10 +12,15 @@ use crate::selection::Method;
 use crate::stream::{Result, Stream};
 use crate::wire::encode_checksums;
 
-/// Sends all inputs of one reducer, as fast as it reads them.
+/// Sends all inputs of one reducer, as fast as the lane's window permits.
 pub async fn send_inputs(lane: &Lane<'_>, source: &LocalSource, mut stream: Stream) -> Result<()> {
-    let indexes = send_checksums(lane, source, &mut stream).await?;
-    Sender::new(lane, source).send_segments(&mut stream, indexes).await?;
+    send_checksums(lane, source, &mut stream).await?;
+    let stream_index = stream.position - usize::from(stream.position > source.position);
+    let mut sender = Sender::new(lane, source);
+    for block in lane.plan.list_blocks(stream.position, lane.index) {
+        lane.window.wait_for_turn(stream_index).await;
+        sender.send_block(&mut stream, block).await?;
+    }
     lane.session.connections.finish_outgoing(stream).await
 }
 
@@ -39,9 +44,7 @@ pub async fn send_inputs_in_turn(
     for round in 0..blocks.iter().map(Vec::len).max().unwrap_or(0) {
         for (stream, blocks) in streams.iter_mut().zip(&blocks) {
             let Some(block) = blocks.get(round) else { continue };
-            let indexes =
-                lane.plan.iterate_segments(source.position, block).map(|(index, _)| index);
-            sender.send_segments(stream, indexes.collect()).await?;
+            sender.send_block(stream, block).await?;
         }
     }
     for stream in streams {
@@ -50,20 +53,15 @@ pub async fn send_inputs_in_turn(
     Ok(())
 }
 
-/// Sends the checksums that precede the segments on `stream`, and returns the segments' indexes.
-async fn send_checksums(
-    lane: &Lane<'_>,
-    source: &LocalSource,
-    stream: &mut Stream,
-) -> Result<Vec<usize>> {
+/// Sends the checksums that precede the segments on `stream`.
+async fn send_checksums(lane: &Lane<'_>, source: &LocalSource, stream: &mut Stream) -> Result<()> {
     let (plan, shard) = (lane.plan, &source.shard);
     let chunks = plan.iterate_chunks(stream.position, lane.index);
     let segments = chunks.flat_map(|chunk| plan.iterate_segments(source.position, chunk));
-    let indexes: Vec<_> = segments.map(|(index, _)| index).collect();
-    let encoded = indexes.iter().filter(|&&index| plan.get_method(index) == Method::Encode);
-    let checksums = Vec::from_iter(encoded.map(|&index| shard.get_segment(index).get_checksum()));
-    stream.write_bytes(&encode_checksums(&checksums)).await?;
-    Ok(indexes)
+    let encoded = segments.filter(|&(index, _)| plan.get_method(index) == Method::Encode);
+    let checksums =
+        Vec::from_iter(encoded.map(|(index, _)| shard.get_segment(index).get_checksum()));
+    stream.write_bytes(&encode_checksums(&checksums)).await
 }
 
 struct Sender<'a> {
@@ -78,11 +76,11 @@ impl<'a> Sender<'a> {
         Self { lane, source, scratch: Vec::new(), delta: Vec::new() }
     }
 
-    async fn send_segments(&mut self, stream: &mut Stream, indexes: Vec<usize>) -> Result<()> {
+    async fn send_block(&mut self, stream: &mut Stream, block: &[usize]) -> Result<()> {
         let Self { lane, source, scratch, delta } = self;
         // Adjacent segments of one file are sent with one call.
         let mut pending: Option<(BorrowedFd, Range<usize>)> = None;
-        for index in indexes {
+        for (index, _) in lane.plan.iterate_segments(source.position, block) {
             let segment = source.shard.get_segment(index);
             let is_delta = lane.plan.get_method(index) == Method::Delta;
             let location = segment.part.locate_in_file(segment.start).filter(|_| !is_delta);

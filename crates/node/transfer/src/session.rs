@@ -53,6 +53,7 @@ pub async fn run_transfer(
     request: &TransferRequest<Arc<Shard>>,
     lanes: &mut JoinSet<Result<()>>,
 ) -> Result<Completion> {
+    let requested_at = Instant::now();
     let connections = Arc::clone(&resources.connections);
     let roles = Roles::new(request, connections.get_local_peer())?;
     connections
@@ -78,6 +79,7 @@ pub async fn run_transfer(
     let survey = OptionFuture::from(survey).await.transpose()?.unwrap_or_default();
     let changed_bytes =
         roles.source.as_ref().map_or(0, |source| survey.count_changed_bytes(&source.shard));
+    let surveyed = requested_at.elapsed();
     let introduction = Introduction { thread_count, outlines, survey };
     let (mut first_streams, mut introductions) = session.open_lane(0, introduction).await?;
     let started_at = Instant::now();
@@ -101,6 +103,7 @@ pub async fn run_transfer(
         max_lane_count,
     ));
     drop(surveys);
+    let planned = requested_at.elapsed();
     let allocation = roles.destination.map(|position| {
         let (layout, worker_index) =
             (plan.get_layout(position).clone(), roles.get_worker_index(position));
@@ -109,6 +112,7 @@ pub async fn run_transfer(
         })
     });
     let destination = OptionFuture::from(allocation).await.transpose()?;
+    let allocated = requested_at.elapsed();
 
     let mut first_streams = Some(first_streams);
     for (index, runtime) in (0..plan.get_lane_count()).zip(resources.runtimes.iter().cycle()) {
@@ -119,6 +123,7 @@ pub async fn run_transfer(
                 Some(streams) => streams,
                 None => session.open_lane(index, Introduction::default()).await?.0,
             };
+            tracing::debug!(index, connected = ?requested_at.elapsed(), "a lane starts");
             run_lane(&session, &plan, index, streams, destination.as_deref()).await
         };
         lanes.spawn_on(lane, runtime);
@@ -126,6 +131,16 @@ pub async fn run_transfer(
     join_tasks(lanes).await?;
     let destination = destination.map(|shared| Arc::into_inner(shared).expect("all lanes ended"));
     let shard = destination.map(Destination::finish).transpose()?.map(Arc::new);
+    tracing::debug!(
+        is_rebuild = request.expected_digest.is_some(),
+        is_destination = shard.is_some(),
+        ?surveyed,
+        connected = ?(started_at - requested_at),
+        ?planned,
+        ?allocated,
+        completed = ?requested_at.elapsed(),
+        "transfer {} has ended", request.id
+    );
     Ok(Completion { shard, stripe_digest, changed_bytes, duration: started_at.elapsed() })
 }
 
