@@ -12,6 +12,10 @@ pub trait Ranks {
     /// Returns whether any rank passes `true`. No rank returns before all have called it.
     fn is_any_set(&self, flag: bool) -> bool;
 
+    fn wait_for_ranks(&self) {
+        self.is_any_set(false);
+    }
+
     /// Returns the `bytes` of every rank, in the order of the ranks.
     fn gather_bytes(&self, bytes: &[u8]) -> Vec<Vec<u8>>;
 
@@ -32,7 +36,7 @@ impl RankGroup<'_> {
     }
 
     pub fn wait_for_ranks(self) {
-        self.is_any_set(false);
+        self.0.inspect(|ranks| ranks.wait_for_ranks());
     }
 
     pub fn get_own_index(self) -> usize {

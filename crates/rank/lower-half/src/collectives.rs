@@ -33,6 +33,10 @@ fn get_address<T: ?Sized>(value: &mut T) -> Word {
     std::ptr::from_mut(value).cast::<u8>() as Word
 }
 
+fn convert_count(byte_count: usize) -> c_int {
+    byte_count.try_into().expect("the ranks exchange less than 2 GiB")
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Communicator {
     handle: Word,
@@ -86,56 +90,45 @@ impl Collectives<'_> {
             }
         });
     }
+
+    /// Replaces `buffer` by the bitwise OR of all ranks' buffers, which are equally long.
+    ///
+    /// The reduction follows a tree. Open MPI's `MPI_Iallgather` would connect every pair of ranks.
+    fn merge_buffers(&self, buffer: &mut [u8]) {
+        let in_place = if find_symbol(c"ompi_mpi_byte") == 0 { Word::MAX } else { 1 };
+        let byte = find_handle(c"ompi_mpi_byte", 0x4c00_010d);
+        let operation = find_handle(c"ompi_mpi_op_bor", 0x5800_0008);
+        let count = convert_count(buffer.len()) as Word;
+        // SAFETY: `buffer` holds `count` bytes.
+        unsafe {
+            self.run_collective(
+                c"PMPI_Iallreduce",
+                &[in_place, get_address(buffer), count, byte, operation],
+            )
+        };
+    }
 }
 
 impl Ranks for Collectives<'_> {
     fn is_any_set(&self, flag: bool) -> bool {
-        let (mut own_value, mut maximum) = (c_int::from(flag), 0 as c_int);
-        let buffers = [get_address(&mut own_value), get_address(&mut maximum)];
-        let integer = find_handle(c"ompi_mpi_int", 0x4c00_0405);
-        let operation = find_handle(c"ompi_mpi_op_max", 0x5800_0001);
-        // SAFETY: both buffers hold one integer.
-        unsafe {
-            self.run_collective(
-                c"PMPI_Iallreduce",
-                &[buffers[0], buffers[1], 1, integer, operation],
-            )
-        };
-        maximum != 0
+        let mut buffer = [flag.into()];
+        self.merge_buffers(&mut buffer);
+        buffer != [0]
     }
 
     fn gather_bytes(&self, bytes: &[u8]) -> Vec<Vec<u8>> {
-        let byte = find_handle(c"ompi_mpi_byte", 0x4c00_010d);
-        let (mut own_size, size_bytes) = (bytes.len() as c_int, size_of::<c_int>());
-        let mut sizes: Vec<c_int> = vec![0; self.communicator.rank_count as usize];
-        let (source, target) = (get_address(&mut own_size), get_address(&mut sizes[..]));
-        // SAFETY: `sizes` has an integer for each rank.
-        unsafe {
-            self.run_collective(
-                c"PMPI_Iallgather",
-                &[source, size_bytes, byte, target, size_bytes, byte],
-            );
-        }
-        let mut total_bytes: c_int = 0;
-        let place_part = |&size: &c_int| {
-            let end = total_bytes.checked_add(size).expect("the ranks exchange less than 2 GiB");
-            std::mem::replace(&mut total_bytes, end)
-        };
-        let mut offsets: Vec<c_int> = sizes.iter().map(place_part).collect();
-        let mut all_bytes = vec![0_u8; total_bytes as usize];
-        let arguments = [
-            bytes.as_ptr() as Word,
-            bytes.len(),
-            byte,
-            get_address(&mut all_bytes[..]),
-            get_address(&mut sizes[..]),
-            get_address(&mut offsets[..]),
-            byte,
-        ];
-        // SAFETY: `all_bytes` has room for all parts.
-        unsafe { self.run_collective(c"PMPI_Iallgatherv", &arguments) };
-        let parts = offsets.iter().zip(&sizes);
-        parts.map(|(&offset, &size)| all_bytes[offset as usize..][..size as usize].into()).collect()
+        let (own_index, rank_count) = (self.get_own_index(), self.communicator.rank_count as usize);
+        let mut sizes = vec![[0; 4]; rank_count];
+        sizes[own_index] = convert_count(bytes.len()).to_ne_bytes();
+        self.merge_buffers(sizes.as_flattened_mut());
+        let sizes =
+            Vec::from_iter(sizes.into_iter().map(|size| c_int::from_ne_bytes(size) as usize));
+        let mut all_bytes = vec![0; sizes.iter().sum()];
+        all_bytes[sizes[..own_index].iter().sum()..][..bytes.len()].copy_from_slice(bytes);
+        self.merge_buffers(&mut all_bytes);
+        let mut remainder = &all_bytes[..];
+        let take_part = |size| remainder.split_off(..size).expect("the sizes add up").into();
+        sizes.into_iter().map(take_part).collect()
     }
 
     fn get_own_index(&self) -> usize {

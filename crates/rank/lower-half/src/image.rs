@@ -196,7 +196,7 @@ impl Imager {
         let result = self.audit.restore(&description.kernel_state, ranks.as_deref());
         let id_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
         // No rank may use a lock or a temporary file that another has yet to restore.
-        self.mpi.inspect(MpiLibrary::wait_for_ranks);
+        ranks.inspect(|ranks| ranks.wait_for_ranks());
         self.placement = description.space.extents;
         (description.resume_address, id_changes)
     }

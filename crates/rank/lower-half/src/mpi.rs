@@ -13,14 +13,12 @@ use crate::collectives::Communicator;
 const MPICH_COMM_WORLD: usize = 0x4400_0000;
 
 type InitThreadFunction = unsafe extern "C" fn(usize, usize, c_int, &mut c_int) -> c_int;
-type BarrierFunction = unsafe extern "C" fn(usize) -> c_int;
 type ProbeFunction = unsafe extern "C" fn(c_int, c_int, usize, &mut c_int, &mut [u64; 8]) -> c_int;
 
 /// An initialized MPI library.
 #[derive(Clone, Copy)]
 pub(crate) struct MpiLibrary {
     probe: ProbeFunction,
-    barrier: BarrierFunction,
     world: usize,
     pub communicator: Communicator,
     pub thread_level: c_int,
@@ -98,7 +96,6 @@ impl MpiLibrary {
             let init_thread: InitThreadFunction =
                 std::mem::transmute(find_function(c"PMPI_Init_thread")?);
             let probe: ProbeFunction = std::mem::transmute(find_function(c"PMPI_Iprobe")?);
-            let barrier: BarrierFunction = std::mem::transmute(find_function(c"PMPI_Barrier")?);
             let mut thread_level = 0;
             let error = init_thread(0, 0, launch.thread_level, &mut thread_level);
             if error != 0 {
@@ -108,19 +105,8 @@ impl MpiLibrary {
                 0 => MPICH_COMM_WORLD,
                 address => address,
             };
-            Ok(Self {
-                probe,
-                barrier,
-                world,
-                communicator: Communicator::duplicate(world),
-                thread_level,
-            })
+            Ok(Self { probe, world, communicator: Communicator::duplicate(world), thread_level })
         }
-    }
-
-    pub fn wait_for_ranks(&self) {
-        // SAFETY: the call accesses no memory of the caller.
-        unsafe { (self.barrier)(self.world) };
     }
 
     /// Lets the library send what it has queued, for which other ranks may wait.
