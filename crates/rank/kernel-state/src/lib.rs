@@ -69,7 +69,7 @@ pub struct FileUses<'a> {
 pub struct ProcessAudit {
     locations: Locations,
     confinement: Confinement,
-    script_paths: ScriptPaths,
+    script_paths: Mutex<ScriptPaths>,
     first_script_paths: ScriptPaths,
     name_pairs: Vec<NamePair>,
     lower_timer_ids: Mutex<Vec<i32>>,
@@ -125,9 +125,20 @@ impl ProcessAudit {
     }
 
     /// `temporary_paths` are those that the rank and its wrapper scripts have changed so far.
-    pub fn record_script_paths(&mut self, temporary_paths: &[PathBuf]) {
-        self.script_paths = ScriptPaths::find(temporary_paths);
-        self.first_script_paths = self.script_paths.clone();
+    /// If `is_resuming`, [`Self::check_script_paths`] must follow.
+    pub fn record_script_paths(&mut self, temporary_paths: &[PathBuf], is_resuming: bool) {
+        let mut script_paths = ScriptPaths::find(temporary_paths);
+        if !is_resuming {
+            script_paths.remove_existing_paths();
+            self.first_script_paths = script_paths.clone();
+        }
+        self.script_paths = script_paths.into();
+    }
+
+    /// Looks up the paths in the rank's arguments and variables. Call it before any rank restores a
+    /// file. A lookup of a staged path waits for the rebuild, which `MPI_Init` should overlap.
+    pub fn check_script_paths(&self) {
+        self.lock_script_paths().remove_existing_paths();
     }
 
     /// Gives the wrapper script the files whose names it has chosen anew. Call it when the rank exits.
@@ -168,7 +179,7 @@ impl ProcessAudit {
             files: files?,
             attributes,
             signal_sources: signal_sources?,
-            script_paths: self.script_paths.clone(),
+            script_paths: self.lock_script_paths().clone(),
             first_script_paths: self.first_script_paths.clone(),
             first_start_time: self.locations.first_start_time,
             first_process_ids: self.first_process_ids,
@@ -185,15 +196,20 @@ impl ProcessAudit {
         self.locations.first_start_time = state.first_start_time;
         self.first_process_ids = state.first_process_ids;
         self.first_script_paths = state.first_script_paths.clone();
+        let script_paths = self.lock_script_paths().clone();
         self.name_pairs = run_with_listed_memory_files(|| {
-            state.script_paths.link_directories(&self.script_paths)?;
-            self.first_script_paths.take_over_names(&self.script_paths)
+            state.script_paths.link_directories(&script_paths)?;
+            self.first_script_paths.take_over_names(&script_paths)
         })?;
         let inodes = state.files.restore(&self.locations, RankGroup(ranks))?;
         let process_ids = self.first_process_ids.exchange_changes(RankGroup(ranks));
         state.attributes.restore()?;
         state.signal_sources.restore()?;
         Ok(IdChanges { inodes, process_ids })
+    }
+
+    fn lock_script_paths(&self) -> MutexGuard<'_, ScriptPaths> {
+        self.script_paths.lock().expect("no thread panics with the lock")
     }
 
     fn lock_lower_timer_ids(&self) -> MutexGuard<'_, Vec<i32>> {

@@ -33,6 +33,9 @@ pub struct ScriptPaths {
     /// Those in its arguments and variables that do not exist before the script. Each has the
     /// argument's index or the variable's name.
     passed: Vec<(Vec<u8>, SavedPath)>,
+    /// Those of `passed` that [`Self::remove_existing_paths`] has yet to look up.
+    #[serde(skip)]
+    unchecked: Vec<PathBuf>,
 }
 
 /// A name that the rank uses, and the script's name for the same entry.
@@ -91,15 +94,22 @@ impl ScriptPaths {
         };
         let mut entries: Vec<_> = temporary_paths.iter().filter_map(describe_entry).collect();
         entries.sort_unstable();
-        let mut passed = list_passed_paths();
-        passed
-            .retain(|(_, path)| temporary_paths.contains(path) || rustix::fs::lstat(path).is_err());
+        let passed = list_passed_paths();
+        let paths = passed.iter().map(|(_, path)| path.clone());
         Self {
+            unchecked: paths.filter(|path| !temporary_paths.contains(path)).collect(),
             created: entries.iter().map(|(_, path, kind)| (SavedPath::new(path), *kind)).collect(),
             passed: passed
                 .into_iter()
                 .map(|(label, path)| (label, SavedPath::new(&path)))
                 .collect(),
+        }
+    }
+
+    /// Removes the passed paths that exist, unless the process or its scripts have changed them.
+    pub fn remove_existing_paths(&mut self) {
+        for path in self.unchecked.drain(..).filter(|path| rustix::fs::lstat(path).is_ok()) {
+            self.passed.retain(|(_, passed_path)| passed_path.as_path() != path);
         }
     }
 

@@ -177,6 +177,7 @@ impl Imager {
         let Self { link, audit, catalog, buffers, launch, mpi, .. } = self;
         let mut restore_memory = || {
             let description = receive_memory(link, &restorer, catalog, buffers);
+            audit.check_script_paths();
             require_success(STAGE_OUTPUT, output.finish_reinitialization());
             description
         };

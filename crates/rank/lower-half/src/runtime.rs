@@ -65,7 +65,8 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
         (AgentLink::join(), require_success(STAGE_OUTPUT, OutputClient::connect()))
     }));
     require_success(STAGE_OUTPUT, output.announce_images());
-    audit.record_script_paths(&require_success(STAGE_OUTPUT, output.list_temporary_paths()));
+    let temporary_paths = require_success(STAGE_OUTPUT, output.list_temporary_paths());
+    audit.record_script_paths(&temporary_paths, resume.is_some());
     let link = Box::leak(Box::new(link));
     let imager = Imager {
         link,
