@@ -59,8 +59,12 @@ impl Workspace {
         let identity = match &entry {
             Some(entry) if entry.is_special_file() => return Ok(reply),
             Some(entry) if entry.layer != Layer::Staged && !is_write => {
-                let identity = self.find_lower_identity(&name, entry)?;
-                if identity.inode == entry.metadata.ino()
+                // A file that was updated in place has its own reserved inode. Without an identity in
+                // the reply, `identity.c` would add `COLLISION_STEP` to it.
+                let published = self.read_published_identity(&name)?;
+                let identity = published.map_or_else(|| self.derive_identity(&name, entry), Ok)?;
+                if published.is_none()
+                    && identity.inode == entry.metadata.ino()
                     && path == entry.path.as_os_str().as_encoded_bytes()
                 {
                     return Ok(reply);
@@ -88,17 +92,20 @@ impl Workspace {
             if let Some(identity) = Identity::read_marker(&marker)? {
                 return Ok(identity);
             } else if let Some(lower) = self.find_lower(name)? {
-                return self.find_lower_identity(name, &lower);
+                let published = self.read_published_identity(name)?;
+                return published.map_or_else(|| self.derive_identity(name, &lower), Ok);
             }
             // If several nodes create the file at once, the first marker stays.
             self.create_marker(&marker, Identity::generate().format_marker())?;
         }
     }
 
-    fn find_lower_identity(&self, name: &OutputName, lower: &Entry) -> Result<Identity> {
-        if let Some(identity) = Identity::read_marker(&self.directory.get_identity_path(name))? {
-            return Ok(identity);
-        }
+    fn read_published_identity(&self, name: &OutputName) -> Result<Option<Identity>> {
+        Identity::read_marker(&self.directory.get_identity_path(name))
+    }
+
+    /// Returns the identity of `name`, which the job has not published, from the kernel's numbers.
+    fn derive_identity(&self, name: &OutputName, lower: &Entry) -> Result<Identity> {
         // A directory of inputs gets a twin in the output directory.
         let input = if lower.metadata.is_dir() { self.find_input(name)? } else { None };
         let entry = input.as_ref().filter(|input| input.metadata.is_dir()).unwrap_or(lower);

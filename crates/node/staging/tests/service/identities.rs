@@ -95,3 +95,21 @@ fn no_other_file_shows_the_inode_of_a_replaced_one() {
     node.publish(2, node.seal(2));
     assert_eq!(node.read_output("log"), format!("result is r\n{link} is not r\n"));
 }
+
+#[test]
+fn file_that_is_updated_in_place_keeps_its_numbers() {
+    for change in ["echo more >> result", "chmod 600 result"] {
+        let mut node = Node::start();
+        fs::write(node.output_directory.join("result"), "old").unwrap();
+        let scripts = [
+            format!("record result r; {change}"),
+            "{ compare result r; mv result moved; compare moved r; } > log".to_owned(),
+        ];
+        for (generation, script) in (0..).zip(scripts) {
+            let script = format!("set -e; {FUNCTIONS}{script}");
+            assert!(node.launch_rank(generation, true, &script).wait().unwrap().success());
+            node.publish(generation + 1, node.seal(generation + 1));
+        }
+        assert_eq!(node.read_output("log"), "result is r\nmoved is r\n", "{change}");
+    }
+}
