@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use respare_driver::{Event, JobStatus};
+use respare_driver::{Event, JobStatus, Signal};
 
 use super::{Entry, Promise, Violations};
 use crate::history::{AgentExit, FaultKind, History};
@@ -18,7 +18,8 @@ pub(super) fn check_processes(
 
     let mut node_pids = BTreeMap::new();
     let (mut member_pids, mut faults) = (BTreeSet::new(), BTreeSet::new());
-    let mut has_succeeded = false;
+    let (mut has_succeeded, mut has_sigterm) = (false, false);
+    let mut fenced_pids = BTreeSet::<u32>::new();
     let mut voters = &[][..];
     for entry in timeline {
         match entry {
@@ -31,6 +32,8 @@ pub(super) fn check_processes(
                     node_pids.insert(node, pid);
                     member_pids.insert(pid);
                 }
+                Event::NodeFenced { node, .. } => fenced_pids.extend(node_pids.get(&node)),
+                Event::SignalForwarded { signal } => has_sigterm |= signal == Signal::TERM.as_raw(),
                 Event::VotersChanged { ref nodes } => voters = nodes,
                 Event::JobFinished { status, .. } => {
                     has_succeeded |= status == JobStatus::Succeeded
@@ -56,6 +59,8 @@ pub(super) fn check_processes(
     for AgentExit { pid, status } in exits {
         let is_justified = match status {
             Some(_) if status == job_status && status != Some(0) => true,
+            // An agent that has received SIGTERM does not rejoin after a fence.
+            Some(143) if has_sigterm && fenced_pids.contains(&pid) => true,
             None | Some(129..) => faults.contains(&(pid, FaultKind::Kill)),
             Some(0) => has_succeeded || faults.contains(&(pid, FaultKind::Drain)),
             // An agent that never joined or was cut off reports its own view.

@@ -331,6 +331,23 @@ fn checks_the_exit_status_of_every_agent() {
 }
 
 #[test]
+fn accepts_status_143_only_from_a_fenced_agent_of_a_terminated_job() {
+    let rejected = &[Promise::Reporting][..];
+    for (signal, fenced_node, status, expected) in [
+        (15, 2, 143, &[][..]),
+        (10, 2, 143, rejected),
+        (15, 1, 143, rejected),
+        (15, 2, 138, rejected),
+    ] {
+        assert_violations(expected, |history| {
+            end_agent(history, 2, Some(status));
+            set_event(history, 28.1, "signal_forwarded", json!({"signal": signal}));
+            set_event(history, 28.2, "node_fenced", json!({"node": fenced_node, "reason": ""}));
+        });
+    }
+}
+
+#[test]
 fn rejects_staged_output_after_a_success_unless_every_voter_was_killed() {
     for (killed, expected) in
         [(&[][..], &[Promise::Cleanup][..]), (&[0, 2], &[Promise::Cleanup]), (&[0, 2, 3], &[])]
