@@ -51,7 +51,8 @@ fn kill_too_many_at_once(setup: Setup) -> Result<()> {
 fn kill_too_many_during_a_rebuild(setup: Setup) -> Result<()> {
     let HeldDecoding { mut scenario, cluster, paused_source, .. } =
         hold_decoding(limit_waiting(setup))?;
-    let victims = [paused_source, cluster.list_parity_nodes(0)[0]];
+    // The paused source dies last, so no rebuild can complete between the two kills.
+    let victims = [cluster.list_parity_nodes(0)[0], paused_source];
     scenario.kill_nodes(&victims)?;
     wait_for_stop(scenario, 0, &victims).map(drop)
 }
