@@ -140,7 +140,12 @@ impl ThreadState {
             invoke(SYS_prctl, [libc::PR_SET_NAME as usize, &raw const self.name as usize]);
             invoke(libc::SYS_personality, [self.personality]);
             invoke(SYS_prctl, [libc::PR_SET_PDEATHSIG as usize, self.parent_death_signal as usize]);
-            invoke(SYS_prctl, [libc::PR_SET_KEEPCAPS as usize, self.keeps_capabilities]);
+            // Setting it replaces the credentials, and the kernel then rejects writes to the RDMA
+            // devices that the lower half has opened.
+            let keeps_capabilities = invoke(SYS_prctl, [libc::PR_GET_KEEPCAPS as usize]) as usize;
+            if keeps_capabilities != self.keeps_capabilities {
+                invoke(SYS_prctl, [libc::PR_SET_KEEPCAPS as usize, self.keeps_capabilities]);
+            }
             invoke(libc::SYS_arch_prctl, [ARCH_SET_GS, self.gs_base]);
             asm!(
                 "fldenv [{0}]", "ldmxcsr [{1}]",
