@@ -5,6 +5,8 @@ use std::fs;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +17,15 @@ use tempfile::TempDir;
 
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns the first of 32 ports that no other cluster of this process has. They lie below the
+/// ephemeral range, so no outgoing connection takes them before the daemons do.
+fn allocate_port_range() -> u16 {
+    const RANGE_COUNT: u16 = 600;
+    static NEXT_INDEX: LazyLock<AtomicU16> =
+        LazyLock::new(|| rand::random_range(0..RANGE_COUNT).into());
+    10_000 + NEXT_INDEX.fetch_add(1, Ordering::Relaxed) % RANGE_COUNT * 32
+}
 
 pub struct SlurmCluster {
     node_count: usize,
@@ -54,8 +65,7 @@ impl SlurmCluster {
         let mut addresses = (host.as_str(), 0).to_socket_addrs()?;
         let address =
             addresses.find(SocketAddr::is_ipv4).context("the host name has no IPv4 address")?.ip();
-        // Ports below the ephemeral range are not taken by outgoing connections meanwhile.
-        let first_port = 10_000 + rand::random_range(0..600) * 32;
+        let first_port = allocate_port_range();
         let mut ports = (first_port..).filter(|&port| TcpListener::bind((address, port)).is_ok());
         let mut configuration = format!(
             "ClusterName=test\nSlurmctldHost={host}({address})\nSlurmctldPort={}\nSlurmUser={user}\n\

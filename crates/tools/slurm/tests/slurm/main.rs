@@ -231,7 +231,7 @@ fn wrong_submissions_are_reported() -> Result<()> {
     wait_for_progress(&cluster, |_| true)?;
     let duplicate = submit_example(&cluster, ENDLESS_STEP_COUNT, "", "")?;
     assert_eq!(cluster.wait_for_job(&duplicate)?, "FAILED");
-    cluster.run_shell(&format!("grep -q 'which is running' slurm-{duplicate}.out"))?;
+    cluster.run_shell(&format!("grep -q 'is still running in' slurm-{duplicate}.out"))?;
     let first_job = wait_for_progress(&cluster, |_| true)?["job"].clone();
 
     // It does take it from a job that has ended, and whose epilog still runs.
