@@ -22,8 +22,14 @@ Only the chosen ones were built; the others were rejected by argument.
 | Timestamps in the write log | Hosts have different clocks, and the log of a process that has exited is gone. |
 | **A write reads the ticket counter, and reports if that has changed** | Chosen. The report has the file's length. Before bytes below that length are overwritten, the agent saves them. |
 
-Reading the counter is a round trip on a network file system. There the agent answers a call 1 ms after its ticket, so
-nothing can depend on a ticket that is younger, and a rank may use a reading for 1 ms. That relies on the rates of the clocks, not their offsets.
+Reading the counter is a round trip on a network file system. There the agent answers a call a fixed delay after its ticket, so
+nothing can depend on a ticket that is younger, and a rank may use a reading for as long. That relies on the rates of the clocks, not their offsets.
+
+The delay was first 1 ms everywhere. Where a reading takes longer than that, it has expired when it returns, and every write
+makes a round trip: a step of the NFS tests with 20,000 one-byte writes took 45 s on a loaded host. A longer constant would slow
+each call on fast servers. The worker that creates a generation's counter now times three lookups, and chooses the first power
+of two from 1 to 64 ms that is at least eight times their median. The counter's execute bits store it. A server that
+later becomes much slower still costs a round trip for each write, until the next generation.
 
 ## Replay
 Worker 0 merges the journals. A version is a prefix of the file's last content, with the saved bytes put back, so a log

@@ -10,9 +10,12 @@
 #include <time.h>
 
 enum { SLOT_COUNT = 256, MAX_OVERWRITE_COUNT = 256, MAX_OVERWRITTEN_BYTES = 4 << 20 };
-/* TICKET_DELAY and DELAY_MODE_BIT of src/histories.rs. The agent answers a call no earlier than this
- * after it has taken the ticket, so a reading of the counter is valid for as long. */
-enum { TICKET_DELAY_NANOSECONDS = 1000000, DELAY_MODE_BIT = S_IXUSR };
+
+/* Returns in nanoseconds how long a reading of the counter with `mode` is valid; see src/ticket_delay.rs. */
+static uint64_t decode_delay(unsigned mode) {
+    unsigned level = (mode & S_IXUSR ? 1 : 0) | (mode & S_IXGRP ? 2 : 0) | (mode & S_IXOTH ? 4 : 0);
+    return level ? UINT64_C(1000000) << (level - 1) : 0;
+}
 
 /* The writes to one file since the last ticket. A slot that another file has taken costs a report. */
 struct interval {
@@ -20,8 +23,8 @@ struct interval {
     /* The length of the file before these writes. */
     uint64_t length;
     uint64_t overwrite_count, overwritten_bytes;
-    /* On CLOCK_MONOTONIC, when `ticket` was read; 0 if each write must read it. */
-    uint64_t read_time;
+    /* On CLOCK_MONOTONIC, when `ticket` was read, and for how many nanoseconds it is valid. */
+    uint64_t read_time, delay;
 };
 
 static struct slot {
@@ -77,12 +80,13 @@ static void report_change(int descriptor, uint64_t start, uint64_t end, bool can
     clock_gettime(CLOCK_MONOTONIC, &time);
     uint64_t now = time.tv_sec * UINT64_C(1000000000) + time.tv_nsec;
     bool is_first = interval.inode != file.stx_ino;
-    if (is_first || now - interval.read_time >= TICKET_DELAY_NANOSECONDS) {
+    if (is_first || now - interval.read_time >= interval.delay) {
         if (!read_counter(descriptor, &counter)) return;
         is_first |= interval.counter_inode != counter.stx_ino || interval.ticket != counter.stx_size;
         if (is_first)
-            interval = (struct interval){file.stx_ino, counter.stx_ino, counter.stx_size, file.stx_size, 0, 0, 0};
-        interval.read_time = counter.stx_mode & DELAY_MODE_BIT ? now : 0;
+            interval = (struct interval){file.stx_ino, counter.stx_ino, counter.stx_size, file.stx_size, 0, 0, 0, 0};
+        interval.read_time = now;
+        interval.delay = decode_delay(counter.stx_mode);
     }
 
     if (end > interval.length) end = interval.length;

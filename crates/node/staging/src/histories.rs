@@ -10,7 +10,6 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Seek, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::Duration;
 
 use respare_output_client::open_files::parse_path;
 use respare_publisher::error::{IoContext, IoTolerance, Result};
@@ -21,6 +20,7 @@ use respare_publisher::nfs;
 use respare_publisher::order::{History, NameEvent, Stamp};
 
 use crate::journal::SEAL_TIME_NAME;
+use crate::ticket_delay::{COUNTER_MODE, create_delayed_counter, decode_delay};
 use crate::workspace::{Access, Workspace};
 
 #[derive(Default)]
@@ -34,45 +34,40 @@ pub struct Histories {
 }
 
 const TICKETS_NAME: &str = "tickets";
-/// On a network file system, a call is answered no earlier than this after its ticket, so that
-/// `preload/write_order.c` need not ask the server for the counter at each write.
-const TICKET_DELAY: Duration = Duration::from_millis(1);
-/// Set in the mode of the counter where calls are delayed.
-const DELAY_MODE_BIT: u32 = 0o100;
 
-/// Returns the new value of the counter `path`, and whether its mode has [`DELAY_MODE_BIT`].
-fn append_byte(path: &Path, create_mode: Option<u32>) -> io::Result<(Stamp, bool)> {
+/// Returns the new value of the counter `path`, and its mode.
+fn append_byte(path: &Path, may_create: bool) -> io::Result<(Stamp, u32)> {
     let mut options = File::options();
-    options.append(true).create(create_mode.is_some()).mode(create_mode.unwrap_or(0));
+    options.append(true).create(may_create).mode(COUNTER_MODE);
     let mut file = nfs::use_current_entry(path, || options.open(path))?;
     file.write_all(&[0])?;
     nfs::flush_writes(&file)?;
     let metadata = file.metadata()?;
     let stamp =
         Stamp { ticket: file.stream_position()?, time: (metadata.mtime(), metadata.mtime_nsec()) };
-    Ok((stamp, metadata.mode() & DELAY_MODE_BIT != 0))
+    Ok((stamp, metadata.mode()))
 }
 
 impl Workspace {
     /// Increments the counter `file_name` of this generation; returns as [`append_byte`] does.
-    pub fn extend_counter(&self, file_name: &str) -> Result<(Stamp, bool)> {
+    pub fn extend_counter(&self, file_name: &str) -> Result<(Stamp, u32)> {
         let path = self.root.join(file_name);
         if let Some(result) =
-            append_byte(&path, None).tolerate(ErrorKind::NotFound).context("write", &path)?
+            append_byte(&path, false).tolerate(ErrorKind::NotFound).context("write", &path)?
         {
             return Ok(result);
         }
         self.directory.create_staging_directory(&self.root)?;
-        let mode = if is_shareable(&self.root)? { 0o600 | DELAY_MODE_BIT } else { 0o600 };
-        append_byte(&path, Some(mode)).context("write", &path)
+        if file_name == TICKETS_NAME && is_shareable(&self.root)? {
+            create_delayed_counter(&path)?;
+        }
+        append_byte(&path, true).context("write", &path)
     }
 
     fn take_ticket(&mut self) -> Result<Stamp> {
-        let (stamp, is_delayed) = self.extend_counter(TICKETS_NAME)?;
+        let (stamp, mode) = self.extend_counter(TICKETS_NAME)?;
         self.journal_writer.ticket_count += 1;
-        if is_delayed {
-            std::thread::sleep(TICKET_DELAY);
-        }
+        std::thread::sleep(decode_delay(mode));
         Ok(stamp)
     }
 

@@ -33,6 +33,7 @@ mod step_files;
 mod temporary;
 #[cfg(test)]
 mod tests;
+mod ticket_delay;
 mod timeline;
 mod undo_log;
 mod unstaged;
