@@ -31,7 +31,8 @@ fn restore_does_not_connect_every_pair_of_ranks() -> Result<()> {
         _ => None,
     });
     let process_ids = BTreeMap::from_iter(starts).into_values();
-    let counts = process_ids.map(count_sockets).collect::<Result<Vec<_>>>()?;
+    // A rank's last start can be logged after the recovery's end.
+    let counts = Vec::from_iter(process_ids.flat_map(count_sockets));
     let peer_count = RANK_COUNT as usize - 1;
     ensure!(counts.iter().any(|&count| count < peer_count), "the ranks have {counts:?} sockets");
     Ok(())
