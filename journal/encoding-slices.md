@@ -74,7 +74,7 @@ slowest lane being 20% slower than the mean.
   It now only shortens the slices of fast CPUs. That benefit is reasoned, not measured.
 - **Slices would help on separate machines.** On 12 machines of 4 cores, whose tunnels carried 50-237 MB/s (`halo`,
   40 x 64 MiB), 3808f4b cost 1.02, 0.90 and 0.93 s, and slices 1.00, 1.01 and 1.00. Limits of 100, 60 and 30 MB/s gave 1.39,
-  1.46 and 1.74, so it is not queueing. The tunnel is a process on the same cores, outside the slices; I did not profile it.
+  1.46 and 1.74, so I ruled out queueing. [A later profile](slow-recoveries.md) found both that and the tunnel's CPU time.
 
 ## Computed, not built
 

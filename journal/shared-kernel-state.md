@@ -25,7 +25,8 @@ The first allreduce also proves that every rank's threads are suspended, and the
 while another still reads. Even closed files need both, which 0.2 lacked: a rank could append to a file before
 another had saved it. The pattern `concurrent_writers` increments a shared counter from a thread of each rank.
 A rank that refuses the cut makes the same calls with an empty list. The allgatherv carries about 25 bytes per
-rank and held file; it has not run on more than a few ranks.
+rank and held file; it has not run on more than a few ranks. Each allgather has since become an allreduce
+([slow-recoveries.md](slow-recoveries.md)).
 
 Wrong guesses:
 

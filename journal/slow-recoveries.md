@@ -85,3 +85,41 @@ The search of libraries for system calls was the suspect, and was wrong: ranks s
 The second change came after I had returned those machines, so **this layout was not measured with it.** It should hide the rebuild
 behind `MPI_Init`. There remain 0.2 s for the duplicate of `MPI_COMM_WORLD`, whose tree opens its connections level by level; 3808f4b opened those of a barrier. I did not
 find out why these small rebuilds are slower. In the small layout, the first change alone gained nothing.
+
+## Why slices gain nothing through the tunnels
+
+Twelve machines ran a halo exchange with 10 workers of 4 ranks, 64 MiB per rank, 65% changed, and an interval of 2 s. Their links carried 42 to
+242 MB/s. A step took 4.5 to 6.4 ms, of which a rank computed 1.65. The releases alternated, and each digest equalled the unprotected one.
+The CPU times are seconds per worker and save, from `/proc`; they include 0.25 s around the save.
+
+| Ranks and agent run on | | Cost per epoch, s | Agent | Tunnel | Softirq on their CPUs | Steal | Mean round trip, ms |
+|---|---|---|---|---|---|---|---|
+| All 4 cores | 3808f4b | 1.21 | 0.19 | 0.56 | 0.40 | 0.73 | 9.4 |
+| | 5f6d317 | 1.12 | 0.41 | 0.54 | 0.29 | 0.73 | 10.7 |
+| Cores 0-3 of 8 | 3808f4b | 0.43, 0.72, 0.60 | 0.20 | 0.48 | 0.20 | 0.23 | |
+| | 6633e14 | 0.58, 0.63, 0.53 | 0.39 | 0.44 | 0.10 | 0.22 | |
+| Cores 4-7 of 8 | 3808f4b | 0.62, 0.65, 0.69 | 0.20 | 0.53 | 0.15 | 0.31 | 5.5 |
+| | 5f6d317 | 0.71, 0.71, 0.81 | 0.40 | 0.49 | 0.04 | 0.37 | 6.4 |
+
+Each pair of rows had other machines. Between saves the round trip is 3 ms. I stopped an earlier series on cores 4-7 when the hypervisor doubled the step time.
+
+**The guess explains about 40% of the cost.** The tunnel takes more CPU time than the agent. The virtual network card also interrupts core 3 only, and on two
+machines that rank computed 60 to 70% longer during a save. With both elsewhere, the cost falls from 1.1 to 0.7 s.
+
+**The rest is mostly queueing, and slices are 10 to 17% worse there than 3808f4b.** In a job on cores 0-3 that timed its steps, a save made them 4.45 ms longer. The
+ranks' computation explains 0.3 ms of that, and 1.1 ms on the slowest rank. A ring runs at the pace of its slowest link, whose mean round trip rose from 3.5 to 12.4 ms; with
+3808f4b it rose to 6.7. Three causes are ours:
+
+- The quota aims at 95% of the fastest encoding, which keeps the slowest link full. The tunnels evidently ignore the bulk priority.
+- Slices send in bursts with Reno, where 3808f4b had BBR's pacing. A worker retransmits 21 to 24 packets per save, against 1 to 3. I did not separate bursts from Reno.
+- Slices double the agent's CPU time, although they take most of the softirq time into the agent's threads.
+
+A lower rate removes the queue but not the cost. At `--max-encoding-rate` 100MB and 50MB, the round trip in a save was 2.9 and 2.4 ms, the agent used 0.60 and 0.66 s, and
+the cost was 0.52 and 0.56 s, from only two epochs each and without a reference digest for the second. So I changed nothing. Fewer, full slices at a lower rate are the next thing to try.
+The runs with uncoupled ranks were useless: their ranks drift apart, so the step time between epochs is no reference.
+
+## Power losses
+
+5f6d317 ran the same program on 14 machines of 4 cores, with an interval of 0.1 s. Eight machines lost power, each returned as a spare, and the digest equalled the unprotected one.
+Six losses aborted an epoch, and one fell 0.4 s into another's rebuild. The four recoveries took 1.6 to 2.1 s from the fencing, of which the rebuild took 1.4 to 1.7.
+Three losses needed no rollback.
