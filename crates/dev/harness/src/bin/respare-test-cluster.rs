@@ -3,6 +3,7 @@
 //! It exits with the status of the first agent that exits, once all agents have ended, and prints
 //! each agent's status. SIGUSR1 starts one more agent, and SIGUSR2 restarts the killed ones on
 //! their old addresses. SIGALRM discards the statuses so far.
+//! A later status 0 replaces a first status 143.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -157,7 +158,11 @@ async fn run_agents(options: Options) -> Result<ExitCode> {
                 }
                 // One write, so that the agents' own lines cannot split it.
                 eprint!("{}", AgentExit { pid, status }.format_line());
-                first_status = first_status.or(status);
+                first_status = match (first_status, status) {
+                    // After SIGTERM, a fenced agent can exit before the job succeeds.
+                    (Some(143), Some(0)) => status,
+                    _ => first_status.or(status),
+                };
             }
         }
     }
