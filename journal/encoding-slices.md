@@ -42,7 +42,7 @@ Alignment gains nothing once a step holds a slice or two of every CPU, and 16% a
 more often than they step (ROMS makes 2,140 MPI calls per step), so I kept it. Each worker bounds its offset from one
 parity node by eight exchanges, and keeps its own clock if that lies within the bounds.
 
-The final code with the unchanged benchmark script, alternating: 0.415, 0.456 and 0.603 against 0.872, 0.867 and 0.901; the
+Commit 1c7aeec with the unchanged benchmark script, alternating: 0.415, 0.456 and 0.603 against 0.872, 0.867 and 0.901; the
 hypervisor made the vCPUs wait 112, 0.2 and 15 s in the commands that held those three jobs. On a Zen 5 host, 0.400, 0.413 and 0.670 against
 0.955, 0.978 and 0.919. Only two or three epochs counted there, and I did not find out why the third job was slow. Its stall was
 0.09-0.11 s against 0.07, which Zen 3 does not show; I did not find that cause either.
@@ -63,6 +63,47 @@ hypervisor made the vCPUs wait 112, 0.2 and 15 s in the commands that held those
 What remains above the roofline: about 1,150 slices take 270 us each from the program, of which a lane works 180. The
 rest is the timer and two context switches in a virtual machine, the operation that overruns the deadline, and the
 slowest lane being 20% slower than the mean.
+
+## Where the rest goes, and eleven more variants
+
+Commit 28152a3 selects settings by epoch, so one job compares them on the same host in the same minute. That matters:
+one setting varies by 15% between epochs, and the same code cost 0.31 to 0.40 s on the Zen 5 host on different days.
+The figures are milliseconds lost after the stall, medians of 3 to 7 epochs. These jobs had no unprotected reference, and
+**their digests were compared only between jobs of equal length**.
+
+On Zen 5 a lane works for 100-130 ms, of which the kernel has 75%: `sendfile` 34%, `recv` 21%, sending results 11%, and
+the context switches 8%. The mean rank loses 120-130 ms, and the slowest rank of each step 195-220. The operations have long
+tails, because three lanes share one queueing discipline and one CPU then transmits for the others:
+
+| Operation | Per epoch | Median, 90th, 99th percentile in us |
+|---|---|---|
+| Sending a full packet | 3,000 | 17, 36, 79 |
+| Sending the short last packet of a block | 760 | 12, 29, 70 |
+| Reading a block | 660 | 35, 54, 148 |
+| Verifying and coding a segment | 2,340 | 6, 10, 18 |
+
+With 24 lanes, nearly every slice has one such tail, so no deadline bounds it.
+
+| Variant | Zen 5, against its job's reference | Zen 3, median of six jobs |
+|---|---|---|
+| The pacer's duration (the reference on Zen 3) | 216 against 213 | 302 |
+| **Full slices unless the link is slower** (kept; the other rows include it) | | **290**, lower in all six |
+| A common deadline of 135 us; with reads of one segment | 276; 338, against 233 (separate jobs) | |
+| Blocks of 8 segments, for fewer short packets | 254 against 228 | |
+| Never exceeding the quota | 260 against 228 | |
+| Periods of 600 us; of 550 us with 150 KB | 230; 234, against 228 | |
+| Sending the results while the next block is reduced | 235 against 228 | |
+| The same with a quota of coding per slice | 227 against 228 | |
+| Odd lanes reduce before they send | 235 against 213 | |
+| All lanes reduce first, with that quota | 206 against 213; 225 against 246 | 288, lower in four |
+| The same, with overlapped results | 228 against 246 | 327 |
+| Sends spread through the slice; with 225 KB in 800 us | 233; 279, against 213 | |
+| 250 KB or 375 KB per slice, spread | 338; 418, against 233 (separate jobs) | |
+
+I expected equal slices to remove most of the gap between the mean and the slowest rank. They do not, and only the
+pacer's fix gained on both hosts. **So this data path's limit is above the target.** On Zen 3 the stall and the lanes' CPU
+time alone are 0.28-0.30 s, or 0.30-0.35 of 3808f4b's cost. Uncoupled ranks, which have no amplification, lose 0.30-0.34 s. The coupled
+figure is 0.405, 0.464 and 0.424 against 1.039, 0.798 and 0.950, with the unchanged benchmark script and the digests compared.
 
 ## Wrong guesses
 
