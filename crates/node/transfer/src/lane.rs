@@ -48,6 +48,10 @@ pub async fn run_lane(
 ) -> Result<()> {
     let position = session.roles.source.as_ref().map(|source| source.position);
     let window = &SendWindow::new(streams.to_reducers.len(), position.unwrap_or(0));
+    // Loopback drops no packet, so there the window would only make the senders wait.
+    if session.roles.is_on_one_address() {
+        window.permit_all_turns();
+    }
     let Some(pacing) = session.pacing else {
         let lane = Lane { session, plan, index, slicer: None, window };
         return FuturesUnordered::from_iter(lane.list_tasks(streams, destination))

@@ -3,10 +3,10 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use respare_types::Peer;
 use respare_types::transfer::TransferRequest;
 
 use crate::plan::Plan;
+use crate::roles::Roles;
 
 /// A shorter period spends more on timers and context switches. A longer one sends bursts that
 /// queue before the link, and the kernel then transmits them between the slices.
@@ -49,13 +49,11 @@ impl Pacing {
     pub fn choose<S>(
         request: &TransferRequest<S>,
         max_encoding_rate: Option<NonZeroU64>,
-        local_peer: Peer,
+        roles: &Roles,
     ) -> Option<Self> {
         let is_encoding = request.expected_digest.is_none();
-        let mut participants = request.sources.iter().chain(&request.destinations);
-        let has_remote_peer =
-            participants.any(|entry| entry.peer.address.ip() != local_peer.address.ip());
-        let duration = request.paced_duration.filter(|_| has_remote_peer).map(Self::Duration);
+        let duration =
+            request.paced_duration.filter(|_| !roles.is_on_one_address()).map(Self::Duration);
         max_encoding_rate.map(Self::Rate).or(duration).filter(|_| is_encoding)
     }
 

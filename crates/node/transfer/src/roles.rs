@@ -116,6 +116,11 @@ impl Roles {
         self.source_count..self.participants.len()
     }
 
+    pub fn is_on_one_address(&self) -> bool {
+        let get_address = |entry: &Participant| entry.peer.address.ip();
+        self.participants.windows(2).all(|pair| get_address(&pair[0]) == get_address(&pair[1]))
+    }
+
     /// Returns the worker index of the participant at `position`; `None` for parity.
     pub fn get_worker_index(&self, position: usize) -> Option<usize> {
         Some(self.participants[position].shard_index as usize)

@@ -58,8 +58,7 @@ pub async fn run_transfer(
     let roles = Roles::new(request, connections.get_local_peer())?;
     connections
         .retain_peers(&roles.participants.iter().map(|entry| entry.peer).collect::<Vec<_>>());
-    let pacing =
-        Pacing::choose(request, resources.config.max_encoding_rate, connections.get_local_peer());
+    let pacing = Pacing::choose(request, resources.config.max_encoding_rate, &roles);
     let config = &resources.config;
     let thread_count = pacing.map_or(config.thread_count, |_| config.sliced_thread_count).max(1);
     let lane_buffer_bytes = MAX_LANE_BUFFER_BYTES
