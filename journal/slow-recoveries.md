@@ -123,3 +123,11 @@ The runs with uncoupled ranks were useless: their ranks drift apart, so the step
 5f6d317 ran the same program on 14 machines of 4 cores, with an interval of 0.1 s. Eight machines lost power, each returned as a spare, and the digest equalled the unprotected one.
 Six losses aborted an epoch, and one fell 0.4 s into another's rebuild. The four recoveries took 1.6 to 2.1 s from the fencing, of which the rebuild took 1.4 to 1.7.
 Three losses needed no rollback.
+
+## The send window on one host
+
+With 16 ranks of 128 MiB on 32 Zen 3 cores (`respare-bench overview`, alternating with 3808f4b, results compared), the
+window made the rebuild of two shards take 199, 224 and 210 ms against 193, 154 and 140. Loopback drops no packet, so the window
+is now open on one address: 198, 117, 167 and 164 ms against 162, 167, 162 and 101. Those recoveries took 466, 377, 363 and 386 ms
+against 386, 405, 391 and 317; after one kill, 471, 406 and 447 ms against 861, 317, 410 and 436. The steady stall is
+61-64 ms against 55-59, for a reason that I did not find; the first is 65-70 ms against 115-683.
