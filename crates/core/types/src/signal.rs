@@ -17,6 +17,8 @@ pub struct JobSignal {
     pub receiver: u64,
     /// Unix time, on the host of `receiver`.
     pub received_at: Duration,
+    /// How long it can have been pending before `received_at`, because `receiver` was stalled.
+    pub max_delay: Duration,
     /// Whether it also sets the stop flag.
     pub requests_stop: bool,
     /// Whether it comes from a scheduler, which may also send it to the ranks itself.
@@ -27,7 +29,7 @@ pub struct JobSignal {
 /// The signals with one number that one process has received in quick succession.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Burst {
-    /// `received_at` of the first one.
+    /// The earliest time at which the first one can have arrived.
     pub started_at: Duration,
     /// How many precede this one.
     pub earlier_count: u32,
@@ -52,6 +54,7 @@ impl JobSignal {
             number,
             receiver: 0,
             received_at: Duration::ZERO,
+            max_delay: Duration::ZERO,
             requests_stop,
             is_broadcast: false,
             burst: Burst::default(),
@@ -61,7 +64,7 @@ impl JobSignal {
     /// Returns the burst of the same receiver's next signal with this number, at `received_at`.
     pub fn extend_burst(&self, received_at: Duration) -> Burst {
         // At a greater distance, no signal of another receiver can match both.
-        match received_at.abs_diff(self.received_at) < 2 * BROADCAST_WINDOW {
+        match received_at.saturating_sub(self.received_at) < 2 * BROADCAST_WINDOW {
             true => Burst { earlier_count: self.burst.earlier_count + 1, ..self.burst },
             false => Burst { started_at: received_at, earlier_count: 0 },
         }
@@ -73,13 +76,15 @@ impl JobSignal {
         let (mut has_copy, mut burst_signal_count) = (false, 0);
         let burst_times = self.burst.started_at.saturating_sub(BROADCAST_WINDOW)
             ..self.received_at.saturating_add(BROADCAST_WINDOW);
+        let earliest_time = self.received_at.saturating_sub(self.max_delay);
         for other in log.into_iter().filter(|other| other.number == self.number) {
             if self == other || self.number == SIGTERM {
                 return true;
             }
             if self.receiver != 0 && other.receiver != 0 {
                 has_copy |= self.receiver != other.receiver
-                    && self.received_at.abs_diff(other.received_at) < BROADCAST_WINDOW;
+                    && earliest_time.saturating_sub(other.received_at) < BROADCAST_WINDOW
+                    && other.received_at.saturating_sub(self.received_at) < BROADCAST_WINDOW;
                 burst_signal_count += u32::from(burst_times.contains(&other.received_at));
             }
         }

@@ -95,6 +95,30 @@ fn signal_to_all_agents_is_one_signal() -> Result<()> {
     check_counts(job, "0 1 1")
 }
 
+#[test]
+fn signal_to_all_agents_is_one_signal_if_an_agent_is_paused() -> Result<()> {
+    let program = compile_variant(Mpi::Mpich5, "handlers")?;
+    let mut job = program.create_job()?.with_option("--failure-timeout", "60s").start()?;
+    wait_for_signals(&job, 0, 0)?;
+    job.skip_events()?;
+    let cluster = job.get_cluster();
+    let follower = cluster.list_parity_nodes(0).into_iter().find(|&it| Some(it) != cluster.leader);
+    let paused_node = follower.context("the only parity node is the leader")?;
+    job.signal_node(paused_node, Signal::STOP)?;
+    for pid in job.get_cluster().nodes.values().filter_map(|node| node.pid) {
+        job.get_session().signal_process(pid, Signal::USR2)?;
+    }
+    wait_for_forwarding(&mut job)?;
+    // This exceeds the 2 s within which the signals of different agents count as one.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    job.signal_node(paused_node, Signal::CONT)?;
+    wait_for_signals(&job, 0, 1)?;
+    wait_for_epoch(&mut job)?;
+    wait_for_epoch(&mut job)?;
+    signal_launcher(&job, Signal::TERM)?;
+    check_counts(job, "0 1 1")
+}
+
 /// The log has the first signal from an agent, and only the launcher gets the second one.
 #[test]
 fn second_signal_arrives_after_the_death_of_the_first_receiver() -> Result<()> {

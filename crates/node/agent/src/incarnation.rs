@@ -33,7 +33,10 @@ use crate::ending::finish_output;
 use crate::event_queue::EventQueue;
 use crate::inbox::{Inbox, Received};
 use crate::scrub::Scrubber;
-use crate::signals::{USER_SIGNALS, create_job_signal, list_termination_signals, watch_signals};
+use crate::signals::{
+    MAX_IDLE_TIME, StallDetector, USER_SIGNALS, create_job_signal, list_termination_signals,
+    watch_signals,
+};
 use crate::speed_probe::{SpeedProber, serve_exchange};
 use crate::waiting::WaitMonitor;
 
@@ -63,6 +66,7 @@ pub(crate) struct History {
     pub final_publication: Option<FinalPublication>,
     /// The signals that this agent has received and the log lacks.
     signals: Vec<JobSignal>,
+    stall_detector: StallDetector,
     /// Whether the agent has received SIGTERM.
     is_terminating: bool,
     wait_monitor: WaitMonitor,
@@ -79,6 +83,7 @@ impl History {
             is_publisher: false,
             final_publication: None,
             signals: Vec::new(),
+            stall_detector: StallDetector::default(),
             is_terminating: false,
             wait_monitor: WaitMonitor::new(),
         })
@@ -171,10 +176,11 @@ pub(crate) async fn run_incarnation(
         }
         // Timing out is the regular way to reach the next poll.
         let _ = timeout(
-            event_loop.node.get_poll_interval(),
+            event_loop.node.get_poll_interval().min(MAX_IDLE_TIME),
             receiver.recv_many(&mut batch, MAX_BATCH_SIZE),
         )
         .await;
+        event_loop.history.stall_detector.record_activity();
         for received in batch.drain(..) {
             if let Some(exit) = event_loop.handle_received(received)? {
                 return Ok(exit);
@@ -260,7 +266,8 @@ impl EventLoop<'_> {
                     .send(AdminResponse { state: state.cloned(), leader: self.node.get_leader() });
             }
             Received::Signal(number) if USER_SIGNALS.contains(&number) => {
-                self.history.signals.push(create_job_signal(number, true))
+                let max_delay = self.history.stall_detector.measure_max_delay();
+                self.history.signals.push(create_job_signal(number, true, max_delay))
             }
             Received::Signal(SIGTERM) if self.is_running() && !self.history.is_terminating => {
                 self.history.is_terminating = true;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{LazyLock, Mutex};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
 use respare_types::signal::{Burst, JobSignal};
@@ -12,21 +12,59 @@ use tokio::signal::unix::{SignalKind, signal};
 /// The signals that are only forwarded.
 pub const USER_SIGNALS: [i32; 2] = [SIGUSR1, SIGUSR2];
 
+/// The longest time between two calls of [`StallDetector::record_activity`] in an idle event loop.
+pub const MAX_IDLE_TIME: Duration = Duration::from_millis(500);
+const MIN_STALL_TIME: Duration = Duration::from_secs(1);
+
+/// Notices that this process has been paused, so that a signal can be older than it seems.
+pub struct StallDetector {
+    active_at: Instant,
+    /// The start and the end of the last stall.
+    stall: Option<(Instant, Instant)>,
+}
+
+impl Default for StallDetector {
+    fn default() -> Self {
+        Self { active_at: Instant::now(), stall: None }
+    }
+}
+
+impl StallDetector {
+    pub fn record_activity(&mut self) {
+        let now = Instant::now();
+        if now - self.active_at > MIN_STALL_TIME {
+            self.stall = Some((self.active_at, now));
+        }
+        self.active_at = now;
+    }
+
+    /// Returns how long a signal that is received now can have been pending.
+    pub fn measure_max_delay(&mut self) -> Duration {
+        self.record_activity();
+        let stall = self.stall.filter(|(_, end)| end.elapsed() < MIN_STALL_TIME);
+        stall.map_or(Duration::ZERO, |(start, _)| start.elapsed())
+    }
+}
+
 /// Returns the signal for the ranks, for one that this process has just received. SIGUSR1 also sets
 /// the stop flag. With `is_broadcast`, its sender may signal the ranks too.
-pub fn create_job_signal(number: i32, is_broadcast: bool) -> JobSignal {
+pub fn create_job_signal(number: i32, is_broadcast: bool, max_delay: Duration) -> JobSignal {
     static RECEIVER: LazyLock<u64> = LazyLock::new(rand::random);
     static LAST_SIGNALS: Mutex<BTreeMap<i32, JobSignal>> = Mutex::new(BTreeMap::new());
     let mut last_signals = LAST_SIGNALS.lock().unwrap();
     let received_at = UNIX_EPOCH.elapsed().unwrap_or_default();
-    let first_burst = Burst { started_at: received_at, earlier_count: 0 };
+    let earliest_time = received_at.saturating_sub(max_delay);
+    let first_burst = Burst { started_at: earliest_time, earlier_count: 0 };
     let signal = JobSignal {
         number,
         receiver: *RECEIVER,
         received_at,
+        max_delay,
         requests_stop: number == SIGUSR1,
         is_broadcast,
-        burst: last_signals.get(&number).map_or(first_burst, |last| last.extend_burst(received_at)),
+        burst: last_signals
+            .get(&number)
+            .map_or(first_burst, |last| last.extend_burst(earliest_time)),
     };
     last_signals.insert(number, signal);
     signal

@@ -93,7 +93,11 @@ impl SignalRelay {
                 return number;
             }
             // Elsewhere the ranks are in other process groups, and no sender knows them.
-            let signal = create_job_signal(number, respare_slurm::read_job_id().is_some());
+            let signal = create_job_signal(
+                number,
+                respare_slurm::read_job_id().is_some(),
+                std::time::Duration::ZERO,
+            );
             let relay = self.create_relay(AdminRequest::Signal(signal));
             let (sender, timeout) = (self.sender.clone(), self.termination_timeout);
             tokio::spawn(async move {
