@@ -4,6 +4,62 @@ The promises were checked with `respare-soak` by someone who had written none of
 used virtual machines with 8 cores and up to 11 concurrent jobs, mostly at load averages of 30-60. Each
 job ran within one machine. The simulated schedules are in [simulator.md](simulator.md).
 
+## The check after ordered versions, updates in place and counted signals
+
+The checker wrote none of the product, except the fixes below. The runs shared 32 cores, at load averages of 20-235.
+
+The two tables of promises below still hold, and the soak checks each row. The observer now also checks the lines of open logs and the
+removal of old restarts. These newer promises are outside the soak, and have only their own tests: other writers, edits during a job, paths on
+other file systems, generated code, SIGUSR2, and SIGTERM to a minority of agents. This check ran nothing on NFS; the site tests do.
+
+A separate probe covered updates in place, reused names and inode numbers. Three ranks take turns at 500 random calls on 15 names, under up to
+3 kills. Each result must equal that of `mpiexec`. The files must be those of `mpiexec`, or after SIGINT and SIGKILL a state that it passed through.
+
+### Runs
+
+Each series has `--restart-chain` with and without `--partitions`, and `--mpi-workload --partitions`, each with Open MPI 4 and MPICH 4.
+It also has the default workload with `--partitions`, and the chain with MPICH 5. The series on 0e933e0 lacks MPICH's chains without partitions.
+
+| Commit | Seeds | Runs | Failed |
+|---|---|---|---|
+| a9122d9 | 20000-20723 | 168 | 20117 |
+| acafe52 | 21000-21713 | 98 | |
+| 0e933e0 | 22000-22635 | 180 | 22100, 22104, 22300 |
+| The product of 7483a41 | 23000-23729 | 210 | 23303 |
+
+The 651 clean runs had 691 node kills, 314 pauses, 606 partitions, 301 handled SIGUSR1, and 29 to 66 of each of the eight endings.
+
+| Other check | Commit | Result |
+|---|---|---|
+| The 24 cases | a9122d9, 0e933e0 | All pass. |
+| MOM6 and ROMS, 6 kills each | Likewise | Identical to `mpiexec`. |
+| Two chained MOM6 segments under Slurm, with a node loss in each | 0e933e0 | Identical to `srun`. |
+| The simulator, seeds 99,000,000-99,399,999 | 0e933e0 | No violation. |
+| The probe | a9122d9 | 3 of 88 runs differed: the inode number twice, and the error number once. |
+| The probe, comparing all inode numbers in every step and accepting that error number | acafe52, 7483a41 | None of 80 differed. |
+
+### Findings
+
+| Finding | Now |
+|---|---|
+| **SIGUSR1 arrived twice** (22100, 23303). All agents got it while one was paused. That one dated it when it resumed, over 2 s later, so it counted as another signal. | Open. |
+| **An existing file changed its inode number** after an append or a `chmod`, with no failure. An update in place keeps the inode, which the publisher reserves for that name. The agent left the number out of its reply since the kernel's was right, and the library took the file for another one with a reserved inode. | Fixed by ae6144b. The earlier tests changed only files whose published inode is not the original one. |
+| An agent that is fenced after SIGTERM exits with status 143, while the job succeeds (20117, 22104, 22300). | No broken promise, since it was cut off or paused and then signalled; running.md now says so. The checker accepts 143 only from a fenced agent after a forwarded SIGTERM. That first change missed that the test cluster reports the first status of any agent, so a later 0 now replaces 143 there. |
+| `rename("x/a", "x")` fails with `EISDIR` instead of `ENOTEMPTY`. | Open. |
+
+### Changed tests
+
+| Test | As strict? |
+|---|---|
+| The unit test of broadcasts in `signal.rs` | **Was weaker**: it passed without the comparison of signal numbers. Since ed841d1 it fails without it. |
+| `user_cannot_override_the_reduction_order`, the simulator's final epoch | Stricter. The first expects the sums of MPICH's default threshold although the wrapper sets another, which is a documented difference from `mpiexec`. |
+| `rotation.rs` | Stricter on local file systems, and unchanged on NFS. |
+| `malformed_frames_after_the_handshake_are_harmless` | Slightly narrower: no admin frame is as short as a valid request, and that length has grown. |
+| `child_without_the_library_cannot_change_a_file` | Yes. The child has no library, the kernel must stop its `unlink`, and the input must be unchanged. |
+| The new tests of second signals and of `srun` as the launcher | They require exact counts from every rank. |
+| `kill_too_many_during_a_rebuild`, with its kills swapped | Yes. The same three shards are lost during the rebuild, and the report must name the same nodes. |
+| The ports of Slurm test clusters, and the text of the refusal of a second job | Yes. The job must still fail, and say why. |
+
 ## The check of endings and of the order of files
 
 The checker wrote none of the product, except one error message. The runs shared 32 cores, at load averages of 15-100.
