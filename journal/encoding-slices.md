@@ -149,8 +149,9 @@ my limit of 130 s, which the new one met by 2 s, so there is no comparison.
 
 ## Real models
 
-The run times over `mpiexec` in docs/performance.md average 1.12 for MOM6 and 1.04 for ROMS, where 1.01 is the target, and
+The first run times over `mpiexec` averaged 1.12 for MOM6 and 1.04 for ROMS, where 1.01 is the target, and
 checkpoints explain one point. In profiles of 7 s, the model's own code had 65-70% of the samples under respare and 54-67% under
 `mpiexec`; the rest is waiting under both, with `sched_yield` in respare's loop. So the profile attributes nothing. Six
 alternating jobs of 20 s with one epoch were between 2% faster and 16% slower than `mpiexec`. ROMS was slower than with 3808f4b on three of four machines,
-by 2-16%, and by 2.5% with 24 ranks on a quiet host (two jobs each). The new entry barriers of rooted collectives are a suspect.
+by 2-16%, and by 2.5% with 24 ranks on a quiet host (two jobs each). The new entry barriers of rooted collectives were a suspect.
+[cost-between-epochs.md](cost-between-epochs.md) has a method without the drift, and the causes.
