@@ -27,7 +27,10 @@ It also has the default workload with `--partitions`, and the chain with MPICH 5
 | 0e933e0 | 22000-22635 | 180 | 22100, 22104, 22300 |
 | The product of 7483a41 | 23000-23729 | 210 | 23303 |
 
-The 651 clean runs had 691 node kills, 314 pauses, 606 partitions, 301 handled SIGUSR1, and 29 to 66 of each of the eight endings.
+After the last fix, on 2cd970f, none of 126 runs with `--partitions` failed: 108 chains from seeds 25000 and 25100, 8 of the MPI workload
+and 10 of the default one. Seeds 22100 and 23303 passed, and so did the simulator's seeds 99,400,000-99,459,999.
+
+The table's 651 clean runs had 691 node kills, 314 pauses, 606 partitions, 301 handled SIGUSR1, and 29 to 66 of each of the eight endings.
 
 | Other check | Commit | Result |
 |---|---|---|
@@ -42,7 +45,7 @@ The 651 clean runs had 691 node kills, 314 pauses, 606 partitions, 301 handled S
 
 | Finding | Now |
 |---|---|
-| **SIGUSR1 arrived twice** (22100, 23303). All agents got it while one was paused. That one dated it when it resumed, over 2 s later, so it counted as another signal. | Fixed: a signal now covers the stall of its receiver. The new test fails without that, and passed 10 of 10 runs with it. So did 24 more chains with partitions, from seed 24000. The simulator's runs precede this fix. |
+| **SIGUSR1 arrived twice** (22100, 23303). All agents got it while one was paused. That one dated it when it resumed, over 2 s later, so it counted as another signal. | Fixed: a signal now covers the stall of its receiver. The new test fails without that, and passed 10 of 10 runs with it. So did 24 more chains with partitions, from seed 24000. |
 | **An existing file changed its inode number** after an append or a `chmod`, with no failure. An update in place keeps the inode, which the publisher reserves for that name. The agent left the number out of its reply since the kernel's was right, and the library took the file for another one with a reserved inode. | Fixed by ae6144b. The earlier tests changed only files whose published inode is not the original one. |
 | An agent that is fenced after SIGTERM exits with status 143, while the job succeeds (20117, 22104, 22300). | No broken promise, since it was cut off or paused and then signalled; running.md now says so. The checker accepts 143 only from a fenced agent after a forwarded SIGTERM. That first change missed that the test cluster reports the first status of any agent, so a later 0 now replaces 143 there. |
 | `rename("x/a", "x")` fails with `EISDIR` instead of `ENOTEMPTY`. | Open. |
