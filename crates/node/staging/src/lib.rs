@@ -5,6 +5,7 @@
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `segments`, `preload/` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
+//! | A repeated initialization sees its first files | `initialization` |
 //! | Images save temporary files | `temporary`, `undo_log` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `origins` |
 //! | A saved epoch is published | `background` |
@@ -13,6 +14,7 @@ mod background;
 mod client;
 mod histories;
 mod identities;
+mod initialization;
 mod journal;
 mod listener;
 mod location;

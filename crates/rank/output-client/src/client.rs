@@ -185,6 +185,10 @@ impl OutputClient {
         Generation(self.page.generation.load(Acquire))
     }
 
+    pub(crate) fn note_resume_query(&self) {
+        self.page.has_queried_resume.store(true, Release);
+    }
+
     /// Returns whether the agent has given the rank a path to write to.
     pub(crate) fn uses_files(&self) -> bool {
         self.page.uses_files.load(Acquire)

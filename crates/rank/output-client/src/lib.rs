@@ -5,6 +5,7 @@ mod client;
 mod flush;
 pub mod maps;
 pub mod name;
+pub mod name_template;
 pub mod open_files;
 pub mod page;
 pub mod protocol;

@@ -41,6 +41,9 @@ pub struct Page {
     pub cut_label: AtomicU64,
     /// Whether a resumed rank has yet to reach its first checkpoint call.
     pub is_reinitializing: AtomicBool,
+    /// Whether the program has asked if it resumes. A repeated initialization then no longer follows
+    /// the first one, and sees the files of the resumed epoch.
+    pub has_queried_resume: AtomicBool,
     /// Set by the agent once it has given the rank a path to write to.
     pub uses_files: AtomicBool,
     /// Set by the agent once the rank has changed a path in a temporary directory.

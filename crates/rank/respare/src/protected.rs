@@ -90,6 +90,7 @@ impl ProtectedRank {
     }
 
     pub fn get_restored_step(&self) -> Option<u64> {
+        self.output.note_resume_query();
         self.timeline.resume.map(|resume| resume.step.0)
     }
 
@@ -108,6 +109,7 @@ impl ProtectedRank {
             let message = "the saved state is available only before the first checkpoint call";
             return Err(Error::Usage(message.into()));
         }
+        self.output.note_resume_query();
         while self.timeline.resume.is_some() && self.timeline.saved.is_none() {
             let (source, file) = self.link.wait_for_snapshot_source()?;
             let snapshot =

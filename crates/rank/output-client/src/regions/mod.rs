@@ -42,7 +42,16 @@ impl RegionsOutput {
             )?;
         }
         append_file::adopt_redirected_streams()?;
+        // Ranks that roll back in place do not create again what they created up to here.
+        if is_rust_api {
+            client.note_resume_query();
+        }
         Ok(Self { client, flusher: StdoutFlusher::find_streams(), is_rust_api, audit: None })
+    }
+
+    /// Call it before the program learns whether it resumes. It then sees the resumed epoch's files.
+    pub fn note_resume_query(&self) {
+        self.client.note_resume_query();
     }
 
     /// Rolls back in place. Output up to the next [`Self::enter_step`] is discarded.

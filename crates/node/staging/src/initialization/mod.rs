@@ -1,0 +1,210 @@
+//! Gives a repeated initialization the files and the answers that the first one got.
+//!
+//! Wrapper scripts, and programs with regions, run their first part again after a failure, and keep
+//! what they derive from files: a counter, the first unused name, the newest restart file. The first
+//! initialization therefore records what it finds below the working copies. A repeated one sees that
+//! in place of the published files, until its rank is restored or learns that it resumes.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `recording` | Collects the lookups of the first initialization. |
+//! | `record` | Stores them, and the originals that the job changes. |
+//! | `aliases` | Leads a name that is chosen anew, as with `$$` or `mktemp`, to the first one. |
+//! | `reset` | Returns the directories to their state at the resumed epoch. |
+
+mod aliases;
+mod record;
+mod recording;
+mod reset;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Acquire;
+use std::sync::{Mutex, MutexGuard};
+
+use respare_output_client::page::INITIALIZATION_LABEL;
+use respare_output_client::protocol::PathCall;
+use respare_publisher::error::Result;
+use respare_publisher::name::OutputName;
+use respare_publisher::record::Change;
+use respare_types::Rank;
+use respare_types::ranks::GenerationPlan;
+
+use self::aliases::Aliases;
+use self::record::{InitialRecord, InitialState};
+use self::recording::Recording;
+use crate::client::Client;
+use crate::location::LocatedCall;
+use crate::workspace::{Entry, Layer, Workspace};
+
+/// How the call that is being served sees the lower layers.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum View {
+    #[default]
+    Current,
+    Recording(Rank),
+    Repeating(Rank),
+}
+
+#[derive(Default)]
+pub struct Initialization {
+    view: View,
+    /// `None` without a shared file system, where the job changes no file.
+    record: Option<InitialRecord>,
+    /// Whether this generation starts fresh, and has yet to reach its first cut.
+    is_recording: bool,
+    /// Whether this generation resumes an epoch, and has yet to reset its files.
+    is_repeating: bool,
+    recording: Mutex<Recording>,
+    aliases: Aliases,
+}
+
+impl Initialization {
+    /// Chooses the view for a call of `client`, or without one for the agent's own lookups.
+    pub fn select_view(&mut self, client: Option<&Client>) {
+        let client = client.filter(|client| !client.unstaged_files.temporary_paths.is_imaged);
+        self.view = match client {
+            Some(Client { rank, page, .. })
+                if self.is_recording && page.label.load(Acquire) == INITIALIZATION_LABEL =>
+            {
+                View::Recording(*rank)
+            }
+            Some(Client { rank, page, .. })
+                if self.is_repeating && !page.has_queried_resume.load(Acquire) =>
+            {
+                View::Repeating(*rank)
+            }
+            _ => View::Current,
+        };
+    }
+
+    fn lock_recording(&self) -> MutexGuard<'_, Recording> {
+        self.recording.lock().expect("only the output thread locks it")
+    }
+}
+
+/// Returns whether `call` can read the content of its target.
+fn is_read_call(call: &PathCall) -> bool {
+    matches!(call, PathCall::Open { flags, .. }
+        if *flags as i32 & (libc::O_WRONLY | libc::O_TRUNC | libc::O_PATH) == 0)
+}
+
+impl Workspace {
+    pub fn start_initialization(&mut self, plan: &GenerationPlan) -> Result<()> {
+        if self.is_shared_file_system {
+            let is_resumed = plan.resume.is_some();
+            let record = match is_resumed {
+                true => InitialRecord::find_latest(&self.directory)?,
+                false => InitialRecord::new(&self.directory, plan.generation),
+            };
+            self.initialization = Initialization {
+                record: Some(record),
+                is_recording: !is_resumed,
+                is_repeating: is_resumed,
+                ..Initialization::default()
+            };
+        }
+        Ok(())
+    }
+
+    /// Returns what the current call sees below the working copy of `name`, where `current` is now.
+    pub fn apply_initial_view(
+        &self,
+        name: &OutputName,
+        current: Option<Entry>,
+    ) -> Result<Option<Entry>> {
+        match (self.initialization.view, &self.initialization.record) {
+            _ if name.is_root() || current.as_ref().is_some_and(Entry::is_special_file) => {}
+            (View::Recording(_), _) => {
+                self.initialization.lock_recording().add_lookup(name, current.as_ref());
+            }
+            (View::Repeating(_), Some(record)) => return record.find_entry(name, current),
+            _ => {}
+        }
+        Ok(current)
+    }
+
+    /// Makes `children`, the names in all layers of `directory`, those that the current call sees.
+    pub fn apply_initial_listing(
+        &self,
+        directory: &OutputName,
+        children: &mut BTreeSet<OutputName>,
+    ) -> Result<()> {
+        match (self.initialization.view, &self.initialization.record) {
+            (View::Recording(_), _) => {
+                self.initialization.lock_recording().add_listing(directory, children);
+            }
+            (View::Repeating(_), Some(record)) => {
+                let Some(mut listing) = record.read_listing(directory)? else { return Ok(()) };
+                for child in std::mem::take(children) {
+                    if self.find_staged(&child)?.is_some() || record.read_state(&child)?.is_some() {
+                        listing.insert(child);
+                    }
+                }
+                *children = listing;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether the current call may see another entry at the outside `name` than the kernel.
+    pub fn has_initial_view(&self, name: &OutputName) -> Result<bool> {
+        match (self.initialization.view, &self.initialization.record) {
+            (View::Repeating(_), Some(record)) => record.is_changed(name),
+            _ => Ok(false),
+        }
+    }
+
+    /// Records or checks a call of an initialization. Returns whether it must be located again.
+    pub fn prepare_initial_call(&mut self, call: &PathCall, located: &LocatedCall) -> Result<bool> {
+        let read_path = located.source.as_ref().or(is_read_call(call).then_some(&located.target));
+        let read_path = read_path.and_then(|path| Some((path.location.get_name()?, &path.entry)));
+        match (self.initialization.view, &self.initialization.record, read_path) {
+            (View::Recording(_), _, Some((name, _))) => {
+                self.initialization.lock_recording().add_read(name, located.source.is_some());
+            }
+            (View::Repeating(_), Some(record), Some((name, entry)))
+                if entry.as_ref().is_none_or(|entry| entry.layer != Layer::Staged) =>
+            {
+                record.check_content(name, self.find_lower(name)?.as_ref())?;
+            }
+            _ => {}
+        }
+        self.pair_created_name(call, located)
+    }
+
+    /// Returns whether an exclusive creation may succeed although the job has published its target.
+    /// That concerns a rank that knows that it resumes, and so sees the published files.
+    pub fn is_creation_repeatable(&self, LocatedCall { target, .. }: &LocatedCall) -> Result<bool> {
+        let (Some(record), Some(name), Some(entry)) =
+            (&self.initialization.record, target.location.get_name(), &target.entry)
+        else {
+            return Ok(false);
+        };
+        match record.read_state(name)? {
+            Some(state) => Ok(matches!(state, InitialState::Absent)),
+            // Publishing an entry changes the time of its directory.
+            None => Ok(!entry.metadata.is_dir() && self.is_own_output(entry)?),
+        }
+    }
+
+    /// Stores what local ranks have seen, if this is the first cut. Call it before the seal's round.
+    pub fn save_initial_record(&mut self) -> Result<()> {
+        let is_recording = std::mem::take(&mut self.initialization.is_recording);
+        let recording = std::mem::take(&mut *self.initialization.lock_recording());
+        match self.initialization.record.as_ref().filter(|_| is_recording) {
+            Some(record) => recording.save(self, record),
+            None => Ok(()),
+        }
+    }
+
+    /// Keeps the originals that `changes`, which are not published yet, are the first to overwrite.
+    pub fn preserve_initial_entries(&self, changes: &[Change]) -> Result<()> {
+        let Some(record) = &self.initialization.record else { return Ok(()) };
+        let mut has_preserved = false;
+        for Change { name, .. } in changes {
+            has_preserved |= record.preserve_entry(name, || self.find_lower(name))?;
+        }
+        if has_preserved { record.sync() } else { Ok(()) }
+    }
+}

@@ -1,0 +1,325 @@
+//! What the first initialization has found, in the staging directory:
+//!
+//! ```text
+//! initial/generation-G/KEY     a marker with the `InitialState` of a name
+//!     KEY.read                 a flag: the initialization may have read the content
+//!     KEY.listing              the names in a directory that it has listed
+//!     KEY.copy                 a small file that it has read, in case the user edits it
+//!     KEY.original             the entry before the job's first change, with content if that is needed
+//!     KEY.changed              a flag: the job has changed this outside name, or one of its entries
+//!     worker-W                 see `aliases`
+//! ```
+//!
+//! G is the last generation that has started fresh, from which every saved epoch descends.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read};
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+
+use respare_output_client::open_files::GENERATION_PREFIX;
+use respare_publisher::attributes::{Attributes, copy_file, open_for_reading};
+use respare_publisher::directory::{
+    OutputDirectory, find_metadata, generate_unique_name, list_generations, read_marker,
+    remove_file_if_present, rename_path, report_damage, sync_path,
+};
+use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
+use respare_publisher::name::OutputName;
+use respare_publisher::revision::Revision;
+use respare_types::Generation;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::workspace::{Entry, Layer};
+
+const RECORDS_DIRECTORY: &str = "initial";
+const READ_SUFFIX: &str = ".read";
+const LISTING_SUFFIX: &str = ".listing";
+const COPY_SUFFIX: &str = ".copy";
+const ORIGINAL_SUFFIX: &str = ".original";
+const CHANGED_SUFFIX: &str = ".changed";
+const FLAG_VALUE: &str = "true";
+/// A file up to this size is copied as a precaution.
+const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy)]
+pub enum InitialState {
+    Absent,
+    Present {
+        layer: Layer,
+        /// `None` for a directory.
+        revision: Option<Revision>,
+    },
+    /// A large outside file that the job has changed. The agent has seen no lookup of it.
+    Unobserved,
+}
+
+impl InitialState {
+    pub fn from_entry(entry: Option<&Entry>) -> Self {
+        entry.map_or(Self::Absent, |Entry { layer, metadata, .. }| Self::Present {
+            layer: *layer,
+            revision: (!metadata.is_dir()).then(|| Revision::from_metadata(metadata)),
+        })
+    }
+
+    pub fn matches(&self, entry: Option<&Entry>) -> bool {
+        match (self, entry) {
+            (Self::Present { revision, .. }, Some(Entry { metadata, .. })) => revision
+                .map_or(metadata.is_dir(), |revision| {
+                    !metadata.is_dir() && revision.matches(metadata)
+                }),
+            (Self::Absent, None) | (Self::Unobserved, _) => true,
+            _ => false,
+        }
+    }
+
+    fn format(&self) -> String {
+        match self {
+            Self::Absent => "absent".into(),
+            Self::Unobserved => "unobserved".into(),
+            Self::Present { layer, revision } => {
+                let layer = if *layer == Layer::Input { "input" } else { "published" };
+                format!("{layer},{}", revision.as_ref().map(Revision::format).unwrap_or_default())
+            }
+        }
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (kind, revision) = text.split_once(',').unwrap_or((text, ""));
+        let revision = Revision::parse(revision);
+        match kind {
+            "absent" => Some(Self::Absent),
+            "unobserved" => Some(Self::Unobserved),
+            "input" => Some(Self::Present { layer: Layer::Input, revision }),
+            "published" => Some(Self::Present { layer: Layer::Published, revision }),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct InitialRecord {
+    directory: OutputDirectory,
+    root: PathBuf,
+}
+
+impl InitialRecord {
+    pub fn new(directory: &OutputDirectory, generation: Generation) -> Self {
+        let records = directory.staging.join(RECORDS_DIRECTORY);
+        let root = records.join(format!("{GENERATION_PREFIX}{generation}"));
+        Self { directory: directory.clone(), root }
+    }
+
+    pub fn find_latest(directory: &OutputDirectory) -> Result<Self> {
+        let records = list_generations(&directory.staging.join(RECORDS_DIRECTORY))?;
+        let generation = records.into_iter().map(|(generation, _)| generation).max();
+        Ok(Self::new(directory, generation.unwrap_or_default()))
+    }
+
+    fn get_path(&self, name: &OutputName, suffix: &str) -> PathBuf {
+        self.root.join(name.compute_key() + suffix)
+    }
+
+    fn has_file(&self, name: &OutputName, suffix: &str) -> Result<bool> {
+        Ok(find_metadata(&self.get_path(name, suffix))?.is_some())
+    }
+
+    /// Returns `false` if the marker exists already.
+    fn create_marker(&self, name: &OutputName, suffix: &str, value: &str) -> Result<bool> {
+        let path = self.get_path(name, suffix);
+        let result = symlink(value, &path).tolerate(ErrorKind::AlreadyExists);
+        Ok(result.context("create", &path)?.is_some())
+    }
+
+    /// Call it before anything is written.
+    pub fn create_directory(&self) -> Result<()> {
+        self.directory.create_staging_directory(&self.root)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        sync_path(&self.root)
+    }
+
+    pub fn write_state(&self, name: &OutputName, state: InitialState) -> Result<()> {
+        self.create_marker(name, "", &state.format()).map(drop)
+    }
+
+    /// Returns `None` if the first initialization has not looked up `name`.
+    pub fn read_state(&self, name: &OutputName) -> Result<Option<InitialState>> {
+        let path = self.get_path(name, "");
+        let Some(value) = read_marker(&path)? else { return Ok(None) };
+        let state = value.to_str().and_then(InitialState::parse);
+        state.map(Some).ok_or_else(|| report_damage(&path, "expected the state of a name"))
+    }
+
+    /// Returns `false` if another worker has set the flag.
+    pub fn set_read_flag(&self, name: &OutputName) -> Result<bool> {
+        self.create_marker(name, READ_SUFFIX, FLAG_VALUE)
+    }
+
+    pub fn write_value(&self, file_name: &str, value: &impl Serialize) -> Result<()> {
+        let temporary = self.root.join(generate_unique_name("value"));
+        let bytes = postcard::to_stdvec(value).expect("names and numbers can be encoded");
+        fs::write(&temporary, bytes).context("write", &temporary)?;
+        sync_path(&temporary)?;
+        rename_path(&temporary, &self.root.join(file_name))
+    }
+
+    pub fn read_value<T: DeserializeOwned>(&self, file_name: &str) -> Result<Option<T>> {
+        let (path, mut bytes) = (self.root.join(file_name), Vec::new());
+        let result = open_for_reading(&path).and_then(|mut file| file.read_to_end(&mut bytes));
+        let value = result.tolerate(ErrorKind::NotFound).context("read", &path)?;
+        let value = value.map(|_| postcard::from_bytes(&bytes)).transpose();
+        value.map_err(|error| report_damage(&path, error.to_string()))
+    }
+
+    pub fn write_listing(&self, name: &OutputName, children: &BTreeSet<OutputName>) -> Result<()> {
+        if self.has_file(name, LISTING_SUFFIX)? {
+            return Ok(());
+        }
+        self.write_value(&(name.compute_key() + LISTING_SUFFIX), children)
+    }
+
+    pub fn read_listing(&self, name: &OutputName) -> Result<Option<BTreeSet<OutputName>>> {
+        self.read_value(&(name.compute_key() + LISTING_SUFFIX))
+    }
+
+    /// Copies `entry`, the initial file `name`, if it is small. Returns whether it is.
+    pub fn copy_small_file(&self, name: &OutputName, entry: &Entry) -> Result<bool> {
+        let is_small = entry.metadata.is_file() && entry.metadata.len() <= MAX_SMALL_FILE_BYTES;
+        if is_small {
+            self.copy_content(entry, &self.get_path(name, COPY_SUFFIX))?;
+        }
+        Ok(is_small)
+    }
+
+    /// A failed copy does not end the job, which may never need it; see [`Self::check_content`].
+    fn copy_content(&self, entry: &Entry, target: &Path) -> Result<()> {
+        let temporary = self.root.join(generate_unique_name("copy"));
+        match copy_file(&entry.path, &temporary).and_then(|file| file.sync_all()) {
+            Ok(()) => rename_path(&temporary, target),
+            Err(error) => {
+                let path = entry.path.display();
+                tracing::warn!("cannot keep {path} for a repeated initialization: {error}");
+                remove_file_if_present(&temporary)
+            }
+        }
+    }
+
+    /// The agent does not see the reads of the kernel, nor those of an outside name before it is staged.
+    fn needs_content(&self, name: &OutputName, Entry { metadata, .. }: &Entry) -> Result<bool> {
+        Ok(metadata.mode() & 0o111 != 0
+            || name.is_outside() && metadata.len() <= MAX_SMALL_FILE_BYTES
+            || self.has_file(name, READ_SUFFIX)?)
+    }
+
+    /// Runs before a change of `name` is published. Returns whether it has written anything.
+    pub fn preserve_entry(
+        &self,
+        name: &OutputName,
+        find_current: impl Fn() -> Result<Option<Entry>>,
+    ) -> Result<bool> {
+        // The change of an entry sets the flag of its directory, but records no state for that.
+        let is_new_outside =
+            name.is_outside() && !(self.is_changed(name)? && self.has_file(name, "")?);
+        if is_new_outside {
+            self.add_outside_name(name, find_current()?.as_ref())?;
+        }
+        let Some(state @ InitialState::Present { .. }) = self.read_state(name)? else {
+            return Ok(is_new_outside);
+        };
+        let original = self.get_path(name, ORIGINAL_SUFFIX);
+        if self.has_file(name, ORIGINAL_SUFFIX)? {
+            return Ok(is_new_outside);
+        } else if self.has_file(name, COPY_SUFFIX)? {
+            return rename_path(&self.get_path(name, COPY_SUFFIX), &original).map(|()| true);
+        }
+        match find_current()?.filter(|entry| state.matches(Some(entry))) {
+            Some(entry) => self.copy_entry(name, &entry, &original).map(|()| true),
+            None => Ok(is_new_outside),
+        }
+    }
+
+    /// The initialization may have looked up the outside `name` without a request to the agent.
+    fn add_outside_name(&self, name: &OutputName, entry: Option<&Entry>) -> Result<()> {
+        let is_large = entry.is_some_and(|Entry { metadata, .. }| {
+            metadata.is_file() && metadata.len() > MAX_SMALL_FILE_BYTES
+        });
+        let state =
+            if is_large { InitialState::Unobserved } else { InitialState::from_entry(entry) };
+        self.create_directory()?;
+        self.write_state(name, state)?;
+        for name in name.get_parent().iter().chain([name]) {
+            self.create_marker(name, CHANGED_SUFFIX, FLAG_VALUE)?;
+        }
+        Ok(())
+    }
+
+    pub fn is_changed(&self, name: &OutputName) -> Result<bool> {
+        self.has_file(name, CHANGED_SUFFIX)
+    }
+
+    fn copy_entry(&self, name: &OutputName, entry: &Entry, target: &Path) -> Result<()> {
+        let attributes = Attributes::from_metadata(&entry.metadata);
+        let result = if entry.metadata.is_dir() {
+            fs::create_dir(target).and_then(|()| attributes.apply(&File::open(target)?))
+        } else if entry.metadata.is_symlink() {
+            fs::read_link(&entry.path).and_then(|link| symlink(link, target))
+        } else if self.needs_content(name, entry)? {
+            return self.copy_content(entry, target);
+        } else {
+            let temporary = self.root.join(generate_unique_name("copy"));
+            File::create_new(&temporary).and_then(|file| {
+                file.set_len(entry.metadata.len())?;
+                attributes.apply(&file).and_then(|()| fs::rename(&temporary, target))
+            })
+        };
+        result.tolerate(ErrorKind::AlreadyExists).map(drop).context("keep", &entry.path)
+    }
+
+    /// Returns the entry that the first initialization has found at `name`, where `current` is now.
+    pub fn find_entry(&self, name: &OutputName, current: Option<Entry>) -> Result<Option<Entry>> {
+        let (state, layer) = match self.read_state(name)? {
+            None | Some(InitialState::Unobserved) => return Ok(current),
+            Some(InitialState::Absent) => return Ok(None),
+            Some(state @ InitialState::Present { layer, .. }) => (state, layer),
+        };
+        // The job can change a file and keep its length and time.
+        let suffixes: &[&str] = match current.as_ref().filter(|entry| state.matches(Some(entry))) {
+            Some(entry) if entry.metadata.is_dir() => &[],
+            Some(_) => &[ORIGINAL_SUFFIX],
+            None => &[ORIGINAL_SUFFIX, COPY_SUFFIX],
+        };
+        for path in suffixes.iter().map(|suffix| self.get_path(name, suffix)) {
+            if let Some(metadata) = find_metadata(&path)? {
+                // A published outside directory could get a staging directory of its own.
+                let layer =
+                    if name.is_outside() && metadata.is_dir() { Layer::Input } else { layer };
+                return Ok(Some(Entry { layer, path, metadata }));
+            }
+        }
+        Ok(current)
+    }
+
+    /// Fails unless `entry`, from [`Self::find_entry`], has the content that `name` had at first.
+    pub fn check_content(&self, name: &OutputName, entry: Option<&Entry>) -> Result<()> {
+        let Some(state @ InitialState::Present { revision: Some(_), .. }) =
+            self.read_state(name)?
+        else {
+            return Ok(());
+        };
+        let has_content = match entry.filter(|entry| entry.path.starts_with(&self.root)) {
+            Some(entry) => !entry.metadata.is_file() || self.needs_content(name, entry)?,
+            None => state.matches(entry) || !self.has_file(name, READ_SUFFIX)?,
+        };
+        if has_content {
+            return Ok(());
+        }
+        Err(OutputError::Unprotected(format!(
+            "\"{name}\" has changed since the initialization first read it, and the job has no copy, \
+             so the repeated initialization could compute other values; do not change an input of \
+             more than {MAX_SMALL_FILE_BYTES} bytes while the job runs"
+        )))
+    }
+}
