@@ -310,6 +310,10 @@ impl Workspace {
                 }
                 staged => staged,
             };
+            if let Some(first_name) = self.find_alias(&found)? {
+                is_translated.set(true);
+                return Ok(Some(first_name));
+            }
             let Location::Staged { ref name, is_in_output_directory } = *location.insert(found)
             else {
                 return if follows_link { read_link(path) } else { Ok(None) };

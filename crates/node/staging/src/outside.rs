@@ -92,6 +92,9 @@ impl Workspace {
         {
             return Ok(true);
         }
+        if is_result && !usage.is_change && self.has_initial_view(name)? {
+            return Ok(true);
+        }
         if self.find_staged(&parent)?.is_none() {
             return Ok(false);
         }

@@ -48,13 +48,13 @@ impl Workspace {
         Ok(is_refreshed)
     }
 
-    /// While `is_reinitializing`, exclusive creation succeeds on a name that an earlier generation
+    /// If `is_repeatable`, exclusive creation succeeds on a name that an earlier generation
     /// published, as it did in the first initialization. `process_id` makes the call.
     pub fn serve_path_call(
         &mut self,
         call: &PathCall,
         LocatedCall { source, target }: LocatedCall,
-        is_reinitializing: bool,
+        is_repeatable: bool,
         process_id: u32,
     ) -> Result<Reply> {
         let (location, mut entry) = (target.location, target.entry);
@@ -95,7 +95,7 @@ impl Workspace {
         {
             entry = self.find_entry(name)?;
         }
-        let is_repeatable = is_reinitializing
+        let is_repeatable = is_repeatable
             && !name.is_root()
             && entry.as_ref().is_some_and(|entry| entry.layer == Layer::Published);
         match (call, entry) {

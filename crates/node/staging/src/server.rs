@@ -206,8 +206,9 @@ impl Server {
                     plan.worker_index,
                     plan.shared_file_system,
                 );
-                self.timeline = Some(Timeline::new(&plan, ranks, workspace));
+                let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
+                timeline.workspace.start_initialization(&plan)?;
             }
             (Command::AddClient { client_id, mut client }, _) => {
                 let generation = client.get_generation();
@@ -298,7 +299,9 @@ impl Server {
             .iter_mut()
             .for_each(|timeline| timeline.workspace.histories.current_stamp = None);
         for call in std::mem::take(&mut self.calls) {
-            let (errno, error) = match self.serve_call(&call) {
+            let result = self.serve_call(&call);
+            self.timeline.iter_mut().for_each(|it| it.workspace.initialization.select_view(None));
+            let (errno, error) = match result {
                 Ok(()) => continue,
                 Err(error @ (OutputError::Frozen | OutputError::Locked)) => {
                     if matches!(error, OutputError::Locked) {
@@ -354,6 +357,7 @@ impl Server {
         let awaits_record = timeline.awaits_record();
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
         workspace.journal_writer.process_id = call.process_id;
+        workspace.initialization.select_view(Some(client));
         // The holder of an old generation's lock may be dead.
         let refuse_old_lock = |error| match error {
             OutputError::Locked if !is_current => refuse(libc::ESTALE),
@@ -363,6 +367,7 @@ impl Server {
         let reply = match &call.request.operation {
             Operation::Attach => {
                 client.rank_process_id = Some(call.process_id);
+                workspace.note_rank_arguments(call.process_id)?;
                 call.reply(&Reply::Done, &[&client.page_file, &client.pipe]);
                 return Ok(());
             }
@@ -412,9 +417,16 @@ impl Server {
             Operation::Path(path_call) => {
                 let mut located =
                     workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
-                if is_current && workspace.refresh_entries(path_call, &located)? {
+                // The working copies of a repeated initialization need not match the published files.
+                let may_refresh = is_current && !is_reinitializing;
+                if may_refresh && workspace.refresh_entries(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
                 }
+                if workspace.prepare_initial_call(path_call, &located)? {
+                    located = workspace.locate_call(path_call, true)?;
+                }
+                let is_repeatable =
+                    is_reinitializing && workspace.is_creation_repeatable(&located)?;
                 if let (PathCall::Open { flags, .. }, Location::Staged { name, .. }) =
                     (path_call, &located.target.location)
                     && is_write_open(*flags as i32)
@@ -440,7 +452,7 @@ impl Server {
                 match client.unstaged_files.serve_call(path_call, &located, label)? {
                     Some(reply) => reply,
                     None => workspace
-                        .serve_path_call(path_call, located, is_reinitializing, call.process_id)
+                        .serve_path_call(path_call, located, is_repeatable, call.process_id)
                         .map_err(refuse_old_lock)?,
                 }
             }

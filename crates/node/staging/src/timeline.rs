@@ -18,7 +18,7 @@ use respare_types::{Epoch, Generation, Rank};
 
 use crate::client::{Client, ClientCut, get_position};
 use crate::rounds::{Action, Contribution, Round, Rounds, Usage, Usages, add_usage};
-use crate::sealer::{Sealer, reset_names};
+use crate::sealer::Sealer;
 use crate::service::OutputEvent;
 use crate::step_files::StepFiles;
 use crate::workspace::{Access, Workspace, flush_writes};
@@ -126,6 +126,7 @@ impl Timeline {
         self.step_files.check_accesses()?;
         if !is_final {
             clients.values().try_for_each(Client::check_background_files)?;
+            self.workspace.save_initial_record()?;
         }
         let cuts = clients.iter_mut().map(|(&rank, client)| (rank, client.read_cut(is_final)));
         self.pending_seals.insert(epoch, PendingSeal { is_final, cuts: cuts.collect() });
@@ -144,6 +145,9 @@ impl Timeline {
             self.rounds.get_next_round().filter(|&round| self.is_ready(round, clients))
         {
             let is_abstention = self.rounds.start_round();
+            if round == Round::Reset {
+                self.workspace.pair_changed_arguments()?;
+            }
             let usages = if is_abstention || round == Round::Start {
                 Usages::new()
             } else {
@@ -281,7 +285,7 @@ impl Timeline {
                 if let Round::Seal(epoch) = round {
                     self.finish_seal(epoch, clients)
                 } else {
-                    Ok(())
+                    self.workspace.finish_repetition()
                 }
             }
         }
@@ -295,9 +299,12 @@ impl Timeline {
             self.workspace.discard_journal()?;
         }
         self.journal = self.workspace.finish_histories()?;
-        let Round::Seal(epoch) = round else { return reset_names(&self.workspace, &usages) };
+        let Round::Seal(epoch) = round else { return self.workspace.reset_initialization(usages) };
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch)?;
         self.changes = self.sealer.seal_names(&self.workspace, &usages, epoch)?;
+        if !self.pending_seals.get(&epoch).is_some_and(|seal| seal.is_final) {
+            self.workspace.preserve_initial_entries(&self.changes)?;
+        }
         Ok(())
     }
 

@@ -48,6 +48,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::histories::Histories;
+use crate::initialization::Initialization;
 use crate::journal::JournalWriter;
 use crate::location::UnstagedDirectories;
 use crate::segments::SegmentState;
@@ -107,6 +108,7 @@ pub struct Workspace {
     pub accesses: BTreeMap<OutputName, Access>,
     pub histories: Histories,
     pub journal_writer: JournalWriter,
+    pub initialization: Initialization,
     /// The names in use, with the processes that opened them for writing while not being ranks.
     pub unlogged_writers: BTreeMap<OutputName, BTreeSet<u32>>,
     /// The names whose paths local ranks have asked for since the last seal.
@@ -135,6 +137,7 @@ impl Workspace {
             accesses: BTreeMap::new(),
             histories: Histories::default(),
             journal_writer: JournalWriter::default(),
+            initialization: Initialization::default(),
             unlogged_writers: BTreeMap::new(),
             segment_states: HashMap::new(),
             unchanged_copies: Mutex::default(),
@@ -212,6 +215,10 @@ impl Workspace {
 
     /// Returns the entry that a new generation would see.
     pub fn find_lower(&self, name: &OutputName) -> Result<Option<Entry>> {
+        self.apply_initial_view(name, self.find_current_lower(name)?)
+    }
+
+    fn find_current_lower(&self, name: &OutputName) -> Result<Option<Entry>> {
         let entry = match self.find_published(name)? {
             Some(entry) if !entry.metadata.is_dir() => match self.find_newer_input(name, &entry)? {
                 None => return Ok(Some(entry)),
@@ -371,17 +378,8 @@ impl Workspace {
             }
             Some(parent) => {
                 let parent_path = self.stage_ancestor(&parent, false)?;
-                let attributes = self.read_directory_attributes(name)?;
-                let mode = attributes.unwrap_or(Attributes::from_metadata(&entry.metadata)).mode;
-                if mode & OWNER_PERMISSIONS != OWNER_PERMISSIONS {
-                    self.create_marker(&self.get_marker_path(name, MODE_SUFFIX), mode.to_string())?;
-                }
-                let prepare = |copy: &Path| {
-                    if entry.layer == Layer::Published {
-                        copy_inherited_attributes(&entry.path, copy);
-                    }
-                    fs::set_permissions(copy, Permissions::from_mode(mode | OWNER_PERMISSIONS))
-                };
+                let mode = self.record_directory_mode(name, &entry)?;
+                let prepare = |copy: &Path| prepare_directory(copy, &entry, mode);
                 let result =
                     match self.create_remote_directory(name, &entry, &parent_path, is_used)? {
                         Some(remote) => prepare(&remote).and_then(|()| symlink(&remote, &path)),
@@ -391,6 +389,23 @@ impl Workspace {
             }
         }
         Ok(path)
+    }
+
+    /// Returns the mode for a working copy of the directory `entry`, and records a stricter real one.
+    fn record_directory_mode(&self, name: &OutputName, entry: &Entry) -> Result<u32> {
+        let attributes = self.read_directory_attributes(name)?;
+        let mode = attributes.unwrap_or(Attributes::from_metadata(&entry.metadata)).mode;
+        if mode & OWNER_PERMISSIONS != OWNER_PERMISSIONS {
+            self.create_marker(&self.get_marker_path(name, MODE_SUFFIX), mode.to_string())?;
+        }
+        Ok(mode | OWNER_PERMISSIONS)
+    }
+
+    /// Gives the working copy of the directory `name` the attributes of a new copy of `lower`.
+    pub fn reset_directory_attributes(&self, name: &OutputName, lower: &Entry) -> Result<()> {
+        remove_file_if_present(&self.get_marker_path(name, MODE_SUFFIX))?;
+        let (path, mode) = (self.get_staged_path(name), self.record_directory_mode(name, lower)?);
+        prepare_directory(&path, lower, mode).context("restore", &path)
     }
 
     /// Takes away the permissions that [`Self::stage_directory`] has added to make working copies.
@@ -505,11 +520,19 @@ impl Workspace {
         children.retain(|child| {
             child.as_path() != HIDDEN_DIRECTORY && !child.as_path().ends_with(&anchor_entry_name)
         });
+        self.apply_initial_listing(name, &mut children)?;
         let find_child = |child| Ok(self.find_entry(&child)?.map(|entry| (child, entry)));
         nfs::run_in_snapshot(|| {
             children.into_iter().map(find_child).filter_map(Result::transpose).collect()
         })
     }
+}
+
+fn prepare_directory(copy: &Path, original: &Entry, mode: u32) -> std::io::Result<()> {
+    if original.layer == Layer::Published {
+        copy_inherited_attributes(&original.path, copy);
+    }
+    fs::set_permissions(copy, Permissions::from_mode(mode))
 }
 
 /// Lets other hosts read what this one has written to the working copy `path`. A client sends
