@@ -58,12 +58,13 @@ impl<'a> Appender<'a> {
     }
 
     /// Returns whether the file has `bytes` at `offset`, after filling the holes that an NFS client
-    /// leaves when it fails with unwritten pages.
+    /// leaves when it fails with unwritten pages. It writes equal bytes too, since after a failed sync
+    /// only the page cache may have them.
     fn complete_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<bool> {
         let mut actual = vec![0; bytes.len()];
         reopen_handle(self.handle, false)?.read_exact_at(&mut actual, offset)?;
         let is_own = actual.iter().zip(bytes).all(|(actual, byte)| actual == byte || *actual == 0);
-        if is_own && actual != bytes {
+        if is_own {
             reopen_handle(self.handle, true)?.write_all_at(bytes, offset)?;
         }
         Ok(is_own)

@@ -12,6 +12,7 @@ use rustix::fs::{
 use serde::{Deserialize, Serialize};
 
 use crate::error::IoTolerance;
+pub use crate::file_copy::{copy_file, overwrite_file};
 use crate::nfs;
 
 const PERMISSION_BITS: u32 = 0o7777;
@@ -96,27 +97,6 @@ pub fn open_for_reading(path: &Path) -> io::Result<File> {
         }
         result => result.and_then(|file| nfs::drop_cached_data(&file).map(|()| file)),
     }
-}
-
-/// Gives the file `target` the content and attributes of `source`, keeping its inode if it exists.
-pub fn copy_file(source: &Path, target: &Path) -> io::Result<File> {
-    let mut reader = open_for_reading(source)?;
-    let mut writer = File::create(target)?;
-    io::copy(&mut reader, &mut writer)?;
-    nfs::flush_writes(&writer)?;
-    Attributes::from_metadata(&reader.metadata()?).apply(&writer).map(|()| writer)
-}
-
-/// Like [`copy_file`] for an existing `target`, whatever its mode. Its readers never find it empty, and
-/// its time is not newer than its content. Returns its new metadata.
-pub fn overwrite_file(source: &Path, target: &Path) -> io::Result<Metadata> {
-    let mut reader = open_for_reading(source)?;
-    let attributes = Attributes::from_metadata(&reader.metadata()?);
-    let mut writer = reopen_handle(&open_handle(target)?, true)?;
-    let length = io::copy(&mut reader, &mut writer)?;
-    writer.set_len(length)?;
-    nfs::flush_writes(&writer)?;
-    attributes.apply(&writer).and_then(|()| writer.metadata())
 }
 
 /// Gives the directory `target` what new files inherit from the directory `source`: its group, its default

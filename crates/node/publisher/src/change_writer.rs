@@ -2,36 +2,38 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
-use std::fs::{self, File, Metadata, Permissions};
-use std::io::{ErrorKind, Write};
+use std::fs::{self, Metadata, Permissions};
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use respare_coding::compute_checksum;
 use respare_types::Epoch;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
-use crate::appends::{Appender, report_growth};
-use crate::attributes::{Attributes, copy_file, open_for_reading, open_handle, reopen_handle};
+use crate::attributes::{Attributes, open_for_reading};
 use crate::directory::{
     OWNER_PERMISSIONS, OutputDirectory, find_metadata, list_directory, remove_file_if_present,
-    rename_path, report_damage, sync_path,
+    rename_path, report_damage,
 };
+use crate::durability::Durability;
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::identity::publish_identities;
 use crate::journal::Journal;
 use crate::name::OutputName;
 use crate::nfs;
-use crate::order::{FileTime, Step, order_changes};
+use crate::order::FileTime;
 use crate::other_writers::{has_writer, keep_displaced_file, record_own_tail, report_conflict};
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
-use crate::record::{Change, ChangeKind, Content, Extent, Storage};
+use crate::record::{Change, ChangeKind, Content};
 use crate::replay::Replay;
 use crate::revision::{NameRevisions, Revision, index_revisions};
+use crate::sealed_content::write_file;
 
 /// Up to this length, a file that the program has rewritten is updated in place if other hosts may hold
 /// it open. A longer one is renamed into place, so that its bytes are written once.
@@ -43,11 +45,9 @@ pub struct ChangeWriter<'a> {
     /// If the job may have been dead for long: the time after which a file is another writer's work.
     saved_at: Option<FileTime>,
     checked_directories: BTreeSet<OutputName>,
-    pub(crate) unsynced_paths: BTreeSet<PathBuf>,
+    pub(crate) durability: Durability,
     /// The complete files that wait for their rename, by name.
     pub(crate) prepared_paths: HashMap<&'a OutputName, PathBuf>,
-    /// Whether a later step of the epoch supersedes the current one, which then needs no sync.
-    pub(crate) is_intermediate: bool,
     /// Whether the entry that the current step changes is known not to be another writer's.
     pub(crate) is_own_entry: bool,
     pub(crate) revisions: HashMap<&'a OutputName, NameRevisions>,
@@ -68,20 +68,20 @@ impl<'a> ChangeWriter<'a> {
         directory: &'a OutputDirectory,
         lock: &'a PublishingLock,
         saved_at: Option<FileTime>,
-    ) -> Self {
-        let (checked_directories, unsynced_paths, prepared_paths, revisions) = Default::default();
-        Self {
+        epoch_duration: Duration,
+    ) -> Result<Self> {
+        let (checked_directories, prepared_paths, revisions) = Default::default();
+        Ok(Self {
             directory,
             lock,
             saved_at,
             checked_directories,
-            unsynced_paths,
+            durability: Durability::new(directory, epoch_duration)?,
             prepared_paths,
             revisions,
-            is_intermediate: false,
             is_own_entry: false,
             may_be_repeated: lock.may_repeat_changes,
-        }
+        })
     }
 
     /// Does all work that has no order first, so that the files change within a short time.
@@ -92,13 +92,16 @@ impl<'a> ChangeWriter<'a> {
         journal: &'a Journal,
     ) -> Result<()> {
         self.revisions = index_revisions(changes);
+        let (directory, lock) = (self.directory, self.lock);
         let prepared_paths = process_slices(changes, SYNCS_PER_THREAD, |changes| {
             let mut paths = Vec::new();
             for Change { name, kind, .. } in changes {
                 let ChangeKind::Replace { content, attributes } = kind else { continue };
-                let path = self.directory.get_published_path(name);
-                let temporary = self.lock.generate_temporary_path(&path)?;
-                self.write_file(content, attributes, &temporary).context("write", &path)?;
+                let path = directory.get_published_path(name);
+                let temporary = lock.generate_temporary_path(&path)?;
+                write_file(directory, content, attributes, &temporary)
+                    .and_then(|file| file.map_or(Ok(()), |file| file.sync_all()))
+                    .context("write", &path)?;
                 paths.push((name, temporary));
             }
             Ok(paths)
@@ -107,23 +110,10 @@ impl<'a> ChangeWriter<'a> {
         publish_identities(self.directory, self.lock, changes)?;
         match Replay::create(changes, journal) {
             Some(replay) => self.apply_replay(epoch, &replay)?,
-            None => {
-                tracing::info!("publishing only the last version of each file in epoch {epoch}");
-                order_changes(changes).into_iter().try_for_each(|step| match step {
-                    Step::Apply(change) => self.apply_change(change),
-                    Step::RemoveOldFile(change) => self.remove_old_file(change),
-                })?
-            }
+            None => self.apply_last_versions(epoch, changes)?,
         }
-        let paths = Vec::from_iter(self.unsynced_paths);
-        let sync_paths = |paths: &[PathBuf]| {
-            paths.iter().try_for_each(|path| match sync_path(path) {
-                // A later step has removed the directory.
-                Err(error) if error.get_io_kind() == Some(ErrorKind::NotFound) => Ok(()),
-                result => result,
-            })
-        };
-        process_slices(&paths, SYNCS_PER_THREAD, sync_paths).map(drop)
+        self.prepared_paths.values().try_for_each(|path| remove_file_if_present(path))?;
+        self.durability.sync_directories()
     }
 
     /// Returns whether another writer has changed the file `name` since the job stopped.
@@ -160,7 +150,6 @@ impl<'a> ChangeWriter<'a> {
         }
         let result = match kind {
             ChangeKind::Patch { content, previous_length, length, attributes } => {
-                self.unsynced_paths.insert(path.clone());
                 self.patch_file(name, content, Some(*previous_length), *length, attributes)
             }
             _ if !is_interrupted && self.is_superseded(name)? => Ok(()),
@@ -254,13 +243,14 @@ impl<'a> ChangeWriter<'a> {
                 && (has_old_writer.unwrap_or(length <= MAX_REWRITE_BYTES)
                     || self.lock.is_interrupted(name)?)
             {
-                self.unsynced_paths.insert(path);
                 return self.patch_file(name, content, history.base_length, length, attributes);
             }
         }
         self.lock.use_temporary_path(&path, self.prepared_paths.get(name), |temporary| {
             if self.prepared_paths.get(name).is_none_or(|prepared| prepared != temporary) {
-                self.write_file(content, attributes, temporary).context("write", &path)?;
+                write_file(self.directory, content, attributes, temporary)
+                    .and_then(|file| file.map_or(Ok(()), |file| self.durability.sync_file(&file)))
+                    .context("write", &path)?;
             }
             reach_fault_point()?;
             match &old_file {
@@ -327,7 +317,7 @@ impl<'a> ChangeWriter<'a> {
 
     /// Fails with `error`, which describes another writer's change. After the job has stopped, it only
     /// warns, so that the other changes of the epoch are published.
-    fn reject_change(&self, error: OutputError) -> Result<()> {
+    pub(crate) fn reject_change(&self, error: OutputError) -> Result<()> {
         if self.saved_at.is_none() {
             return Err(error);
         }
@@ -336,7 +326,7 @@ impl<'a> ChangeWriter<'a> {
         Ok(())
     }
 
-    fn remove_old_file(&mut self, Change { name, kind, .. }: &Change) -> Result<()> {
+    pub(crate) fn remove_old_file(&mut self, Change { name, kind, .. }: &Change) -> Result<()> {
         let ChangeKind::Replace { attributes, .. } = kind else { return Ok(()) };
         // A predecessor may have published the new file.
         let is_old =
@@ -386,9 +376,6 @@ impl<'a> ChangeWriter<'a> {
         }
         if is_directory {
             self.checked_directories.remove(name);
-            if !is_kept {
-                self.unsynced_paths.retain(|unsynced| !unsynced.starts_with(&path));
-            }
             self.lock.remove_entry(&self.directory.get_attributes_path(name))?;
         }
         if metadata.is_some() && !is_kept {
@@ -404,7 +391,7 @@ impl<'a> ChangeWriter<'a> {
 
     /// Prepares the published directory `name` for a change of its entries.
     fn change_directory(&mut self, name: &OutputName) -> Result<()> {
-        self.unsynced_paths.insert(self.directory.get_published_path(name));
+        self.durability.add_directory(self.directory.get_published_path(name));
         self.make_directory(name, None)
     }
 
@@ -435,170 +422,4 @@ impl<'a> ChangeWriter<'a> {
         })?;
         find_metadata(&path).map(drop)
     }
-
-    /// Creates the file `path` with the whole `content`, and syncs it.
-    fn write_file(
-        &self,
-        content: &Content,
-        attributes: &Attributes,
-        path: &Path,
-    ) -> std::io::Result<()> {
-        let name = match &content.storage {
-            Storage::Inline(bytes) => {
-                let mut file = File::create_new(path)?;
-                file.write_all(bytes)?;
-                attributes.apply(&file)?;
-                return if self.is_intermediate {
-                    nfs::flush_writes(&file)
-                } else {
-                    file.sync_all()
-                };
-            }
-            Storage::File(name) => name,
-        };
-        // The sealer has given that file its attributes, and synced it.
-        let sealed = self.directory.get_sealed_path().join(name.as_path());
-        match nfs::use_current_entry(&sealed, || fs::hard_link(&sealed, path)) {
-            Err(error) if error.kind() == ErrorKind::CrossesDevices => {
-                copy_file(&sealed, path)?.sync_all()
-            }
-            result => result,
-        }
-    }
-
-    /// Writes `content` in place. Without `previous_length`, it first truncates the file.
-    fn patch_file(
-        &self,
-        name: &OutputName,
-        content: &Content,
-        previous_length: Option<u64>,
-        length: u64,
-        attributes: &Attributes,
-    ) -> Result<()> {
-        let path = &self.directory.get_published_path(name);
-        let (is_truncated, previous_length) =
-            (previous_length.is_none(), previous_length.unwrap_or(0));
-        reach_fault_point()?;
-        let handle = open_handle(path).context("open the published file", path)?;
-        let metadata = handle.metadata().context("inspect", path)?;
-        if !metadata.is_file() || metadata.len() < previous_length.min(length) {
-            let reason =
-                format!("expected a file of {previous_length} bytes, found {}", metadata.len());
-            return Err(report_damage(path, reason));
-        }
-        // The appender compares what an interrupted change has left with `content`.
-        let is_interrupted = self.lock.is_interrupted(name)?;
-        let is_repeated = is_interrupted
-            || self.lock.may_repeat_changes && self.revisions[name].contains(&metadata);
-        self.lock.write_in_place(name, || {
-            if is_truncated {
-                let file = reopen_handle(&handle, true).context("open the published file", path)?;
-                // Bytes that arrive between this check and the truncation precede the truncation.
-                let current = file.metadata().context("inspect", path)?;
-                if self.revisions[name].contains(&current)
-                    || !is_interrupted && current.len() == length
-                {
-                    file.set_len(0).context("truncate", path)?;
-                } else if !is_interrupted {
-                    return self.reject_change(report_conflict(path));
-                }
-            }
-            let mut appender = Appender::open(path, &handle)?;
-            let initial_length = appender.get_initial_length();
-            let is_extended = length > previous_length;
-            let mut is_sole_writer =
-                initial_length <= previous_length || is_repeated && is_extended;
-            // Appended records precede the header that counts them.
-            let is_appended = |extent: &Extent| extent.offset + extent.length > previous_length;
-            read_verified(self.directory, path, content, is_appended, |offset, bytes| {
-                reach_fault_point()?;
-                let old_count = previous_length.saturating_sub(offset);
-                is_sole_writer = is_sole_writer
-                    && appender.append_bytes(offset + old_count, &bytes[old_count as usize..])?;
-                Ok(())
-            })?;
-            // A change of only the attributes discards no bytes of another writer.
-            let is_old = |extent: &Extent| extent.offset < previous_length;
-            if !is_sole_writer
-                && (is_truncated || length != previous_length || content.extents.iter().any(is_old))
-            {
-                let length = find_metadata(path)?.map_or(0, |metadata| metadata.len());
-                return self.reject_change(report_growth(path, previous_length, length));
-            }
-            let file = appender.into_file()?;
-            read_verified(self.directory, path, content, is_old, |offset, bytes| {
-                reach_fault_point()?;
-                let old_count = (previous_length - offset).min(bytes.len() as u64);
-                file.write_all_at(&bytes[..old_count as usize], offset).context("write", path)
-            })?;
-            reach_fault_point()?;
-            let result = if length < previous_length { file.set_len(length) } else { Ok(()) };
-            let result = result.and_then(|()| nfs::flush_writes(&file));
-            // Only its owner can set the attributes of a file that others may write.
-            let result =
-                result.and_then(|()| attributes.apply(&file).tolerate(ErrorKind::PermissionDenied));
-            result.map(drop).context("write", path)
-        })
-    }
-}
-
-/// Checks the sealed content of the whole files in `changes` and `journal`. A patch is checked as it is
-/// applied.
-pub fn verify_files(
-    directory: &OutputDirectory,
-    changes: &[Change],
-    journal: &Journal,
-) -> Result<()> {
-    let files = changes.iter().map(|change| (&change.name, &change.kind));
-    let files = Vec::from_iter(files.chain(journal.list_superseded()));
-    let verify_file = |(name, kind): &(&OutputName, &ChangeKind)| match kind {
-        ChangeKind::Replace { content, .. } => read_verified(
-            directory,
-            &directory.get_published_path(name),
-            content,
-            |_| true,
-            |_, _| Ok(()),
-        ),
-        _ => Ok(()),
-    };
-    process_slices(&files, SYNCS_PER_THREAD, |files| files.iter().try_for_each(verify_file))
-        .map(drop)
-}
-
-/// Passes the selected extents of `content`, the new content of `path`, to `consume` after checking each.
-pub(crate) fn read_verified(
-    directory: &OutputDirectory,
-    path: &Path,
-    content: &Content,
-    is_selected: impl Fn(&Extent) -> bool,
-    mut consume: impl FnMut(u64, &[u8]) -> Result<()>,
-) -> Result<()> {
-    let report = |reason| report_damage(path, format!("its sealed content {reason}"));
-    let open_file = |name| {
-        let sealed = directory.get_sealed_path().join(name);
-        let file =
-            open_for_reading(&sealed).tolerate(ErrorKind::NotFound).context("open", &sealed)?;
-        file.ok_or_else(|| report("is missing"))
-    };
-    let file = content.get_file_name().map(open_file).transpose()?;
-    let (mut buffer, mut end) = (Vec::new(), 0);
-    for extent in &content.extents {
-        let start = end;
-        end = start + extent.length as usize;
-        let bytes = match (&content.storage, &file) {
-            _ if !is_selected(extent) => continue,
-            (_, Some(file)) => {
-                buffer.resize(extent.length as usize, 0);
-                let result = file
-                    .read_exact_at(&mut buffer, start as u64)
-                    .tolerate(ErrorKind::UnexpectedEof);
-                result.context("read the sealed content of", path)?.map(|()| &buffer[..])
-            }
-            (Storage::Inline(bytes), None) => bytes.get(start..end),
-            (Storage::File(_), None) => None,
-        };
-        let bytes = bytes.filter(|bytes| compute_checksum(bytes) == extent.checksum);
-        consume(extent.offset, bytes.ok_or_else(|| report("fails its checksum"))?)?;
-    }
-    Ok(())
 }

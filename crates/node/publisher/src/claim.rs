@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use respare_output_client::open_files::FILES_DIRECTORY;
@@ -11,10 +11,11 @@ use respare_types::{JobId, Rank};
 
 use crate::attributes::open_for_reading;
 use crate::directory::{
-    ATTRIBUTES_DIRECTORY, HIDDEN_DIRECTORY, OutputDirectory, STDOUT_DIRECTORY,
-    TOMBSTONES_DIRECTORY, UNPUBLISHED_DIRECTORY, find_metadata, generate_unique_name, get_log_name,
-    is_absent, list_directory, list_generations, read_attributes_marker, remove_file_if_present,
-    remove_tree_if_present, rename_path, report_damage, sync_path,
+    ATTRIBUTES_DIRECTORY, HIDDEN_DIRECTORY, OWNER_PERMISSIONS, OutputDirectory, STDOUT_DIRECTORY,
+    TOMBSTONES_DIRECTORY, UNPUBLISHED_DIRECTORY, create_private_directory, find_metadata,
+    generate_unique_name, get_log_name, is_absent, list_directory, list_generations,
+    read_attributes_marker, remove_file_if_present, remove_generations, remove_tree_if_present,
+    rename_path, report_damage, sync_path,
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_system::{check_operations, check_sharing};
@@ -77,8 +78,12 @@ pub fn claim_output_directory(path: &Path, job_id: JobId, allow_continuation: bo
 }
 
 fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
-    for subdirectory in [&directory.staging, &directory.state_root.join(STDOUT_DIRECTORY)] {
-        fs::create_dir_all(subdirectory).context("create", subdirectory)?;
+    create_private_directory(&directory.staging)?;
+    // The logs in a separate output directory are results, and get the user's usual modes.
+    let logs = &directory.state_root.join(STDOUT_DIRECTORY);
+    match directory.root == directory.state_root {
+        true => fs::create_dir_all(logs).context("create", logs)?,
+        false => create_private_directory(logs)?,
     }
     check_operations(&directory.staging, &directory.root)?;
     let flag = directory.get_outside_flag_path();
@@ -132,7 +137,11 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
     }
     rename_if_present(&retired, &discarded)?;
     // A file that a paused process holds open on NFS keeps its directory; that fails no job.
-    remove_tree_if_present(&discarded).unwrap_or_else(|error| tracing::warn!("{error}"));
+    let generations =
+        Vec::from_iter(list_generations(&discarded)?.into_iter().map(|(_, path)| path));
+    remove_generations(&generations)
+        .and(remove_tree_if_present(&discarded))
+        .unwrap_or_else(|error| tracing::warn!("{error}"));
     Ok(())
 }
 
@@ -195,7 +204,10 @@ pub fn get_staged_logs_path(path: &Path, job_id: JobId) -> PathBuf {
 pub fn save_unpublished_log(directory: &OutputDirectory, name: &str, bytes: &[u8]) -> Result<()> {
     let write_log = |parent: &Path| {
         nfs::refresh_entry(&directory.staging)?;
-        fs::create_dir(parent).tolerate(ErrorKind::AlreadyExists)?;
+        fs::DirBuilder::new()
+            .mode(OWNER_PERMISSIONS)
+            .create(parent)
+            .tolerate(ErrorKind::AlreadyExists)?;
         fs::write(parent.join(name), bytes)
     };
     let staged = directory.get_staged_logs_path();
@@ -246,7 +258,7 @@ fn keep_unpublished_output(directory: &OutputDirectory, retired: &Path) -> Resul
     );
     let unpublished = directory.get_unpublished_path();
     sources.iter().try_for_each(|source| {
-        fs::create_dir_all(&unpublished).context("create", &unpublished)?;
+        create_private_directory(&unpublished)?;
         rename_if_present(source, &unpublished.join(source.file_name().unwrap_or_default()))
     })
 }

@@ -26,12 +26,12 @@
 
 use std::fs::{self, Metadata, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 pub use respare_output_client::name::STDOUT_DIRECTORY;
 pub use respare_output_client::open_files::HIDDEN_DIRECTORY;
-use respare_output_client::open_files::{GENERATION_PREFIX, convert_staged_name};
+use respare_output_client::open_files::{FILES_DIRECTORY, GENERATION_PREFIX, convert_staged_name};
 use respare_types::{Generation, JobId, Rank};
 
 use crate::attributes::{Attributes, open_for_reading};
@@ -138,10 +138,10 @@ impl OutputDirectory {
         self.create_staging_directory(path.parent().unwrap_or(&self.staging))
     }
 
-    /// Creates `path` and its missing ancestors below the staging directory.
+    /// Creates `path` and its missing ancestors below a staging directory, which it never creates.
     pub fn create_staging_directory(&self, path: &Path) -> Result<()> {
         let create = || fs::create_dir(path).tolerate(ErrorKind::AlreadyExists);
-        if path == self.staging || create().is_ok() {
+        if path.file_name() == self.staging.file_name() || create().is_ok() {
             return Ok(());
         }
         nfs::refresh_entry(&self.staging).context("inspect", &self.staging)?;
@@ -236,6 +236,24 @@ pub fn list_generations(staging: &Path) -> Result<Vec<(Generation, PathBuf)>> {
         Some((Generation(number.parse().ok()?), path))
     });
     Ok(generations.collect())
+}
+
+/// Removes the directories of generations at `paths`. Only a marker keeps a fenced node from writing
+/// a working copy that is also a published file, so no marker goes before all working copies have.
+pub fn remove_generations(paths: &[PathBuf]) -> Result<()> {
+    let results = Vec::from_iter(
+        paths.iter().map(|path| remove_tree_if_present(&path.join(FILES_DIRECTORY))),
+    );
+    results.into_iter().collect::<Result<()>>()?;
+    paths.iter().try_for_each(|path| remove_tree_if_present(path))
+}
+
+/// Creates the directory `path`, which only its owner may enter, and its missing ancestors. It passes on
+/// its parent's group and default ACL.
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    let result = fs::create_dir_all(path.parent().unwrap_or(path))
+        .and_then(|()| fs::DirBuilder::new().mode(OWNER_PERMISSIONS).create(path));
+    result.tolerate(ErrorKind::AlreadyExists).map(drop).context("create", path)
 }
 
 pub fn remove_file_if_present(path: &Path) -> Result<()> {

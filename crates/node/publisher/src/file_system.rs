@@ -56,11 +56,19 @@ pub fn check_operations(staging: &Path, directory: &Path) -> Result<()> {
     Ok(())
 }
 
+fn is_shareable_type(kind: u32) -> bool {
+    SHAREABLE_TYPES.iter().any(|&(number, _)| number == kind)
+}
+
+pub(crate) fn is_on_shareable_file_system(file: &fs::File) -> io::Result<bool> {
+    Ok(is_shareable_type(rustix::fs::fstatfs(file)?.f_type as u32))
+}
+
 /// Returns why the file system of `path` cannot be shared by several mounts, if it cannot.
 fn find_sharing_obstacle(path: &Path) -> Result<Option<String>> {
     let kind = rustix::fs::statfs(path).map_err(io::Error::from).context("inspect", path)?.f_type;
     let names = SHAREABLE_TYPES.map(|(_, name)| name).join(", ");
-    Ok(SHAREABLE_TYPES.iter().all(|&(number, _)| number != kind as u32).then(|| {
+    Ok((!is_shareable_type(kind as u32)).then(|| {
         format!("(type {kind:#x}) is none of those whose mounts are known to see each other's changes ({names})")
     }))
 }

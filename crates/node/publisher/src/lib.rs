@@ -4,11 +4,11 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `liveness`, `completion`, `file_system`, `last_message` |
-//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `identity`, `publishing_lock`, `remote` |
+//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `identity`, `publishing_lock`, `remote` |
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
-//! | File operations that all hosts see alike | `directory`, `attributes`, `nfs`, `change_time` |
+//! | File operations that all hosts see alike | `directory`, `attributes`, `file_copy`, `nfs`, `change_time` |
 
 pub mod appends;
 pub mod attributes;
@@ -17,9 +17,11 @@ mod change_writer;
 pub mod claim;
 pub mod completion;
 pub mod directory;
+pub mod durability;
 pub mod error;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
+pub mod file_copy;
 pub mod file_system;
 pub mod identity;
 pub mod journal;
@@ -31,6 +33,7 @@ pub mod nfs;
 pub mod order;
 pub mod other_writers;
 pub mod parallel;
+mod patch_writer;
 mod plans;
 pub mod publisher;
 pub mod publishing_lock;
@@ -39,6 +42,7 @@ pub mod remote;
 mod replay;
 mod replay_writer;
 pub mod revision;
+mod sealed_content;
 mod spool;
 pub mod stdout_publisher;
 mod version_content;

@@ -11,15 +11,16 @@
 //! | Attributes | `AT_STATX_FORCE_SYNC` |
 //! | Data | `POSIX_FADV_DONTNEED` |
 //!
-//! On any other file system these functions do nothing.
+//! On any other file system these functions send no such requests.
 
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::fd::IntoRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,7 +28,9 @@ use std::sync::{LazyLock, Mutex, PoisonError};
 use std::time::Instant;
 
 pub use respare_output_client::open_files::is_hidden_by_nfs as is_hidden_name;
-use rustix::fs::{Advice, AtFlags, CWD, Dir, Statx, StatxFlags, fadvise, statx};
+use rustix::fs::{
+    Advice, AtFlags, CWD, Dir, OFlags, Statx, StatxFlags, fadvise, fcntl_setfl, statx,
+};
 use rustix::io::Errno;
 
 use crate::change_time::ChangeTime;
@@ -99,9 +102,27 @@ pub fn drop_cached_data(file: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// Sends this host's writes to `file` to the server, and returns the errors that only it detects.
+/// Keeps the reads of `file` out of the page cache. A client extends a write to the whole page if that is
+/// cached, and so would overwrite what other hosts have written there since.
+pub fn bypass_page_cache(file: &File) -> io::Result<()> {
+    if is_used() && rustix::fs::fstatfs(file)?.f_type == rustix::fs::NFS_SUPER_MAGIC {
+        // NFS requires no alignment.
+        fcntl_setfl(file, OFlags::DIRECT)?;
+    }
+    Ok(())
+}
+
+/// Sends this host's writes to `file` to the server, and returns the errors that only it detects. It
+/// leaves no page cached. On another file system it returns the errors that `close` reports.
 pub fn flush_writes(file: &File) -> io::Result<()> {
-    if is_used() { file.sync_data() } else { Ok(()) }
+    if is_used() {
+        return file.sync_data().and_then(|()| drop_cached_data(file));
+    }
+    // SAFETY: nothing else owns the duplicate.
+    match unsafe { libc::close(file.try_clone()?.into_raw_fd()) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 fn fetch_attributes(path: &Path, flags: AtFlags) -> io::Result<Option<Statx>> {
@@ -122,17 +143,29 @@ fn fetch_entry(path: &Path) -> io::Result<bool> {
     }
     let Some((parent, name)) = path.parent().zip(path.file_name()) else { return Ok(false) };
     let parent = if parent.as_os_str().is_empty() { Path::new(".") } else { parent };
-    // This host may itself have removed the name since a snapshot was listed.
-    if !is_listed(parent, name, SNAPSHOT_TIME.get())? || !is_listed(parent, name, None)? {
+    if !is_listed(parent, name, SNAPSHOT_TIME.get())? {
         return Ok(false);
     }
-    if is_found()? {
-        return Ok(true);
+    let fetch_parent_time = || {
+        let attributes = fetch_attributes(parent, AtFlags::empty());
+        attributes.map(|found| found.map(|it| (it.stx_ctime.tv_sec, it.stx_ctime.tv_nsec)))
+    };
+    // A listed name that is not found has usually been removed since. The absence is stale only if both
+    // recur while the directory keeps its time.
+    for _ in 0..MAX_STALE_ATTEMPT_COUNT {
+        let parent_time = fetch_parent_time()?;
+        if is_found()? {
+            return Ok(true);
+        } else if !is_listed(parent, name, None)? {
+            return Ok(false);
+        } else if fetch_parent_time()? == parent_time {
+            break;
+        }
     }
     // A creation that the server refuses makes the client forget the absence. It succeeds only if
-    // another host has removed the name since the listing.
-    if symlink(name, path).is_ok() {
-        fs::remove_file(path)?;
+    // another host has just removed the name. Unlike `unlink`, `rmdir` then cannot hit that host's next file.
+    if !is_found()? && fs::DirBuilder::new().mode(0).create(path).is_ok() {
+        fs::remove_dir(path)?;
     }
     is_found()
 }

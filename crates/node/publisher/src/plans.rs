@@ -14,7 +14,7 @@ use respare_types::Epoch;
 use crate::attributes::open_for_reading;
 use crate::directory::{
     OutputDirectory, generate_unique_name, list_directory, remove_file_if_present, rename_path,
-    report_damage,
+    report_damage, sync_path,
 };
 use crate::error::{IoContext, Result};
 use crate::journal::Journal;
@@ -64,7 +64,9 @@ pub fn write_plan(directory: &OutputDirectory, worker_index: u32, batch: &Batch)
         file.sync_data()
     };
     write().context("write", &temporary)?;
-    rename_path(&temporary, &path)
+    rename_path(&temporary, &path)?;
+    // The results can be on a file system that commits sooner.
+    sync_path(&directory.staging.join(PLANS_DIRECTORY))
 }
 
 pub fn mark_plan_verified(

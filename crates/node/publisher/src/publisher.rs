@@ -16,15 +16,17 @@ use std::time::{Duration, Instant};
 
 use respare_types::Epoch;
 
-use crate::change_writer::{ChangeWriter, verify_files};
+use crate::change_writer::ChangeWriter;
 use crate::directory::{OutputDirectory, is_absent, is_present, remove_file_if_present};
-use crate::error::{OutputError, Result};
+use crate::error::{IoContext, OutputError, Result};
 use crate::journal::Journal;
+use crate::nfs;
 use crate::order::FileTime;
 use crate::other_writers::check_displaced_files;
 use crate::plans::{PlanFile, list_plans, mark_plan_verified, remove_plan, write_plan};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Batch, OutputRecord};
+use crate::sealed_content::verify_files;
 use crate::stdout_publisher::{StdoutSink, send_to_sink, write_logs};
 
 /// Two nodes can take the lock from each other while one has yet to learn that it is fenced. The
@@ -37,6 +39,7 @@ const MAX_MISSING_COUNT: u32 = 8;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_DELAY: Duration = Duration::from_secs(5);
 
 #[cfg(feature = "fault-injection")]
@@ -103,13 +106,33 @@ impl Publisher {
         }
         for batch in own_batches() {
             reach_fault_point()?;
-            remove_plan(&self.directory, self.worker_index, batch.epoch)?;
-            remove_sealed_files(&self.directory, batch)?;
+            self.remove_batch_files(batch)?;
         }
         if self.worker_index == 0 {
             check_displaced_files(&self.directory)?;
         }
         Ok(())
+    }
+
+    /// Removes the plan and the sealed files of the published `batch`. An NFS 4 server delays that for its
+    /// lease time if a crashed host has read them, so after [`REMOVAL_TIMEOUT`] it continues in the background.
+    fn remove_batch_files(&self, batch: &Arc<Batch>) -> Result<()> {
+        let (directory, worker_index, batch) =
+            (self.directory.clone(), self.worker_index, batch.clone());
+        let remove = move || {
+            remove_plan(&directory, worker_index, batch.epoch)?;
+            remove_sealed_files(&directory, &batch)
+        };
+        if !nfs::is_used() {
+            return remove();
+        }
+        let (sender, receiver) = mpsc::channel();
+        let result = thread::Builder::new()
+            .name("publisher".into())
+            .spawn(move || drop(sender.send(remove())));
+        result.context("start a thread to remove files in", &self.directory.staging)?;
+        // Whatever remains is removed at the job's end.
+        receiver.recv_timeout(REMOVAL_TIMEOUT).unwrap_or(Ok(()))
     }
 
     fn publish_batch(&mut self, batch: &Batch) -> Result<()> {
@@ -224,7 +247,7 @@ impl Publisher {
         if lock.get_progress()? >= epoch {
             return Ok(());
         }
-        ChangeWriter::new(directory, lock, is_late.then_some(saved_at))
+        ChangeWriter::new(directory, lock, is_late.then_some(saved_at), journal.duration)?
             .apply_changes(epoch, &changes, &journal)?;
         lock.set_progress(epoch)
     }

@@ -267,15 +267,20 @@ impl PublishingLock {
     }
 
     /// Runs `write`, which changes the published file `name` through a descriptor that was opened
-    /// before this call. If `write` fails, the intent stays for the next holder.
+    /// before this call. If `write` fails, the intent stays for the next holder. `is_remote` says that
+    /// the file is on another mount, which could commit the write before this one commits the intent.
     pub fn write_in_place(
         &self,
         name: &OutputName,
+        is_remote: bool,
         write: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
         let intent = self.work.join(generate_unique_name(INTENT_PREFIX));
         reach_fault_point()?;
         symlink(name.as_path(), &intent).context("create", &intent)?;
+        if is_remote {
+            sync_path(&self.work)?;
+        }
         write()?;
         reach_fault_point()?;
         fs::remove_file(&intent).context("remove", &intent)

@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::directory::{
-    HIDDEN_DIRECTORY, OutputDirectory, list_directory, list_generations, read_marker,
-    remove_tree_if_present,
+    HIDDEN_DIRECTORY, OutputDirectory, create_private_directory, is_absent, list_directory,
+    list_generations, read_marker, remove_tree_if_present,
 };
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::file_system::check_operations;
@@ -56,15 +56,21 @@ impl OutputDirectory {
     /// Returns the staging directory in the directory `anchor`, which this creates if needed.
     pub fn create_remote_staging(&self, anchor: &Path) -> Result<PathBuf> {
         let anchor = &std::path::absolute(anchor).context("resolve", anchor)?;
-        let hidden = anchor.join(self.get_anchor_entry_name()).join(HIDDEN_DIRECTORY);
-        let staging = hidden.join(self.staging.file_name().unwrap_or_default());
+        let entry = anchor.join(self.get_anchor_entry_name());
+        let staging =
+            entry.join(HIDDEN_DIRECTORY).join(self.staging.file_name().unwrap_or_default());
         let key = blake3::hash(anchor.as_os_str().as_encoded_bytes()).to_hex();
         let marker = self.staging.join(REMOTE_DIRECTORY).join(&key[..32]);
         // The marker comes first: it fails after the job's end, which removes what it names.
         self.create_staging_parents(&marker)?;
         let result = symlink(&staging, &marker).tolerate(ErrorKind::AlreadyExists);
         let is_new = result.context("create", &marker)?.is_some();
-        self.create_staging_directory(&staging)?;
+        create_private_directory(&entry).and_then(|()| create_private_directory(&staging))?;
+        // The job has ended while this node was paused, so nobody else would remove `entry`.
+        if is_absent(&marker) {
+            staging.ancestors().take(3).for_each(|path| drop(fs::remove_dir(path)));
+            return Err(ErrorKind::NotFound.into()).context("create", &staging);
+        }
         if is_new {
             check_operations(&staging, anchor)?;
         }

@@ -1,20 +1,19 @@
 //! Applies the steps of a replay, so that a successor can continue it without going back.
 //!
-//! Repeating a step is harmless until its name changes again. Before that happens, the marker
-//! `replayed` in the staging directory gets the epoch and the index of the next step.
+//! After each step, the marker `replayed` in the staging directory gets the epoch and the index of the
+//! next one. A successor thus repeats one step at most, and recreates no file that a consumer has taken.
 
 use std::collections::{HashMap, HashSet};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use respare_types::Epoch;
 
 use crate::change_writer::ChangeWriter;
-use crate::directory::{read_marker, remove_file_if_present, sync_path};
+use crate::directory::read_marker;
 use crate::error::Result;
 use crate::name::OutputName;
-use crate::order::{FileTime, History};
-use crate::parallel::{SYNCS_PER_THREAD, process_slices};
+use crate::order::{self, FileTime, History, order_changes};
 use crate::record::{Change, ChangeKind};
 use crate::replay::{Replay, Step};
 use crate::revision::{Revision, is_same_time};
@@ -22,40 +21,61 @@ use crate::version_content::VersionContent;
 
 const MARKER_NAME: &str = "replayed";
 
-fn read_start_index(marker: &Path, epoch: Epoch) -> Result<usize> {
-    let value = read_marker(marker)?.unwrap_or_default();
-    let index = value.strip_prefix(epoch.to_string()).ok().and_then(Path::to_str);
-    Ok(index.and_then(|index| index.parse().ok()).unwrap_or(0))
-}
-
 impl<'a> ChangeWriter<'a> {
+    /// Returns the index of the first step of `epoch` that may not have been applied.
+    fn read_start_index(&self, epoch: Epoch) -> Result<usize> {
+        let value = read_marker(&self.directory.staging.join(MARKER_NAME))?.unwrap_or_default();
+        let index = value.strip_prefix(epoch.to_string()).ok().and_then(Path::to_str);
+        Ok(index.and_then(|index| index.parse().ok()).unwrap_or(0))
+    }
+
+    fn finish_step(&mut self, epoch: Epoch, index: usize) -> Result<()> {
+        self.durability.sync_if_remote()?;
+        self.durability.add_directory(self.directory.staging.clone());
+        let value = format!("{epoch}/{}", index + 1);
+        self.lock.write_marker(value.as_ref(), &self.directory.staging.join(MARKER_NAME))
+    }
+
+    /// Publishes an epoch that has no replay.
+    pub(crate) fn apply_last_versions(&mut self, epoch: Epoch, changes: &[Change]) -> Result<()> {
+        tracing::info!("publishing only the last version of each file in epoch {epoch}");
+        let steps = order_changes(changes).into_iter().enumerate();
+        for (index, step) in steps.skip(self.read_start_index(epoch)?) {
+            let (order::Step::Apply(change) | order::Step::RemoveOldFile(change)) = step;
+            self.durability.begin_step(&self.directory.get_published_path(&change.name), false)?;
+            match step {
+                order::Step::Apply(_) => self.apply_change(change)?,
+                order::Step::RemoveOldFile(_) => self.remove_old_file(change)?,
+            }
+            self.finish_step(epoch, index)?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn apply_replay(&mut self, epoch: Epoch, replay: &Replay<'a>) -> Result<()> {
-        let marker = self.directory.staging.join(MARKER_NAME);
-        let start_index = read_start_index(&marker, epoch)?;
+        let start_index = self.read_start_index(epoch)?;
         let mut prepared_paths = std::mem::take(&mut self.prepared_paths);
         let mut previous_steps = HashMap::new();
-        // The names of the steps since the marker, of all applied steps, and of other writers' files.
-        let (mut unmarked_names, mut visited_names, mut foreign_names) =
-            (HashSet::new(), HashSet::new(), HashSet::new());
-        let mut unsynced_paths = Vec::<PathBuf>::new();
+        // The names of all applied steps, and of other writers' files.
+        let (mut visited_names, mut foreign_names) = (HashSet::new(), HashSet::new());
         for (index, step) in replay.steps.iter().enumerate() {
             let name = step.version.name;
             let previous = previous_steps.insert(name, step);
             if index < start_index {
                 continue;
             }
-            if !unmarked_names.insert(name) {
-                let sync_paths = |paths: &[PathBuf]| paths.iter().try_for_each(|it| sync_path(it));
-                process_slices(&std::mem::take(&mut unsynced_paths), SYNCS_PER_THREAD, sync_paths)?;
-                self.lock.write_marker(format!("{epoch}/{index}").as_ref(), &marker)?;
-                (unmarked_names, self.may_be_repeated) = ([name].into(), false);
-            }
+            let is_first_visit = visited_names.insert(name);
+            self.may_be_repeated &= is_first_visit;
             let path = self.directory.get_published_path(name);
             let is_patch = matches!(step.end, Some(ChangeKind::Patch { .. }));
             let mut base = previous.filter(|previous| step.extends(previous));
             let is_only_step = previous.is_none() && step.version.is_final;
             self.is_own_entry = false;
-            if visited_names.insert(name) && !is_only_step {
+            self.durability.begin_step(&path, !step.version.is_final)?;
+            if is_first_visit && !is_only_step {
+                if let Some(base) = base {
+                    self.repair_version(replay, base, base.get_length().min(step.get_length()))?;
+                }
                 let metadata = self.directory.find_published_metadata(name)?;
                 let own_steps = || previous.into_iter().chain([step]);
                 // An earlier holder can have stopped between two patches of one step, or have lost
@@ -83,21 +103,54 @@ impl<'a> ChangeWriter<'a> {
             if foreign_names.contains(name) {
                 continue;
             }
-            self.is_intermediate = !step.version.is_final;
             if step.version.is_final && base.is_none() && (previous.is_none() || !step.has_base()) {
                 self.prepared_paths.extend(prepared_paths.remove_entry(name));
                 self.apply_change(step.change)?;
             } else {
                 self.apply_version(replay, step, base, previous.is_none())?;
             }
-            if step.version.is_final
-                && step.get_attributes().is_some()
-                && self.unsynced_paths.contains(&path)
-            {
-                unsynced_paths.push(path);
+            if is_first_visit && base.is_some() {
+                self.repair_version(replay, step, u64::MAX)?;
             }
+            self.finish_step(epoch, index)?;
         }
-        prepared_paths.values().try_for_each(|path| remove_file_if_present(path))
+        self.prepared_paths.extend(prepared_paths);
+        Ok(())
+    }
+
+    /// Restores the bytes of the applied `step` that an earlier holder's host has lost, if the file is
+    /// shorter than `length_limit`. Only the job gives a file the time of that step.
+    fn repair_version(
+        &self,
+        replay: &Replay<'a>,
+        step: &Step<'a>,
+        length_limit: u64,
+    ) -> Result<()> {
+        let name = step.version.name;
+        let metadata = self.directory.find_published_metadata(name)?;
+        let metadata = metadata.filter(|file| file.is_file() && file.len() < length_limit);
+        let Some((metadata, content)) = metadata.zip(self.get_version_content(replay, step)) else {
+            return Ok(());
+        };
+        if !step.has_time(Revision::from_metadata(&metadata).modified) {
+            return Ok(());
+        }
+        let synced_length = match step.end {
+            Some(ChangeKind::Patch { previous_length, .. }) => *previous_length,
+            _ => 0,
+        };
+        content.create_patches(None, synced_length, |patch| {
+            patch.get_content().map_or(Ok(()), |content| self.restore_extents(name, content))
+        })
+    }
+
+    fn get_version_content<'b>(
+        &self,
+        replay: &'b Replay<'a>,
+        step: &Step<'a>,
+    ) -> Option<VersionContent<'b>> {
+        let lifetime = &replay.lifetimes[step.version.lifetime_index?];
+        VersionContent::new(self.directory, step, &lifetime.overwrites)
     }
 
     fn add_revision(&mut self, name: &'a OutputName, revision: Revision) {
@@ -114,9 +167,7 @@ impl<'a> ChangeWriter<'a> {
     ) -> Result<()> {
         // Only the first step meets the file to which another writer may have appended.
         let history = if is_first { step.change.history } else { History::default() };
-        let lifetime = step.version.lifetime_index.map(|index| &replay.lifetimes[index]);
-        let content =
-            lifetime.and_then(|it| VersionContent::new(self.directory, step, &it.overwrites));
+        let content = self.get_version_content(replay, step);
         let name = step.version.name;
         let mut apply = |kind| {
             Revision::from_change(&kind).into_iter().for_each(|it| self.add_revision(name, it));

@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use respare_coding::compute_checksum;
 
 use crate::attributes::Attributes;
-use crate::change_writer::read_verified;
 use crate::directory::OutputDirectory;
 use crate::error::Result;
 use crate::record::{BLOCK_BYTES, ChangeKind, Content, Extent, Storage, split_at_blocks};
 use crate::replay::Step;
+use crate::sealed_content::read_verified;
 use crate::versions::Overwrite;
 
 /// The most blocks that one patch holds in memory: 16 MiB.

@@ -1,9 +1,7 @@
 //! Runs syncing, publishing and clean-up on threads that exist only while there is work.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -11,8 +9,9 @@ use std::time::Duration;
 
 use respare_publisher::StdoutSink;
 use respare_publisher::directory::{
-    OutputDirectory, list_generations, remove_tree_if_present, sync_path,
+    OutputDirectory, list_generations, remove_generations, sync_path,
 };
+use respare_publisher::durability::sync_path_if_present;
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::parallel::{SYNCS_PER_THREAD, process_slices};
 use respare_publisher::publisher::Publisher;
@@ -128,13 +127,8 @@ impl Background {
             return Ok(());
         }
         spawn_thread(&self.sender, move |sender| {
-            let sync_file = |path: &PathBuf| match sync_path(path) {
-                // The file belongs to an earlier epoch, and was published meanwhile.
-                Err(error) if error.get_io_kind() == Some(ErrorKind::NotFound) => Ok(()),
-                result => result,
-            };
             let result = process_slices(&paths, SYNCS_PER_THREAD, |paths| {
-                paths.iter().try_for_each(sync_file)
+                paths.iter().try_for_each(|path| sync_path_if_present(path))
             });
             let parents = BTreeSet::from_iter(paths.iter().filter_map(|path| path.parent()));
             let result = result.and_then(|_| parents.into_iter().try_for_each(sync_path));
@@ -151,13 +145,12 @@ impl Background {
         let _ = spawn_thread(&self.sender, move |_| {
             let stagings =
                 directory.list_remote_stagings().into_iter().flatten().chain([directory.staging]);
-            for (other, path) in stagings.flat_map(|staging| list_generations(&staging)).flatten() {
-                if other < generation
-                    && let Err(error) = remove_tree_if_present(&path)
-                {
-                    tracing::debug!("{error}");
-                }
-            }
+            let generations = stagings.map(|staging| list_generations(&staging));
+            let result = generations.collect::<Result<Vec<_>>>().and_then(|lists| {
+                let earlier = lists.into_iter().flatten().filter(|(other, _)| *other < generation);
+                remove_generations(&Vec::from_iter(earlier.map(|(_, path)| path)))
+            });
+            result.unwrap_or_else(|error| tracing::debug!("{error}"));
         });
     }
 }

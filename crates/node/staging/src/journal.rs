@@ -17,6 +17,7 @@ use respare_publisher::directory::{find_metadata, remove_file_if_present};
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::journal::{Event, EventKind, FileStatus, Journal};
 use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
 use respare_publisher::order::Position;
 use respare_publisher::record::ChangeKind;
 
@@ -232,5 +233,7 @@ impl Workspace {
 
 fn read_range(path: &Path, offset: u64, length: u64) -> std::io::Result<Vec<u8>> {
     let mut bytes = vec![0; length as usize];
-    open_for_reading(path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    let file = open_for_reading(path)?;
+    nfs::bypass_page_cache(&file)?;
+    file.read_exact_at(&mut bytes, offset).map(|()| bytes)
 }

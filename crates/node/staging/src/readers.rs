@@ -20,6 +20,7 @@ use respare_publisher::directory::{
 };
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
 use respare_publisher::publishing_lock::is_temporary_path;
 use respare_types::Rank;
 
@@ -322,9 +323,11 @@ pub fn check_unmapped(original: &Entry, process_id: u32) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether two files of equal length have the same bytes.
+/// Returns whether the working copy `left` has the bytes of `right`, which has the same length.
 fn compare_files(left: &Path, right: &Path) -> io::Result<bool> {
-    let mut left = BufReader::with_capacity(COMPARISON_BYTES, open_for_reading(left)?);
+    let left = open_for_reading(left)?;
+    nfs::bypass_page_cache(&left)?;
+    let mut left = BufReader::with_capacity(COMPARISON_BYTES, left);
     let (mut right, mut buffer) = (open_for_reading(right)?, Vec::new());
     loop {
         let bytes = left.fill_buf()?;

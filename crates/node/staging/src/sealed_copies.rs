@@ -10,6 +10,7 @@ use std::path::Path;
 use respare_publisher::directory::{read_number_marker, remove_file_if_present, rename_path};
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
 
 use crate::workspace::{Entry, Layer, Workspace};
 
@@ -31,11 +32,17 @@ impl Workspace {
     }
 
     fn is_sealed_copy(&self, name: &OutputName, entry: &Entry) -> Result<bool> {
-        Ok(entry.layer == Layer::Staged
-            && entry.metadata.is_file()
-            && entry.metadata.nlink() > 1
-            && read_number_marker(&self.get_marker_path(name, SEALED_SUFFIX))?
-                == Some(entry.metadata.ino()))
+        if entry.layer != Layer::Staged || !entry.metadata.is_file() || entry.metadata.nlink() <= 1
+        {
+            return Ok(false);
+        }
+        let inode = read_number_marker(&self.get_marker_path(name, SEALED_SUFFIX))?;
+        if inode.is_none() {
+            // A successor may have removed this generation since `entry` was found. The caller's path
+            // must then fail, although an NFS client has cached it.
+            nfs::refresh_entry(&entry.path).context("inspect", &entry.path)?;
+        }
+        Ok(inode == Some(entry.metadata.ino()))
     }
 
     /// Gives `name` an inode of its own if `entry` is sealed, and returns whether it was. The new file

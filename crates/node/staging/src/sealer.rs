@@ -335,6 +335,9 @@ impl Sealer {
         self.retentions.entry(name.clone()).or_insert(retention);
 
         let source = BlockReader::open(&entry.path)?;
+        if usage.is_open {
+            nfs::bypass_page_cache(&source.file).context("open", &entry.path)?;
+        }
         let (length, attributes) = (source.length, Attributes::from_metadata(&entry.metadata));
         let block_count = length.div_ceil(BLOCK_BYTES) as usize;
         let (mut checksums, mut patch) = (Vec::new(), None);

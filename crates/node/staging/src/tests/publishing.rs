@@ -1,5 +1,6 @@
 //! The published files equal a model after a crash or a pause at every step of publishing.
 
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -297,4 +298,30 @@ fn next_command_completes_files_that_one_epoch_has_overwritten_twice() {
             );
         }
     }
+}
+
+/// ext4 can keep the length and the time of an append, and lose its bytes.
+#[test]
+fn successor_restores_unsynced_bytes_of_an_intermediate_version() {
+    let old_length = 4 * BLOCK_BYTES + 7;
+    let append = (0, Edit::Append { length: 9 });
+    let script = vec![vec![append.clone(), (1, Edit::Create { length: 2 }), append]];
+    let mut loss_count = 0;
+    for point_index in 0.. {
+        let scenario = Scenario::seal_script(&script);
+        if run_with_fault(point_index, crash, || scenario.publish_last()).is_none() {
+            break;
+        }
+        let path = scenario.directory.root.join("published");
+        let file = fs::File::options().write(true).open(path).unwrap();
+        let metadata = file.metadata().unwrap();
+        if metadata.len() == old_length + 9 {
+            file.write_all_at(&[0; 9], old_length).unwrap();
+            file.set_modified(metadata.modified().unwrap()).unwrap();
+            loss_count += 1;
+        }
+        scenario.publish_last().unwrap();
+        scenario.assert_all_published();
+    }
+    assert!(loss_count > 0);
 }

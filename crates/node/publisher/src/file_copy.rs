@@ -1,0 +1,67 @@
+//! Copies files, with their holes and attributes.
+
+use std::fs::{File, Metadata};
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
+
+use crate::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
+use crate::file_system::is_on_shareable_file_system;
+use crate::nfs;
+
+/// The unit of `st_blocks`.
+const SECTOR_BYTES: u64 = 512;
+
+/// Gives the empty file `writer` the content of `reader`, without filling its holes.
+pub fn copy_content(mut reader: &File, mut writer: &File) -> io::Result<()> {
+    let metadata = reader.metadata()?;
+    if metadata.blocks() * SECTOR_BYTES >= metadata.len() {
+        return io::copy(&mut reader, &mut writer).and_then(|_| finish_copy(writer));
+    }
+    let mut end = 0;
+    loop {
+        let start = match seek(reader, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => break,
+            result => result?,
+        };
+        end = seek(reader, SeekFrom::Hole(start))?;
+        reader.seek(io::SeekFrom::Start(start))?;
+        writer.seek(io::SeekFrom::Start(start))?;
+        io::copy(&mut reader.take(end - start), &mut writer)?;
+    }
+    writer.set_len(reader.metadata()?.len())?;
+    finish_copy(writer)
+}
+
+/// Returns the errors of the writes to `file`, which the client of a network file system defers.
+fn finish_copy(file: &File) -> io::Result<()> {
+    if is_on_shareable_file_system(file)? {
+        file.sync_data()?;
+    }
+    nfs::flush_writes(file)
+}
+
+/// Gives the file `target` the content and attributes of `source`, keeping its inode if it exists.
+pub fn copy_file(source: &Path, target: &Path) -> io::Result<File> {
+    let reader = open_for_reading(source)?;
+    let writer = File::create(target)?;
+    copy_content(&reader, &writer)?;
+    // A rank may hold `source` open for writing.
+    nfs::drop_cached_data(&reader)?;
+    Attributes::from_metadata(&reader.metadata()?).apply(&writer).map(|()| writer)
+}
+
+/// Like [`copy_file`] for an existing `target`, whatever its mode. Its readers never find it empty, and
+/// its time is not newer than its content. Returns its new metadata.
+pub fn overwrite_file(source: &Path, target: &Path) -> io::Result<Metadata> {
+    let mut reader = open_for_reading(source)?;
+    let attributes = Attributes::from_metadata(&reader.metadata()?);
+    let mut writer = reopen_handle(&open_handle(target)?, true)?;
+    let length = io::copy(&mut reader, &mut writer)?;
+    writer.set_len(length)?;
+    finish_copy(&writer)?;
+    attributes.apply(&writer).and_then(|()| writer.metadata())
+}

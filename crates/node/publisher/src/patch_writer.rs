@@ -1,0 +1,136 @@
+//! Changes a published file in place.
+
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
+
+use crate::appends::{Appender, report_growth};
+use crate::attributes::{Attributes, open_handle, reopen_handle};
+use crate::change_writer::ChangeWriter;
+use crate::directory::{find_metadata, report_damage};
+use crate::error::{IoContext, IoTolerance, Result};
+use crate::name::OutputName;
+use crate::nfs;
+use crate::other_writers::report_conflict;
+use crate::publisher::reach_fault_point;
+use crate::record::{Content, Extent};
+use crate::sealed_content::read_verified;
+
+impl ChangeWriter<'_> {
+    /// Writes the extents of `content` that the file `name` has lost, since their host had not synced them.
+    pub(crate) fn restore_extents(&self, name: &OutputName, content: &Content) -> Result<()> {
+        let path = &self.directory.get_published_path(name);
+        let handle = open_handle(path).context("open the published file", path)?;
+        let open = |is_writable| {
+            reopen_handle(&handle, is_writable).context("open the published file", path)
+        };
+        let (reader, mut lost_offsets) = (open(false)?, Vec::new());
+        read_verified(
+            self.directory,
+            path,
+            content,
+            |_| true,
+            |offset, bytes| {
+                let mut actual = vec![0; bytes.len()];
+                let result =
+                    reader.read_exact_at(&mut actual, offset).tolerate(ErrorKind::UnexpectedEof);
+                if result.context("read", path)?.is_none() || actual != bytes {
+                    lost_offsets.push(offset);
+                }
+                Ok(())
+            },
+        )?;
+        if lost_offsets.is_empty() {
+            return Ok(());
+        }
+        let attributes = Attributes::from_metadata(&handle.metadata().context("inspect", path)?);
+        self.lock.write_in_place(name, self.durability.is_remote(), || {
+            let file = open(true)?;
+            let is_lost = |extent: &Extent| lost_offsets.contains(&extent.offset);
+            read_verified(self.directory, path, content, is_lost, |offset, bytes| {
+                file.write_all_at(bytes, offset).context("write", path)
+            })?;
+            let result = nfs::flush_writes(&file).and_then(|()| attributes.apply(&file));
+            result.and_then(|()| file.sync_all()).context("write", path)
+        })
+    }
+
+    /// Writes `content` in place. Without `previous_length`, it first truncates the file.
+    pub(crate) fn patch_file(
+        &self,
+        name: &OutputName,
+        content: &Content,
+        previous_length: Option<u64>,
+        length: u64,
+        attributes: &Attributes,
+    ) -> Result<()> {
+        let path = &self.directory.get_published_path(name);
+        let (is_truncated, previous_length) =
+            (previous_length.is_none(), previous_length.unwrap_or(0));
+        reach_fault_point()?;
+        let handle = open_handle(path).context("open the published file", path)?;
+        let metadata = handle.metadata().context("inspect", path)?;
+        if !metadata.is_file() || metadata.len() < previous_length.min(length) {
+            let reason =
+                format!("expected a file of {previous_length} bytes, found {}", metadata.len());
+            return Err(report_damage(path, reason));
+        }
+        // The appender compares what an interrupted change has left with `content`.
+        let is_interrupted = self.lock.is_interrupted(name)?;
+        let is_repeated = is_interrupted
+            || self.lock.may_repeat_changes && self.revisions[name].contains(&metadata);
+        self.lock.write_in_place(name, self.durability.is_remote(), || {
+            if is_truncated {
+                let file = reopen_handle(&handle, true).context("open the published file", path)?;
+                // Bytes that arrive between this check and the truncation precede the truncation.
+                let current = file.metadata().context("inspect", path)?;
+                if self.revisions[name].contains(&current)
+                    || !is_interrupted && current.len() == length
+                {
+                    file.set_len(0).context("truncate", path)?;
+                } else if !is_interrupted {
+                    return self.reject_change(report_conflict(path));
+                }
+            }
+            let mut appender = Appender::open(path, &handle)?;
+            let initial_length = appender.get_initial_length();
+            let is_extended = length > previous_length;
+            let mut is_sole_writer =
+                initial_length <= previous_length || is_repeated && is_extended;
+            // Appended records precede the header that counts them.
+            let is_appended = |extent: &Extent| extent.offset + extent.length > previous_length;
+            read_verified(self.directory, path, content, is_appended, |offset, bytes| {
+                reach_fault_point()?;
+                let old_count = previous_length.saturating_sub(offset);
+                is_sole_writer = is_sole_writer
+                    && appender.append_bytes(offset + old_count, &bytes[old_count as usize..])?;
+                Ok(())
+            })?;
+            // A change of only the attributes discards no bytes of another writer.
+            let is_old = |extent: &Extent| extent.offset < previous_length;
+            if !is_sole_writer
+                && (is_truncated || length != previous_length || content.extents.iter().any(is_old))
+            {
+                let length = find_metadata(path)?.map_or(0, |metadata| metadata.len());
+                return self.reject_change(report_growth(path, previous_length, length));
+            }
+            let file = appender.into_file()?;
+            read_verified(self.directory, path, content, is_old, |offset, bytes| {
+                reach_fault_point()?;
+                let old_count = (previous_length - offset).min(bytes.len() as u64);
+                file.write_all_at(&bytes[..old_count as usize], offset).context("write", path)
+            })?;
+            reach_fault_point()?;
+            let result = if length < previous_length { file.set_len(length) } else { Ok(()) };
+            let result = result.and_then(|()| nfs::flush_writes(&file));
+            // Only its owner can set the attributes of a file that others may write.
+            let result =
+                result.and_then(|()| attributes.apply(&file).tolerate(ErrorKind::PermissionDenied));
+            // Without its time, a successor could not recognize an unsynced version.
+            match result.context("write", path)? {
+                Some(()) => self.durability.sync_file(&file),
+                None => file.sync_all(),
+            }
+            .context("write", path)
+        })
+    }
+}

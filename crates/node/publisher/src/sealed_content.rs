@@ -1,0 +1,103 @@
+//! Reads and verifies the sealed content of changes, and makes files from it.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use respare_coding::compute_checksum;
+
+use crate::attributes::{Attributes, copy_file, open_for_reading};
+use crate::directory::{OutputDirectory, report_damage};
+use crate::error::{IoContext, IoTolerance, Result};
+use crate::journal::Journal;
+use crate::name::OutputName;
+use crate::nfs;
+use crate::parallel::{SYNCS_PER_THREAD, process_slices};
+use crate::record::{Change, ChangeKind, Content, Extent, Storage};
+
+/// Creates the file `path` with the whole `content`. Returns that file if it has yet to be synced.
+pub(crate) fn write_file(
+    directory: &OutputDirectory,
+    content: &Content,
+    attributes: &Attributes,
+    path: &Path,
+) -> io::Result<Option<File>> {
+    let name = match &content.storage {
+        Storage::Inline(bytes) => {
+            let mut file = File::create_new(path)?;
+            file.write_all(bytes)?;
+            return attributes.apply(&file).map(|()| Some(file));
+        }
+        Storage::File(name) => name,
+    };
+    // The sealer has given that file its attributes, and synced it.
+    let sealed = directory.get_sealed_path().join(name.as_path());
+    match nfs::use_current_entry(&sealed, || fs::hard_link(&sealed, path)) {
+        Err(error) if error.kind() == ErrorKind::CrossesDevices => {
+            copy_file(&sealed, path).map(Some)
+        }
+        result => result.map(|()| None),
+    }
+}
+
+/// Checks the sealed content of the whole files in `changes` and `journal`. A patch is checked as it is
+/// applied.
+pub fn verify_files(
+    directory: &OutputDirectory,
+    changes: &[Change],
+    journal: &Journal,
+) -> Result<()> {
+    let files = changes.iter().map(|change| (&change.name, &change.kind));
+    let files = Vec::from_iter(files.chain(journal.list_superseded()));
+    let verify_file = |(name, kind): &(&OutputName, &ChangeKind)| match kind {
+        ChangeKind::Replace { content, .. } => read_verified(
+            directory,
+            &directory.get_published_path(name),
+            content,
+            |_| true,
+            |_, _| Ok(()),
+        ),
+        _ => Ok(()),
+    };
+    process_slices(&files, SYNCS_PER_THREAD, |files| files.iter().try_for_each(verify_file))
+        .map(drop)
+}
+
+/// Passes the selected extents of `content`, the new content of `path`, to `consume` after checking each.
+pub(crate) fn read_verified(
+    directory: &OutputDirectory,
+    path: &Path,
+    content: &Content,
+    is_selected: impl Fn(&Extent) -> bool,
+    mut consume: impl FnMut(u64, &[u8]) -> Result<()>,
+) -> Result<()> {
+    let report = |reason| report_damage(path, format!("its sealed content {reason}"));
+    let open_file = |name| {
+        let sealed = directory.get_sealed_path().join(name);
+        let file =
+            open_for_reading(&sealed).tolerate(ErrorKind::NotFound).context("open", &sealed)?;
+        file.ok_or_else(|| report("is missing"))
+    };
+    let file = content.get_file_name().map(open_file).transpose()?;
+    let (mut buffer, mut end) = (Vec::new(), 0);
+    for extent in &content.extents {
+        let start = end;
+        end = start + extent.length as usize;
+        let bytes = match (&content.storage, &file) {
+            _ if !is_selected(extent) => continue,
+            (_, Some(file)) => {
+                buffer.resize(extent.length as usize, 0);
+                let result = file
+                    .read_exact_at(&mut buffer, start as u64)
+                    .tolerate(ErrorKind::UnexpectedEof);
+                result.context("read the sealed content of", path)?.map(|()| &buffer[..])
+            }
+            (Storage::Inline(bytes), None) => bytes.get(start..end),
+            (Storage::File(_), None) => None,
+        };
+        let bytes = bytes.filter(|bytes| compute_checksum(bytes) == extent.checksum);
+        consume(extent.offset, bytes.ok_or_else(|| report("fails its checksum"))?)?;
+    }
+    Ok(())
+}
