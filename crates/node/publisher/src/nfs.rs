@@ -164,7 +164,7 @@ fn fetch_entry(path: &Path) -> io::Result<bool> {
     }
     // A creation that the server refuses makes the client forget the absence. It succeeds only if
     // another host has just removed the name. Unlike `unlink`, `rmdir` then cannot hit that host's next file.
-    if !is_found()? && fs::DirBuilder::new().mode(0).create(path).is_ok() {
+    if !is_found()? && fs::DirBuilder::new().mode(0o0).create(path).is_ok() {
         fs::remove_dir(path)?;
     }
     is_found()

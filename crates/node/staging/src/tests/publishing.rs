@@ -305,7 +305,8 @@ fn next_command_completes_files_that_one_epoch_has_overwritten_twice() {
 fn successor_restores_unsynced_bytes_of_an_intermediate_version() {
     let old_length = 4 * BLOCK_BYTES + 7;
     let append = (0, Edit::Append { length: 9 });
-    let script = vec![vec![append.clone(), (1, Edit::Create { length: 2 }), append]];
+    let script =
+        vec![vec![append.clone(), append.clone(), (1, Edit::Create { length: 2 }), append]];
     let mut loss_count = 0;
     for point_index in 0.. {
         let scenario = Scenario::seal_script(&script);
