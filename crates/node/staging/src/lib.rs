@@ -6,7 +6,7 @@
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | A repeated initialization sees its first files | `initialization` |
-//! | Images save temporary files | `temporary`, `undo_log` |
+//! | Images save temporary files | `temporary`, `undo_log`, `script_processes` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `origins` |
 //! | A saved epoch is published | `background` |
 
@@ -25,6 +25,7 @@ mod path_status;
 mod readers;
 mod renamed_inputs;
 mod rounds;
+mod script_processes;
 mod sealed_copies;
 mod sealer;
 mod segments;

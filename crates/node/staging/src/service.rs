@@ -176,7 +176,11 @@ impl OutputService {
         rank: Rank,
         command: &mut process::Command,
     ) -> io::Result<std::os::fd::OwnedFd> {
-        let (client, stdout) = Client::create(rank, self.generation, self.is_resumed)?;
+        let (mut client, stdout) = Client::create(rank, self.generation, self.is_resumed)?;
+        client.unstaged_files.temporary_paths.may_use_images =
+            command.get_envs().any(|(name, value)| {
+                name == respare_rank_ipc::environment::SNAPSHOT && value.is_some()
+            });
         self.client_count += 1;
         let stdout_inode = rustix::fs::fstat(&stdout)?.st_ino;
         command.env(respare_rank_ipc::environment::STDOUT_INODE, stdout_inode.to_string());

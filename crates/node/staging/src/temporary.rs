@@ -22,8 +22,11 @@ struct Change {
     /// Whether the path did not exist before the rank's first change.
     is_new: bool,
     is_before_images: bool,
+    /// Whether a repeated wrapper script can bring the path back, so that its absence must stay listed.
+    is_repeated: bool,
     has_undo_entry: bool,
-    /// The number of the rank's last call on it.
+    /// The numbers of the rank's first and last call on it.
+    first_call_index: u64,
     call_index: u64,
 }
 
@@ -31,6 +34,8 @@ struct Change {
 pub struct TemporaryPaths {
     /// Whether the rank saves images, and thus these paths.
     pub is_imaged: bool,
+    /// Whether the rank was launched for images, and has not chosen regions.
+    pub may_use_images: bool,
     pub undo_log: Option<UndoLog>,
     changes: BTreeMap<PathBuf, Change>,
     call_count: u64,
@@ -65,7 +70,7 @@ impl TemporaryPaths {
                 (is_write_open(*flags as i32) || *flags as i32 & libc::O_CREAT != 0)
                     && target.is_some_and(is_file)
             }
-            PathCall::MakeDirectory { .. } => target.is_some_and(is_absent),
+            PathCall::MakeDirectory { .. } => target.is_some_and(|path| self.is_new(path)),
             PathCall::Rename { .. } => {
                 source.map_or(Ok(()), |source| self.record_rename(source, target))?;
                 true
@@ -84,6 +89,12 @@ impl TemporaryPaths {
         Ok(())
     }
 
+    /// The scripts of all ranks that ask for one new directory count as its creators.
+    fn is_new(&self, path: &Path) -> bool {
+        let undo_log = self.undo_log.as_ref().filter(|_| !self.is_imaged && self.may_use_images);
+        is_absent(path) || undo_log.is_some_and(|log| path.is_dir() && log.was_absent(path))
+    }
+
     fn record_change(&mut self, path: &Path) -> Result<()> {
         let name = path.file_name().unwrap_or_default();
         if name.as_bytes().starts_with(RESTORED_FILE_PREFIX.as_bytes()) {
@@ -91,17 +102,19 @@ impl TemporaryPaths {
         }
         self.call_count += 1;
         let is_before_images = !self.is_imaged;
-        let create_change = || Change {
-            is_new: is_absent(path),
+        let change = self.changes.get(path).copied().unwrap_or_else(|| Change {
+            is_new: self.is_new(path),
             is_before_images,
+            is_repeated: is_before_images,
             has_undo_entry: false,
+            first_call_index: self.call_count,
             call_index: 0,
-        };
-        let change = self.changes.entry(path.into()).or_insert_with(create_change);
+        });
+        let change = self.changes.entry(path.into()).or_insert(change);
         change.call_index = self.call_count;
-        if let Some(undo_log) = self.undo_log.as_ref().filter(|_| self.is_imaged)
+        if let Some(undo_log) =
+            self.undo_log.as_ref().filter(|_| self.is_imaged || self.may_use_images)
             && !change.has_undo_entry
-            && !(change.is_before_images && change.is_new)
         {
             change.has_undo_entry = undo_log.add_entry(path)?;
         }
@@ -111,11 +124,19 @@ impl TemporaryPaths {
     /// A directory moves with all its entries, also those that the rank has not changed.
     fn record_rename(&mut self, source: &Path, target: Option<&Path>) -> Result<()> {
         self.record_change(source)?;
+        if let Some(target) = target {
+            self.record_change(target)?;
+            // A restore renames what the repeated script has created under a new name.
+            let is_repeated =
+                self.changes.get(source).is_some_and(|change| change.is_before_images);
+            self.changes
+                .entry(target.into())
+                .and_modify(|change| change.is_repeated |= is_repeated);
+        }
         if source.symlink_metadata().is_ok_and(|entry| entry.is_dir()) {
             for entry in fs::read_dir(source).into_iter().flatten().flatten() {
                 let target = target.map(|target| target.join(entry.file_name()));
                 self.record_rename(&entry.path(), target.as_deref())?;
-                target.map_or(Ok(()), |target| self.record_change(&target))?;
             }
         }
         Ok(())
@@ -128,10 +149,9 @@ impl TemporaryPaths {
     }
 
     fn prune_absent_paths(&mut self) {
-        let absent_changes = self
-            .changes
-            .iter()
-            .filter(|(path, change)| (change.is_new || !change.has_undo_entry) && is_absent(path));
+        let absent_changes = self.changes.iter().filter(|(path, change)| {
+            !change.is_repeated && (change.is_new || !change.has_undo_entry) && is_absent(path)
+        });
         let mut call_indices: Vec<_> =
             absent_changes.map(|(_, change)| change.call_index).collect();
         call_indices.sort_unstable();
@@ -155,23 +175,35 @@ impl TemporaryPaths {
         if self.changes.len() > self.pruned_count + MAX_ABSENT_COUNT {
             self.prune_absent_paths();
         }
-        let mut bytes = Vec::new();
-        for path in self.iterate_paths_after(start) {
-            if bytes.len() < TEMPORARY_LIST_BYTES {
-                bytes.extend(path.as_os_str().as_bytes().iter().chain(&[0]));
-            }
-        }
-        bytes
+        encode_paths(self.iterate_paths_after(start))
     }
 
-    /// Removes what a rank of a lost generation has created before it could use the undo log.
-    pub fn remove_new_paths(&mut self) {
-        if self.is_imaged {
-            let changes = std::mem::take(&mut self.changes).into_iter().rev();
-            for (path, _) in changes.filter(|(_, change)| change.is_new && change.is_before_images)
-            {
-                let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir(&path));
+    /// Answers `Operation::ListCreatedPaths`.
+    pub fn encode_created_paths(&self, start_index: usize) -> Vec<u8> {
+        let mut changes = Vec::from_iter(&self.changes);
+        changes.retain(|(_, change)| change.is_new && change.is_before_images);
+        changes.sort_unstable_by_key(|(_, change)| change.first_call_index);
+        encode_paths(changes.into_iter().skip(start_index).map(|(path, _)| path))
+    }
+
+    /// Answers `Operation::AnnounceRegions`. Such a rank can roll back in place, and keeps its files.
+    pub fn discard_undo_entries(&mut self) {
+        self.may_use_images = false;
+        for (path, change) in &mut self.changes {
+            if std::mem::take(&mut change.has_undo_entry) {
+                self.undo_log.iter().for_each(|undo_log| undo_log.remove_entry(path));
             }
         }
     }
+}
+
+/// Encodes as many of `paths` as fit into a reply.
+fn encode_paths<'a>(mut paths: impl Iterator<Item = &'a PathBuf>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while bytes.len() < TEMPORARY_LIST_BYTES
+        && let Some(path) = paths.next()
+    {
+        bytes.extend(path.as_os_str().as_bytes().iter().chain(&[0]));
+    }
+    bytes
 }

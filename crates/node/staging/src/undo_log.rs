@@ -96,6 +96,12 @@ impl UndoLog {
         write_entry(&entry_path, path).context("keep the original of", path)
     }
 
+    /// Returns whether a rank of this generation has created `path`.
+    pub fn was_absent(&self, path: &Path) -> bool {
+        let entry = self.find_entry_path(path).map(|entry_path| read_entry(&entry_path));
+        matches!(entry, Some(Ok(Some((_, Original::Absent, _)))))
+    }
+
     /// `path` must be in the state that its entry records.
     pub fn remove_entry(&self, path: &Path) {
         let _ = self.find_entry_path(path).map(fs::remove_file);

@@ -28,6 +28,12 @@ pub(crate) enum RestoreProgress {
 }
 
 impl LocalRank {
+    /// Returns whether the rank saves regions or restart files through the C API.
+    pub(crate) fn uses_raw_regions(&self) -> bool {
+        let session = self.process.as_ref().and_then(|process| process.session.as_ref());
+        !self.uses_images && session.is_some_and(|session| !session.can_roll_back_in_place)
+    }
+
     /// Takes back what the rank needed until its first checkpoint call.
     pub(crate) fn finish_restore(&mut self) {
         let progress = std::mem::replace(&mut self.restore, RestoreProgress::Finished);
@@ -54,7 +60,9 @@ impl Worker {
             self.ranks[index].restore = match (progress, self.saved_shard.clone()) {
                 (RestoreProgress::Waiting, Some(shard)) => {
                     let (snapshot, files) = find_rank_parts(&shard, rank);
-                    if !files.is_empty() {
+                    // The directory tells a rank that it resumes, even one that has written no file.
+                    if !files.is_empty() || is_initializing && self.ranks[index].uses_raw_regions()
+                    {
                         self.copy_restart_files(rank, files);
                         RestoreProgress::CopyingFiles(snapshot)
                     } else if is_initializing {

@@ -17,6 +17,8 @@ pub struct Handshake<'a> {
     /// The result of [`compute_process_digest`] when the process started.
     pub process_digest: u64,
     pub started_at: std::time::SystemTime,
+    /// The children that the process had at its `exec`.
+    pub inherited_child_ids: &'a [i32],
     /// The CPUs that the process had at its `exec`.
     pub initial_cpus: CpuSet,
     /// The value of `LD_PRELOAD` in the upper half.

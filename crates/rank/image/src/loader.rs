@@ -42,6 +42,7 @@ impl PreparedLowerHalf {
             lower_half: None,
             process_digest,
             started_at,
+            inherited_child_ids: crate::process::get_inherited_child_ids(),
             initial_cpus: crate::scheduling::get_initial_cpus(),
             preload_list,
         });

@@ -51,10 +51,20 @@ pub fn initialize_process<'a>(arguments: impl Iterator<Item = &'a CStr>) {
     let executable = std::fs::read_link("/proc/self/exe").unwrap_or_default();
     let digest = compute_process_digest(executable.as_os_str().as_bytes(), arguments);
     PROCESS_START.get_or_init(|| (digest, SystemTime::now()));
+    get_inherited_child_ids();
     let restored_digest = environment::find_initial_value(RESTORED_PROCESS);
     if restored_digest.is_some_and(|text| text.to_bytes() == digest.to_string().as_bytes()) {
         become_rank(None);
     }
+}
+
+/// Returns the children that the process had before `main`.
+pub(crate) fn get_inherited_child_ids() -> &'static [i32] {
+    static CHILD_IDS: OnceLock<Vec<i32>> = OnceLock::new();
+    CHILD_IDS.get_or_init(|| {
+        let text = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
+        text.split_whitespace().flat_map(str::parse).collect()
+    })
 }
 
 /// Returns whether this process may become a rank with images. If not, MPI runs natively.

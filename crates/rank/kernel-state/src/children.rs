@@ -1,12 +1,13 @@
 //! Finds the processes that a rank has started. An image holds none of them.
 
 use std::iter::successors;
+use std::sync::Mutex;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use respare_image_abi::signal_action::SignalAction;
 use rustix::io::Errno;
-use rustix::process::{WaitId, WaitIdOptions};
+use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::error::{Context, Obstacle};
 use crate::proc_file::{ProcFile, list_process_ids, list_thread_ids};
@@ -14,7 +15,23 @@ use crate::proc_file::{ProcFile, list_process_ids, list_thread_ids};
 /// The page faults of all awaited children when the last search found no background process.
 static SEARCHED_FAULT_COUNT: AtomicI64 = AtomicI64::new(0);
 
+/// The children that the process had before its program started, as after `./model < <(command)`.
+static INHERITED_CHILDREN: Mutex<Vec<Pid>> = Mutex::new(Vec::new());
+
+pub fn set_inherited_children(process_ids: &[i32]) {
+    *INHERITED_CHILDREN.lock().expect("no holder panics") =
+        process_ids.iter().copied().filter_map(Pid::from_raw).collect();
+}
+
+/// The program does not know them, so it never waits for them.
+fn reap_inherited_children() {
+    let is_running =
+        |&id: &Pid| matches!(rustix::process::waitpid(Some(id), WaitOptions::NOHANG), Ok(None));
+    INHERITED_CHILDREN.lock().expect("no holder panics").retain(is_running);
+}
+
 pub fn check_children() -> Result<(), Obstacle> {
+    reap_inherited_children();
     let options = WaitIdOptions::EXITED
         | WaitIdOptions::NOHANG
         | WaitIdOptions::NOWAIT

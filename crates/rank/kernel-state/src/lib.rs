@@ -16,6 +16,7 @@ mod proc_file;
 mod process;
 mod process_ids;
 mod ranks;
+mod script_directory;
 mod script_paths;
 mod timers;
 
@@ -29,6 +30,7 @@ use std::time::SystemTime;
 use respare_image_abi::IdChanges;
 use serde::{Deserialize, Serialize};
 
+pub use crate::children::set_inherited_children;
 use crate::descriptors::OpenFiles;
 pub use crate::descriptors::{PrivateMapping, SSSD_CACHE_DIRECTORY, SharedMapping};
 use crate::error::Context;
@@ -49,10 +51,16 @@ pub struct KernelState {
     files: OpenFiles,
     attributes: ProcessAttributes,
     signal_sources: SignalSources,
-    script_paths: ScriptPaths,
     first_script_paths: ScriptPaths,
     first_start_time: SystemTime,
     first_process_ids: ProcessIds,
+}
+
+impl KernelState {
+    /// Lets the processes that feed the rank through pipes finish, as they had before the cut.
+    pub fn drain_input_pipes(&self) -> Result<(), Error> {
+        self.files.drain_input_pipes().context("read the pipe from its wrapper script")
+    }
 }
 
 /// The files that a rank depends on without a descriptor.
@@ -124,10 +132,16 @@ impl ProcessAudit {
         })
     }
 
-    /// `temporary_paths` are those that the rank and its wrapper scripts have changed so far.
-    /// If `is_resuming`, [`Self::check_script_paths`] must follow.
-    pub fn record_script_paths(&mut self, temporary_paths: &[PathBuf], is_resuming: bool) {
-        let mut script_paths = ScriptPaths::find(temporary_paths);
+    /// `temporary_paths` are those that the rank and its wrapper scripts have changed so far, and
+    /// `created_paths` those that they have created, in that order. If `is_resuming`,
+    /// [`Self::check_script_paths`] must follow.
+    pub fn record_script_paths(
+        &mut self,
+        temporary_paths: &[PathBuf],
+        created_paths: &[PathBuf],
+        is_resuming: bool,
+    ) {
+        let mut script_paths = ScriptPaths::find(temporary_paths, created_paths);
         if !is_resuming {
             script_paths.remove_existing_paths();
             self.first_script_paths = script_paths.clone();
@@ -144,13 +158,13 @@ impl ProcessAudit {
     /// Gives the wrapper script the files whose names it has chosen anew. Call it when the rank exits.
     pub fn return_script_paths(
         &self,
-        list_temporary_paths: impl FnOnce() -> Vec<PathBuf>,
+        list_temporary_paths: impl Fn() -> Vec<PathBuf>,
     ) -> Result<(), Error> {
         if self.name_pairs.is_empty() {
             return Ok(());
         }
         run_with_listed_memory_files(|| {
-            script_paths::return_names(&self.name_pairs, &list_temporary_paths())
+            script_paths::return_names(&self.name_pairs, list_temporary_paths)
         })
     }
 
@@ -172,14 +186,17 @@ impl ProcessAudit {
     ) -> Result<KernelState, Obstacle> {
         // Once all ranks have captured their files, one can continue and send a signal.
         let signal_sources = SignalSources::capture(&self.lock_lower_timer_ids());
-        let files = OpenFiles::capture(files, &self.locations, RankGroup(ranks));
+        let mut temporary_paths = files.temporary_paths.to_vec();
+        temporary_paths
+            .retain(|path| !self.name_pairs.iter().any(|pair| pair.is_script_path(path)));
+        let files = FileUses { temporary_paths: &temporary_paths, ..*files };
+        let files = OpenFiles::capture(&files, &self.locations, RankGroup(ranks));
         children::check_children()?;
         let attributes = ProcessAttributes::capture(&self.confinement)?;
         Ok(KernelState {
             files: files?,
             attributes,
             signal_sources: signal_sources?,
-            script_paths: self.lock_script_paths().clone(),
             first_script_paths: self.first_script_paths.clone(),
             first_start_time: self.locations.first_start_time,
             first_process_ids: self.first_process_ids,
@@ -192,14 +209,14 @@ impl ProcessAudit {
         &mut self,
         state: &KernelState,
         ranks: Option<&dyn Ranks>,
+        list_temporary_paths: impl Fn() -> Vec<PathBuf>,
     ) -> Result<IdChanges, Error> {
         self.locations.first_start_time = state.first_start_time;
         self.first_process_ids = state.first_process_ids;
         self.first_script_paths = state.first_script_paths.clone();
         let script_paths = self.lock_script_paths().clone();
         self.name_pairs = run_with_listed_memory_files(|| {
-            state.script_paths.link_directories(&script_paths)?;
-            self.first_script_paths.take_over_names(&script_paths)
+            self.first_script_paths.take_over_names(&script_paths, list_temporary_paths)
         })?;
         let inodes = state.files.restore(&self.locations, RankGroup(ranks))?;
         let process_ids = self.first_process_ids.exchange_changes(RankGroup(ranks));

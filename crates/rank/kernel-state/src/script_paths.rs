@@ -1,20 +1,23 @@
 //! The temporary names that a wrapper script chooses anew each time, as with `mktemp` or `$$`.
 //!
-//! The script runs again before a restore and gets new names, while the rank keeps the old ones. A
-//! directory's old name becomes a link to the new directory, which the script can have entered. A
-//! file keeps its old name, since the rank can replace it, and gets the new one when the rank exits.
+//! The script runs again before a restore and gets new names, while the rank keeps the first ones.
+//! While the rank runs, each entry has its first name, and the new name is a link to it. When the rank
+//! exits, the entry gets the new name.
 
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
+use respare_output_client::name_template::{Difference, find_counterpart};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::SavedPath;
 use crate::error::{Context, Error};
+use crate::script_directory::move_directory;
 
 /// A name with fewer digits is taken for a constant one.
 const MIN_RANDOM_DIGIT_COUNT: usize = 3;
@@ -42,17 +45,12 @@ pub struct ScriptPaths {
 pub struct NamePair {
     rank_path: PathBuf,
     script_path: PathBuf,
+    /// `None` if the script has only passed the name to the rank.
+    kind: Option<EntryKind>,
 }
 
 fn get_name(path: &Path) -> &[u8] {
     path.file_name().unwrap_or_default().as_bytes()
-}
-
-fn have_same_template(first: &Path, second: &Path) -> bool {
-    let list_letters = |path| get_name(path).iter().filter(|byte| !byte.is_ascii_digit());
-    first.parent() == second.parent()
-        && (get_name(first).len() == get_name(second).len()
-            || list_letters(first).eq(list_letters(second)))
 }
 
 fn list_passed_paths() -> Vec<(Vec<u8>, PathBuf)> {
@@ -72,33 +70,32 @@ fn list_passed_paths() -> Vec<(Vec<u8>, PathBuf)> {
     paths
 }
 
-/// Applies the pair of `directories` that contains `path`.
-fn translate_path(path: &Path, directories: &[NamePair]) -> PathBuf {
-    directories.iter().fold(path.into(), |path: PathBuf, pair| {
-        let rest = path.strip_prefix(&pair.rank_path).ok();
-        rest.map_or(path.clone(), |rest| pair.script_path.iter().chain(rest).collect())
+/// Returns the path that the script's `path` has once the directories among `pairs` are moved.
+fn translate_path(path: &Path, pairs: &[NamePair]) -> PathBuf {
+    let directories = pairs.iter().filter(|pair| pair.kind == Some(EntryKind::Directory));
+    directories.fold(path.into(), |path: PathBuf, pair| {
+        let rest = path.strip_prefix(&pair.script_path).ok();
+        rest.map_or(path.clone(), |rest| pair.rank_path.iter().chain(rest).collect())
     })
 }
 
 impl ScriptPaths {
-    /// `temporary_paths` are those that the process and its wrapper scripts have changed.
-    pub fn find(temporary_paths: &[PathBuf]) -> Self {
+    /// `temporary_paths` are those that the process and its wrapper scripts have changed, and
+    /// `created_paths` those that they have created, in that order.
+    pub fn find(temporary_paths: &[PathBuf], created_paths: &[PathBuf]) -> Self {
         let describe_entry = |path: &PathBuf| {
             let entry = path.symlink_metadata().ok()?;
             let digit_count = get_name(path).iter().filter(|byte| byte.is_ascii_digit()).count();
             // Of the scripts that race for a constant name, only one creates the directory.
             let is_random = entry.mode() & 0o777 == 0o700 || digit_count >= MIN_RANDOM_DIGIT_COUNT;
             let kind = if entry.is_dir() { EntryKind::Directory } else { EntryKind::File };
-            let age = (entry.created().ok(), path.iter().count(), entry.ino());
-            (entry.is_file() || entry.is_dir() && is_random).then(|| (age, path.clone(), kind))
+            (entry.is_file() || entry.is_dir() && is_random).then(|| (SavedPath::new(path), kind))
         };
-        let mut entries: Vec<_> = temporary_paths.iter().filter_map(describe_entry).collect();
-        entries.sort_unstable();
         let passed = list_passed_paths();
         let paths = passed.iter().map(|(_, path)| path.clone());
         Self {
             unchecked: paths.filter(|path| !temporary_paths.contains(path)).collect(),
-            created: entries.iter().map(|(_, path, kind)| (SavedPath::new(path), *kind)).collect(),
+            created: created_paths.iter().filter_map(describe_entry).collect(),
             passed: passed
                 .into_iter()
                 .map(|(label, path)| (label, SavedPath::new(&path)))
@@ -117,67 +114,75 @@ impl ScriptPaths {
         self.created.iter().filter(move |entry| entry.1 == kind).map(|entry| entry.0.as_path())
     }
 
-    /// Pairs the entries of `kind` with those of `current` by template and age, and appends them to
-    /// `pairs`, which has the directories.
-    fn pair_created(&self, current: &Self, kind: EntryKind, pairs: &mut Vec<NamePair>) {
-        let mut new_paths: Vec<_> = current.list_created(kind).collect();
-        for old_path in self.list_created(kind) {
-            let is_constant = |path: &Path, pairs: &[NamePair]| {
-                self.list_created(kind).any(|old_path| translate_path(old_path, pairs) == path)
-            };
-            let rank_path = translate_path(old_path, pairs);
-            if current.list_created(kind).all(|path| path != rank_path)
-                && let Some(index) = (new_paths.iter()).position(|path| {
-                    have_same_template(path, &rank_path) && !is_constant(path, pairs)
-                })
-            {
-                pairs.push(NamePair { rank_path, script_path: new_paths.remove(index).into() });
-            }
-        }
-    }
-
-    fn pair_directories(&self, current: &Self) -> Vec<NamePair> {
-        let mut pairs = Vec::new();
-        self.pair_created(current, EntryKind::Directory, &mut pairs);
-        pairs
-    }
-
-    /// Links each of these directories, which are the saved process's, to its counterpart in `current`.
-    pub fn link_directories(&self, current: &Self) -> Result<(), Error> {
-        self.pair_directories(current).iter().try_for_each(|pair| {
-            // A lost node that shares the directory has left the old one, whose content the image holds.
-            match fs::remove_dir_all(&pair.rank_path) {
-                Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-                _ => symlink(&pair.script_path, &pair.rank_path),
-            }
-            .context(pair.describe_action())
+    /// Lists the paths in the same argument or variable of this process and of `current`.
+    fn list_passed_pairs<'a>(&'a self, current: &'a Self) -> impl Iterator<Item = [&'a Path; 2]> {
+        self.passed.iter().filter_map(|(label, first_path)| {
+            let (_, new_path) = current.passed.iter().find(|other| other.0 == *label)?;
+            Some([first_path.as_path(), new_path.as_path()])
         })
     }
 
-    /// Gives the files of `current` the names that they had in this first generation. Returns the
-    /// argument for [`return_names`].
-    pub fn take_over_names(&self, current: &Self) -> Result<Vec<NamePair>, Error> {
-        let mut pairs = self.pair_directories(current);
-        let directory_count = pairs.len();
-        self.pair_created(current, EntryKind::File, &mut pairs);
-        let mut file_pairs = pairs.split_off(directory_count);
-        for pair @ NamePair { rank_path, script_path } in &file_pairs {
-            // The link serves if the rank ends with `_exit`.
-            let result = fs::rename(script_path, rank_path);
-            result
-                .and_then(|()| symlink(rank_path, script_path))
-                .context(pair.describe_action())?;
+    /// Pairs the entries of `kind` with those of `current`, and appends them to `pairs`, which has the
+    /// directories. An argument or a variable decides, and otherwise the template and the order.
+    fn pair_created(&self, current: &Self, kind: EntryKind, pairs: &mut Vec<NamePair>) {
+        let first_paths = HashSet::<&Path>::from_iter(self.list_created(kind));
+        let mut passed_paths = HashMap::new();
+        for [first_path, new_path] in self.list_passed_pairs(current) {
+            let ancestors = new_path.ancestors().zip(first_path.ancestors());
+            passed_paths
+                .extend(ancestors.filter(|(_, first_path)| first_paths.contains(first_path)));
         }
-        for (label, old_path) in &self.passed {
-            let rank_path = translate_path(old_path.as_path(), &pairs);
-            let new_path = current.passed.iter().find(|other| other.0 == *label);
-            let script_path = new_path.map(|(_, path)| path.as_path().to_owned());
-            let script_path = script_path.filter(|path| {
-                *path != rank_path && file_pairs.iter().all(|pair| pair.rank_path != rank_path)
+        let mut candidates = Vec::from_iter(self.list_created(kind));
+        candidates.retain(|path| passed_paths.values().all(|passed_path| passed_path != path));
+        for new_path in current.list_created(kind) {
+            let script_path = translate_path(new_path, pairs);
+            if first_paths.contains(script_path.as_path()) {
+                continue;
+            }
+            let constant_paths = current.list_created(kind).map(|path| translate_path(path, pairs));
+            let constant_paths = HashSet::<PathBuf>::from_iter(constant_paths);
+            candidates.retain(|path| !constant_paths.contains(*path));
+            let rank_path = passed_paths.get(new_path).copied().or_else(|| {
+                let paths = candidates.iter().copied();
+                Some(candidates.remove(find_counterpart(&script_path, paths, Difference::Words)?))
             });
-            file_pairs.extend(script_path.map(|script_path| NamePair { rank_path, script_path }));
+            let kind = Some(kind);
+            pairs.extend(rank_path.map(|path| NamePair {
+                rank_path: path.into(),
+                script_path,
+                kind,
+            }));
         }
-        Ok(file_pairs)
+    }
+
+    /// Gives the entries of `current` the names that they had in this first generation. Returns the
+    /// argument for [`return_names`].
+    pub fn take_over_names(
+        &self,
+        current: &Self,
+        list_temporary_paths: impl Fn() -> Vec<PathBuf>,
+    ) -> Result<Vec<NamePair>, Error> {
+        let mut pairs = Vec::new();
+        self.pair_created(current, EntryKind::Directory, &mut pairs);
+        self.pair_created(current, EntryKind::File, &mut pairs);
+        for pair @ NamePair { rank_path, script_path, kind } in &pairs {
+            // The link serves if the rank ends with `_exit`.
+            match kind {
+                Some(EntryKind::Directory) => {
+                    move_directory(script_path, rank_path, &list_temporary_paths())
+                }
+                _ => fs::rename(script_path, rank_path)
+                    .and_then(|()| symlink(rank_path, script_path)),
+            }
+            .context(pair.describe_action())?;
+        }
+        for [rank_path, new_path] in self.list_passed_pairs(current) {
+            let script_path = translate_path(new_path, &pairs);
+            if script_path != rank_path && pairs.iter().all(|pair| pair.rank_path != rank_path) {
+                pairs.push(NamePair { rank_path: rank_path.into(), script_path, kind: None });
+            }
+        }
+        Ok(pairs)
     }
 }
 
@@ -187,19 +192,24 @@ impl NamePair {
         format!("connect the temporary path {rank_path} with its wrapper script's {script_path}")
     }
 
+    /// Returns whether `path` leads through the link that only this generation's script needs.
+    pub fn is_script_path(&self, path: &Path) -> bool {
+        self.kind.is_some() && path.starts_with(&self.script_path)
+    }
+
     fn return_name(&self, temporary_paths: &[PathBuf]) -> io::Result<()> {
-        // The links of this and of earlier restores.
-        for path in temporary_paths {
-            if path.read_link().is_ok_and(|target| get_name(&target) == get_name(&self.rank_path))
-                && have_same_template(path, &self.script_path)
-            {
-                fs::remove_file(path)?;
-            }
+        if self.kind == Some(EntryKind::Directory) {
+            return move_directory(&self.rank_path, &self.script_path, temporary_paths);
+        }
+        if self.script_path.read_link().is_ok_and(|target| target == self.rank_path) {
+            fs::remove_file(&self.script_path)?;
         }
         // A program can append an extension to the name. A directory moves with its entries.
-        for path in temporary_paths.iter().filter(|path| path.symlink_metadata().is_ok()) {
+        for path in temporary_paths {
             let bytes = path.as_os_str().as_bytes();
-            if let Some(rest) = bytes.strip_prefix(self.rank_path.as_os_str().as_bytes()) {
+            if let Some(rest) = bytes.strip_prefix(self.rank_path.as_os_str().as_bytes())
+                && path.symlink_metadata().is_ok()
+            {
                 let new_path = [self.script_path.as_os_str().as_bytes(), rest].concat();
                 let new_path = Path::new(OsStr::from_bytes(&new_path));
                 if !new_path.is_dir() {
@@ -211,9 +221,12 @@ impl NamePair {
     }
 }
 
-/// Moves what the rank has left among `temporary_paths` to where its wrapper script expects it.
-pub fn return_names(pairs: &[NamePair], temporary_paths: &[PathBuf]) -> Result<(), Error> {
-    pairs
-        .iter()
-        .try_for_each(|pair| pair.return_name(temporary_paths).context(pair.describe_action()))
+/// Moves what the rank has left among its temporary paths to where its wrapper script expects it.
+pub fn return_names(
+    pairs: &[NamePair],
+    list_temporary_paths: impl Fn() -> Vec<PathBuf>,
+) -> Result<(), Error> {
+    pairs.iter().rev().try_for_each(|pair| {
+        pair.return_name(&list_temporary_paths()).context(pair.describe_action())
+    })
 }

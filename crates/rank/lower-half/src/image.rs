@@ -125,6 +125,14 @@ impl Imager {
         output: &OutputClient,
         process: SuspendedProcess,
     ) -> Result<(CapturedMemory, Vec<u8>), RankMessage> {
+        if let Some(name) = require_success(STAGE_OUTPUT, output.find_background_writer()) {
+            self.skip_image();
+            let obstacle = format!(
+                "has a wrapper script whose background process ({name}) changes files; wait for it \
+                 before the program, or let it write in an --unprotected-directory"
+            );
+            return Err(RankMessage::CutRefused { obstacle, is_transient: true });
+        }
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings())
             .inspect_err(|_| self.skip_image())
@@ -177,6 +185,9 @@ impl Imager {
         let Self { link, audit, catalog, buffers, launch, mpi, .. } = self;
         let mut restore_memory = || {
             let description = receive_memory(link, &restorer, catalog, buffers);
+            let result = description.kernel_state.drain_input_pipes();
+            result.unwrap_or_else(|error| fail_restore(&error.to_string()));
+            require_success(STAGE_OUTPUT, output.wait_for_background_writers());
             audit.check_script_paths();
             require_success(STAGE_OUTPUT, output.finish_reinitialization());
             description
@@ -194,7 +205,8 @@ impl Imager {
         let description = description.unwrap_or_else(|error| fail_restore(&error.to_string()));
         restorer.finish(&description.space).unwrap_or_else(|cause| fail_restore(&cause));
         let ranks = self.find_ranks();
-        let result = self.audit.restore(&description.kernel_state, ranks.as_deref());
+        let list_paths = || require_success(STAGE_OUTPUT, output.list_temporary_paths());
+        let result = self.audit.restore(&description.kernel_state, ranks.as_deref(), list_paths);
         let id_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
         // No rank may use a lock or a temporary file that another has yet to restore.
         ranks.inspect(|ranks| ranks.wait_for_ranks());

@@ -66,7 +66,11 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
     }));
     require_success(STAGE_OUTPUT, output.announce_images());
     let temporary_paths = require_success(STAGE_OUTPUT, output.list_temporary_paths());
-    audit.record_script_paths(&temporary_paths, resume.is_some());
+    let created_paths = require_success(STAGE_OUTPUT, output.list_created_paths());
+    audit.record_script_paths(&temporary_paths, &created_paths, resume.is_some());
+    respare_kernel_state::set_inherited_children(handshake.inherited_child_ids);
+    // A digest that matches no process makes the restore wait for `MPI_Init`.
+    let process_digest = if output.has_ambiguous_command() { 0 } else { handshake.process_digest };
     let link = Box::leak(Box::new(link));
     let imager = Imager {
         link,
@@ -74,7 +78,7 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
         catalog: FileCatalog::new(handshake.preload_list.to_bytes(), handshake.started_at),
         buffers: Default::default(),
         placement: Vec::new(),
-        launch: LaunchRecord { process_digest: handshake.process_digest, mpi: None },
+        launch: LaunchRecord { process_digest, mpi: None },
         mpi: None,
     };
     let runtime = Box::leak(Box::new(Runtime {

@@ -10,11 +10,13 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use respare_types::{Epoch, Generation};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, fstat};
+use rustix::io::Errno;
 
 use crate::agent::{Agent, receive_reply};
 use crate::open_files::list_open_files;
@@ -28,6 +30,10 @@ const PATHS_PER_REQUEST: usize = 32;
 /// A [`WriteDetector`] delays the exit of its process by tens of milliseconds, so a rank creates
 /// one only after this many checkpoint calls. Until then each call makes one system call.
 const DETECTOR_START_CALL: u64 = 1024;
+
+const BACKGROUND_WRITER_TIMEOUT: Duration = Duration::from_secs(3600);
+const BACKGROUND_WRITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const PROGRESS_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
 /// The connection of one rank process to its agent's output service.
 ///
@@ -119,10 +125,22 @@ impl OutputClient {
 
     /// After a cut, waits until the files that the rank holds open are sealed, if it holds any.
     pub fn wait_for_files(&mut self) -> io::Result<()> {
-        if std::mem::take(&mut self.must_wait) {
-            self.agent.call(Operation::WaitForFiles)?;
+        self.wait_for_round(false, None)
+    }
+
+    /// Like [`Self::wait_for_files`], and calls `make_progress` meanwhile. With `is_barrier` it always
+    /// waits, so that all ranks have taken their snapshots or the epoch is aborted.
+    pub(crate) fn wait_for_round(
+        &mut self,
+        is_barrier: bool,
+        make_progress: Option<fn()>,
+    ) -> io::Result<()> {
+        if !(std::mem::take(&mut self.must_wait) || is_barrier) {
+            return Ok(());
         }
-        Ok(())
+        let socket = self.agent.send(Operation::WaitForFiles)?;
+        make_progress.inspect(|&hook| make_progress_until_readable(&socket, hook));
+        receive_reply(&socket).map(drop)
     }
 
     /// Ends the job with exit status 2 and `cause`, which completes "rank N ...". Returns that error.
@@ -135,14 +153,61 @@ impl OutputClient {
         self.agent.call(Operation::ListTemporaryPaths { previous_path: Vec::new() }).map(drop)
     }
 
+    pub(crate) fn announce_regions(&self) -> io::Result<()> {
+        self.agent.call(Operation::AnnounceRegions).map(drop)
+    }
+
     /// Lists the paths that the rank has changed in temporary directories, in ascending order.
     pub fn list_temporary_paths(&self) -> io::Result<Vec<PathBuf>> {
+        self.request_path_list(|paths| Operation::ListTemporaryPaths {
+            previous_path: paths.last().cloned().unwrap_or_default().into_os_string().into_vec(),
+        })
+    }
+
+    /// Lists the temporary paths that were created before [`Self::announce_images`], in that order.
+    pub fn list_created_paths(&self) -> io::Result<Vec<PathBuf>> {
+        self.request_path_list(|paths| Operation::ListCreatedPaths { start_index: paths.len() })
+    }
+
+    /// Returns whether an earlier process of this launch had the rank's executable and arguments.
+    pub fn has_ambiguous_command(&self) -> bool {
+        self.page.has_ambiguous_command.load(Acquire)
+    }
+
+    /// Returns the name of a running process of a wrapper script that has changed a path.
+    pub fn find_background_writer(&self) -> io::Result<Option<String>> {
+        if self.page.has_script_writers.load(Acquire)
+            && let Reply::Path(name) = self.agent.call(Operation::FindBackgroundWriter)?
+        {
+            return Ok(Some(String::from_utf8_lossy(&name).into()));
+        }
+        Ok(None)
+    }
+
+    /// Waits until such processes of a repeated script have ended, as they had before the cut.
+    pub fn wait_for_background_writers(&self) -> io::Result<()> {
+        let started_at = Instant::now();
+        while let Some(name) = self.find_background_writer()? {
+            if started_at.elapsed() > BACKGROUND_WRITER_TIMEOUT {
+                return self.report_unprotected(&format!(
+                    "cannot be restored, because a background process ({name}) of its repeated \
+                     wrapper script still runs after {BACKGROUND_WRITER_TIMEOUT:?}"
+                ));
+            }
+            thread::sleep(BACKGROUND_WRITER_POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// `create_request` gets the paths so far.
+    fn request_path_list(
+        &self,
+        create_request: impl Fn(&[PathBuf]) -> Operation,
+    ) -> io::Result<Vec<PathBuf>> {
         let mut paths = Vec::<PathBuf>::new();
         let mut has_more = self.page.uses_temporary_files.load(Acquire);
         while has_more {
-            let previous_path =
-                paths.last().cloned().unwrap_or_default().into_os_string().into_vec();
-            let bytes = self.request_path(Operation::ListTemporaryPaths { previous_path })?;
+            let bytes = self.request_path(create_request(&paths))?;
             has_more = bytes.len() >= TEMPORARY_LIST_BYTES;
             let names = bytes.split(|&byte| byte == 0).filter(|name| !name.is_empty());
             paths.extend(names.map(|name| OsString::from_vec(name.into()).into()));
@@ -274,6 +339,15 @@ impl OutputClient {
             self.marked_offset = end_offset;
         }
         Ok(())
+    }
+}
+
+/// Calls `make_progress` periodically until `socket` has a message or has failed.
+pub fn make_progress_until_readable(socket: impl AsFd, make_progress: fn()) {
+    while let Ok(0) | Err(Errno::INTR) =
+        poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&PROGRESS_INTERVAL))
+    {
+        make_progress();
     }
 }
 

@@ -14,6 +14,6 @@ pub mod stdin;
 pub mod symbols;
 mod write_detector;
 
-pub use client::OutputClient;
+pub use client::{OutputClient, make_progress_until_readable};
 pub use flush::{StdoutFlusher, flush_all_streams};
 pub use protocol::OutputMode;

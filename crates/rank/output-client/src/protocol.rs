@@ -70,6 +70,14 @@ pub enum Operation {
     CheckMappings,
     /// A process is about to write to a working copy, or to truncate it.
     ReportWrite(WriteReport),
+    /// Like [`Self::ListTemporaryPaths`], for the paths that were created before the rank's first such
+    /// request, in that order.
+    ListCreatedPaths { start_index: usize },
+    /// Answered with the name of a running process of a wrapper script that has changed a path, or else
+    /// with [`Reply::Done`].
+    FindBackgroundWriter,
+    /// The rank saves regions, so no restore rolls back its temporary files.
+    AnnounceRegions,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,13 +11,9 @@ use respare_rank_ipc::{
     ResumeState, SharedControlBlock, SnapshotSource, SupervisorMessage,
 };
 use respare_types::{Generation, Rank};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
 use rustix::net::RecvFlags;
 
 use crate::{Error, Result, termination};
-
-const PROGRESS_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
 /// The messages that have been read and not yet consumed.
 #[derive(Default)]
@@ -91,11 +87,8 @@ impl AgentLink {
     }
 
     fn read_blocking(&self, mailbox: &mut Mailbox) -> Result<()> {
-        while let Some(make_progress) = self.progress_hook.get()
-            && let Ok(0) | Err(Errno::INTR) =
-                poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&PROGRESS_INTERVAL))
-        {
-            make_progress();
+        if let Some(&make_progress) = self.progress_hook.get() {
+            respare_output_client::make_progress_until_readable(&self.socket, make_progress);
         }
         self.read_message(mailbox, RecvFlags::empty())
             .map_err(Error::wrap_io("read from the agent"))

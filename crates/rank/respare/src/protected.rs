@@ -185,8 +185,11 @@ impl ProtectedRank {
         let Some(resume) = self.timeline.resume else { return Ok(()) };
         let saved = self.wait_for_saved_snapshot()?.expect("the rank resumes");
         let has_regions = !saved.table.entries.is_empty();
+        let entries = saved.source.restart_directory.as_ref().map(std::fs::read_dir).transpose();
+        // A program that has read its restart files may have removed their directory.
+        let has_files = entries.map_or(true, |entries| entries.into_iter().flatten().count() > 0);
         // At step 0 a model starts from its initial conditions, which equal its restart files.
-        let must_read_files = saved.source.restart_directory.is_some() && resume.step.0 > 0;
+        let must_read_files = has_files && resume.step.0 > 0;
         let problem = if has_regions && !self.timeline.has_restored_regions {
             "the protected regions have not been restored; call restore first".to_owned()
         } else if must_read_files && !self.timeline.has_requested_restart_files {

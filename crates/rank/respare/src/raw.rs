@@ -120,7 +120,10 @@ impl Session {
 
     /// Sets, once, a function that runs periodically while a rank with regions waits for its agent.
     pub fn set_progress_hook(&mut self, hook: fn()) {
-        self.protected.as_ref().inspect(|protected| _ = protected.link.progress_hook.set(hook));
+        if let Some(protected) = &mut self.protected {
+            protected.output.progress_hook =
+                Some(*protected.link.progress_hook.get_or_init(|| hook));
+        }
     }
 
     /// Registers a region. The same `name` again replaces `address` and `size`.

@@ -59,9 +59,12 @@ pub struct Initialization {
 }
 
 impl Initialization {
-    /// Chooses the view for a call of `client`, or without one for the agent's own lookups.
-    pub fn select_view(&mut self, client: Option<&Client>) {
-        let client = client.filter(|client| !client.unstaged_files.temporary_paths.is_imaged);
+    /// Chooses the view for a call of a client's process, or without one for the agent's own lookups.
+    pub fn select_view(&mut self, caller: Option<(&Client, u32)>) {
+        let client = caller.and_then(|(client, process_id)| {
+            let is_imaged = client.unstaged_files.temporary_paths.is_imaged;
+            (!is_imaged || client.rank_process_id != Some(process_id)).then_some(client)
+        });
         self.view = match client {
             Some(Client { rank, page, .. })
                 if self.is_recording && page.label.load(Acquire) == INITIALIZATION_LABEL =>

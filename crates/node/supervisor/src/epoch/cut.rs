@@ -99,10 +99,11 @@ impl Worker {
             return self.context.output.borrow().seal(epoch, true);
         };
         let was_holding_first_call = std::mem::take(&mut self.checkpoints.is_holding_first_call);
+        let lacks_barrier = self.lacks_cut_barrier();
         let Some(open) = self.checkpoints.find_open_epoch(epoch) else { return };
         let now = MonotonicTime::now();
         (open.call, open.mode) = (call, mode);
-        open.must_wait = wait || mode == CheckpointMode::Blocking;
+        open.must_wait = wait || lacks_barrier || mode == CheckpointMode::Blocking;
         open.phase = Phase::Snapshotting;
         if was_holding_first_call {
             // The ranks have waited for the initialization of other nodes.
@@ -127,6 +128,14 @@ impl Worker {
             };
             self.start_agreement(epoch, vote);
         }
+    }
+
+    /// Ranks of the C API can write to each other's regions, so they wait for the round that seals the
+    /// output. Without a shared file system that round has only one worker.
+    fn lacks_cut_barrier(&self) -> bool {
+        !self.plan.shared_file_system
+            && self.plan.workers.len() > 1
+            && self.ranks.iter().any(LocalRank::uses_raw_regions)
     }
 
     /// Every worker that has reported `CallLimit` contributes once, and all have if one has the cut.

@@ -128,6 +128,11 @@ impl OpenFiles {
         ))
     }
 
+    pub fn drain_input_pipes(&self) -> io::Result<()> {
+        let mut pipes = self.objects.iter().filter(|(object, _)| matches!(object, Object::Pipe(_)));
+        pipes.try_for_each(|(_, descriptions)| super::pipe::drain_inherited_pipe(descriptions))
+    }
+
     /// Returns the new inodes of the files.
     pub fn restore(
         &self,

@@ -24,6 +24,8 @@ pub struct RegionsOutput {
     client: OutputClient,
     flusher: StdoutFlusher,
     is_rust_api: bool,
+    /// Lets MPI send what it has queued, while the rank waits for others.
+    pub progress_hook: Option<fn()>,
     /// `None` before the first checkpoint call of a generation.
     audit: Option<Audit>,
 }
@@ -41,12 +43,19 @@ impl RegionsOutput {
                  respare_get_output_path and pass --no-stage-relative-paths",
             )?;
         }
+        client.announce_regions()?;
         append_file::adopt_redirected_streams()?;
         // Ranks that roll back in place do not create again what they created up to here.
         if is_rust_api {
             client.note_resume_query();
         }
-        Ok(Self { client, flusher: StdoutFlusher::find_streams(), is_rust_api, audit: None })
+        Ok(Self {
+            client,
+            flusher: StdoutFlusher::find_streams(),
+            is_rust_api,
+            progress_hook: None,
+            audit: None,
+        })
     }
 
     /// Call it before the program learns whether it resumes. It then sees the resumed epoch's files.
@@ -78,7 +87,7 @@ impl RegionsOutput {
         append_file::reopen_in_generation(self.client.get_generation())?;
         self.client.report_reinitialization_finished()?;
         self.client.note_open_files()?;
-        self.client.wait_for_files()
+        self.client.wait_for_round(false, self.progress_hook)
     }
 
     /// Discards stdout until [`Self::resume_stdout`] or [`Self::enter_step`]. What a program
@@ -107,9 +116,10 @@ impl RegionsOutput {
         self.client.mark_cut(epoch)
     }
 
-    /// See [`OutputClient::wait_for_files`].
+    /// See [`OutputClient::wait_for_files`]. A rank of the C API always waits, since its next step can
+    /// write to another rank's regions through an MPI window or shared memory.
     pub fn wait_for_files(&mut self) -> io::Result<()> {
-        self.client.wait_for_files()
+        self.client.wait_for_round(!self.is_rust_api, self.progress_hook)
     }
 
     /// See [`OutputClient::get_output_path`].
