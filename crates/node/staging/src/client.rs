@@ -21,6 +21,7 @@ use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 use crate::readers::tolerate_exit;
 use crate::renamed_inputs::HeldInputs;
 use crate::rounds::{Usage, Usages, add_usage};
+use crate::script_processes::ScriptProcesses;
 use crate::unstaged::UnstagedFiles;
 use crate::workspace::{Access, Workspace};
 use crate::write_log::{ChangedBlocks, WriteLogs};
@@ -42,6 +43,7 @@ pub struct Client {
     unsealed_offset: u64,
     marks: VecDeque<Mark>,
     pub unstaged_files: UnstagedFiles,
+    pub script_processes: ScriptProcesses,
     /// The process that makes the checkpoint calls.
     pub rank_process_id: Option<u32>,
     write_logs: WriteLogs,
@@ -99,6 +101,7 @@ impl Client {
             unsealed_offset: 0,
             marks: VecDeque::new(),
             unstaged_files: UnstagedFiles::default(),
+            script_processes: ScriptProcesses::default(),
             rank_process_id: None,
             write_logs: WriteLogs::default(),
             held_inputs: HeldInputs::default(),

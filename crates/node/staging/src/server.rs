@@ -216,11 +216,6 @@ impl Server {
                     UndoLog::new(&self.unstaged_directories, self.directory.job_id, generation);
                 undo_log.undo_earlier_generations()?;
                 client.unstaged_files.temporary_paths.undo_log = Some(undo_log);
-                for old in
-                    self.clients.values_mut().filter(|old| old.get_generation() != generation)
-                {
-                    old.unstaged_files.temporary_paths.remove_new_paths();
-                }
                 self.ranks_by_client_id.retain(|_, rank| *rank != client.rank);
                 self.ranks_by_client_id.insert(client_id, client.rank);
                 self.clients.insert(client.rank, *client);
@@ -350,6 +345,7 @@ impl Server {
             is_current && !timeline.rounds.may_use_files(is_reinitializing, client.get_cut_epoch());
         if let Operation::AnnounceWriteLog { address, is_restored } = call.request.operation {
             client.add_write_log(call.process_id, address, is_restored);
+            client.note_program_start(call.process_id);
             call.reply(&Reply::Done, &[]);
             return Ok(());
         }
@@ -357,7 +353,7 @@ impl Server {
         let awaits_record = timeline.awaits_record();
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
         workspace.journal_writer.process_id = call.process_id;
-        workspace.initialization.select_view(Some(client));
+        workspace.initialization.select_view(Some((client, call.process_id)));
         // The holder of an old generation's lock may be dead.
         let refuse_old_lock = |error| match error {
             OutputError::Locked if !is_current => refuse(libc::ESTALE),
@@ -367,6 +363,7 @@ impl Server {
         let reply = match &call.request.operation {
             Operation::Attach => {
                 client.rank_process_id = Some(call.process_id);
+                client.note_rank_start(call.process_id);
                 workspace.note_rank_arguments(call.process_id)?;
                 call.reply(&Reply::Done, &[&client.page_file, &client.pipe]);
                 return Ok(());
@@ -382,6 +379,17 @@ impl Server {
             Operation::ListTemporaryPaths { previous_path } => {
                 let paths = &mut client.unstaged_files.temporary_paths;
                 Reply::Path(paths.encode_paths_after(OsStr::from_bytes(previous_path).as_ref()))
+            }
+            Operation::ListCreatedPaths { start_index } => Reply::Path(
+                client.unstaged_files.temporary_paths.encode_created_paths(*start_index),
+            ),
+            Operation::FindBackgroundWriter => {
+                let name = client.find_background_writer(call.process_id);
+                name.map_or(Reply::Done, |name| Reply::Path(name.into()))
+            }
+            Operation::AnnounceRegions => {
+                client.unstaged_files.temporary_paths.discard_undo_entries();
+                Reply::Done
             }
             Operation::FindProtectedPath { paths } => {
                 let path = paths.iter().find(|path| workspace.is_protected_path(path));
@@ -448,6 +456,7 @@ impl Server {
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
                 temporary_paths.record_call(path_call, &located, &self.unstaged_directories)?;
+                client.note_path_call(call.process_id, path_call, &located);
                 identified_target = IdentifiedTarget::find(path_call, &located);
                 match client.unstaged_files.serve_call(path_call, &located, label)? {
                     Some(reply) => reply,
