@@ -61,6 +61,7 @@ impl Workspace {
         if let Some(source) = source {
             let flags = if let PathCall::Rename { flags, .. } = call { Some(*flags) } else { None };
             let reply = self.move_or_link(&source.location, &location, flags)?;
+            location.get_name().map_or(Ok(()), |name| self.record_unsealed_copy(name))?;
             return self.adopt_inode(call, &source.location, &location).map(|()| reply);
         }
         let Location::Staged { ref name, is_in_output_directory } = location else {

@@ -382,6 +382,9 @@ impl Server {
                 let path = paths.iter().find(|path| workspace.is_protected_path(path));
                 path.cloned().map_or(Reply::Done, Reply::Path)
             }
+            Operation::FindHeldPath { path, inode } => {
+                Reply::Path(workspace.find_held_path(path, *inode)?)
+            }
             Operation::CheckMappings => {
                 if is_current && workspace.has_copied_files() {
                     workspace.check_mappings(call.process_id, client.rank)?;

@@ -181,7 +181,7 @@ impl Timeline {
         let mut usages = Usages::new();
         for client in clients.values_mut() {
             match client
-                .collect_usages(self.generation, &mut usages)
+                .collect_usages(self.generation, &mut usages)?
                 .zip(self.changed_blocks.as_mut())
             {
                 Some((new_blocks, blocks)) => {
@@ -192,6 +192,7 @@ impl Timeline {
                 None => self.changed_blocks = None,
             }
         }
+        self.workspace.add_held_files(clients, &mut usages)?;
         let written = usages.iter().filter(|(_, usage)| usage.access != Access::Read);
         self.open_accesses = written.map(|(name, usage)| (name.clone(), usage.access)).collect();
         for (name, &access) in &self.workspace.accesses {
@@ -202,6 +203,7 @@ impl Timeline {
             }
             add_usage(&mut usages, name.clone(), Usage { access, history, ..Usage::default() });
         }
+        self.workspace.mark_unsealed_copies(&mut usages)?;
         // The round can be cancelled, and a mapping can end before the next one.
         self.workspace
             .accesses

@@ -13,6 +13,7 @@ pub mod stdin;
 pub mod symbols;
 mod write_detector;
 
+pub use agent::Agent;
 pub use client::OutputClient;
 pub use flush::{StdoutFlusher, flush_all_streams};
 pub use protocol::OutputMode;

@@ -94,6 +94,10 @@ pub fn is_hidden_by_nfs(path: &Path) -> bool {
     digits.is_some_and(|text| text.len() == DIGIT_COUNT && text.iter().all(u8::is_ascii_hexdigit))
 }
 
+pub fn strip_deleted_suffix(path: &[u8]) -> &[u8] {
+    path.strip_suffix(DELETED_SUFFIX).unwrap_or(path)
+}
+
 /// Returns the name of the working copy at `path` in a generation's files.
 pub fn convert_staged_name(path: &Path) -> PathBuf {
     path.strip_prefix(OUTSIDE_DIRECTORY).map_or(path.into(), |rest| Path::new("/").join(rest))

@@ -70,6 +70,9 @@ pub enum Operation {
     CheckMappings,
     /// A process is about to write to a working copy, or to truncate it.
     ReportWrite(WriteReport),
+    /// `path` is what `/proc` shows for an open working copy with `inode` on NFS. Answered with what it
+    /// would show if this host had made the renames and removals of all hosts.
+    FindHeldPath { path: Vec<u8>, inode: u64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

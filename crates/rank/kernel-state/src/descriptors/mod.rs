@@ -9,6 +9,7 @@ mod huge_page_file;
 mod locks;
 mod mappings;
 mod name_service;
+mod nfs_paths;
 mod object;
 mod open_files;
 mod pipe;
@@ -63,7 +64,10 @@ struct OpenDescriptor {
 impl OpenDescriptor {
     fn inspect(number: RawFd, status: Stat) -> io::Result<Self> {
         let path = rustix::fs::readlink(format!("/proc/self/fd/{number}"), Vec::new())?;
-        let path = OsString::from_vec(path.into_bytes()).into();
+        let mut path = PathBuf::from(OsString::from_vec(path.into_bytes()));
+        if FileType::from_raw_mode(status.st_mode) == FileType::RegularFile {
+            path = nfs_paths::find_current_path(&path, status.st_ino)?;
+        }
         let details = ProcFile::read(format!("/proc/self/fdinfo/{number}"))?;
         let flags = OFlags::from_bits_retain(details.get_number("flags", 8)? as u32);
         Ok(Self { number, status, path, flags, offset: details.get_number("pos", 10)?, details })

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::devices::Devices;
 use super::mappings::SavedMapping;
+use super::nfs_paths::{correct_private_mapping, correct_shared_mapping};
 use super::object::{
     Object, capture_descriptions, capture_object, group_by_object, restore_object,
 };
@@ -106,12 +107,15 @@ impl OpenFiles {
             let object = capture_object(&group, &descriptions, &context, &mut table)?;
             objects.push((object, descriptions));
         }
-        let capture_mapping = |mapping| SavedMapping::capture(mapping, &context, &mut table);
-        let mut mappings: Vec<_> =
-            files.mappings.iter().map(capture_mapping).collect::<Result<_, _>>()?;
-        let capture_private =
-            |mapping| SavedMapping::capture_private(mapping, &context, &mut table);
-        mappings.extend(files.private_mappings.iter().filter_map(capture_private));
+        let mut mappings = Vec::new();
+        for mapping in files.mappings {
+            let mapping = correct_shared_mapping(mapping).context("find a mapped file")?;
+            mappings.push(SavedMapping::capture(&mapping, &context, &mut table)?);
+        }
+        for mapping in files.private_mappings {
+            let mapping = correct_private_mapping(mapping).context("find a mapped file")?;
+            mappings.extend(SavedMapping::capture_private(&mapping, &context, &mut table));
+        }
         let temporary_entries = temporary::capture_entries(temporary_paths, &mut table)?;
         let scratch_files = Vec::new();
         let devices = Devices::read().context("list the mounts")?;
