@@ -54,11 +54,16 @@ struct Listing {
     change_time: ChangeTime,
 }
 
-/// Activates this module if `path`, or its nearest ancestor that exists, is on NFS.
-pub fn detect_mount(path: &Path) {
+/// Returns whether `path`, or its nearest ancestor that exists, is on NFS.
+pub fn is_on_nfs(path: &Path) -> bool {
     let path = std::path::absolute(path).unwrap_or_default();
     let status = path.ancestors().find_map(|ancestor| rustix::fs::statfs(ancestor).ok());
-    if status.is_some_and(|status| status.f_type == rustix::fs::NFS_SUPER_MAGIC) {
+    status.is_some_and(|status| status.f_type == rustix::fs::NFS_SUPER_MAGIC)
+}
+
+/// Activates this module if `path` is on NFS.
+pub fn detect_mount(path: &Path) {
+    if is_on_nfs(path) {
         IS_USED.store(true, Relaxed);
     }
 }

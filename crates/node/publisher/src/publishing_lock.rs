@@ -36,7 +36,7 @@ use crate::name::OutputName;
 use crate::nfs;
 use crate::other_writers::watch_displaced_file;
 use crate::publisher::reach_fault_point;
-use crate::remote::{MountId, find_mount};
+use crate::remote::{MountId, find_mount, find_real_directory};
 
 const PROGRESS_NAME: &str = "published";
 const MAX_PEEK_COUNT: u32 = 16;
@@ -211,16 +211,11 @@ impl PublishingLock {
     }
 
     fn create_remote_work(&self, scope: &WorkScope, parent: &Path) -> Result<PathBuf> {
-        let is_in_scope =
-            |path: &PathBuf| find_mount(path).is_ok_and(|mount| WorkScope::Mount(mount) == *scope);
-        let staging = match self.directory.list_remote_stagings()?.into_iter().find(is_in_scope) {
-            Some(staging) => staging,
-            None => self.directory.create_remote_staging(
-                parent
-                    .ancestors()
-                    .find(|path| path.is_dir() && !path.is_symlink())
-                    .unwrap_or(parent),
-            )?,
+        let staging = match scope {
+            WorkScope::Mount(_) => self.directory.find_or_create_staging(parent)?,
+            WorkScope::Directory(_) => {
+                self.directory.create_remote_staging(find_real_directory(parent))?
+            }
         };
         // A directory is used only once its link exists, and is never created again.
         let work = staging.join(generate_unique_name("work"));

@@ -40,6 +40,11 @@ pub fn find_mount(path: &Path) -> Result<MountId> {
     }
 }
 
+/// Returns `path`, or its nearest ancestor that is a directory and no link.
+pub(crate) fn find_real_directory(path: &Path) -> &Path {
+    path.ancestors().find(|path| path.is_dir() && !path.is_symlink()).unwrap_or(path)
+}
+
 impl OutputDirectory {
     /// Returns the name of the entry that holds a remote staging directory.
     pub fn get_anchor_entry_name(&self) -> String {
@@ -75,6 +80,15 @@ impl OutputDirectory {
             check_operations(&staging, anchor)?;
         }
         Ok(staging)
+    }
+
+    /// Returns a staging directory on the mount of the directory `path`.
+    pub fn find_or_create_staging(&self, path: &Path) -> Result<PathBuf> {
+        let mount = find_mount(path)?;
+        let mut stagings = [self.staging.clone()].into_iter().chain(self.list_remote_stagings()?);
+        let staging =
+            stagings.find(|staging| find_mount(staging).is_ok_and(|other| other == mount));
+        staging.map_or_else(|| self.create_remote_staging(find_real_directory(path)), Ok)
     }
 
     pub fn list_remote_stagings(&self) -> Result<Vec<PathBuf>> {

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use respare_output_client::open_files::{list_descriptors, list_open_files, parse_path};
@@ -19,7 +20,7 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 
 use crate::readers::tolerate_exit;
-use crate::renamed_inputs::HeldInputs;
+use crate::renamed_inputs::{HeldInputs, list_held_files};
 use crate::rounds::{Usage, Usages, add_usage};
 use crate::unstaged::UnstagedFiles;
 use crate::workspace::{Access, Workspace};
@@ -260,19 +261,31 @@ impl Client {
         }
     }
 
+    /// Lists the paths and inode numbers of the files that the rank's processes map or only read.
+    pub fn list_held_files(&self) -> Result<Vec<(PathBuf, u64)>> {
+        let lists =
+            self.process_ids.iter().map(|&id| list_held_files(id)).collect::<Result<Vec<_>>>()?;
+        Ok(lists.into_iter().flatten().map(|(path, inode, _)| (path, inode)).collect())
+    }
+
     /// Adds the working copies that the rank's processes hold open to `usages`. Returns the blocks
     /// that the rank has changed since the last call, if they are known.
     pub fn collect_usages(
         &mut self,
         generation: Generation,
         usages: &mut Usages,
-    ) -> Option<ChangedBlocks> {
+    ) -> Result<Option<ChangedBlocks>> {
         if !self.page.uses_files.load(Acquire) {
-            return Some(ChangedBlocks::new());
+            return Ok(Some(ChangedBlocks::new()));
         }
         let mut holds_logged_file = false;
-        self.process_ids.retain(|&process_id| {
-            let Ok(files) = list_open_files(process_id) else { return false };
+        for process_id in self.process_ids.clone() {
+            let files = match list_open_files(process_id) {
+                Ok(files) => files,
+                error => tolerate_exit(error, process_id).inspect(|_| {
+                    self.process_ids.remove(&process_id);
+                })?,
+            };
             for file in files.iter().filter(|file| file.generation == generation.0) {
                 let Some(name) = OutputName::from_path(&file.name) else { continue };
                 let access = match file.descriptor {
@@ -283,10 +296,9 @@ impl Client {
                 holds_logged_file |= access == Access::Logged;
                 add_usage(usages, name, Usage { access, is_open: true, ..Usage::default() });
             }
-            true
-        });
+        }
         let was_logging = std::mem::replace(&mut self.is_logging, holds_logged_file);
-        match self.rank_process_id {
+        Ok(match self.rank_process_id {
             Some(process_id) if was_logging => self.write_logs.take_changes(process_id),
             Some(process_id) if holds_logged_file => {
                 self.write_logs.start_interval(process_id);
@@ -294,7 +306,7 @@ impl Client {
             }
             // What it opened before it became a rank is among the workspace's unlogged writers.
             _ => Some(ChangedBlocks::new()),
-        }
+        })
     }
 
     /// Fails if the rank writes to a file that is no longer at any of `open_names`, its names at

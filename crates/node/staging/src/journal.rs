@@ -5,6 +5,7 @@
 //! ticket, or two writers would make each other report every write. It extends the file
 //! `generation-G/writes` instead, so that other workers can tell that a file has changed.
 
+use std::collections::HashSet;
 use std::fs::Metadata;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -46,6 +47,9 @@ pub struct JournalWriter {
     /// How often this worker has extended the files `tickets` and `writes`.
     pub ticket_count: u64,
     write_count: u64,
+    /// For `vanished_copies`: the names whose working copies have changes, and one whose copy is missing.
+    pub unsealed_names: HashSet<OutputName>,
+    pub vanished_name: Option<OutputName>,
     last_saved: Option<SavedVersion>,
     saved_file_count: usize,
     saved_bytes: u64,
@@ -88,6 +92,7 @@ impl Workspace {
         position: Position,
         kind: EventKind,
     ) -> Result<()> {
+        self.track_unsealed_copy(name, &kind)?;
         let writer = &mut self.journal_writer;
         let process = (self.worker_index, writer.process_id);
         if writer.journal.has_overflowed || name.is_mpi_scratch_file() {
@@ -99,8 +104,9 @@ impl Workspace {
             || writer.saved_bytes > MAX_SAVED_BYTES
                 && writer.saved_file_count > MIN_SAVED_FILE_COUNT
         {
-            self.discard_journal()?;
-            self.journal_writer.journal.has_overflowed = true;
+            let overflowed = Journal { has_overflowed: true, ..Journal::default() };
+            let journal = std::mem::replace(&mut writer.journal, overflowed);
+            self.remove_saved_versions(&journal)?;
         }
         Ok(())
     }
@@ -158,6 +164,7 @@ impl Workspace {
             self.save_superseded_entry(name)?;
             return self.add_event(name, EventKind::Remove);
         };
+        self.write_renamed_marker(metadata.ino(), target)?;
         self.add_event(
             name,
             EventKind::Move { target: target.clone(), status: get_file_status(&metadata) },
@@ -224,6 +231,10 @@ impl Workspace {
 
     pub fn discard_journal(&mut self) -> Result<()> {
         let journal = self.journal_writer.take_journal();
+        self.remove_saved_versions(&journal)
+    }
+
+    fn remove_saved_versions(&self, journal: &Journal) -> Result<()> {
         let mut names = journal.list_sealed_file_names();
         names.try_for_each(|name| {
             remove_file_if_present(&self.directory.get_sealed_path().join(name))

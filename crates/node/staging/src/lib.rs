@@ -6,7 +6,7 @@
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | Images save temporary files | `temporary`, `undo_log` |
-//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `origins` |
+//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `origins` |
 //! | A saved epoch is published | `background` |
 
 mod background;
@@ -16,6 +16,7 @@ mod identities;
 mod journal;
 mod listener;
 mod location;
+mod nfs_holders;
 mod origins;
 mod outside;
 mod path_calls;
@@ -37,6 +38,7 @@ mod ticket_delay;
 mod timeline;
 mod undo_log;
 mod unstaged;
+mod vanished_copies;
 mod workspace;
 mod write_log;
 

@@ -111,7 +111,7 @@ impl Workspace {
         extensions.try_for_each(|extension| remove_file_if_present(&path.with_extension(extension)))
     }
 
-    fn replace_marker(&self, path: &Path, value: impl AsRef<Path>) -> Result<()> {
+    pub fn replace_marker(&self, path: &Path, value: impl AsRef<Path>) -> Result<()> {
         remove_file_if_present(path).and_then(|()| self.create_marker(path, value))
     }
 

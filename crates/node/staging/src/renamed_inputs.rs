@@ -10,7 +10,9 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::open_files::{DELETED_SUFFIX, list_descriptors, list_file_mappings};
+use respare_output_client::open_files::{
+    list_descriptors, list_file_mappings, strip_deleted_suffix,
+};
 use respare_publisher::directory::{list_directory, remove_file_if_present};
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::name::OutputName;
@@ -37,7 +39,7 @@ struct HeldInput {
 }
 
 /// Lists the files that process `process_id` only reads: path, inode number and kind of holder.
-fn list_held_files(process_id: u32) -> Result<Vec<(PathBuf, u64, &'static str)>> {
+pub fn list_held_files(process_id: u32) -> Result<Vec<(PathBuf, u64, &'static str)>> {
     let mappings = tolerate_exit(list_file_mappings(process_id), process_id)?.into_iter();
     let mut files = Vec::from_iter(mappings.map(|file| (file.path, file.inode, OPAQUE_KIND)));
     files.dedup();
@@ -71,9 +73,8 @@ impl HeldInputs {
                 let marker = match previous.remove(&(inode, kind)) {
                     Some(input) => input.marker,
                     None => {
-                        let path = path.as_os_str().as_bytes();
                         let path =
-                            OsStr::from_bytes(path.strip_suffix(DELETED_SUFFIX).unwrap_or(path));
+                            OsStr::from_bytes(strip_deleted_suffix(path.as_os_str().as_bytes()));
                         let Some(name) = workspace.read_new_name(Path::new(path), inode)? else {
                             continue;
                         };

@@ -7,7 +7,7 @@
 //! A worker that has contributed stays frozen until the round ends, even if its epoch is aborted. A
 //! worker that learns of the abort first abstains, which cancels the round for all.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use respare_publisher::name::OutputName;
@@ -34,6 +34,10 @@ pub struct Usage {
     /// For [`Access::Logged`], the ranges of block indexes, in any order.
     pub blocks: Vec<Range<u64>>,
     pub history: History,
+    /// Whether the name has had a working copy with changes since the last seal.
+    pub has_unsealed_copy: bool,
+    /// On NFS, those of the published files of this name that ranks read.
+    pub held_inodes: BTreeSet<u64>,
 }
 
 pub type Usages = BTreeMap<OutputName, Usage>;
@@ -44,6 +48,8 @@ pub fn add_usage(usages: &mut Usages, name: OutputName, usage: Usage) {
     merged.is_open |= usage.is_open;
     merged.blocks.extend(usage.blocks);
     merged.history.merge(&usage.history);
+    merged.has_unsealed_copy |= usage.has_unsealed_copy;
+    merged.held_inodes.extend(usage.held_inodes);
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ use respare_publisher::record::{
 use respare_publisher::revision::{Revision, is_same_time};
 use respare_types::Epoch;
 
+use crate::nfs_holders::RetainedFiles;
 use crate::rounds::{Usage, Usages};
 use crate::workspace::{Access, Entry, Layer, Workspace};
 
@@ -90,13 +91,15 @@ pub struct Sealer {
     retentions: HashMap<OutputName, Retention>,
     /// The names that a process held open at the last seal.
     held_names: BTreeSet<OutputName>,
+    retained_files: RetainedFiles,
     inline_bytes: u64,
     published_epoch: Epoch,
 }
 
 impl Sealer {
     pub fn has_evictions(&self, published_epoch: Epoch) -> bool {
-        self.retentions.values().any(|retention| retention.has_expired(published_epoch))
+        !self.retained_files.is_empty()
+            || self.retentions.values().any(|retention| retention.has_expired(published_epoch))
     }
 
     /// Evicts the working copies that were published by `published_epoch` and are not in `usages`.
@@ -120,6 +123,7 @@ impl Sealer {
 
     fn evict_file(&mut self, workspace: &Workspace, name: &OutputName) -> Result<()> {
         let copy = workspace.find_staged(name)?;
+        copy.as_ref().map_or(Ok(()), |copy| workspace.remove_renamed_marker(copy))?;
         match copy.map_or(Ok(()), |copy| remove_file_if_present(&copy.path)) {
             // The program has made the directory read-only.
             Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => Ok(()),
@@ -140,6 +144,7 @@ impl Sealer {
     ) -> Result<Vec<Change>> {
         self.inline_bytes = 0;
         self.update_held_names(workspace, usages)?;
+        self.retained_files.update_links(workspace, usages)?;
         let mut changes = Vec::new();
         let uses_segments = workspace.uses_segments()?;
         for (name, usage) in usages.iter().filter(|(_, usage)| usage.access != Access::Read) {
@@ -147,24 +152,24 @@ impl Sealer {
                 workspace.fold_segments(name, u64::MAX)?;
                 workspace.remove_segments(name)?;
             }
-            if workspace.take_refreshed_flag(name)? {
+            let is_refreshed = workspace.take_refreshed_flag(name)?;
+            if is_refreshed {
                 self.versions.remove(name);
             }
             let retention = self.retentions.remove(name);
             let mut history = usage.history;
             let is_published =
                 retention.as_ref().is_none_or(|retention| retention.epoch <= self.published_epoch);
+            let may_be_unchanged = is_published && self.may_be_unchanged(name, usage);
+            let is_outdated =
+                |entry: &Entry| Ok(may_be_unchanged && workspace.is_outdated_copy(name, entry)?);
             let kind = match workspace.find_staged(name)? {
                 Some(entry) if entry.metadata.is_dir() || entry.metadata.is_symlink() => {
                     self.versions.insert(name.clone(), Version::NoFile);
                     Some(seal_directory_or_link(&entry)?)
                 }
-                Some(entry)
-                    if is_published && self.is_outdated(workspace, name, &entry, usage)? =>
-                {
-                    if !usage.is_open {
-                        self.evict_file(workspace, name)?;
-                    }
+                Some(entry) if is_outdated(&entry)? => {
+                    self.discard_outdated_copy(workspace, name, usage, None)?;
                     None
                 }
                 Some(entry) => {
@@ -178,8 +183,14 @@ impl Sealer {
                     self.retentions.extend(
                         retention.map(|retention| (name.clone(), Retention { epoch, ..retention })),
                     );
-                    let kind =
-                        self.seal_file(workspace, name, &entry, usage, &mut history, epoch)?;
+                    let result =
+                        self.seal_file(workspace, name, &entry, usage, &mut history, epoch);
+                    // The original can change while it is compared with the copy.
+                    if !matches!(result, Ok(None)) && is_outdated(&entry)? {
+                        self.discard_outdated_copy(workspace, name, usage, result.ok().flatten())?;
+                        continue;
+                    }
+                    let kind = result?;
                     // The publisher detects growth after this check.
                     if let Some(max_length) = max_length.filter(|_| kind.is_some()) {
                         check_sole_writer(workspace, name, max_length)?;
@@ -188,7 +199,12 @@ impl Sealer {
                 }
                 None => match workspace.find_tail(name)? {
                     Some(tail) => self.seal_tail(workspace, name, &tail)?,
-                    None => self.seal_removal(workspace, name, epoch)?,
+                    None => self.seal_removal(
+                        workspace,
+                        name,
+                        usage.has_unsealed_copy && !is_refreshed,
+                        epoch,
+                    )?,
                 },
             };
             let Some(kind) = kind else { continue };
@@ -215,22 +231,32 @@ impl Sealer {
         Ok(())
     }
 
-    /// Returns whether the program has only read the working copy `entry`, whose original has since changed.
-    fn is_outdated(
-        &self,
-        workspace: &Workspace,
-        name: &OutputName,
-        entry: &Entry,
-        usage: &Usage,
-    ) -> Result<bool> {
-        if usage.history.is_replaced || !usage.blocks.is_empty() {
-            return Ok(false);
-        }
+    /// Returns whether the working copy of `name` is unchanged if it has the length and time of its origin.
+    fn may_be_unchanged(&self, name: &OutputName, usage: &Usage) -> bool {
         // After a seal, only the write logs show that the copy is as it was published.
         let is_sealed =
             matches!(self.versions.get(name), Some(Version::File(version)) if version.is_changed);
-        Ok((!is_sealed || usage.access == Access::Logged)
-            && workspace.is_outdated_copy(name, entry)?)
+        !usage.history.is_replaced
+            && usage.blocks.is_empty()
+            && (!is_sealed || usage.access == Access::Logged)
+    }
+
+    /// Handles a working copy that the program has only read, and whose original has since changed.
+    /// `sealed` is the change for which that difference was taken.
+    fn discard_outdated_copy(
+        &mut self,
+        workspace: &Workspace,
+        name: &OutputName,
+        usage: &Usage,
+        sealed: Option<ChangeKind>,
+    ) -> Result<()> {
+        if let Some(content) = sealed.as_ref().and_then(ChangeKind::get_content) {
+            self.versions.remove(name);
+            if let Some(file_name) = content.get_file_name() {
+                remove_file_if_present(&workspace.directory.get_sealed_path().join(file_name))?;
+            }
+        }
+        if usage.is_open { Ok(()) } else { self.evict_file(workspace, name) }
     }
 
     /// Returns the length beyond which the published file `name` has bytes of another writer.
@@ -248,10 +274,14 @@ impl Sealer {
         &mut self,
         workspace: &Workspace,
         name: &OutputName,
+        has_unsealed_copy: bool,
         epoch: Epoch,
     ) -> Result<Option<ChangeKind>> {
         if workspace.read_whiteout(name)?.is_none() {
-            return Ok(None);
+            // Otherwise the call that was to create the entry has failed.
+            let has_vanished =
+                has_unsealed_copy || matches!(self.versions.get(name), Some(Version::File(_)));
+            return if has_vanished { Err(workspace.report_vanished_copy(name)) } else { Ok(None) };
         }
         self.versions.insert(name.clone(), Version::NoFile);
         let retention = Retention { epoch, last_use: Instant::now(), idle_time: Duration::ZERO };

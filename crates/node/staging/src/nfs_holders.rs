@@ -1,0 +1,152 @@
+//! Keeps the descriptors and mappings of ranks valid on NFS, where a host does not learn that another
+//! one has renamed a file, and a server of version 3 frees a file that only other hosts hold open.
+//!
+//! The marker `generation-G/renamed/INODE` has the last name of a working copy that was renamed.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use respare_output_client::open_files::{
+    DELETED_SUFFIX, GENERATION_PREFIX, parse_path, strip_deleted_suffix,
+};
+use respare_publisher::directory::{generate_unique_name, read_marker, remove_file_if_present};
+use respare_publisher::error::{IoContext, Result};
+use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
+
+use crate::rounds::{Usage, Usages, add_usage};
+use crate::timeline::Clients;
+use crate::workspace::{Access, Entry, Workspace};
+
+const RENAMED_DIRECTORY: &str = "renamed";
+
+impl Workspace {
+    fn get_renamed_marker_path(&self, inode: u64) -> PathBuf {
+        self.root.join(RENAMED_DIRECTORY).join(inode.to_string())
+    }
+
+    /// Call it before the working copy with `inode` is renamed to `target`.
+    pub fn write_renamed_marker(&self, inode: u64, target: &OutputName) -> Result<()> {
+        if nfs::is_used() {
+            self.replace_marker(&self.get_renamed_marker_path(inode), target.as_path())?;
+        }
+        Ok(())
+    }
+
+    /// Call it when the working copy `entry` is evicted.
+    pub fn remove_renamed_marker(&self, entry: &Entry) -> Result<()> {
+        if nfs::is_used() {
+            remove_file_if_present(&self.get_renamed_marker_path(entry.metadata.ino()))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the name in `path`, if this host shows that path for a working copy of this generation.
+    fn parse_held_path(&self, path: &[u8]) -> Option<OutputName> {
+        let file = parse_path(strip_deleted_suffix(path), None, false)?;
+        let is_current = self.root.ends_with(format!("{GENERATION_PREFIX}{}", file.generation));
+        OutputName::from_path(&file.name).filter(|_| is_current)
+    }
+
+    /// Returns the working copy with `inode`, which this host knows as `old_name`, unless it was removed.
+    fn find_held_copy(
+        &self,
+        old_name: &OutputName,
+        inode: u64,
+    ) -> Result<Option<(OutputName, Entry)>> {
+        let find_copy = |name: OutputName| {
+            let entry = self.find_staged(&name)?.filter(|entry| entry.metadata.ino() == inode);
+            Ok(entry.map(|entry| (name, entry)))
+        };
+        if let Some(copy) = find_copy(old_name.clone())? {
+            return Ok(Some(copy));
+        }
+        let new_name = read_marker(&self.get_renamed_marker_path(inode))?;
+        new_name.as_deref().and_then(OutputName::from_path).map_or(Ok(None), find_copy)
+    }
+
+    /// Answers `Operation::FindHeldPath`.
+    pub fn find_held_path(&self, path: &[u8], inode: u64) -> Result<Vec<u8>> {
+        let Some(old_name) = self.parse_held_path(path) else { return Ok(path.into()) };
+        Ok(match self.find_held_copy(&old_name, inode)? {
+            None => [strip_deleted_suffix(path), DELETED_SUFFIX].concat(),
+            Some((name, _)) if name == old_name => strip_deleted_suffix(path).into(),
+            Some((_, entry)) => entry.path.into_os_string().into_vec(),
+        })
+    }
+
+    /// Adds to `usages` the published files that local ranks read, and the new names of working copies.
+    pub fn add_held_files(&self, clients: &Clients, usages: &mut Usages) -> Result<()> {
+        let mut files = BTreeSet::new();
+        for client in clients.values().filter(|_| nfs::is_used() && self.is_shared_file_system) {
+            files.extend(client.list_held_files()?);
+        }
+        for (path, inode) in files {
+            let path = path.as_os_str().as_bytes();
+            if let Some(old_name) = self.parse_held_path(path) {
+                if let Some((name, _)) = self.find_held_copy(&old_name, inode)? {
+                    let access = usages.get(&old_name).map_or(Access::Read, |usage| usage.access);
+                    add_usage(usages, name, Usage { access, is_open: true, ..Usage::default() });
+                }
+            } else if let Some(name) = self.find_published_name(path) {
+                add_usage(usages, name, Usage { held_inodes: [inode].into(), ..Usage::default() });
+            }
+        }
+        Ok(())
+    }
+
+    fn find_published_name(&self, path: &[u8]) -> Option<OutputName> {
+        let path = Path::new(OsStr::from_bytes(strip_deleted_suffix(path)));
+        let is_published = path.is_absolute()
+            && self.directory.split_staging_path(path).is_none()
+            && nfs::is_on_nfs(path.parent()?);
+        let name = OutputName::from_path(path.strip_prefix(&self.directory.root).unwrap_or(path));
+        name.filter(|_| is_published)
+    }
+}
+
+/// Links to the published files that the program has removed or replaced, and that a rank still reads.
+#[derive(Default)]
+pub struct RetainedFiles(HashMap<(OutputName, u64), PathBuf>);
+
+impl RetainedFiles {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Call it at each seal, with the `usages` of all workers.
+    pub fn update_links(&mut self, workspace: &Workspace, usages: &Usages) -> Result<()> {
+        let is_held = |(name, inode): &(OutputName, u64)| {
+            usages.get(name).is_some_and(|usage| usage.held_inodes.contains(inode))
+        };
+        self.0
+            .extract_if(|key, _| !is_held(key))
+            .try_for_each(|(_, link)| remove_file_if_present(&link))?;
+        for (name, _) in
+            usages.iter().filter(|(_, it)| it.history.is_unlinked && !it.held_inodes.is_empty())
+        {
+            let published =
+                workspace.find_published(name)?.filter(|entry| entry.metadata.is_file());
+            let Some(Entry { path, metadata, .. }) = published else { continue };
+            let key = (name.clone(), metadata.ino());
+            if !is_held(&key) || self.0.contains_key(&key) {
+                continue;
+            }
+            let staging =
+                workspace.directory.find_or_create_staging(path.parent().unwrap_or(&path))?;
+            let link = staging.join(generate_unique_name("retained"));
+            // The user may lack the permission to link another user's file. NFS 4 needs no link.
+            match fs::hard_link(&path, &link).context("keep a link to the open file", &path) {
+                Ok(()) => drop(self.0.insert(key, link)),
+                Err(error) => {
+                    tracing::warn!("{error}; on NFS 3, later reads of it fail with ESTALE")
+                }
+            }
+        }
+        Ok(())
+    }
+}
