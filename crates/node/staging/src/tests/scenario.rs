@@ -133,7 +133,7 @@ impl Scenario {
         let usages = Usages::from_iter(accesses.map(|(name, access)| {
             let blocks = self.logged_blocks.remove(&name).unwrap_or_default();
             let history = self.workspace.histories.by_name.get(&name).copied().unwrap_or_default();
-            (name, Usage { access, is_open: false, blocks, history })
+            (name, Usage { access, blocks, history, ..Usage::default() })
         }));
         self.workspace.segment_states.clear();
         let journal = self.workspace.finish_histories().unwrap();
