@@ -7,7 +7,7 @@
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | A repeated initialization sees its first files | `initialization` |
 //! | Images save temporary files | `temporary`, `undo_log`, `script_processes` |
-//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `origins` |
+//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `origins` |
 //! | A saved epoch is published | `background` |
 
 mod background;
@@ -18,6 +18,7 @@ mod initialization;
 mod journal;
 mod listener;
 mod location;
+mod nfs_holders;
 mod origins;
 mod outside;
 mod path_calls;
@@ -40,6 +41,7 @@ mod ticket_delay;
 mod timeline;
 mod undo_log;
 mod unstaged;
+mod vanished_copies;
 mod workspace;
 mod write_log;
 

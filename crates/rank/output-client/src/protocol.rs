@@ -78,6 +78,9 @@ pub enum Operation {
     FindBackgroundWriter,
     /// The rank saves regions, so no restore rolls back its temporary files.
     AnnounceRegions,
+    /// `path` is what `/proc` shows for an open working copy with `inode` on NFS. Answered with what it
+    /// would show if this host had made the renames and removals of all hosts.
+    FindHeldPath { path: Vec<u8>, inode: u64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
