@@ -6,14 +6,21 @@
 //!
 //! ```text
 //! segments/KEY/CALL-INDEX-MODE-FILE_NAME
+//! segments/KEY.children/FILE_NAME      a marker with the KEY of each entry that has segments
 //! segments/KEY.tail, KEY.tail-start     the tail file, and the length of its hole
 //! ```
 
+mod early_paths;
+mod folding;
+mod neighbors;
+
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use respare_output_client::OutputMode;
+use respare_output_client::open_files::SEGMENTS_DIRECTORY;
 use respare_publisher::appends::report_growth;
 use respare_publisher::attributes::{Attributes, open_for_reading};
 use respare_publisher::directory::{
@@ -29,7 +36,6 @@ use respare_types::Rank;
 
 use crate::workspace::{Access, Layer, Workspace, forget_cached_content};
 
-const SEGMENTS_DIRECTORY: &str = "segments";
 const CREATE_TAG: &str = "create";
 const APPEND_TAG: &str = "append";
 const SHARED_WRITER: &str = "all ranks";
@@ -46,6 +52,33 @@ pub struct SegmentState {
     index: u32,
 }
 
+#[derive(Clone, Copy)]
+struct SegmentName {
+    call: u64,
+    index: u32,
+    is_append: bool,
+}
+
+impl SegmentName {
+    fn format(self, name: &OutputName) -> String {
+        let tag = if self.is_append { APPEND_TAG } else { CREATE_TAG };
+        format!("{:020}-{:010}-{tag}-{}", self.call, self.index, get_name_suffix(name))
+    }
+
+    /// Also returns what follows the name of the segment in the file name of `path`.
+    fn parse<'a>(name: &OutputName, path: &'a Path) -> Option<(Self, &'a str)> {
+        let mut fields = path.file_name()?.to_str()?.splitn(4, '-');
+        let (call, index) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        let is_append = fields.next()? == APPEND_TAG;
+        let extension = fields.next()?.strip_prefix(&get_name_suffix(name))?;
+        Some((Self { call, index, is_append }, extension))
+    }
+
+    fn get_mode(self) -> OutputMode {
+        if self.is_append { OutputMode::Append } else { OutputMode::Create }
+    }
+}
+
 impl Workspace {
     /// Returns the path to which `writer`, or every rank if it is `None`, writes `name` after
     /// checkpoint call number `call`.
@@ -59,48 +92,121 @@ impl Workspace {
         let name = &self.follow_output_links(name)?;
         let previous = self.segment_states.get(name).copied();
         self.record_access(name, Access::Read)?;
-        if previous.is_none_or(|previous| previous.writer != writer) {
+        let is_new_writer = previous.is_none_or(|previous| previous.writer != writer);
+        let parent = name.get_parent().filter(|parent| !parent.is_root());
+        if is_new_writer || matches!(parent.map(|it| self.find_entry(&it)).transpose()?, Some(None))
+        {
             self.make_output_parents(name)?;
             self.claim_name(name, writer)?;
         }
-        let is_append = mode == OutputMode::Append;
-        let event = match mode {
-            OutputMode::Create => NameEvent::Rewrite,
-            OutputMode::Append => NameEvent::Append,
-            OutputMode::Update => NameEvent::Open,
+        if mode == OutputMode::Update || mode == OutputMode::Append && previous.is_none() {
+            self.refresh_output(name, mode == OutputMode::Update)?;
+        }
+        self.record_output_change(name, mode)?;
+        let index = self.choose_segment_index(name, mode, writer, call)?;
+        let path = if mode == OutputMode::Update {
+            self.complete_working_copy(name, call)?;
+            let entry = self.find_entry(name)?;
+            self.add_open_event(name, entry.as_ref().map(|entry| &entry.metadata))?;
+            match entry {
+                Some(entry) => {
+                    let path = self.copy_up(name, &entry, true)?;
+                    forget_cached_content(&path).map(|()| path)?
+                }
+                None => self.prepare_new_entry(name, false)?,
+            }
+        } else {
+            if writer.is_some() && previous.is_some_and(|previous| previous.call < call) {
+                self.run_with_segment_lock(name, || self.fold_segments(name, call - 1))?;
+            }
+            let segment = SegmentName { call, index, is_append: mode == OutputMode::Append };
+            self.note_requested_segment(name, segment)?;
+            self.prepare_segment(name, segment)?
         };
-        self.record_change(name, if is_append { Access::Append } else { Access::Write }, event)?;
+        self.segment_states.insert(name.clone(), SegmentState { writer, mode, call, index });
+        Ok(path)
+    }
+
+    /// Makes what another process has done to the published `name` visible.
+    fn refresh_output(&self, name: &OutputName, is_read: bool) -> Result<()> {
+        if self.initialization.is_repeating {
+            return Ok(());
+        }
+        if self.find_tail(name)?.is_some() {
+            self.run_with_segment_lock(name, || self.remove_outdated_tail(name))?;
+        }
+        self.refresh_entry(name, self.find_entry(name)?.as_ref(), is_read).map(drop)
+    }
+
+    fn remove_outdated_tail(&self, name: &OutputName) -> Result<()> {
+        match find_metadata(&self.get_segment_path(name, ".tail"))? {
+            Some(tail) if self.forget_edited_origin(name, tail.len())? => self.remove_tail(name),
+            _ => Ok(()),
+        }
+    }
+
+    fn record_output_change(&mut self, name: &OutputName, mode: OutputMode) -> Result<()> {
+        let (access, event) = match mode {
+            OutputMode::Create => (Access::Write, NameEvent::Rewrite),
+            OutputMode::Append => (Access::Append, NameEvent::Append),
+            OutputMode::Update => (Access::Write, NameEvent::Open),
+        };
+        self.record_change(name, access, event)?;
         self.histories.by_name.entry(name.clone()).or_default().is_unlinked |=
             mode == OutputMode::Create;
         self.histories.segment_names.insert(name.compute_key().into(), name.clone());
-        let index = match previous {
-            _ if writer.is_none() => u32::from(is_append),
+        Ok(())
+    }
+
+    /// A path that was given out before must not lead to a file that the program has since renamed.
+    fn choose_segment_index(
+        &self,
+        name: &OutputName,
+        mode: OutputMode,
+        writer: Option<Rank>,
+        call: u64,
+    ) -> Result<u32> {
+        let is_append = mode == OutputMode::Append;
+        let is_detached = |index| match self.find_attached_inode(name, call, index)? {
+            Some(inode) => Ok(self.find_staged(name)?.is_none_or(|it| it.metadata.ino() != inode)),
+            None => Result::Ok(false),
+        };
+        Ok(match self.segment_states.get(name) {
+            _ if writer.is_none() => {
+                let mut index = 0;
+                while is_detached(index)? || is_detached(index + 1)? {
+                    index += 2;
+                }
+                index + u32::from(is_append)
+            }
             Some(previous) if previous.call == call => {
-                previous.index + u32::from(is_append || previous.mode != mode)
+                let is_new = is_append || previous.mode != mode || is_detached(previous.index)?;
+                previous.index + u32::from(is_new)
             }
             _ => 0,
-        };
-        self.segment_states.insert(name.clone(), SegmentState { writer, mode, call, index });
-        if mode == OutputMode::Update {
-            self.complete_working_copy(name, call)?;
-            let entry = self.find_output(name)?;
-            self.add_open_event(name, entry.as_ref().map(|entry| &entry.metadata))?;
-            return match entry {
-                Some(entry) => {
-                    let path = self.copy_up(name, &entry, true)?;
-                    forget_cached_content(&path).map(|()| path)
-                }
-                None => self.prepare_new_entry(name, false),
-            };
-        }
-        if writer.is_some() && previous.is_some_and(|previous| previous.call < call) {
-            self.fold_segments(name, call - 1)?;
-        }
-        self.add_segment_event(name, is_append)?;
+        })
+    }
+
+    /// Returns the path of `segment`, for a change that is recorded.
+    fn prepare_segment(&mut self, name: &OutputName, segment: SegmentName) -> Result<PathBuf> {
+        self.add_segment_event(name, segment.is_append)?;
         let directory = self.get_segment_path(name, "");
-        self.directory.create_staging_directory(&directory)?;
-        let tag = if is_append { APPEND_TAG } else { CREATE_TAG };
-        Ok(directory.join(format!("{call:020}-{index:010}-{tag}-{}", get_name_suffix(name))))
+        if find_metadata(&directory)?.is_none() {
+            self.create_child_marker(name)?;
+            self.directory.create_staging_directory(&directory)?;
+        }
+        Ok(directory.join(segment.format(name)))
+    }
+
+    /// Like [`Self::prepare_new_entry`], with an error that can end the job.
+    fn prepare_output_entry(&self, name: &OutputName) -> Result<PathBuf> {
+        self.prepare_new_entry(name, false).map_err(|error| match error {
+            OutputError::Refused { errno, .. } => {
+                let cause = io::Error::from_raw_os_error(errno);
+                refuse_with_message(errno, format!("cannot create output \"{name}\": {cause}"))
+            }
+            error => error,
+        })
     }
 
     /// Adds the request for a segment to the journal. The content of `name` is known only if all
@@ -110,7 +216,7 @@ impl Workspace {
         match (is_append, self.has_segments(name)?) {
             (true, true) => return Ok(()),
             (true, false) => {
-                if let Some(metadata) = tail.or(self.find_output(name)?.map(|entry| entry.metadata))
+                if let Some(metadata) = tail.or(self.find_entry(name)?.map(|entry| entry.metadata))
                 {
                     return self.add_open_event(name, Some(&metadata));
                 }
@@ -183,46 +289,20 @@ impl Workspace {
         Ok(!list_directory(&self.get_segment_path(name, ""))?.is_empty())
     }
 
-    /// Makes the working copy hold the tail file and the segments up to `last_call`, if any.
-    pub fn complete_working_copy(&self, name: &OutputName, last_call: u64) -> Result<()> {
-        // Folding creates the tail file before it removes a segment, so this order misses neither.
-        if !self.uses_segments()? || !self.has_segments(name)? && self.find_tail(name)?.is_none() {
-            return Ok(());
-        }
-        self.run_locked(name, || {
-            self.fold_segments(name, last_call).and_then(|()| self.fill_tail_hole(name))
-        })
-    }
-
-    /// Applies and removes the segments up to `last_call`.
-    pub fn fold_segments(&self, name: &OutputName, last_call: u64) -> Result<()> {
-        let suffix = get_name_suffix(name);
-        for segment in list_directory(&self.get_segment_path(name, ""))? {
-            let file_name = segment.file_name().unwrap_or_default().to_string_lossy();
-            // The program may have put files of its own beside a segment.
-            let [call, _, tag, rest] = file_name.splitn(4, '-').collect::<Vec<_>>()[..] else {
-                continue;
-            };
-            if rest != suffix || !call.parse().is_ok_and(|call: u64| call <= last_call) {
-                continue;
-            }
-            if !find_metadata(&segment)?.is_some_and(|metadata| metadata.is_file()) {
-                return Err(OutputError::Other(format!("output \"{name}\" is not a regular file")));
-            }
-            if tag == CREATE_TAG {
-                self.remove_tail(name)?;
-                self.move_file(&segment, &self.prepare_new_entry(name, false)?)?;
-            } else {
-                self.append_segment(name, &segment)?;
-            }
-        }
-        Ok(())
+    /// Folds and removes all segments of `name`, while no rank can write one.
+    pub fn finish_segments(&self, name: &OutputName) -> Result<()> {
+        self.fold_segments(name, u64::MAX)?;
+        self.check_no_neighbors(name)?;
+        self.remove_segments(name)
     }
 
     fn append_segment(&self, name: &OutputName, segment: &Path) -> Result<()> {
-        let (target, hole_length) = match self.find_output(name)? {
-            None => return self.move_file(segment, &self.prepare_new_entry(name, false)?),
-            Some(entry) if entry.layer == Layer::Staged => (self.copy_up(name, &entry, true)?, 0),
+        let (target, hole_length) = match self.find_entry(name)? {
+            None => return self.move_file(segment, &self.prepare_output_entry(name)?),
+            // A repeated initialization can see another file than the published one.
+            Some(entry) if entry.layer != Layer::Published || self.is_staging_path(&entry.path) => {
+                (self.copy_up(name, &entry, true)?, 0)
+            }
             Some(entry) => {
                 let start_path = self.get_segment_path(name, ".tail-start");
                 self.create_marker(&start_path, entry.metadata.len().to_string())?;
@@ -261,6 +341,7 @@ impl Workspace {
 
     /// Turns the tail file, if any, into the working copy.
     fn fill_tail_hole(&self, name: &OutputName) -> Result<()> {
+        self.remove_outdated_tail(name)?;
         let Some(tail) = self.find_tail(name)? else { return Ok(()) };
         let hole_length = self.read_hole_length(name)?;
         let published = self.directory.get_published_path(name);
@@ -292,6 +373,7 @@ impl Workspace {
     }
 
     pub fn remove_segments(&self, name: &OutputName) -> Result<()> {
+        self.remove_child_marker(name)?;
         remove_tree_if_present(&self.get_segment_path(name, ""))
     }
 }

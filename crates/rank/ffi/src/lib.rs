@@ -181,6 +181,7 @@ pub unsafe extern "C" fn respare_get_output_path(
                 )));
             }
         };
+        world::share_membership(session);
         let path = session.get_output_path(&name, output_mode, mode & OUTPUT_SHARED != 0)?;
         buffer.store_path(&path).map(|()| 0)
     })
@@ -196,7 +197,11 @@ pub extern "C" fn respare_add_flush_function(function: Option<extern "C" fn()>) 
 
 #[unsafe(no_mangle)]
 pub extern "C" fn respare_finalize() -> c_int {
-    with_lifecycle("respare_finalize", |lifecycle| lifecycle.take_session()?.finalize().map(|()| 0))
+    with_lifecycle("respare_finalize", |lifecycle| {
+        let session = lifecycle.take_session()?;
+        world::wait_for_unprotected_ranks(&session);
+        session.finalize().map(|()| 0)
+    })
 }
 
 #[unsafe(no_mangle)]

@@ -79,6 +79,23 @@ pub(crate) fn get_membership(session: &Session) -> Membership {
     if membership.rank_count > 1 { membership } else { query_mpi_world().unwrap_or(membership) }
 }
 
+pub(crate) fn share_membership(session: &mut Session) {
+    if let Some(world) = session.is_unprotected().then(query_mpi_world).flatten() {
+        session.set_mpi_membership(world.rank as u32, world.rank_count as u32);
+    }
+}
+
+/// Outside respare, no rank may complete a shared file for whose path another has yet to ask.
+pub(crate) fn wait_for_unprotected_ranks(session: &Session) {
+    if let Some(world) = session.is_unprotected().then(find_active_world).flatten() {
+        // SAFETY: MPI is active, and the function has this signature.
+        unsafe {
+            find_function::<unsafe extern "C" fn(usize) -> c_int>(c"PMPI_Barrier")
+                .map(|barrier| barrier(world));
+        }
+    }
+}
+
 /// Fails the job if MPI and the agent disagree. Only the first call checks.
 #[inline]
 pub(crate) fn verify_membership_once(session: &Session) {

@@ -82,6 +82,7 @@ fn ensure_rank() {
 extern "C" fn checkpoint(step: u64) {
     ensure_rank();
     cut::enter_step(step);
+    crate::output_paths::set_has_valid_path(false);
     if cut::is_cut_requested() {
         cut::find_mpi_layer().inspect(|layer| layer.serve_requested_cut());
     }
@@ -130,6 +131,7 @@ unsafe extern "C" fn get_output_path(
     let _section = CriticalSection::enter();
     // SAFETY: the caller passes a string.
     let name = unsafe { std::ffi::CStr::from_ptr(name) }.to_string_lossy();
+    crate::output_paths::set_has_valid_path(true);
     let request = OutputPathRequest { name: &name, mode, is_shared };
     let (error, bytes) = match with_lower_half(|lower_half| lower_half.get_output_path(&request)) {
         Ok(path) => (0, path),

@@ -109,7 +109,9 @@ pub fn enter_world_collective(orders_stdout: bool) -> Option<u64> {
     }
     if !IS_COMPUTING.load(Relaxed)
         && let Some(&ready_at) = MPI_READY_AT.get()
-        && MonotonicTime::now().duration_since(ready_at) > FIRST_CALL_TIMEOUT
+        && let age = MonotonicTime::now().duration_since(ready_at)
+        && age > FIRST_CALL_TIMEOUT
+        && !crate::output_paths::prolongs_initialization(age)
     {
         announce_computing();
     }
@@ -198,6 +200,8 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     let saved_errno = errno::errno();
     crate::tile_registers::verify_restore();
     let staging_obstacle = crate::staging::check_cut().map(|obstacle| (obstacle, false));
+    let staging_obstacle =
+        staging_obstacle.or(crate::output_paths::find_obstacle().zip(Some(true)));
     let (layer, suspension) = (find_mpi_layer(), crate::staging::suspend_outside_calls());
     let mpi_obstacle = layer.and_then(|layer| layer.save_state().err());
     let actions = SignalActions::read();

@@ -13,6 +13,7 @@ mod libraries;
 mod loader;
 mod loader_mappings;
 mod lower;
+mod output_paths;
 mod process;
 mod register_area;
 mod scheduling;

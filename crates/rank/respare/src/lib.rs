@@ -16,6 +16,7 @@ mod output;
 mod process;
 mod protected;
 pub mod raw;
+mod shared_appends;
 mod snapshot;
 mod state;
 mod termination;

@@ -193,7 +193,7 @@ impl Process {
         if let Some(error) = self.communicator.get_failure() {
             return Err(error.clone().into());
         }
-        self.unprotected_output.finish_step()?;
+        self.unprotected_output.finish()?;
         self.protected.as_mut().map_or(Ok(()), ProtectedRank::announce_finalization)?;
         Ok(self.communicator.finalize()?)
     }

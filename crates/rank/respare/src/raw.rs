@@ -242,6 +242,16 @@ impl Session {
             || self.image.as_ref().is_some_and(|image| (image.functions.is_stop_requested)())
     }
 
+    /// Returns whether the process runs outside respare.
+    pub fn is_unprotected(&self) -> bool {
+        self.protected.is_none() && self.image.is_none()
+    }
+
+    /// Tells an unprotected process how many ranks can share an output file.
+    pub fn set_mpi_membership(&mut self, rank: u32, rank_count: u32) {
+        self.unprotected_output.mpi_membership = Some((rank, rank_count));
+    }
+
     /// Returns the path to write output file `name` to, valid until the next checkpoint call.
     pub fn get_output_path(
         &mut self,
@@ -264,7 +274,7 @@ impl Session {
     /// Declares that the program has finished. It must then exit with status 0.
     pub fn finalize(mut self) -> Result<()> {
         self.check_checkpoint_completed()?;
-        self.unprotected_output.finish_step()?;
+        self.unprotected_output.finish()?;
         self.image.inspect(|image| (image.functions.finalize)());
         self.protected.as_mut().map_or(Ok(()), ProtectedRank::announce_finalization)
     }

@@ -53,7 +53,7 @@ pub struct Initialization {
     /// Whether this generation starts fresh, and has yet to reach its first cut.
     is_recording: bool,
     /// Whether this generation resumes an epoch, and has yet to reset its files.
-    is_repeating: bool,
+    pub is_repeating: bool,
     recording: Mutex<Recording>,
     aliases: Aliases,
 }

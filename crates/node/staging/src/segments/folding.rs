@@ -1,0 +1,271 @@
+//! Applies the segments of a name to its working copy.
+//!
+//! A segment that no rank can write any more is folded, which removes it. A call that uses the name
+//! earlier only attaches it: a `CREATE` becomes a hard link of the working copy, and an `APPEND` is
+//! copied there again whenever it has changed. The marker `attached-CALL-INDEX` records that.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use respare_publisher::attributes::{open_for_reading, open_handle, reopen_handle};
+use respare_publisher::directory::{
+    find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
+    rename_path, report_damage,
+};
+use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
+use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
+
+use super::SegmentName;
+use crate::workspace::{Entry, Layer, Workspace};
+
+const MARKER_PREFIX: &str = "attached-";
+
+/// Where a working copy holds a segment.
+struct Attachment {
+    /// Of the working copy.
+    inode: u64,
+    /// The copied bytes. `None` for a hard link.
+    range: Option<Range<u64>>,
+}
+
+struct Segment {
+    name: SegmentName,
+    path: PathBuf,
+    metadata: Metadata,
+    attachment: Option<Attachment>,
+}
+
+fn get_marker_path(directory: &Path, call: u64, index: u32) -> PathBuf {
+    directory.join(format!("{MARKER_PREFIX}{call}-{index}"))
+}
+
+fn read_attachment(path: &Path) -> Result<Option<Attachment>> {
+    let Some(value) = read_marker(path)? else { return Ok(None) };
+    match Vec::from_iter(value.to_string_lossy().split(' ').flat_map(str::parse))[..] {
+        [inode] => Ok(Some(Attachment { inode, range: None })),
+        [inode, start, end] => Ok(Some(Attachment { inode, range: Some(start..end) })),
+        _ => Err(report_damage(path, "expected an inode number and a range")),
+    }
+}
+
+impl Segment {
+    fn get_marker_path(&self) -> PathBuf {
+        get_marker_path(self.path.parent().unwrap_or(&self.path), self.name.call, self.name.index)
+    }
+
+    /// Returns whether the working copy has all that the program has written to it.
+    fn is_applied(&self) -> bool {
+        match self.attachment {
+            Some(Attachment { inode, range: None }) => inode == self.metadata.ino(),
+            // `splice_file` sets this time, and every later write changes it.
+            Some(_) => self.metadata.mtime() == 0,
+            None => false,
+        }
+    }
+}
+
+/// Replaces the bytes `range` of `target` with the content of `source`. Returns the length of that.
+fn splice_file(source: &Path, target: &Path, range: &Range<u64>) -> io::Result<u64> {
+    let (mut reader, mut rest) = (open_for_reading(source)?, open_for_reading(target)?);
+    reader.set_modified(SystemTime::UNIX_EPOCH)?;
+    let saved_rest = (rest.metadata()?.len() > range.end).then(|| {
+        let mut file = tempfile::tempfile_in(source.ancestors().nth(2).unwrap_or(source))?;
+        rest.seek(SeekFrom::Start(range.end))?;
+        io::copy(&mut rest, &mut file).and_then(|_| file.rewind()).map(|()| file)
+    });
+    let saved_rest: Option<File> = saved_rest.transpose()?;
+    let mut writer = reopen_handle(&open_handle(target)?, true)?;
+    writer.seek(SeekFrom::Start(range.start))?;
+    let length = io::copy(&mut reader, &mut writer)?;
+    let rest_length = saved_rest.map_or(Ok(0), |mut rest| io::copy(&mut rest, &mut writer))?;
+    writer.set_len(range.start + length + rest_length)?;
+    nfs::flush_writes(&writer).map(|()| length)
+}
+
+impl Workspace {
+    /// Lists the segments up to `last_call`, without those that an attached `CREATE` has superseded.
+    fn list_segments(&self, name: &OutputName, last_call: u64) -> Result<Vec<Segment>> {
+        let (paths, mut segments) = (list_directory(&self.get_segment_path(name, ""))?, Vec::new());
+        for path in &paths {
+            let Some((segment_name, "")) = SegmentName::parse(name, path) else { continue };
+            // Another node has folded it.
+            let Some(metadata) = find_metadata(path)? else { continue };
+            if !metadata.is_file() {
+                return Err(OutputError::Other(format!("output \"{name}\" is not a regular file")));
+            }
+            let mut segment =
+                Segment { name: segment_name, path: path.clone(), metadata, attachment: None };
+            if paths.binary_search(&segment.get_marker_path()).is_ok() {
+                segment.attachment = read_attachment(&segment.get_marker_path())?;
+                // Opening a file makes an NFS client ask the server for its time.
+                let result = open_for_reading(path).and_then(|file| file.metadata());
+                let metadata = result.tolerate(ErrorKind::NotFound).context("inspect", path)?;
+                segment.metadata = metadata.unwrap_or(segment.metadata);
+            }
+            if segment.attachment.is_some() && !segment.name.is_append {
+                segments.clear();
+            }
+            segments.push(segment);
+        }
+        segments.retain(|segment| segment.name.call <= last_call);
+        Ok(segments)
+    }
+
+    /// Returns the inode number of the working copy to which a segment is attached, if it is.
+    pub(super) fn find_attached_inode(
+        &self,
+        name: &OutputName,
+        call: u64,
+        index: u32,
+    ) -> Result<Option<u64>> {
+        let path = get_marker_path(&self.get_segment_path(name, ""), call, index);
+        Ok(read_attachment(&path)?.map(|attachment| attachment.inode))
+    }
+
+    /// Makes the working copy hold the tail file and the segments up to `last_call`, if any.
+    pub fn complete_working_copy(&self, name: &OutputName, last_call: u64) -> Result<()> {
+        // Folding creates the tail file before it removes a segment, so this order misses neither.
+        if !self.uses_segments()?
+            || self.list_segments(name, last_call)?.iter().all(Segment::is_applied)
+                && self.find_tail(name)?.is_none()
+                && find_metadata(&self.get_segment_path(name, ".lock"))?.is_none()
+        {
+            return Ok(());
+        }
+        self.run_with_segment_lock(name, || {
+            self.fill_tail_hole(name)?;
+            self.attach_segments(name, &mut self.list_segments(name, last_call)?)
+        })
+    }
+
+    pub(super) fn run_with_segment_lock(
+        &self,
+        name: &OutputName,
+        work: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        self.run_with_lock(&self.get_segment_path(name, ".lock"), work)
+    }
+
+    /// Applies and removes the segments up to `last_call`, which no rank writes any more.
+    pub(super) fn fold_segments(&self, name: &OutputName, last_call: u64) -> Result<()> {
+        let mut segments = self.list_segments(name, last_call)?;
+        let last_index = segments.iter().rposition(|segment| segment.attachment.is_some());
+        let (attached, others) = segments.split_at_mut(last_index.map_or(0, |index| index + 1));
+        self.attach_segments(name, attached)?;
+        if let Some(last) = attached.last() {
+            // This includes the superseded ones.
+            let directory = self.get_segment_path(name, "");
+            for path in list_directory(&directory)?.iter().filter(|path| **path <= last.path) {
+                if let Some((SegmentName { call, index, .. }, "")) = SegmentName::parse(name, path)
+                {
+                    remove_file_if_present(path)?;
+                    remove_file_if_present(&get_marker_path(&directory, call, index))?;
+                }
+            }
+        }
+        for segment in others {
+            if segment.name.is_append {
+                self.append_segment(name, &segment.path)?;
+            } else {
+                self.remove_tail(name)?;
+                self.move_file(&segment.path, &self.prepare_output_entry(name)?)?;
+            }
+        }
+        segments.iter().try_for_each(|segment| self.note_folded_segment(name, segment.name))
+    }
+
+    fn attach_segments(&self, name: &OutputName, segments: &mut [Segment]) -> Result<()> {
+        for index in 0..segments.len() {
+            let (segment, later_segments) = segments[index..].split_first_mut().expect("in range");
+            if segment.is_applied() {
+                continue;
+            }
+            let old_end = segment.attachment.as_ref().and_then(|old| Some(old.range.as_ref()?.end));
+            let attachment = match segment.name.is_append {
+                true => self.attach_appended_segment(name, segment)?,
+                false => self.attach_created_segment(name, segment)?,
+            };
+            let new_end = attachment.range.as_ref().map(|range| range.end);
+            for later in later_segments {
+                match (later.attachment.take(), old_end.zip(new_end)) {
+                    (Some(Attachment { inode, range: Some(range) }), Some((old_end, new_end)))
+                        if inode == attachment.inode =>
+                    {
+                        let range = range.start + new_end - old_end..range.end + new_end - old_end;
+                        self.write_attachment(later, Attachment { inode, range: Some(range) })?;
+                    }
+                    // The working copy is a new file.
+                    (_, None) if !segment.name.is_append => {}
+                    (unchanged, _) => later.attachment = unchanged,
+                }
+            }
+            self.write_attachment(segment, attachment)?;
+        }
+        Ok(())
+    }
+
+    fn write_attachment(&self, segment: &mut Segment, attachment: Attachment) -> Result<()> {
+        let value = match &attachment.range {
+            Some(range) => format!("{} {} {}", attachment.inode, range.start, range.end),
+            None => attachment.inode.to_string(),
+        };
+        let temporary = self.root.join(generate_unique_name("marker"));
+        self.create_marker(&temporary, value)?;
+        segment.attachment = Some(attachment);
+        rename_path(&temporary, &segment.get_marker_path())
+    }
+
+    fn attach_created_segment(&self, name: &OutputName, segment: &Segment) -> Result<Attachment> {
+        if segment.attachment.as_ref().is_some_and(|attachment| attachment.range.is_some()) {
+            return self.attach_appended_segment(name, segment);
+        }
+        let (target, link) = (self.prepare_output_entry(name)?, generate_unique_name("link"));
+        let link = self.root.join(link);
+        fs::hard_link(&segment.path, &link).context("create", &link)?;
+        match rename_path(&link, &target) {
+            Err(error) if error.get_io_kind() == Some(ErrorKind::CrossesDevices) => {
+                remove_file_if_present(&link)?;
+                self.create_empty_copy(segment, &target)?;
+                self.attach_appended_segment(name, segment)
+            }
+            result => result.map(|()| Attachment { inode: segment.metadata.ino(), range: None }),
+        }
+    }
+
+    fn create_empty_copy(&self, segment: &Segment, target: &Path) -> Result<()> {
+        let (path, metadata) = (segment.path.clone(), segment.metadata.clone());
+        let entry = Entry { layer: Layer::Staged, path, metadata };
+        rename_path(&self.create_temporary_copy(target, &entry, false)?, target)
+    }
+
+    fn attach_appended_segment(&self, name: &OutputName, segment: &Segment) -> Result<Attachment> {
+        let target = match self.find_entry(name)? {
+            Some(entry) => self.copy_up(name, &entry, true)?,
+            None => {
+                let target = self.prepare_output_entry(name)?;
+                self.create_empty_copy(segment, &target).map(|()| target)?
+            }
+        };
+        let copy = open_for_reading(&target).and_then(|file| file.metadata());
+        let copy = copy.context("inspect", &target)?;
+        let range = match &segment.attachment {
+            Some(Attachment { inode, range: Some(range) })
+                if *inode != copy.ino() || range.end > copy.len() =>
+            {
+                return Err(OutputError::Unprotected(format!(
+                    "the program has removed, replaced or truncated \"{name}\" while it still writes \
+                     the path that respare_get_output_path gave for it; close that file first"
+                )));
+            }
+            Some(Attachment { range: Some(range), .. }) => range.clone(),
+            _ => copy.len()..copy.len(),
+        };
+        let length = splice_file(&segment.path, &target, &range).context("append to", &target)?;
+        Ok(Attachment { inode: copy.ino(), range: Some(range.start..range.start + length) })
+    }
+}
