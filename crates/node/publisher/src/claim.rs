@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use respare_output_client::open_files::FILES_DIRECTORY;
+use respare_output_client::open_files::{FILES_DIRECTORY, SEGMENTS_DIRECTORY};
 use respare_types::event::Outcome;
 use respare_types::{JobId, Rank};
 
@@ -253,9 +253,9 @@ fn apply_directory_attributes(directory: &OutputDirectory, retired: &Path) -> Re
 /// Moves the staged logs and the files of the last generation out of `retired`.
 fn keep_unpublished_output(directory: &OutputDirectory, retired: &Path) -> Result<()> {
     let mut sources = list_directory(&retired.join(UNPUBLISHED_DIRECTORY))?;
-    sources.extend(
-        list_generations(retired)?.into_iter().max().map(|(_, last)| last.join(FILES_DIRECTORY)),
-    );
+    if let Some((_, last)) = list_generations(retired)?.into_iter().max() {
+        sources.extend([FILES_DIRECTORY, SEGMENTS_DIRECTORY].map(|name| last.join(name)));
+    }
     let unpublished = directory.get_unpublished_path();
     sources.iter().try_for_each(|source| {
         create_private_directory(&unpublished)?;

@@ -127,7 +127,7 @@ impl Workspace {
             journal.events.truncate(saved.event_count);
             return Ok(());
         }
-        let kind = self.copy_entry(&entry).unwrap_or_else(|error| {
+        let kind = self.copy_entry(name, &entry).unwrap_or_else(|error| {
             // Another node can discard the file at the same time, and the program's call must not fail.
             tracing::debug!("cannot save a version of {name}: {error}");
             None
@@ -179,16 +179,16 @@ impl Workspace {
     }
 
     /// Returns `None` for a file that is unchanged since the last seal, or would fill the disk.
-    fn copy_entry(&mut self, entry: &Entry) -> Result<Option<ChangeKind>> {
+    fn copy_entry(&mut self, name: &OutputName, entry: &Entry) -> Result<Option<ChangeKind>> {
         let length = entry.metadata.len();
         if entry.metadata.is_file() && length > MAX_INLINE_BYTES {
             let get_time = |metadata: &Metadata| (metadata.ctime(), metadata.ctime_nsec());
             let seal_time = find_metadata(&self.root.join(SEAL_TIME_NAME))?;
             let space = rustix::fs::statvfs(&entry.path).map_err(std::io::Error::from);
             let space = space.context("inspect", &entry.path)?;
-            // Only a sealed file has a second link. Publishing it changes its time.
+            // Publishing a sealed file changes its time.
             if seal_time.is_some_and(|it| get_time(&entry.metadata) < get_time(&it))
-                || entry.metadata.nlink() > 1
+                || self.is_sealed_copy(name, entry)?
                 || self.journal_writer.saved_bytes + length > space.f_bavail * space.f_frsize / 2
             {
                 return Ok(None);

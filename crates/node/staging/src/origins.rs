@@ -316,6 +316,17 @@ impl Workspace {
         Ok(true)
     }
 
+    /// Forgets the origin of `name` if all `length` bytes of its tail file are published, and another
+    /// process has since changed that file. Returns whether it has.
+    pub fn forget_edited_origin(&self, name: &OutputName, length: u64) -> Result<bool> {
+        let revision = self.find_edit(name)?.and_then(|edit| edit.origin.revision);
+        if revision.is_none_or(|revision| revision.length != length) {
+            return Ok(false);
+        }
+        self.write_text_marker(name, REFRESHED_SUFFIX, FLAG_VALUE)?;
+        self.remove_markers(name).map(|()| true)
+    }
+
     pub fn read_origin_length(&self, name: &OutputName) -> Result<Option<u64>> {
         Ok(self.read_origin(name)?.and_then(|origin| Some(origin.revision?.length)))
     }

@@ -31,7 +31,7 @@ impl Workspace {
         remove_file_if_present(&self.get_marker_path(name, SEALED_SUFFIX))
     }
 
-    fn is_sealed_copy(&self, name: &OutputName, entry: &Entry) -> Result<bool> {
+    pub fn is_sealed_copy(&self, name: &OutputName, entry: &Entry) -> Result<bool> {
         if entry.layer != Layer::Staged || !entry.metadata.is_file() || entry.metadata.nlink() <= 1
         {
             return Ok(false);

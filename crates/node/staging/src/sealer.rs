@@ -149,8 +149,7 @@ impl Sealer {
         let uses_segments = workspace.uses_segments()?;
         for (name, usage) in usages.iter().filter(|(_, usage)| usage.access != Access::Read) {
             if uses_segments {
-                workspace.fold_segments(name, u64::MAX)?;
-                workspace.remove_segments(name)?;
+                workspace.finish_segments(name)?;
             }
             let is_refreshed = workspace.take_refreshed_flag(name)?;
             if is_refreshed {

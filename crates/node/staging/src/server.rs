@@ -426,8 +426,11 @@ impl Server {
             }
             // A call that concerns no staged name does not wait for a round.
             Operation::Path(path_call) => {
+                let redirected_call = workspace.redirect_early_path(path_call, must_wait)?;
+                let path_call = redirected_call.as_ref().unwrap_or(path_call);
                 let mut located =
                     workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
+                located.target.is_redirected |= redirected_call.is_some();
                 // The working copies of a repeated initialization need not match the published files.
                 let may_refresh = is_current && !is_reinitializing;
                 if may_refresh && workspace.refresh_entries(path_call, &located)? {

@@ -124,6 +124,7 @@ impl Timeline {
         }
         clients.values_mut().try_for_each(|client| client.check_cut(&self.workspace))?;
         self.step_files.check_accesses()?;
+        self.workspace.adopt_segment_neighbors(is_final)?;
         if !is_final {
             clients.values().try_for_each(Client::check_background_files)?;
             self.workspace.save_initial_record()?;

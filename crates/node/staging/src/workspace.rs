@@ -520,6 +520,7 @@ impl Workspace {
         children.retain(|child| {
             child.as_path() != HIDDEN_DIRECTORY && !child.as_path().ends_with(&anchor_entry_name)
         });
+        self.add_segment_children(name, &mut children)?;
         self.apply_initial_listing(name, &mut children)?;
         let find_child = |child| Ok(self.find_entry(&child)?.map(|entry| (child, entry)));
         nfs::run_in_snapshot(|| {

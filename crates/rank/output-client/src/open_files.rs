@@ -13,6 +13,8 @@ use crate::maps::{MapsEntry, iterate_entries};
 pub const GENERATION_PREFIX: &str = "generation-";
 /// The subdirectory with a generation's working copies.
 pub const FILES_DIRECTORY: &str = "files";
+/// The subdirectory with what a generation has written to the paths from `respare_get_output_path`.
+pub const SEGMENTS_DIRECTORY: &str = "segments";
 /// The hidden subdirectory of the output directory.
 pub const HIDDEN_DIRECTORY: &str = ".respare";
 /// Every path in a staging directory contains this.
@@ -96,6 +98,13 @@ pub fn is_hidden_by_nfs(path: &Path) -> bool {
 
 pub fn strip_deleted_suffix(path: &[u8]) -> &[u8] {
     path.strip_suffix(DELETED_SUFFIX).unwrap_or(path)
+}
+
+/// Returns whether `path` is `.../.respare/STAGING/generation-N/segments/KEY/FILE_NAME`.
+pub fn is_segment_path(path: &Path) -> bool {
+    let mut components = path.iter().rev();
+    components.nth(2).is_some_and(|name| name == SEGMENTS_DIRECTORY)
+        && components.nth(2).is_some_and(|name| name == HIDDEN_DIRECTORY)
 }
 
 /// Returns the name of the working copy at `path` in a generation's files.
