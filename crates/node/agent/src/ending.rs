@@ -16,9 +16,19 @@ use crate::incarnation::History;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-pub(crate) fn finish_output(config: &AgentConfig, job: JobId, outcome: &Outcome) {
-    mark_job_finished(&config.output_directory, job, outcome)
-        .unwrap_or_else(|error| tracing::warn!("{error}"));
+/// Returns the error, if any.
+pub(crate) fn finish_output(config: &AgentConfig, job: JobId, outcome: &Outcome) -> Option<String> {
+    let error = mark_job_finished(&config.output_directory, job, outcome).err()?;
+    tracing::warn!("{error}");
+    Some(error.to_string())
+}
+
+/// Returns `outcome`, or a failure if the output is complete and its last step keeps failing.
+pub(crate) fn confirm_outcome(outcome: Outcome, finishing_error: Option<String>) -> Outcome {
+    match finishing_error {
+        Some(error) if outcome.has_complete_output() => Outcome::Failed(error),
+        _ => outcome,
+    }
 }
 
 /// Lets the publication of a saved epoch finish, although a signal may have ended all agents.
@@ -31,7 +41,11 @@ pub(crate) fn complete_interrupted_publication(config: &AgentConfig, history: &H
 
 /// Waits for the leader to finish the output, and otherwise does it. Call it with all connections
 /// closed, because the leader waits up to `failure_timeout` for that.
-pub(crate) fn finish_output_after_leader(config: &AgentConfig, job: JobId, outcome: &Outcome) {
+pub(crate) fn finish_output_after_leader(
+    config: &AgentConfig,
+    job: JobId,
+    outcome: &Outcome,
+) -> Option<String> {
     let deadline = Instant::now() + config.job.failure_timeout * 2;
     while has_staged_output(&config.output_directory, job) {
         if Instant::now() >= deadline {
@@ -39,6 +53,7 @@ pub(crate) fn finish_output_after_leader(config: &AgentConfig, job: JobId, outco
         }
         std::thread::sleep(POLL_INTERVAL);
     }
+    None
 }
 
 /// Finishes the output if it becomes complete. Otherwise this agent gives up with `own_view`.
@@ -54,6 +69,6 @@ pub(crate) fn finish_without_quorum(
         config.reporter.report_event(EventRecord::create_now(publication.outcome.to_event(), None));
     }
     // A quorum may exist out of this node's reach, and the other agents still read the markers.
-    finish_output_after_leader(config, publication.job, &publication.outcome);
-    AgentExit::JobEnded(publication.outcome)
+    let error = finish_output_after_leader(config, publication.job, &publication.outcome);
+    AgentExit::JobEnded(confirm_outcome(publication.outcome, error))
 }

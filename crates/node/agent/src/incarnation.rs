@@ -61,6 +61,8 @@ pub(crate) struct History {
     pub known_addresses: Vec<SocketAddr>,
     /// An ended job whose output directory this voter must finish if the leader does not.
     pub supervised_job: Option<JobId>,
+    /// Why this agent could not finish the output.
+    pub finishing_error: Option<String>,
     /// Whether this node is worker 0, which applies the changes of all workers to the output.
     pub is_publisher: bool,
     pub final_publication: Option<FinalPublication>,
@@ -80,6 +82,7 @@ impl History {
             job: None,
             known_addresses: config.known_addresses.clone(),
             supervised_job: None,
+            finishing_error: None,
             is_publisher: false,
             final_publication: None,
             signals: Vec::new(),
@@ -458,7 +461,7 @@ impl EventLoop<'_> {
         }
         let (job, own) = (state.job, self.dialer.get_local_peer().incarnation);
         if is_leader || state.output_token.is_none() {
-            finish_output(self.config, job, outcome);
+            self.history.finishing_error = finish_output(self.config, job, outcome);
         } else if state.voters.contains(&own) {
             self.history.supervised_job = Some(job);
         }

@@ -73,9 +73,10 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
                 if let Some(job) = history.supervised_job {
                     // The leader redials a closed connection, and must be refused.
                     rustix::net::shutdown(listener, rustix::net::Shutdown::Read)?;
-                    ending::finish_output_after_leader(config, job, &outcome);
+                    history.finishing_error =
+                        ending::finish_output_after_leader(config, job, &outcome);
                 }
-                AgentExit::JobEnded(outcome)
+                AgentExit::JobEnded(ending::confirm_outcome(outcome, history.finishing_error))
             }
             Exit::Terminated(Termination::GaveUp(outcome)) => match history.final_publication {
                 Some(publication) => {

@@ -91,6 +91,8 @@ fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<boo
     let deadline = Instant::now() + exit_timeout;
     loop {
         match is_locked() {
+            // A file server keeps the lock of a host that has crashed.
+            Ok(true) if Instant::now() >= deadline && is_shareable(path)? => break,
             Ok(true) if Instant::now() >= deadline => return Ok(false),
             Ok(true) => thread::sleep(POLL_INTERVAL),
             Ok(false) if !is_shareable(path)? => return Ok(true),

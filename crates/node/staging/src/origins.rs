@@ -13,7 +13,7 @@
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 
-use respare_publisher::attributes::overwrite_file;
+use respare_publisher::attributes::{Attributes, overwrite_file};
 use respare_publisher::directory::{
     generate_unique_name, read_marker, remove_file_if_present, rename_path,
 };
@@ -44,6 +44,7 @@ struct Origin {
     /// The epoch whose publication gives the original this state.
     epoch: Epoch,
     mode: u32,
+    group_id: u32,
     /// `None` if there was no regular file.
     revision: Option<Revision>,
 }
@@ -51,12 +52,21 @@ struct Origin {
 impl Origin {
     fn from_metadata(metadata: &Metadata) -> Self {
         let revision = Some(Revision::from_metadata(metadata));
-        Self { inode: metadata.ino(), mode: metadata.mode(), revision, ..Self::default() }
+        Self {
+            inode: metadata.ino(),
+            mode: metadata.mode(),
+            group_id: metadata.gid(),
+            revision,
+            ..Self::default()
+        }
     }
 
     fn format(&self) -> String {
         let revision = self.revision.as_ref().map(Revision::format).unwrap_or_default();
-        format!("{},{},{},{},{revision}", self.inode, self.is_superseded, self.epoch, self.mode)
+        format!(
+            "{},{},{},{},{},{revision}",
+            self.inode, self.is_superseded, self.epoch, self.mode, self.group_id
+        )
     }
 
     fn parse(text: &str) -> Option<Self> {
@@ -66,6 +76,7 @@ impl Origin {
             is_superseded: fields.next()?.parse().ok()?,
             epoch: Epoch(fields.next()?.parse().ok()?),
             mode: fields.next()?.parse().ok()?,
+            group_id: fields.next()?.parse().ok()?,
             revision: Revision::parse(fields.next()?),
         })
     }
@@ -185,7 +196,7 @@ impl Workspace {
         origin.is_superseded |= !matches!(kind, ChangeKind::Patch { .. });
         if let ChangeKind::Replace { attributes, .. } | ChangeKind::Patch { attributes, .. } = kind
         {
-            origin.mode = attributes.mode;
+            (origin.mode, origin.group_id) = (attributes.mode, attributes.group_id);
         }
         self.write_text_marker(name, ORIGIN_SUFFIX, &origin.format())?;
         Ok([base, discarded.as_deref().and_then(Revision::parse)])
@@ -203,7 +214,13 @@ impl Workspace {
 
     fn find_edit(&self, name: &OutputName) -> Result<Option<Edit>> {
         let origin = self.read_origin(name)?.unwrap_or_default();
-        if origin.has_content(self.find_lower_file(name)?.as_ref())
+        let is_unchanged = |original: Option<&Entry>| {
+            let own = original.filter(|_| origin.revision.is_some_and(|revision| revision.is_own));
+            let has_edit =
+                own.map_or(Ok(None), |own| self.directory.has_foreign_edit(name, &own.metadata))?;
+            Ok(origin.has_content(original) && has_edit != Some(true))
+        };
+        if is_unchanged(self.find_lower_file(name)?.as_ref())?
             || origin.epoch > Epoch(0)
                 && PublishingLock::peek_progress(&self.directory)? < origin.epoch
         {
@@ -213,7 +230,7 @@ impl Workspace {
         let original = self.find_lower_file(name)?;
         let discarded = self.read_text_marker(name, DISCARDED_SUFFIX)?;
         let discarded = discarded.as_deref().and_then(Revision::parse);
-        let is_known = origin.has_content(original.as_ref())
+        let is_known = is_unchanged(original.as_ref())?
             || original
                 .as_ref()
                 .zip(discarded)
@@ -314,6 +331,18 @@ impl Workspace {
             }
         }
         Ok(true)
+    }
+
+    /// Returns the mode and the group of the file `name` when it was last sealed, or copied from the published one.
+    pub fn read_origin_attributes(&self, name: &OutputName) -> Result<Option<Attributes>> {
+        match self.read_origin(name)? {
+            Some(Origin { revision: Some(_), epoch, mode, group_id, .. })
+                if epoch > Epoch(0) || self.find_input(name)?.is_none() =>
+            {
+                Ok(Some(Attributes { mode: mode & !libc::S_IFMT, group_id, modified: None }))
+            }
+            _ => Ok(None),
+        }
     }
 
     pub fn read_origin_length(&self, name: &OutputName) -> Result<Option<u64>> {

@@ -22,7 +22,7 @@
 //! output directory.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs::{self, File, Metadata, Permissions};
+use std::fs::{self, Metadata, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
@@ -40,6 +40,7 @@ use respare_publisher::directory::{
     remove_file_if_present, rename_path,
 };
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
+use respare_publisher::file_copy::create_empty_copy;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::revision::Revision;
@@ -303,7 +304,10 @@ impl Workspace {
     /// Stores `value` at `path`, unless a value is there already.
     pub fn create_marker(&self, path: &Path, value: impl AsRef<Path>) -> Result<()> {
         self.directory.create_staging_parents(path)?;
-        symlink(value, path).tolerate(ErrorKind::AlreadyExists).map(drop).context("create", path)
+        match self.directory.create_marker(value.as_ref(), path) {
+            Err(error) if error.get_io_kind() == Some(ErrorKind::AlreadyExists) => Ok(()),
+            result => result,
+        }
     }
 
     /// Returns the path of the marker of an input link whose name the program has given to a directory.
@@ -456,8 +460,7 @@ impl Workspace {
         let result = if keeps_content {
             copy_file(&entry.path, &temporary).map(drop)
         } else {
-            let attributes = Attributes::from_metadata(&entry.metadata);
-            File::create_new(&temporary).and_then(|file| attributes.apply(&file))
+            create_empty_copy(&entry.path, &entry.metadata, &temporary)
         };
         result.context("make a working copy of", &entry.path).map(|()| temporary)
     }

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use respare_agent::diagnostics::QueuedStderr;
+use respare_publisher::BlockingWriter;
 use respare_types::event::Outcome;
 
 static IS_QUEUED: AtomicBool = AtomicBool::new(false);
@@ -20,13 +21,13 @@ pub fn print_diagnostic(message: &str) {
     let line = format!("respare: {message}\n");
     let _ = match IS_QUEUED.load(Relaxed) {
         true => QueuedStderr.write_all(line.as_bytes()),
-        false => std::io::stderr().write_all(line.as_bytes()),
+        false => BlockingWriter(std::io::stderr()).write_all(line.as_bytes()),
     };
 }
 
 /// Prints the result of a command. If the reader has gone, the exit status is that of SIGPIPE.
 pub fn print_result(text: &str) -> anyhow::Result<ExitCode> {
-    match writeln!(std::io::stdout(), "{text}") {
+    match writeln!(BlockingWriter(std::io::stdout()), "{text}") {
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {
             Ok(get_signal_exit_code(rustix::process::Signal::PIPE.as_raw()))
         }

@@ -84,7 +84,7 @@ impl Reporter for DirectReporter {
             link.send_message(&AgentMessage::Stdout(update));
             return;
         }
-        let mut stdout = std::io::stdout().lock();
+        let mut stdout = respare_publisher::BlockingWriter(std::io::stdout().lock());
         // The same bytes are in `stdout/rank-N.log`, so a closed stdout loses nothing.
         let _ = update
             .chunks

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use respare_publisher::directory::generate_unique_name;
-use respare_publisher::{StdoutMerger, StdoutUpdate, create_spooled_pipe};
+use respare_publisher::{BlockingWriter, StdoutMerger, StdoutUpdate, create_spooled_pipe};
 use respare_slurm::Allocation;
 use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
@@ -89,11 +89,15 @@ pub fn run_job(
         outcome = final_outcome.unwrap_or(outcome);
     }
     // A spare that starts late reads the end of the job from its directory.
-    let is_directory_needed = job.is_some()
+    let mut is_directory_needed = job.is_some()
         && (!outcome.has_complete_output() || stdout_result.is_err() || spare_commands.is_some());
     if let Some(job) = job {
-        respare_publisher::mark_job_finished(&options.output_directory, job, &outcome)
-            .unwrap_or_else(|error| tracing::warn!("{error}"));
+        match respare_publisher::mark_job_finished(&options.output_directory, job, &outcome) {
+            Err(error) if outcome.has_complete_output() => {
+                (outcome, is_directory_needed) = (Outcome::Failed(error.to_string()), true);
+            }
+            result => result.unwrap_or_else(|error| tracing::warn!("{error}")),
+        }
         respare_supervisor::remove_undo_log(job);
         // The launcher has already ended the commands that were still running.
         spare_commands.inspect(|commands| commands.withdraw_requests(job, Duration::ZERO));
@@ -135,7 +139,7 @@ const STDOUT_BUFFER_BYTES: usize = 256 << 10;
 fn print_stdout(worker_count: u32, updates: mpsc::Receiver<StdoutUpdate>) -> anyhow::Result<bool> {
     let mut merger = StdoutMerger::new(worker_count);
     let (reader, writer) = create_spooled_pipe();
-    let printer = std::thread::spawn(|| reader.copy_to(&mut std::io::stdout()));
+    let printer = std::thread::spawn(|| reader.copy_to(&mut BlockingWriter(std::io::stdout())));
     let mut writer = std::io::BufWriter::with_capacity(STDOUT_BUFFER_BYTES, writer);
     let result = updates.into_iter().try_for_each(|update| merger.add_update(update, &mut writer));
     drop(writer);
