@@ -2,16 +2,14 @@
 
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown, fchown};
 use std::path::Path;
 
-use rustix::fs::{
-    Timespec, Timestamps, UTIME_OMIT, XattrFlags, futimens, getxattr, removexattr, setxattr,
-};
+use rustix::fs::{Timespec, Timestamps, UTIME_OMIT, XattrFlags, futimens, removexattr, setxattr};
 use serde::{Deserialize, Serialize};
 
 use crate::error::IoTolerance;
+use crate::extended_attributes::{ExtendedAttributes, get_descriptor_path, read_value};
 pub use crate::file_copy::{copy_file, overwrite_file};
 use crate::nfs;
 
@@ -32,6 +30,21 @@ impl Attributes {
             mode: metadata.mode() & PERMISSION_BITS,
             group_id: metadata.gid(),
             modified: Some((metadata.mtime(), metadata.mtime_nsec())),
+        }
+    }
+
+    /// Takes from `published` the mode and the group that the program has not changed since `base`, so
+    /// that another process's change of them lasts.
+    pub fn merge_changes(&self, base: Option<Self>, published: &Metadata) -> Self {
+        let (Some(base), published) = (base, Self::from_metadata(published)) else { return *self };
+        Self {
+            mode: if self.mode == base.mode { published.mode } else { self.mode },
+            group_id: if self.group_id == base.group_id {
+                published.group_id
+            } else {
+                self.group_id
+            },
+            ..*self
         }
     }
 
@@ -74,7 +87,7 @@ pub fn open_handle(path: &Path) -> io::Result<File> {
 
 /// Opens the file of `handle`, even if the program has taken the owner's permission away.
 pub fn reopen_handle(handle: &File, is_writable: bool) -> io::Result<File> {
-    let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
+    let path = get_descriptor_path(handle);
     let open = || File::options().read(!is_writable).write(is_writable).open(&path);
     let file = match open() {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => {
@@ -99,18 +112,19 @@ pub fn open_for_reading(path: &Path) -> io::Result<File> {
     }
 }
 
-/// Gives the directory `target` what new files inherit from the directory `source`: its group, its default
-/// ACL and its Lustre layout. It omits what the file system lacks or the user may not set.
+/// Gives the directory `target` what new files inherit from the directory `source`: its group, its
+/// ACLs and its Lustre layout. It omits what the file system lacks or the user may not set.
 pub fn copy_inherited_attributes(source: &Path, target: &Path) {
-    const MAX_VALUE_BYTES: usize = 64 << 10;
+    const LAYOUT_NAME: &str = "lustre.lov";
     if let Ok(metadata) = source.metadata() {
         let _ = chown(target, None, Some(metadata.gid()));
     }
-    let mut value = vec![0; MAX_VALUE_BYTES];
-    for name in ["system.posix_acl_default", "lustre.lov"] {
-        let _ = match getxattr(source, name, &mut value[..]) {
-            Ok(length) => setxattr(target, name, &value[..length], XattrFlags::empty()),
-            Err(_) => removexattr(target, name),
-        };
+    if let Ok(metadata) = target.metadata() {
+        let _ = ExtendedAttributes::read(source).and_then(|attributes| attributes.apply(target));
+        let _ = fs::set_permissions(target, metadata.permissions());
     }
+    let _ = match read_value(source, LAYOUT_NAME.as_bytes()) {
+        Ok(Some(value)) => setxattr(target, LAYOUT_NAME, &value, XattrFlags::empty()),
+        _ => removexattr(target, LAYOUT_NAME),
+    };
 }

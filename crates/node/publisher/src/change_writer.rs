@@ -2,38 +2,42 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
-use std::fs::{self, Metadata, Permissions};
+use std::fs::{self, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use respare_coding::compute_checksum;
 use respare_types::Epoch;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{Access, CWD, RenameFlags, access, renameat_with};
 use rustix::io::Errno;
 
 use crate::attributes::{Attributes, open_for_reading};
 use crate::directory::{
-    OWNER_PERMISSIONS, OutputDirectory, find_metadata, list_directory, remove_file_if_present,
-    rename_path, report_damage,
+    OutputDirectory, find_metadata, list_directory, remove_file_if_present, rename_path,
+    report_damage,
 };
+use crate::directory_attributes::apply_open_attributes;
 use crate::durability::Durability;
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::extended_attributes::ExtendedAttributes;
 use crate::identity::publish_identities;
 use crate::journal::Journal;
 use crate::name::OutputName;
 use crate::nfs;
 use crate::order::FileTime;
-use crate::other_writers::{has_writer, keep_displaced_file, record_own_tail, report_conflict};
+use crate::other_writers::{
+    has_holder, has_writer, keep_displaced_file, record_own_tail, report_conflict,
+};
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind, Content};
-use crate::replay::Replay;
+use crate::replay::{Replay, Step};
 use crate::revision::{NameRevisions, Revision, index_revisions};
-use crate::sealed_content::write_file;
+use crate::sealed_content::{find_extended_attributes, write_file};
 
 /// Up to this length, a file that the program has rewritten is updated in place if other hosts may hold
 /// it open. A longer one is renamed into place, so that its bytes are written once.
@@ -43,7 +47,13 @@ pub struct ChangeWriter<'a> {
     pub(crate) directory: &'a OutputDirectory,
     pub(crate) lock: &'a PublishingLock,
     /// If the job may have been dead for long: the time after which a file is another writer's work.
-    saved_at: Option<FileTime>,
+    pub(crate) saved_at: Option<FileTime>,
+    /// Whether release 0.3.0 has begun the epoch, whose markers say less.
+    pub(crate) is_legacy: bool,
+    /// The names whose removals are skipped; see `late_publication`.
+    pub(crate) kept_names: BTreeSet<&'a OutputName>,
+    /// The last step of the name that the current step changes.
+    pub(crate) previous_step: Option<Step<'a>>,
     checked_directories: BTreeSet<OutputName>,
     pub(crate) durability: Durability,
     /// The complete files that wait for their rename, by name.
@@ -68,6 +78,7 @@ impl<'a> ChangeWriter<'a> {
         directory: &'a OutputDirectory,
         lock: &'a PublishingLock,
         saved_at: Option<FileTime>,
+        is_legacy: bool,
         epoch_duration: Duration,
     ) -> Result<Self> {
         let (checked_directories, prepared_paths, revisions) = Default::default();
@@ -75,6 +86,9 @@ impl<'a> ChangeWriter<'a> {
             directory,
             lock,
             saved_at,
+            is_legacy,
+            kept_names: BTreeSet::new(),
+            previous_step: None,
             checked_directories,
             durability: Durability::new(directory, epoch_duration)?,
             prepared_paths,
@@ -84,22 +98,29 @@ impl<'a> ChangeWriter<'a> {
         })
     }
 
-    /// Does all work that has no order first, so that the files change within a short time.
+    /// Does all work that has no order first, so that the files change within a short time. Returns
+    /// whether the epoch is complete; see `late_publication`.
     pub fn apply_changes(
         mut self,
         epoch: Epoch,
         changes: &'a [Change],
         journal: &'a Journal,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.revisions = index_revisions(changes);
+        let replay = Replay::create(changes, journal);
+        if self.saved_at.is_some()
+            && !self.prepare_late_publication(epoch, changes, replay.as_ref())?
+        {
+            return Ok(false);
+        }
         let (directory, lock) = (self.directory, self.lock);
         let prepared_paths = process_slices(changes, SYNCS_PER_THREAD, |changes| {
             let mut paths = Vec::new();
-            for Change { name, kind, .. } in changes {
+            for change @ Change { name, kind, .. } in changes {
                 let ChangeKind::Replace { content, attributes } = kind else { continue };
                 let path = directory.get_published_path(name);
                 let temporary = lock.generate_temporary_path(&path)?;
-                write_file(directory, content, attributes, &temporary)
+                write_file(directory, change, content, attributes, &temporary)
                     .and_then(|file| file.map_or(Ok(()), |file| file.sync_all()))
                     .context("write", &path)?;
                 paths.push((name, temporary));
@@ -108,12 +129,28 @@ impl<'a> ChangeWriter<'a> {
         })?;
         self.prepared_paths.extend(prepared_paths.into_iter().flatten());
         publish_identities(self.directory, self.lock, changes)?;
-        match Replay::create(changes, journal) {
+        match replay {
             Some(replay) => self.apply_replay(epoch, &replay)?,
             None => self.apply_last_versions(epoch, changes)?,
         }
         self.prepared_paths.values().try_for_each(|path| remove_file_if_present(path))?;
-        self.durability.sync_directories()
+        self.durability.sync_directories().map(|()| true)
+    }
+
+    /// Returns whether the published `file` of `name` is one that the program has seen, or the job has made.
+    pub(crate) fn is_known_file(&self, name: &OutputName, file: &Metadata) -> Result<bool> {
+        let revisions = &self.revisions[name];
+        Ok(revisions.contains_exactly(file)
+            || revisions.contains(file)
+                && self
+                    .directory
+                    .has_foreign_edit(name, file)?
+                    .map_or(self.is_legacy, |has_edit| !has_edit))
+    }
+
+    /// Returns the attributes that the name of `change` has had for the program before the current step.
+    pub(crate) fn get_base_attributes(&self, change: &Change) -> Option<Attributes> {
+        self.previous_step.map_or(change.base_attributes, |step| step.get_attributes())
     }
 
     /// Returns whether another writer has changed the file `name` since the job stopped.
@@ -125,7 +162,10 @@ impl<'a> ChangeWriter<'a> {
         };
         // A time in the future was set, and says nothing.
         let time = get_modification_time(&metadata);
-        Ok(saved_at < time && time <= (metadata.ctime(), metadata.ctime_nsec()))
+        // `saved_at` can be from the clock of another file server.
+        Ok(saved_at < time
+            && time <= (metadata.ctime(), metadata.ctime_nsec())
+            && !self.is_known_file(name, &metadata)?)
     }
 
     pub(crate) fn apply_change(&mut self, change: &Change) -> Result<()> {
@@ -150,11 +190,10 @@ impl<'a> ChangeWriter<'a> {
         }
         let result = match kind {
             ChangeKind::Patch { content, previous_length, length, attributes } => {
-                self.patch_file(name, content, Some(*previous_length), *length, attributes)
+                self.patch_file(change, content, Some(*previous_length), *length, attributes)
             }
             _ if !is_interrupted && self.is_superseded(name)? => Ok(()),
             ChangeKind::Replace { content, attributes } => {
-                self.change_directory(&parent)?;
                 self.replace_file(change, content, attributes, old_file)?;
                 self.prepared_paths
                     .remove(name)
@@ -164,21 +203,18 @@ impl<'a> ChangeWriter<'a> {
                 self.change_directory(&parent)?;
                 self.lock.write_marker(OsStr::from_bytes(target).as_ref(), &path)
             }
+            ChangeKind::Remove { .. } if self.kept_names.contains(name) => Ok(()),
             ChangeKind::Remove { needs_tombstone } => self.remove_entry(name, *needs_tombstone),
             ChangeKind::MakeDirectory { attributes } => {
-                self.make_directory(name, Some(attributes.mode))?;
-                // The program has made a read-only directory writable.
-                if path
-                    .metadata()
-                    .is_ok_and(|metadata| metadata.mode() & OWNER_PERMISSIONS != OWNER_PERMISSIONS)
-                {
-                    let permissions = Permissions::from_mode(attributes.mode | OWNER_PERMISSIONS);
-                    fs::set_permissions(&path, permissions).context("change", &path)?;
-                }
-                let marker = self.directory.get_attributes_path(name);
-                self.directory.create_staging_parents(&marker)?;
-                let value = Path::new(&attributes.format()).join(name.to_staged_path());
-                self.lock.write_marker(&value, &marker)?;
+                let (base, extended_attributes) =
+                    (self.get_base_attributes(change), change.extended_attributes.as_ref());
+                self.make_directory(name, Some(attributes), extended_attributes)?;
+                self.lock.publish_directory_attributes(
+                    name,
+                    attributes,
+                    base,
+                    extended_attributes,
+                )?;
                 self.lock.remove_entry(&self.directory.get_tombstone_path(name))
             }
         };
@@ -193,9 +229,9 @@ impl<'a> ChangeWriter<'a> {
     }
 
     /// Returns whether `change` destroys nothing that another process has written to `old_file`.
-    fn may_overwrite(&self, change: &Change, old_file: &Metadata) -> Result<bool> {
+    pub(crate) fn may_overwrite(&self, change: &Change, old_file: &Metadata) -> Result<bool> {
         let Change { name, kind, history, .. } = change;
-        if self.revisions[name].contains(old_file) {
+        if self.is_known_file(name, old_file)? {
             return Ok(true);
         }
         let path = self.directory.get_published_path(name);
@@ -223,7 +259,7 @@ impl<'a> ChangeWriter<'a> {
     /// Gives the name of `change` the whole `content`. `old_file` is the regular file that it has.
     fn replace_file(
         &mut self,
-        Change { name, history, .. }: &Change,
+        change @ Change { name, history, .. }: &Change,
         content: &Content,
         attributes: &Attributes,
         old_file: Option<Metadata>,
@@ -231,24 +267,23 @@ impl<'a> ChangeWriter<'a> {
         let (path, length) = (self.directory.get_published_path(name), content.get_length());
         let has_old_writer = old_file.as_ref().and_then(|_| has_writer(&path));
         if let Some(old_file) = &old_file {
-            let sealed =
-                content.get_file_name().map(|name| self.directory.get_sealed_path().join(name));
-            let sealed = sealed.map(|path| find_metadata(&path)).transpose()?.flatten();
             // A predecessor has made this change.
-            if sealed.is_some_and(|sealed| is_same_file(&sealed, old_file)) {
+            if self.is_sealed_link(Some(content), old_file)? {
                 return Ok(());
             }
             // Other writers keep their descriptors wherever they would in a plain run.
             if !self.revisions[name].is_unlinked
                 && (has_old_writer.unwrap_or(length <= MAX_REWRITE_BYTES)
-                    || self.lock.is_interrupted(name)?)
+                    || self.lock.is_interrupted(name)?
+                    || self.must_keep_inode(change, attributes, old_file)?)
             {
-                return self.patch_file(name, content, history.base_length, length, attributes);
+                return self.patch_file(change, content, history.base_length, length, attributes);
             }
         }
+        self.change_directory(&name.get_parent().unwrap_or_default())?;
         self.lock.use_temporary_path(&path, self.prepared_paths.get(name), |temporary| {
             if self.prepared_paths.get(name).is_none_or(|prepared| prepared != temporary) {
-                write_file(self.directory, content, attributes, temporary)
+                write_file(self.directory, change, content, attributes, temporary)
                     .and_then(|file| file.map_or(Ok(()), |file| self.durability.sync_file(&file)))
                     .context("write", &path)?;
             }
@@ -265,6 +300,36 @@ impl<'a> ChangeWriter<'a> {
             }
             remove_file_if_present(temporary)
         })
+    }
+
+    /// Returns whether `file` is a link to the sealed file of `content`.
+    fn is_sealed_link(&self, content: Option<&Content>, file: &Metadata) -> Result<bool> {
+        let Some(name) = content.and_then(Content::get_file_name) else { return Ok(false) };
+        let sealed = find_metadata(&self.directory.get_sealed_path().join(name))?;
+        Ok(sealed.is_some_and(|sealed| is_same_file(&sealed, file)))
+    }
+
+    /// Returns whether a rename would lose a property of `old_file`, which `change` rewrites.
+    fn must_keep_inode(
+        &self,
+        change: &Change,
+        attributes: &Attributes,
+        old_file: &Metadata,
+    ) -> Result<bool> {
+        let (path, staging) =
+            (self.directory.get_published_path(&change.name), &self.directory.staging);
+        let previous_content = self.previous_step.and_then(|step| step.end?.get_content());
+        let has_other_attributes =
+            |sealed| ExtendedAttributes::read(&path).map(|old| old != sealed);
+        Ok(old_file.nlink() > 1 && !self.is_sealed_link(previous_content, old_file)?
+            // A file server can give this user's files another owner.
+            || old_file.uid() != staging.metadata().context("inspect", staging)?.uid()
+            || access(path.parent().unwrap_or(&path), Access::WRITE_OK).is_err()
+            || attributes.merge_changes(self.get_base_attributes(change), old_file) != *attributes
+            || change.extended_attributes.clone().map_or(Ok(false), has_other_attributes).context("inspect", &path)?
+            // A reader follows a file that grows.
+            || change.history.base_length.is_some_and(|length| Some(length) < change.kind.get_content().map(Content::get_length))
+                && has_holder(&path) == Some(true))
     }
 
     /// Gives the file `temporary` the name `path`, which was no regular file.
@@ -330,10 +395,9 @@ impl<'a> ChangeWriter<'a> {
         let ChangeKind::Replace { attributes, .. } = kind else { return Ok(()) };
         // A predecessor may have published the new file.
         let is_old =
-            |metadata: Metadata| Some(get_modification_time(&metadata)) != attributes.modified;
-        let is_known =
-            |metadata: &Metadata| !metadata.is_file() || self.revisions[name].contains(metadata);
-        if self.directory.find_published_metadata(name)?.filter(is_known).is_some_and(is_old)
+            |metadata: &Metadata| Some(get_modification_time(metadata)) != attributes.modified;
+        if let Some(metadata) = self.directory.find_published_metadata(name)?.filter(is_old)
+            && (!metadata.is_file() || self.is_known_file(name, &metadata)?)
             && !self.is_superseded(name)?
         {
             self.remove_entry(name, false)?;
@@ -345,9 +409,8 @@ impl<'a> ChangeWriter<'a> {
     /// whether it is gone. A name that changes its type cannot wait for the steps that remove them.
     fn remove_unlinked_tree(&mut self, name: &OutputName) -> Result<bool> {
         let Some(metadata) = self.directory.find_published_metadata(name)? else { return Ok(true) };
-        let is_removed = self.revisions.get(name).is_some_and(|revisions| {
-            revisions.is_unlinked && (!metadata.is_file() || revisions.contains(&metadata))
-        });
+        let is_removed = self.revisions.get(name).is_some_and(|revisions| revisions.is_unlinked)
+            && (!metadata.is_file() || self.is_known_file(name, &metadata)?);
         if !is_removed {
             return Ok(false);
         }
@@ -376,6 +439,10 @@ impl<'a> ChangeWriter<'a> {
         }
         if is_directory {
             self.checked_directories.remove(name);
+            // Moving a directory changes its entry `..`.
+            if !is_kept {
+                self.lock.make_directory_writable(name)?;
+            }
             self.lock.remove_entry(&self.directory.get_attributes_path(name))?;
         }
         if metadata.is_some() && !is_kept {
@@ -392,14 +459,20 @@ impl<'a> ChangeWriter<'a> {
     /// Prepares the published directory `name` for a change of its entries.
     fn change_directory(&mut self, name: &OutputName) -> Result<()> {
         self.durability.add_directory(self.directory.get_published_path(name));
-        self.make_directory(name, None)
+        self.make_directory(name, None, None)?;
+        self.lock.make_directory_writable(name)
     }
 
     /// Creates the published directory `name` and its ancestors, and refuses symbolic links.
-    fn make_directory(&mut self, name: &OutputName, mode: Option<u32>) -> Result<()> {
+    fn make_directory(
+        &mut self,
+        name: &OutputName,
+        attributes: Option<&Attributes>,
+        extended_attributes: Option<&ExtendedAttributes>,
+    ) -> Result<()> {
         let parent = name.get_parent().filter(|_| self.checked_directories.insert(name.clone()));
         let Some(parent) = parent else { return Ok(()) };
-        self.make_directory(&parent, None)?;
+        self.make_directory(&parent, None, None)?;
         let path = self.directory.get_published_path(name);
         match find_metadata(&path)? {
             Some(metadata) if metadata.is_dir() => return Ok(()),
@@ -410,10 +483,14 @@ impl<'a> ChangeWriter<'a> {
         }
         self.lock.use_temporary_path(&path, None, |temporary| {
             fs::create_dir(temporary).context("create", temporary)?;
-            if let Some(mode) = mode {
-                let permissions = Permissions::from_mode(mode | OWNER_PERMISSIONS);
-                fs::set_permissions(temporary, permissions).context("create", &path)?;
-            }
+            let result = find_extended_attributes(self.directory, name, extended_attributes, true)
+                .and_then(|extended| match attributes {
+                    Some(attributes) => {
+                        apply_open_attributes(temporary, attributes, Some(&extended))
+                    }
+                    None => extended.apply(temporary),
+                });
+            result.context("create", &path)?;
             reach_fault_point()?;
             // Another job may have created and filled the directory meanwhile.
             fs::rename(temporary, &path)

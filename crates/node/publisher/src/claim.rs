@@ -1,7 +1,7 @@
 //! Gives an output directory to one job, and releases it.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -11,15 +11,16 @@ use respare_types::{JobId, Rank};
 
 use crate::attributes::open_for_reading;
 use crate::directory::{
-    ATTRIBUTES_DIRECTORY, HIDDEN_DIRECTORY, OWNER_PERMISSIONS, OutputDirectory, STDOUT_DIRECTORY,
-    TOMBSTONES_DIRECTORY, UNPUBLISHED_DIRECTORY, create_private_directory, find_metadata,
-    generate_unique_name, get_log_name, is_absent, list_directory, list_generations,
-    read_attributes_marker, remove_file_if_present, remove_generations, remove_tree_if_present,
-    rename_path, report_damage, sync_path,
+    HIDDEN_DIRECTORY, OWNER_PERMISSIONS, OutputDirectory, STDOUT_DIRECTORY, TOMBSTONES_DIRECTORY,
+    UNPUBLISHED_DIRECTORY, create_private_directory, find_metadata, generate_unique_name,
+    get_log_name, is_absent, list_directory, list_generations, read_marker, remove_file_if_present,
+    remove_generations, remove_tree_if_present, rename_path, report_damage, sync_path,
 };
+use crate::directory_attributes::apply_directory_attributes;
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_system::{check_operations, check_sharing};
 use crate::nfs;
+use crate::plans::PLANS_DIRECTORY;
 use crate::publisher::complete_publication;
 use crate::remote::remove_remote_stagings;
 
@@ -31,6 +32,8 @@ const EXITED_PREFIX: &str = "exited with status ";
 
 /// The name in the staging directory through which an earlier job's unpublished output is moved.
 const EARLIER_OUTPUT_NAME: &str = "earlier-job";
+
+const MAX_FINISH_ATTEMPT_COUNT: u32 = 4;
 
 struct Claim {
     job_id: JobId,
@@ -105,6 +108,16 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
 pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Result<()> {
     let directory = OutputDirectory::new(path, job_id);
     complete_publication(&directory).unwrap_or_else(|error| tracing::warn!("{error}"));
+    let mut results = (0..MAX_FINISH_ATTEMPT_COUNT).map(|_| retire_staging(&directory, outcome));
+    // A concurrent caller can remove what an attempt is using.
+    results
+        .next()
+        .unwrap_or(Ok(()))
+        .or_else(|error| results.find(Result::is_ok).unwrap_or(Err(error)))
+}
+
+fn retire_staging(directory: &OutputDirectory, outcome: &Outcome) -> Result<()> {
+    let (path, job_id) = (&directory.state_root, directory.job_id);
     let content = match outcome {
         Outcome::Succeeded => SUCCEEDED_MARKER.to_owned(),
         Outcome::Exited { exit_status, reason } => {
@@ -116,7 +129,12 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
     // These steps go through the staging directory, so they fail once a caller has retired it.
     let marker = directory.staging.join(generate_unique_name("finished"));
     let finished_path = directory.get_finished_path();
-    let result = nfs::use_current_entry(&directory.staging, || fs::write(&marker, &content));
+    let result = nfs::use_current_entry(&directory.staging, || {
+        let mut file = File::create(&marker)?;
+        let result = file.write_all(content.as_bytes()).and_then(|()| file.sync_data());
+        // On a full disk, an empty marker stands for a failure too.
+        if outcome.has_complete_output() { result } else { Ok(()) }
+    });
     let result = result
         .and_then(|()| nfs::use_current_entry(&marker, || fs::rename(&marker, &finished_path)));
     result.tolerate(ErrorKind::NotFound).context("write", &finished_path)?;
@@ -124,16 +142,19 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
     rename_if_present(&directory.get_unpublished_path(), &earlier_output)?;
 
     // The retired directory is complete for as long as it has that name.
-    let [staging, retired, discarded] = list_staging_paths(&directory);
+    let [staging, retired, discarded] = list_staging_paths(directory);
     rename_if_present(&staging, &retired)?;
     let kept_output = directory.get_hidden_path(format!("{UNPUBLISHED_DIRECTORY}-before-{job_id}"));
     rename_if_present(&retired.join(EARLIER_OUTPUT_NAME), &kept_output)?;
     let keeps_files = read_complete_outcome(path, job_id).is_none();
     remove_remote_stagings(&retired, keeps_files)?;
-    remove_tombstoned_directories(&directory, &retired)?;
-    apply_directory_attributes(&directory, &retired)?;
+    remove_tombstoned_directories(directory, &retired)?;
+    apply_directory_attributes(directory, &retired)?;
     if keeps_files {
-        keep_unpublished_output(&directory, &retired)?;
+        // This frees the blocks that a full disk needs for another directory.
+        remove_tree_if_present(&retired.join(PLANS_DIRECTORY))
+            .unwrap_or_else(|error| tracing::debug!("{error}"));
+        keep_unpublished_output(directory, &retired)?;
     }
     rename_if_present(&retired, &discarded)?;
     // A file that a paused process holds open on NFS keeps its directory; that fails no job.
@@ -223,29 +244,16 @@ pub fn save_unpublished_log(directory: &OutputDirectory, name: &str, bytes: &[u8
 /// Removes the published directories that the program removed, and that were not empty then.
 fn remove_tombstoned_directories(directory: &OutputDirectory, retired: &Path) -> Result<()> {
     let tombstones = retired.join(TOMBSTONES_DIRECTORY);
-    let mut names: Vec<_> = list_directory(&tombstones)?.iter().flat_map(fs::read_link).collect();
+    let markers = list_directory(&tombstones)?;
+    let mut names = markers
+        .iter()
+        .filter_map(|marker| read_marker(marker).transpose())
+        .collect::<Result<Vec<_>>>()?;
     names.sort();
     for name in names.iter().rev() {
         // The name of a removed input is absent, and a directory can hold the user's own files.
         let path = directory.resolve_name(name);
         let _ = nfs::use_current_entry(&path, || fs::remove_dir(&path));
-    }
-    Ok(())
-}
-
-/// Gives the published directories their final attributes, which may forbid further publishing.
-fn apply_directory_attributes(directory: &OutputDirectory, retired: &Path) -> Result<()> {
-    let mut markers = Vec::new();
-    for path in list_directory(&retired.join(ATTRIBUTES_DIRECTORY))? {
-        markers.extend(read_attributes_marker(&path)?);
-    }
-    markers.sort_by(|(_, left), (_, right)| right.cmp(left));
-    for (attributes, name) in markers {
-        let path = directory.resolve_name(&name);
-        let result = nfs::use_current_entry(&path, || attributes.apply(&File::open(&path)?));
-        // The program has removed the directory, or another caller has made it unreadable.
-        let result = result.tolerate(ErrorKind::NotFound).tolerate(ErrorKind::PermissionDenied);
-        result.context("set the attributes of", &path)?;
     }
     Ok(())
 }

@@ -36,6 +36,7 @@ use respare_types::{Generation, JobId, Rank};
 
 use crate::attributes::{Attributes, open_for_reading};
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::long_markers::resolve_marker;
 use crate::name::OutputName;
 use crate::nfs;
 
@@ -291,7 +292,8 @@ pub fn report_damage(path: &Path, reason: impl Into<String>) -> OutputError {
 /// Returns the target of the symbolic link `path`. Such a link stores a small value atomically.
 pub fn read_marker(path: &Path) -> Result<Option<PathBuf>> {
     let result = nfs::use_current_entry(path, || fs::read_link(path));
-    result.tolerate(ErrorKind::NotFound).context("read", path)
+    let target = result.tolerate(ErrorKind::NotFound).context("read", path)?;
+    target.map(|target| resolve_marker(path, target)).transpose()
 }
 
 /// Reads a marker of [`OutputDirectory::get_attributes_path`]: the attributes, and the name.

@@ -58,6 +58,10 @@ impl OutputError {
         if let Self::Io { cause, .. } = self { Some(cause.kind()) } else { None }
     }
 
+    pub fn may_be_transient(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.raw_os_error() == Some(libc::EIO))
+    }
+
     pub fn is_disk_full(&self) -> bool {
         self.get_io_kind().is_some_and(is_disk_full)
     }

@@ -9,6 +9,8 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
 use crate::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
+use crate::error::IoTolerance;
+use crate::extended_attributes::copy_extended_attributes;
 use crate::file_system::is_on_shareable_file_system;
 use crate::nfs;
 
@@ -49,9 +51,19 @@ pub fn copy_file(source: &Path, target: &Path) -> io::Result<File> {
     let reader = open_for_reading(source)?;
     let writer = File::create(target)?;
     copy_content(&reader, &writer)?;
+    copy_extended_attributes(&reader, &writer)?;
     // A rank may hold `source` open for writing.
     nfs::drop_cached_data(&reader)?;
     Attributes::from_metadata(&reader.metadata()?).apply(&writer).map(|()| writer)
+}
+
+/// Creates the empty file `target` with the attributes of `source`, which has had `metadata`.
+pub fn create_empty_copy(source: &Path, metadata: &Metadata, target: &Path) -> io::Result<()> {
+    let file = File::create_new(target)?;
+    if let Some(handle) = open_handle(source).tolerate(io::ErrorKind::NotFound)? {
+        copy_extended_attributes(&handle, &file)?;
+    }
+    Attributes::from_metadata(metadata).apply(&file)
 }
 
 /// Like [`copy_file`] for an existing `target`, whatever its mode. Its readers never find it empty, and

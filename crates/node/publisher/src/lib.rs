@@ -4,21 +4,24 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `liveness`, `completion`, `file_system`, `last_message` |
-//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `identity`, `publishing_lock`, `remote` |
-//! | Other writers lose nothing | `revision`, `other_writers`, `appends` |
+//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `directory_attributes`, `identity`, `publishing_lock`, `remote` |
+//! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `late_publication` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
-//! | Stdout is published | `stdout_publisher`, `merger`, `spool` |
-//! | File operations that all hosts see alike | `directory`, `attributes`, `file_copy`, `nfs`, `change_time` |
+//! | Stdout is published | `stdout_publisher`, `merger`, `spool`, `blocking_writer` |
+//! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `nfs`, `change_time` |
 
 pub mod appends;
 pub mod attributes;
+mod blocking_writer;
 pub mod change_time;
 mod change_writer;
 pub mod claim;
 pub mod completion;
 pub mod directory;
+mod directory_attributes;
 pub mod durability;
 pub mod error;
+pub mod extended_attributes;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
 pub mod file_copy;
@@ -26,7 +29,9 @@ pub mod file_system;
 pub mod identity;
 pub mod journal;
 mod last_message;
+mod late_publication;
 pub mod liveness;
+mod long_markers;
 pub mod merger;
 pub mod name;
 pub mod nfs;
@@ -48,6 +53,7 @@ pub mod stdout_publisher;
 mod version_content;
 mod versions;
 
+pub use blocking_writer::BlockingWriter;
 pub use claim::{
     check_output_directory, claim_output_directory, complete_last_publication,
     get_staged_logs_path, has_job_ended, has_staged_output, mark_job_finished,

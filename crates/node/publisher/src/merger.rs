@@ -150,7 +150,14 @@ impl StdoutMerger {
             if offset >= stream.next_offset {
                 new_bytes += bytes.len() as u64;
                 stream.next_offset += bytes.len() as u64;
-                let lines = if keeps_lines_whole { stream.complete_lines(&bytes) } else { bytes };
+                let lines = if keeps_lines_whole {
+                    stream.complete_lines(&bytes)
+                } else if stream.partial_line.is_empty() {
+                    bytes
+                } else {
+                    // The rank has made its first checkpoint call since the previous chunk.
+                    [std::mem::take(&mut stream.partial_line), bytes].concat()
+                };
                 if !lines.is_empty() {
                     self.unprinted.insert((position, rank, offset), self.spool.store(lines)?);
                 }

@@ -13,7 +13,6 @@
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use respare_output_client::open_files::convert_staged_name;
@@ -31,6 +30,8 @@ const FILE_NAME: &str = "file";
 const LINK_NAME: &str = "link";
 const ORIGIN_NAME: &str = "origin";
 const TAIL_PREFIX: &str = "tail";
+/// With its suffix, the name of a kept file fits into `NAME_MAX`.
+const MAX_KEPT_NAME_BYTES: usize = 228;
 /// `libc` lacks this command of `fcntl`.
 const F_SETSIG: i32 = 10;
 
@@ -43,6 +44,15 @@ pub fn report_conflict(path: &Path) -> OutputError {
 
 /// Returns whether any process has `path` open for writing, or `None` if the kernel cannot tell.
 pub(crate) fn has_writer(path: &Path) -> Option<bool> {
+    is_lease_refused(path, libc::F_RDLCK)
+}
+
+/// Like [`has_writer`], for a process that has `path` open in any mode.
+pub(crate) fn has_holder(path: &Path) -> Option<bool> {
+    is_lease_refused(path, libc::F_WRLCK)
+}
+
+fn is_lease_refused(path: &Path, lease_type: i32) -> Option<bool> {
     // An NFS client refuses a lease whenever the server has not delegated the file to it.
     if rustix::fs::statfs(path).ok()?.f_type == rustix::fs::NFS_SUPER_MAGIC {
         return None;
@@ -52,7 +62,7 @@ pub(crate) fn has_writer(path: &Path) -> Option<bool> {
     let run_command =
         |command, argument: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } == 0;
     // An `open` during the lease sends a signal. Unlike SIGIO, SIGURG is ignored by default.
-    if run_command(F_SETSIG, libc::SIGURG) && run_command(libc::F_SETLEASE, libc::F_RDLCK) {
+    if run_command(F_SETSIG, libc::SIGURG) && run_command(libc::F_SETLEASE, lease_type) {
         run_command(libc::F_SETLEASE, libc::F_UNLCK);
         return Some(false);
     }
@@ -66,7 +76,11 @@ pub(crate) fn keep_displaced_file(
     displaced: &Path,
     path: &Path,
 ) -> OutputError {
-    let prefix = format!("{}.displaced", path.file_name().unwrap_or_default().display());
+    let mut file_name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    while file_name.len() > MAX_KEPT_NAME_BYTES {
+        file_name.pop();
+    }
+    let prefix = format!("{file_name}.displaced");
     let kept_name = generate_unique_name(&prefix);
     let kept = directory.get_staged_logs_path().join(&kept_name);
     let result = directory.create_staging_parents(&kept).and_then(|()| {
@@ -101,8 +115,8 @@ pub(crate) fn watch_displaced_file(
     }
     result.context("link", &path)?;
     let origin = Path::new(&length.to_string()).join(name.to_staged_path());
-    symlink(origin, entry.join(ORIGIN_NAME)).context("create", &entry)?;
-    symlink(&link, entry.join(LINK_NAME)).context("create", &entry)
+    directory.create_marker(&origin, &entry.join(ORIGIN_NAME))?;
+    directory.create_marker(&link, &entry.join(LINK_NAME))
 }
 
 fn get_entries_path(directory: &OutputDirectory) -> PathBuf {

@@ -3,6 +3,8 @@
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 
+use rustix::fs::{Advice, fadvise};
+
 use crate::appends::{Appender, report_growth};
 use crate::attributes::{Attributes, open_handle, reopen_handle};
 use crate::change_writer::ChangeWriter;
@@ -12,7 +14,8 @@ use crate::name::OutputName;
 use crate::nfs;
 use crate::other_writers::report_conflict;
 use crate::publisher::reach_fault_point;
-use crate::record::{Content, Extent};
+use crate::record::{Change, Content, Extent};
+use crate::revision::Revision;
 use crate::sealed_content::read_verified;
 
 impl ChangeWriter<'_> {
@@ -24,6 +27,10 @@ impl ChangeWriter<'_> {
             reopen_handle(&handle, is_writable).context("open the published file", path)
         };
         let (reader, mut lost_offsets) = (open(false)?, Vec::new());
+        // After a failed sync, clean pages can have bytes that the disk lacks.
+        fadvise(&reader, 0, None, Advice::DontNeed)
+            .map_err(std::io::Error::from)
+            .context("read", path)?;
         read_verified(
             self.directory,
             path,
@@ -57,7 +64,7 @@ impl ChangeWriter<'_> {
     /// Writes `content` in place. Without `previous_length`, it first truncates the file.
     pub(crate) fn patch_file(
         &self,
-        name: &OutputName,
+        change @ Change { name, .. }: &Change,
         content: &Content,
         previous_length: Option<u64>,
         length: u64,
@@ -77,14 +84,13 @@ impl ChangeWriter<'_> {
         // The appender compares what an interrupted change has left with `content`.
         let is_interrupted = self.lock.is_interrupted(name)?;
         let is_repeated = is_interrupted
-            || self.lock.may_repeat_changes && self.revisions[name].contains(&metadata);
+            || self.lock.may_repeat_changes && self.is_known_file(name, &metadata)?;
         self.lock.write_in_place(name, self.durability.is_remote(), || {
             if is_truncated {
                 let file = reopen_handle(&handle, true).context("open the published file", path)?;
                 // Bytes that arrive between this check and the truncation precede the truncation.
                 let current = file.metadata().context("inspect", path)?;
-                if self.revisions[name].contains(&current)
-                    || !is_interrupted && current.len() == length
+                if self.is_known_file(name, &current)? || !is_interrupted && current.len() == length
                 {
                     file.set_len(0).context("truncate", path)?;
                 } else if !is_interrupted {
@@ -121,16 +127,27 @@ impl ChangeWriter<'_> {
             })?;
             reach_fault_point()?;
             let result = if length < previous_length { file.set_len(length) } else { Ok(()) };
-            let result = result.and_then(|()| nfs::flush_writes(&file));
+            let metadata =
+                result.and_then(|()| nfs::flush_writes(&file)).and_then(|()| file.metadata());
+            let metadata = metadata.context("write", path)?;
+            let attributes = attributes.merge_changes(self.get_base_attributes(change), &metadata);
             // Only its owner can set the attributes of a file that others may write.
-            let result =
-                result.and_then(|()| attributes.apply(&file).tolerate(ErrorKind::PermissionDenied));
-            // Without its time, a successor could not recognize an unsynced version.
-            match result.context("write", path)? {
-                Some(()) => self.durability.sync_file(&file),
-                None => file.sync_all(),
+            if attributes
+                .apply(&file)
+                .tolerate(ErrorKind::PermissionDenied)
+                .context("write", path)?
+                .is_some()
+            {
+                return self.durability.sync_file(&file).context("write", path);
             }
-            .context("write", path)
+            file.sync_all().context("write", path)?;
+            if content.extents.is_empty() && length == previous_length && !is_truncated {
+                return Ok(());
+            }
+            let (marker, revision) =
+                (self.directory.get_revision_path(name), Revision::from_metadata(&metadata));
+            self.directory.create_staging_parents(&marker)?;
+            self.lock.write_marker(Revision { length, ..revision }.format().as_ref(), &marker)
         })
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
+use std::num::NonZeroU32;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
@@ -21,7 +22,9 @@ use crate::journal::Journal;
 use crate::order::FileTime;
 use crate::record::{Batch, Change, encode};
 
-const PLANS_DIRECTORY: &str = "plans";
+/// A plan of release 0.3.0 has no prefix. It starts with its `plan_count`, which is never 0.
+const FORMAT_PREFIX: &[u8] = &[0, 2];
+pub const PLANS_DIRECTORY: &str = "plans";
 const SEALED_EXTENSION: &str = "sealed";
 const VERIFIED_EXTENSION: &str = "verified";
 
@@ -38,6 +41,8 @@ pub struct Plan {
     pub changes: Vec<Change>,
     pub journal: Journal,
     pub saved_at: FileTime,
+    /// Whether release 0.3.0 has written it.
+    pub is_legacy: bool,
 }
 
 fn get_plan_path(
@@ -55,6 +60,7 @@ pub fn write_plan(directory: &OutputDirectory, worker_index: u32, batch: &Batch)
     let temporary = path.with_file_name(generate_unique_name("plan"));
     let write = || {
         let mut file = fs::File::create_new(&temporary)?;
+        file.write_all(FORMAT_PREFIX)?;
         file.write_all(&encode(&(
             batch.plan_count,
             batch.previous_epoch,
@@ -103,19 +109,32 @@ pub fn list_plans(directory: &OutputDirectory) -> Result<BTreeMap<Epoch, BTreeMa
     Ok(plans)
 }
 
+fn decode_plan(bytes: &[u8]) -> postcard::Result<(u32, Epoch, Vec<Change>, Journal)> {
+    if let Some(bytes) = bytes.strip_prefix(FORMAT_PREFIX) {
+        return postcard::from_bytes(bytes);
+    }
+    let (plan_count, previous_epoch, changes, journal): (NonZeroU32, _, Vec<_>, _) =
+        postcard::from_bytes(bytes)?;
+    let changes = changes
+        .into_iter()
+        .map(|(name, kind, history, identity)| Change::new(name, kind, history, identity));
+    Ok((plan_count.get(), previous_epoch, changes.collect(), journal))
+}
+
 impl PlanFile {
     pub fn read(&self) -> Result<Plan> {
         let (path, mut bytes) = (&self.path, Vec::new());
         let mut file = open_for_reading(path).context("open", path)?;
         let metadata =
             file.read_to_end(&mut bytes).and_then(|_| file.metadata()).context("read", path)?;
-        let (plan_count, previous_epoch, changes, journal) = postcard::from_bytes(&bytes)
+        let (plan_count, previous_epoch, changes, journal) = decode_plan(&bytes)
             .map_err(|error| report_damage(path, format!("expected a plan: {error}")))?;
         Ok(Plan {
             plan_count,
             previous_epoch,
             changes,
             journal,
+            is_legacy: !bytes.starts_with(FORMAT_PREFIX),
             saved_at: (metadata.mtime(), metadata.mtime_nsec()),
         })
     }

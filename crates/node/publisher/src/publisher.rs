@@ -17,9 +17,12 @@ use std::time::{Duration, Instant};
 use respare_types::Epoch;
 
 use crate::change_writer::ChangeWriter;
-use crate::directory::{OutputDirectory, is_absent, is_present, remove_file_if_present};
+use crate::directory::{
+    OutputDirectory, find_metadata, is_absent, is_present, remove_file_if_present,
+};
 use crate::error::{IoContext, OutputError, Result};
 use crate::journal::Journal;
+use crate::late_publication::get_abandonment_path;
 use crate::nfs;
 use crate::order::FileTime;
 use crate::other_writers::check_displaced_files;
@@ -27,13 +30,15 @@ use crate::plans::{PlanFile, list_plans, mark_plan_verified, remove_plan, write_
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Batch, OutputRecord};
 use crate::sealed_content::verify_files;
-use crate::stdout_publisher::{StdoutSink, send_to_sink, write_logs};
+use crate::stdout_publisher::{StdoutSink, detach_logs, send_to_sink, write_logs};
 
 /// Two nodes can take the lock from each other while one has yet to learn that it is fenced. The
 /// random delay between attempts doubles from 2 ms to 65 s, until one of them has time to finish.
 const MAX_ATTEMPT_COUNT: u32 = 16;
 /// A predecessor's last system call can move a file. One that stays missing is an error.
 const MAX_MISSING_COUNT: u32 = 8;
+/// The attempts after which `EIO` is an error. Each writes its bytes again, so no failed sync is trusted.
+const MAX_TRANSIENT_COUNT: u32 = 4;
 /// A worker that waits for another looks again after a quarter of the time that it has waited,
 /// within these bounds.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -81,7 +86,10 @@ impl Publisher {
         let warning = (self.worker_index == 0).then(start_warning);
         let result = self.publish_files(batches).and_then(|()| {
             let _warning = warning.unwrap_or_else(start_warning);
-            write_logs(&self.directory, record, batches)
+            if self.published_epoch == Epoch(0) {
+                retry_transient(|| detach_logs(&self.directory, record))?;
+            }
+            retry_transient(|| write_logs(&self.directory, record, batches))
         });
         match result {
             Err(_) if is_present(&self.directory.get_finished_path()) => return Ok(()),
@@ -105,11 +113,10 @@ impl Publisher {
             self.repeat_until_published(batch.epoch, |this| this.publish_batch(batch))?;
         }
         for batch in own_batches() {
-            reach_fault_point()?;
-            self.remove_batch_files(batch)?;
+            retry_transient(|| reach_fault_point().and_then(|()| self.remove_batch_files(batch)))?;
         }
         if self.worker_index == 0 {
-            check_displaced_files(&self.directory)?;
+            retry_transient(|| check_displaced_files(&self.directory))?;
         }
         Ok(())
     }
@@ -200,7 +207,7 @@ impl Publisher {
                     missing_count += 1;
                     missing_count < MAX_MISSING_COUNT
                 }
-                _ => false,
+                _ => error.may_be_transient() && attempt_count < MAX_TRANSIENT_COUNT,
             };
             if !is_contended
                 || attempt_count == MAX_ATTEMPT_COUNT
@@ -226,13 +233,14 @@ impl Publisher {
     ) -> Result<()> {
         let directory = &self.directory;
         let (mut changes, mut saved_at) = (Vec::new(), FileTime::default());
-        let mut journal = Journal::default();
+        let (mut journal, mut is_legacy) = (Journal::default(), false);
         for file in files {
             let plan = file.read()?;
             if !file.is_verified {
                 verify_files(directory, &plan.changes, &plan.journal)?;
             }
             saved_at = saved_at.max(plan.saved_at);
+            is_legacy |= plan.is_legacy;
             changes.extend(plan.changes);
             journal.merge(plan.journal);
         }
@@ -247,9 +255,18 @@ impl Publisher {
         if lock.get_progress()? >= epoch {
             return Ok(());
         }
-        ChangeWriter::new(directory, lock, is_late.then_some(saved_at), journal.duration)?
-            .apply_changes(epoch, &changes, &journal)?;
-        lock.set_progress(epoch)
+        let writer = ChangeWriter::new(
+            directory,
+            lock,
+            is_late.then_some(saved_at),
+            is_legacy,
+            journal.duration,
+        )?;
+        if writer.apply_changes(epoch, &changes, &journal)? {
+            lock.set_progress(epoch)
+        } else {
+            Ok(())
+        }
     }
 
     /// Applies the plans of `epoch` if all of them exist, and those of earlier epochs are applied.
@@ -258,7 +275,10 @@ impl Publisher {
         let Some(plan) = files.values().next().map(PlanFile::read).transpose()? else {
             return Ok(());
         };
-        if files.len() < plan.plan_count as usize || !self.is_published(plan.previous_epoch)? {
+        if files.len() < plan.plan_count as usize
+            || !self.is_published(plan.previous_epoch)?
+            || find_metadata(&get_abandonment_path(&self.directory, epoch))?.is_some()
+        {
             return Ok(());
         }
         self.apply_plans(epoch, files.values(), true)
@@ -274,6 +294,13 @@ pub fn complete_publication(directory: &OutputDirectory) -> Result<()> {
     });
     // Another caller has completed it, and has ended the job.
     result.or_else(|error| if is_absent(&directory.staging) { Ok(()) } else { Err(error) })
+}
+
+fn retry_transient(work: impl Fn() -> Result<()>) -> Result<()> {
+    let mut results = (1..MAX_TRANSIENT_COUNT).map(|_| work());
+    results
+        .find(|result| !result.as_ref().is_err_and(OutputError::may_be_transient))
+        .unwrap_or_else(&work)
 }
 
 /// Warns unless the result is dropped within [`WARNING_DELAY`].

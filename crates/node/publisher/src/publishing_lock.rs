@@ -46,7 +46,7 @@ const INTERRUPTED_DIRECTORY: &str = "interrupted";
 const REMOTE_PREFIX: &str = "remote";
 
 pub struct PublishingLock {
-    directory: OutputDirectory,
+    pub(crate) directory: OutputDirectory,
     holder: PathBuf,
     work: PathBuf,
     work_directories: Mutex<HashMap<WorkScope, PathBuf>>,
@@ -161,6 +161,7 @@ impl PublishingLock {
         if !find_metadata(path)?.is_some_and(|metadata| metadata.is_file()) {
             return Ok(());
         }
+        self.make_directory_writable(&name.get_parent().unwrap_or_default())?;
         self.use_temporary_path(path, None, |copy| {
             reach_fault_point()?;
             let result =
@@ -222,7 +223,7 @@ impl PublishingLock {
         self.directory.create_staging_directory(&work)?;
         let link = self.work.join(generate_unique_name(REMOTE_PREFIX));
         reach_fault_point()?;
-        symlink(&work, &link).context("create", &link).map(|()| work)
+        self.directory.create_marker(&work, &link).map(|()| work)
     }
 
     pub fn get_progress(&self) -> Result<Epoch> {
@@ -238,7 +239,10 @@ impl PublishingLock {
     /// Makes `path` a symbolic link to `value`, unless the lock is lost.
     pub fn write_marker(&self, value: &Path, path: &Path) -> Result<()> {
         self.use_temporary_path(path, None, |temporary| {
-            symlink(value, temporary).context("create", temporary)?;
+            match path.starts_with(&self.directory.staging) {
+                true => self.directory.create_marker(value, temporary)?,
+                false => symlink(value, temporary).context("create", temporary)?,
+            }
             reach_fault_point()?;
             rename_path(temporary, path)
         })
@@ -272,7 +276,7 @@ impl PublishingLock {
     ) -> Result<()> {
         let intent = self.work.join(generate_unique_name(INTENT_PREFIX));
         reach_fault_point()?;
-        symlink(name.as_path(), &intent).context("create", &intent)?;
+        self.directory.create_marker(name.as_path(), &intent)?;
         if is_remote {
             sync_path(&self.work)?;
         }

@@ -9,6 +9,7 @@ use respare_types::{Epoch, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::attributes::Attributes;
+use crate::extended_attributes::ExtendedAttributes;
 use crate::identity::Identity;
 use crate::journal::{FileStatus, Journal};
 use crate::merger::{StdoutChunk, StdoutPosition};
@@ -66,6 +67,21 @@ pub struct Change {
     pub history: History,
     /// `None` for a removal.
     pub identity: Option<Identity>,
+    /// Those that the entry had for the program before this change, if it is the same entry.
+    pub base_attributes: Option<Attributes>,
+    /// Those of a whole file, or of a new directory. Without them, a new entry inherits its directory's.
+    pub extended_attributes: Option<ExtendedAttributes>,
+}
+
+impl Change {
+    pub fn new(
+        name: OutputName,
+        kind: ChangeKind,
+        history: History,
+        identity: Option<Identity>,
+    ) -> Self {
+        Self { name, kind, history, identity, base_attributes: None, extended_attributes: None }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

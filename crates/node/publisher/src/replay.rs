@@ -38,7 +38,9 @@ pub struct Step<'a> {
 pub struct Replay<'a> {
     pub steps: Vec<Step<'a>>,
     pub lifetimes: Vec<Lifetime<'a>>,
-    absent_names: HashSet<&'a OutputName>,
+    pub absent_names: HashSet<&'a OutputName>,
+    /// By the address of their kind.
+    changes_by_kind: HashMap<*const ChangeKind, &'a Change>,
 }
 
 impl<'a> Replay<'a> {
@@ -63,7 +65,9 @@ impl<'a> Replay<'a> {
         };
         let mut steps = Vec::from_iter(versions.into_iter().enumerate().filter_map(create_step));
         steps.sort_by_key(|step| (step.version.position, step.get_write_time()));
-        let mut this = Self { steps, lifetimes, absent_names };
+        let changes_by_kind =
+            changes.iter().map(|change| (&raw const change.kind, change)).collect();
+        let mut this = Self { steps, lifetimes, absent_names, changes_by_kind };
         this.remove_concurrent_creations();
         this.merge_adjacent_steps();
         this.complete_lifetimes(&this.find_costly_lifetimes());
@@ -87,6 +91,11 @@ impl<'a> Replay<'a> {
             last_steps.values().filter(|it| it.version.is_final).count() == changes.len();
         (is_complete && this.steps.len() <= max_step_count && this.steps.iter().all(is_valid))
             .then_some(this)
+    }
+
+    /// Returns the sealed change that `end`, the end of a lifetime, belongs to.
+    pub fn find_change(&self, end: &ChangeKind) -> Option<&'a Change> {
+        self.changes_by_kind.get(&std::ptr::from_ref(end)).copied()
     }
 
     /// Removes each empty new file that the program later fills, unless its own process changes another

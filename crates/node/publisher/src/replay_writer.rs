@@ -23,7 +23,7 @@ const MARKER_NAME: &str = "replayed";
 
 impl<'a> ChangeWriter<'a> {
     /// Returns the index of the first step of `epoch` that may not have been applied.
-    fn read_start_index(&self, epoch: Epoch) -> Result<usize> {
+    pub(crate) fn read_start_index(&self, epoch: Epoch) -> Result<usize> {
         let value = read_marker(&self.directory.staging.join(MARKER_NAME))?.unwrap_or_default();
         let index = value.strip_prefix(epoch.to_string()).ok().and_then(Path::to_str);
         Ok(index.and_then(|index| index.parse().ok()).unwrap_or(0))
@@ -64,6 +64,7 @@ impl<'a> ChangeWriter<'a> {
             if index < start_index {
                 continue;
             }
+            self.previous_step = previous.copied();
             let is_first_visit = visited_names.insert(name);
             self.may_be_repeated &= is_first_visit;
             let path = self.directory.get_published_path(name);
@@ -84,9 +85,13 @@ impl<'a> ChangeWriter<'a> {
                     .as_ref()
                     .filter(|_| self.lock.may_repeat_changes)
                     .map(Revision::from_metadata);
-                if let Some(revision) =
-                    revision.filter(|found| own_steps().any(|it| it.has_time(found.modified)))
-                {
+                // The job cannot give another user's file the time of a step.
+                let has_edit = metadata
+                    .as_ref()
+                    .map_or(Ok(None), |file| self.directory.has_foreign_edit(name, file))?;
+                if let Some(revision) = revision.filter(|found| {
+                    has_edit == Some(false) || own_steps().any(|it| it.has_time(found.modified))
+                }) {
                     self.add_revision(name, revision);
                 }
                 let length = metadata.map(|metadata| metadata.len());
@@ -169,9 +174,19 @@ impl<'a> ChangeWriter<'a> {
         let history = if is_first { step.change.history } else { History::default() };
         let content = self.get_version_content(replay, step);
         let name = step.version.name;
+        let base_attributes = step.change.base_attributes;
+        // The entry can have another name at the end of the epoch.
+        let last_change = step.end.and_then(|end| replay.find_change(end));
+        let extended_attributes = last_change
+            .or((!step.change.history.is_unlinked).then_some(step.change))
+            .and_then(|change| change.extended_attributes.as_ref());
         let mut apply = |kind| {
             Revision::from_change(&kind).into_iter().for_each(|it| self.add_revision(name, it));
-            self.apply_change(&Change { name: name.clone(), kind, history, identity: None })
+            self.apply_change(&Change {
+                base_attributes,
+                extended_attributes: extended_attributes.cloned(),
+                ..Change::new(name.clone(), kind, history, None)
+            })
         };
         match (content, base, step.end) {
             (Some(content), Some(base), _) => {
@@ -197,6 +212,12 @@ impl Step<'_> {
             && (is_patch || previous.is_partial && has_content)
     }
 
+    /// Returns the revision that this step creates, if that is a regular file.
+    pub(crate) fn get_revision(&self) -> Option<Revision> {
+        let modified = self.get_attributes()?.modified.unwrap_or_default();
+        Some(Revision { length: self.get_length(), modified, is_own: true })
+    }
+
     fn has_time(&self, stored: FileTime) -> bool {
         self.get_attributes()
             .and_then(|it| it.modified)
@@ -204,7 +225,7 @@ impl Step<'_> {
     }
 
     /// Returns whether this step makes the symbolic link that is at `path`.
-    fn is_published_link(&self, path: &Path) -> bool {
+    pub(crate) fn is_published_link(&self, path: &Path) -> bool {
         matches!(self.end, Some(ChangeKind::MakeSymbolicLink { target })
             if read_marker(path).is_ok_and(|link| link.is_some_and(|it| it.as_os_str().as_bytes() == target)))
     }

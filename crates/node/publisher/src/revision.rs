@@ -3,9 +3,12 @@
 use std::collections::HashMap;
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::directory::{OutputDirectory, read_marker};
+use crate::error::Result;
 use crate::name::OutputName;
 use crate::order::FileTime;
 use crate::record::{Change, ChangeKind};
@@ -28,6 +31,29 @@ pub fn is_same_time(stored: FileTime, time: FileTime) -> bool {
     stored.0 == time.0 && (stored.1 == 0 || stored.1 / 1000 == time.1 / 1000)
 }
 
+/// Returns whether the job cannot set the time of the file, which only its owner can.
+fn is_foreign(metadata: &Metadata) -> bool {
+    let user_id = rustix::process::geteuid();
+    !user_id.is_root() && metadata.uid() != user_id.as_raw()
+}
+
+impl OutputDirectory {
+    /// Returns the path of the marker with the revision in which the job has left another user's file `name`.
+    pub(crate) fn get_revision_path(&self, name: &OutputName) -> PathBuf {
+        self.staging.join("revisions").join(name.compute_key())
+    }
+
+    /// If the job has changed another user's file `name`, returns whether `metadata` shows a later change.
+    pub fn has_foreign_edit(&self, name: &OutputName, metadata: &Metadata) -> Result<Option<bool>> {
+        if !is_foreign(metadata) {
+            return Ok(None);
+        }
+        let value = read_marker(&self.get_revision_path(name))?;
+        let revision = value.and_then(|value| Revision::parse(value.to_str()?));
+        Ok(revision.map(|revision| !revision.matches_exactly(metadata)))
+    }
+}
+
 impl Revision {
     pub fn from_metadata(metadata: &Metadata) -> Self {
         let modified = (metadata.mtime(), metadata.mtime_nsec());
@@ -44,12 +70,16 @@ impl Revision {
         Some(Self { length, modified: attributes.modified.unwrap_or_default(), is_own: true })
     }
 
+    /// For another user's file that the job has changed, it compares only the length; see
+    /// [`OutputDirectory::has_foreign_edit`].
     pub fn matches(&self, metadata: &Metadata) -> bool {
+        self.matches_exactly(metadata)
+            || self.is_own && is_foreign(metadata) && metadata.len() == self.length
+    }
+
+    fn matches_exactly(&self, metadata: &Metadata) -> bool {
         let actual = Self::from_metadata(metadata);
-        let user_id = rustix::process::geteuid();
-        // Only its owner can set the time of a file that others may write.
-        let lacks_time = self.is_own && !user_id.is_root() && metadata.uid() != user_id.as_raw();
-        actual.length == self.length && (lacks_time || is_same_time(actual.modified, self.modified))
+        actual.length == self.length && is_same_time(actual.modified, self.modified)
     }
 
     /// Encodes the revision for a marker.
@@ -72,6 +102,8 @@ pub(crate) struct NameRevisions {
     revisions: Vec<Revision>,
     /// Whether the program has removed the name, or renamed another file to it.
     pub is_unlinked: bool,
+    /// Whether, after that, the name is a file or a link.
+    pub is_replaced_by_file: bool,
 }
 
 impl NameRevisions {
@@ -87,6 +119,10 @@ impl NameRevisions {
     pub fn contains(&self, metadata: &Metadata) -> bool {
         self.revisions.iter().any(|revision| revision.matches(metadata))
     }
+
+    pub fn contains_exactly(&self, metadata: &Metadata) -> bool {
+        self.revisions.iter().any(|revision| revision.matches_exactly(metadata))
+    }
 }
 
 pub(crate) fn index_revisions<'a>(
@@ -98,6 +134,8 @@ pub(crate) fn index_revisions<'a>(
         entry.revisions.extend(history.predecessors.into_iter().flatten());
         entry.revisions.extend(Revision::from_change(kind));
         entry.is_unlinked |= history.is_unlinked;
+        entry.is_replaced_by_file = entry.is_unlinked
+            && matches!(kind, ChangeKind::Replace { .. } | ChangeKind::MakeSymbolicLink { .. });
     }
     index
 }

@@ -10,15 +10,30 @@ use respare_coding::compute_checksum;
 use crate::attributes::{Attributes, copy_file, open_for_reading};
 use crate::directory::{OutputDirectory, report_damage};
 use crate::error::{IoContext, IoTolerance, Result};
+use crate::extended_attributes::ExtendedAttributes;
 use crate::journal::Journal;
 use crate::name::OutputName;
 use crate::nfs;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::record::{Change, ChangeKind, Content, Extent, Storage};
+use crate::remote::find_real_directory;
 
-/// Creates the file `path` with the whole `content`. Returns that file if it has yet to be synced.
+/// Returns the extended attributes of the new entry `name`: those that are `sealed`, or else inherited ones.
+pub(crate) fn find_extended_attributes(
+    directory: &OutputDirectory,
+    name: &OutputName,
+    sealed: Option<&ExtendedAttributes>,
+    is_directory: bool,
+) -> io::Result<ExtendedAttributes> {
+    let parent = directory.get_published_path(&name.get_parent().unwrap_or_default());
+    let inherit = || ExtendedAttributes::read_inherited(find_real_directory(&parent), is_directory);
+    sealed.cloned().map_or_else(inherit, Ok)
+}
+
+/// Creates the file `path` with the whole `content` of `change`. Returns that file if it has yet to be synced.
 pub(crate) fn write_file(
     directory: &OutputDirectory,
+    change: &Change,
     content: &Content,
     attributes: &Attributes,
     path: &Path,
@@ -27,6 +42,13 @@ pub(crate) fn write_file(
         Storage::Inline(bytes) => {
             let mut file = File::create_new(path)?;
             file.write_all(bytes)?;
+            find_extended_attributes(
+                directory,
+                &change.name,
+                change.extended_attributes.as_ref(),
+                false,
+            )?
+            .apply(path)?;
             return attributes.apply(&file).map(|()| Some(file));
         }
         Storage::File(name) => name,

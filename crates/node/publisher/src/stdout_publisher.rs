@@ -1,4 +1,7 @@
 //! Publishes stdout. Every node writes the same bytes at the same offsets, so it needs no lock.
+//!
+//! A fenced node of an incomplete earlier job may still write other bytes, so the next job first replaces
+//! each log with a copy. `logs/rank-N.log` in the staging directory is a link to that copy.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
@@ -8,7 +11,12 @@ use std::sync::Arc;
 
 use respare_types::Rank;
 
-use crate::directory::{OutputDirectory, STDOUT_DIRECTORY, generate_unique_name, get_log_name};
+use crate::attributes::copy_file;
+use crate::claim::{list_claiming_jobs, read_complete_outcome};
+use crate::directory::{
+    OutputDirectory, STDOUT_DIRECTORY, find_metadata, generate_unique_name, get_log_name,
+    remove_file_if_present, rename_path,
+};
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
 use crate::nfs;
@@ -39,6 +47,42 @@ pub fn write_logs(
     let write =
         |states: &[RankState]| write_rank_logs(directory, states, record.watermark, batches);
     process_slices(&record.ranks, SYNCS_PER_THREAD, write).map(drop)
+}
+
+/// Replaces the logs of the ranks in `record` with copies, if an earlier job's node may still write to them.
+pub fn detach_logs(directory: &OutputDirectory, record: &OutputRecord) -> Result<()> {
+    let root = &directory.state_root;
+    let earlier_job =
+        list_claiming_jobs(root)?.into_iter().take_while(|&job| job != directory.job_id).last();
+    if earlier_job.is_none_or(|job| read_complete_outcome(root, job).is_some()) {
+        return Ok(());
+    }
+    let detach =
+        |states: &[RankState]| states.iter().try_for_each(|state| detach_log(directory, state));
+    process_slices(&record.ranks, SYNCS_PER_THREAD, detach).map(drop)
+}
+
+/// Any node of the job may call it at any time, since the first copy stays.
+fn detach_log(directory: &OutputDirectory, state: &RankState) -> Result<()> {
+    let path = get_log_path(directory, state.rank);
+    let own_log = directory.staging.join("logs").join(get_log_name(state.rank));
+    let temporary = own_log.with_file_name(generate_unique_name("log"));
+    directory.create_staging_parents(&own_log)?;
+    if find_metadata(&own_log)?.is_none() {
+        let has_log = find_metadata(&path)?.is_some_and(|metadata| metadata.is_file());
+        let create = || {
+            let copy =
+                if has_log { copy_file(&path, &temporary) } else { File::create(&temporary) }?;
+            copy.set_len(state.log_start).and_then(|()| copy.sync_all())?;
+            fs::hard_link(&temporary, &own_log).tolerate(ErrorKind::AlreadyExists)
+        };
+        create().context("copy", &path)?;
+        remove_file_if_present(&temporary)?;
+    }
+    nfs::use_current_entry(&own_log, || fs::hard_link(&own_log, &temporary))
+        .context("link", &own_log)?;
+    // A rename between two links to one file does nothing.
+    rename_path(&temporary, &path).and_then(|()| remove_file_if_present(&temporary))
 }
 
 fn write_rank_logs(

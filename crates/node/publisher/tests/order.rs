@@ -42,7 +42,7 @@ fn order_calls(old_names: &[&str], calls: &str) -> String {
                 attributes: Attributes { mode: 0, group_id: 0, modified: Some((seconds, 0)) },
             }
         });
-        Change { name: OutputName::parse(name).unwrap(), kind, history, identity: None }
+        Change::new(OutputName::parse(name).unwrap(), kind, history, None)
     }));
     let steps = order_changes(&changes).into_iter().map(|step| match step {
         Step::Apply(Change { name, kind: ChangeKind::Replace { .. }, .. }) => format!("+{name}"),

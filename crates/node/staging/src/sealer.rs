@@ -16,6 +16,7 @@ use respare_publisher::appends::report_growth;
 use respare_publisher::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
 use respare_publisher::directory::{generate_unique_name, read_marker, remove_file_if_present};
 use respare_publisher::error::{IoContext, Result};
+use respare_publisher::extended_attributes::{ExtendedAttributes, copy_extended_attributes};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::History;
@@ -33,6 +34,10 @@ use crate::workspace::{Access, Entry, Layer, Workspace};
 /// Content up to this size travels in the output record, and needs no sync before the commit.
 pub const MAX_INLINE_BYTES: u64 = 16 << 10;
 const MAX_INLINE_BYTES_PER_SEAL: u64 = 4 << 20;
+
+/// A file that has only grown, by at most this much, is extended in place, since a network file system does
+/// not reveal its readers. One node writes these bytes for all ranks.
+const MAX_EXTENSION_BYTES: u64 = 16 << 20;
 
 /// 16 MiB, which takes milliseconds to read.
 const BLOCKS_PER_THREAD: usize = 256;
@@ -91,6 +96,8 @@ pub struct Sealer {
     retentions: HashMap<OutputName, Retention>,
     /// The names that a process held open at the last seal.
     held_names: BTreeSet<OutputName>,
+    /// Those that each directory had at its last seal.
+    directory_attributes: HashMap<OutputName, Attributes>,
     retained_files: RetainedFiles,
     inline_bytes: u64,
     published_epoch: Epoch,
@@ -211,12 +218,48 @@ impl Sealer {
             if !history.is_unlinked {
                 workspace.check_input_holders(name)?;
             }
+            let (base_attributes, extended_attributes) =
+                self.seal_attributes(workspace, name, &kind, &history)?;
             history.predecessors = workspace.advance_origin(name, &kind, epoch)?;
             let is_removal = matches!(kind, ChangeKind::Remove { .. });
             let identity = (!is_removal).then(|| workspace.assign_identity(name)).transpose()?;
-            changes.push(Change { name: name.clone(), kind, history, identity });
+            changes.push(Change {
+                name: name.clone(),
+                kind,
+                history,
+                identity,
+                base_attributes,
+                extended_attributes,
+            });
         }
         Ok(changes)
+    }
+
+    /// Returns [`Change::base_attributes`] and [`Change::extended_attributes`] for the change `kind` of `name`.
+    fn seal_attributes(
+        &mut self,
+        workspace: &Workspace,
+        name: &OutputName,
+        kind: &ChangeKind,
+        history: &History,
+    ) -> Result<(Option<Attributes>, Option<ExtendedAttributes>)> {
+        let previous_directory = self.directory_attributes.remove(name);
+        let (base, is_whole) = match *kind {
+            ChangeKind::MakeDirectory { attributes } => {
+                self.directory_attributes.insert(name.clone(), attributes);
+                let is_new = history.is_unlinked || workspace.find_published(name)?.is_none();
+                (previous_directory, is_new)
+            }
+            ChangeKind::Replace { .. } => (workspace.read_origin_attributes(name)?, true),
+            // A tail file has no origin, and changes no attributes.
+            ChangeKind::Patch { attributes, .. } => {
+                (workspace.read_origin_attributes(name)?.or(Some(attributes)), false)
+            }
+            _ => (None, false),
+        };
+        let path = workspace.get_staged_path(name);
+        let extended_attributes = is_whole.then(|| ExtendedAttributes::read(&path)).transpose();
+        Ok((base.filter(|_| !history.is_unlinked), extended_attributes.context("inspect", &path)?))
     }
 
     /// Also fails if a process that holds a file, or did at the last seal, has missed an edit of it.
@@ -387,9 +430,12 @@ impl Sealer {
             }
             // A replacement is atomic for readers, so it is preferred where it costs about the same.
             // It is required where the program has itself replaced the file.
-            // It would detach the descriptors through which other writers append.
-            let is_patched =
-                (2 * ranges.len() <= block_count || is_appended) && !history.is_replaced;
+            // It would detach the descriptors through which other writers append, or readers follow a log.
+            let is_extended = (1..=MAX_EXTENSION_BYTES)
+                .contains(&length.saturating_sub(previous.length))
+                && ranges.iter().all(|range| range.end > previous.length);
+            let is_patched = (2 * ranges.len() <= block_count || is_appended || is_extended)
+                && !history.is_replaced;
             patch = is_patched.then_some((ranges, previous.length));
             checksums = previous.checksums;
         }
@@ -448,7 +494,11 @@ fn copy_ranges(
         let mut file = File::create_new(&path).context("create", &path)?;
         copy_to(&mut file).inspect_err(|_| drop(remove_file_if_present(&path)))?;
         nfs::flush_writes(&file).context("write", &path)?;
-        attributes.map_or(Ok(()), |attributes| attributes.apply(&file)).context("write", &path)?;
+        attributes
+            .map_or(Ok(()), |attributes| {
+                copy_extended_attributes(&source.file, &file).and_then(|()| attributes.apply(&file))
+            })
+            .context("write", &path)?;
         Storage::File(file_name)
     };
     Ok(Content { extents, storage })

@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use proptest::prelude::*;
 use respare_publisher::directory::list_directory;
-use respare_publisher::error::{OutputError, Result};
+use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::faults::{run_with_fault, run_with_handler};
 use respare_publisher::publisher::Publisher;
 use respare_publisher::publishing_lock::PublishingLock;
@@ -325,4 +325,39 @@ fn successor_restores_unsynced_bytes_of_an_intermediate_version() {
         scenario.assert_all_published();
     }
     assert!(loss_count > 0);
+}
+
+#[test]
+fn successor_does_not_recreate_a_file_that_a_consumer_has_taken() {
+    let script = vec![[1, 2, 3].map(|name_index| (name_index, Edit::Create { length: 8 })).into()];
+    let mut removal_count = 0;
+    for point_index in 0.. {
+        let scenario = Scenario::seal_script(&script);
+        if run_with_fault(point_index, crash, || scenario.publish_last()).is_none() {
+            break;
+        }
+        let [data, marker] = ["other", "sub/first"].map(|name| scenario.directory.root.join(name));
+        if marker.exists() {
+            fs::remove_file(&data).unwrap();
+            removal_count += 1;
+            scenario.publish_last().unwrap();
+            assert!(!data.exists(), "{point_index}");
+        }
+    }
+    assert!(removal_count > 0);
+}
+
+#[test]
+fn one_io_error_does_not_fail_a_publication() {
+    let script = vec![vec![(0, Edit::Append { length: 9 }), (2, Edit::Create { length: 100_000 })]];
+    let fail =
+        || Err(std::io::Error::from_raw_os_error(libc::EIO)).context("write", "a file".as_ref());
+    for point_index in 0.. {
+        let scenario = Scenario::seal_script(&script);
+        let Some(result) = run_with_fault(point_index, fail, || scenario.publish_last()) else {
+            return assert!(point_index > 5);
+        };
+        result.unwrap();
+        scenario.assert_all_published();
+    }
 }

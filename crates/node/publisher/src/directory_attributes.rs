@@ -1,0 +1,116 @@
+//! Publishes the attributes of directories.
+//!
+//! Publishers need the owner's permissions until the job ends. A directory's marker has the mode that
+//! says which of them to take away then, and the time that the program has set.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use crate::attributes::Attributes;
+use crate::directory::{
+    ATTRIBUTES_DIRECTORY, OWNER_PERMISSIONS, OutputDirectory, find_metadata, list_directory,
+    read_attributes_marker, read_marker,
+};
+use crate::error::{IoContext, IoTolerance, Result};
+use crate::extended_attributes::ExtendedAttributes;
+use crate::name::OutputName;
+use crate::nfs;
+use crate::publishing_lock::PublishingLock;
+
+/// Follows the attributes in a marker. Release 0.3.0 lacks it, and leaves all of them to the job's end.
+const APPLIED_SUFFIX: &str = " applied";
+
+/// Gives the directory `path` all of `attributes` that cannot hinder a publisher.
+pub(crate) fn apply_open_attributes(
+    path: &Path,
+    attributes: &Attributes,
+    extended_attributes: Option<&ExtendedAttributes>,
+) -> io::Result<()> {
+    let file = File::open(path)?;
+    extended_attributes.map_or(Ok(()), |attributes| attributes.apply(path))?;
+    Attributes { mode: attributes.mode | OWNER_PERMISSIONS, modified: None, ..*attributes }
+        .apply(&file)
+}
+
+impl PublishingLock {
+    fn write_attributes_marker(&self, name: &OutputName, attributes: &Attributes) -> Result<()> {
+        let marker = self.directory.get_attributes_path(name);
+        self.directory.create_staging_parents(&marker)?;
+        let value = Path::new(&(attributes.format() + APPLIED_SUFFIX)).join(name.to_staged_path());
+        self.write_marker(&value, &marker)
+    }
+
+    /// Gives the published directory `name` its owner's permissions until the job ends, if it is the user's.
+    pub(crate) fn make_directory_writable(&self, name: &OutputName) -> Result<()> {
+        let path = self.directory.get_published_path(name);
+        let is_restricted = |metadata: &fs::Metadata| {
+            metadata.is_dir()
+                && metadata.mode() & OWNER_PERMISSIONS != OWNER_PERMISSIONS
+                && metadata.uid() == rustix::process::geteuid().as_raw()
+        };
+        let Some(metadata) = find_metadata(&path)?.filter(is_restricted) else { return Ok(()) };
+        let attributes = Attributes { modified: None, ..Attributes::from_metadata(&metadata) };
+        self.write_attributes_marker(name, &attributes)?;
+        let permissions = Permissions::from_mode(attributes.mode | OWNER_PERMISSIONS);
+        fs::set_permissions(&path, permissions).context("change", &path)
+    }
+
+    /// Publishes how the program has changed the attributes of the directory `name` since `base`.
+    pub(crate) fn publish_directory_attributes(
+        &self,
+        name: &OutputName,
+        attributes: &Attributes,
+        base: Option<Attributes>,
+        extended_attributes: Option<&ExtendedAttributes>,
+    ) -> Result<()> {
+        let path = self.directory.get_published_path(name);
+        let mut merged =
+            attributes.merge_changes(base, &path.metadata().context("inspect", &path)?);
+        merged.mode = merged.mode & !OWNER_PERMISSIONS | attributes.mode & OWNER_PERMISSIONS;
+        self.make_directory_writable(name)?;
+        // This fails if the lock is lost.
+        self.write_attributes_marker(name, &merged)?;
+        // The directory can be another user's.
+        let result = apply_open_attributes(&path, &merged, extended_attributes)
+            .tolerate(ErrorKind::PermissionDenied);
+        result.map(drop).context("set the attributes of", &path)
+    }
+}
+
+/// Gives the published directories their final attributes, which may forbid further publishing.
+pub(crate) fn apply_directory_attributes(
+    directory: &OutputDirectory,
+    retired: &Path,
+) -> Result<()> {
+    let mut markers = Vec::new();
+    for path in list_directory(&retired.join(ATTRIBUTES_DIRECTORY))? {
+        let value = read_marker(&path)?.unwrap_or_default();
+        let is_applied = value
+            .iter()
+            .next()
+            .is_some_and(|text| text.to_string_lossy().ends_with(APPLIED_SUFFIX));
+        markers.extend(
+            read_attributes_marker(&path)?.map(|(attributes, name)| (name, attributes, is_applied)),
+        );
+    }
+    markers.sort_by(|(left, ..), (right, ..)| right.cmp(left));
+    for (name, attributes, is_applied) in markers {
+        let path = directory.resolve_name(&name);
+        let result = nfs::use_current_entry(&path, || {
+            let file = File::open(&path)?;
+            let published = Attributes::from_metadata(&file.metadata()?);
+            let mode = published.mode & (attributes.mode | !OWNER_PERMISSIONS);
+            let remaining = Attributes { mode, modified: attributes.modified, ..published };
+            if is_applied { remaining } else { attributes }.apply(&file)
+        });
+        // The program has removed the directory, or another caller has made it unreadable.
+        let result = result
+            .tolerate(ErrorKind::NotFound)
+            .tolerate(ErrorKind::NotADirectory)
+            .tolerate(ErrorKind::PermissionDenied);
+        result.context("set the attributes of", &path)?;
+    }
+    Ok(())
+}

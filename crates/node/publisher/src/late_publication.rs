@@ -1,0 +1,142 @@
+//! Decides how much of an epoch to publish after its job has stopped. The user may have prepared the
+//! files for the next job meanwhile, knowing only those that were visible.
+//!
+//! | The user has | Result |
+//! |---|---|
+//! | removed a file that the epoch has yet to change, or all files that it has published | Nothing more is published. |
+//! | changed such a file | That file stays, and so do those that the epoch would remove, which it may name. |
+
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
+
+use respare_types::Epoch;
+
+use crate::change_writer::ChangeWriter;
+use crate::directory::OutputDirectory;
+use crate::error::Result;
+use crate::name::OutputName;
+use crate::order::{self, order_changes};
+use crate::record::{Change, ChangeKind};
+use crate::replay::Replay;
+use crate::revision::Revision;
+
+/// Returns the path of the marker that keeps every later command from completing `epoch`.
+pub(crate) fn get_abandonment_path(directory: &OutputDirectory, epoch: Epoch) -> PathBuf {
+    directory.staging.join(format!("abandoned-{epoch}"))
+}
+
+/// The last change of a step's name, and the regular file that the step leaves, if any.
+type StepResult<'a> = (&'a Change, Option<Revision>);
+
+fn list_steps<'a>(changes: &'a [Change], replay: Option<&Replay<'a>>) -> Vec<StepResult<'a>> {
+    let convert_step = |step| match step {
+        order::Step::Apply(change) => (change, Revision::from_change(&change.kind)),
+        order::Step::RemoveOldFile(change) => (change, None),
+    };
+    match replay {
+        Some(replay) => {
+            replay.steps.iter().map(|step| (step.change, step.get_revision())).collect()
+        }
+        None => order_changes(changes).into_iter().map(convert_step).collect(),
+    }
+}
+
+impl<'a> ChangeWriter<'a> {
+    /// Returns whether to publish the rest of `epoch`.
+    pub(crate) fn prepare_late_publication(
+        &mut self,
+        epoch: Epoch,
+        changes: &'a [Change],
+        replay: Option<&Replay<'a>>,
+    ) -> Result<bool> {
+        let steps = list_steps(changes, replay);
+        let (applied, pending) = steps.split_at(self.read_start_index(epoch)?.min(steps.len()));
+        let mut applied =
+            HashMap::<_, _>::from_iter(applied.iter().map(|(change, file)| (&change.name, *file)));
+        let (mut visited_names, mut present_names, mut has_conflict) =
+            (HashSet::new(), Vec::new(), false);
+        let mut has_applied_file = false;
+        for (index, &(change @ Change { name, history, .. }, file)) in pending.iter().enumerate() {
+            if !visited_names.insert(name) {
+                continue;
+            }
+            let applied_file = applied.remove(name);
+            let Some(metadata) = self.directory.find_published_metadata(name)? else {
+                let has_predecessor = history.predecessors.iter().any(Option::is_some)
+                    && replay.is_none_or(|replay| !replay.absent_names.contains(name));
+                // The first pending step may have been applied, and any after release 0.3.0.
+                let may_be_removed = index == 0 && file.is_none()
+                    || self.is_legacy
+                    || self.has_replaced_ancestor(name);
+                if applied_file.map_or(has_predecessor, |file| file.is_some()) && !may_be_removed {
+                    return self.abandon_epoch(epoch, name);
+                }
+                continue;
+            };
+            has_applied_file |= applied_file.flatten().is_some();
+            let mut own_files = [applied_file.flatten(), file].into_iter().flatten();
+            has_conflict |= !own_files.any(|file| file.matches(&metadata))
+                && !self.lock.is_interrupted(name)?
+                && self.is_user_entry(change, &metadata, replay)?;
+            present_names.extend(matches!(change.kind, ChangeKind::Remove { .. }).then_some(name));
+        }
+        applied.retain(|_, file| file.is_some());
+        for name in applied.keys() {
+            has_applied_file =
+                has_applied_file || self.directory.find_published_metadata(name)?.is_some();
+        }
+        if let Some(name) =
+            applied.keys().min().filter(|_| !has_applied_file && !pending.is_empty())
+        {
+            return self.abandon_epoch(epoch, name);
+        }
+        if has_conflict && !present_names.is_empty() {
+            tracing::warn!(
+                "another process has changed a file of epoch {epoch}, so \"{}\" and the other files that the program has removed in that epoch stay",
+                present_names[0]
+            );
+            self.kept_names.extend(present_names);
+        }
+        tracing::info!(
+            "completing the publication of epoch {epoch} of job {}",
+            self.directory.job_id
+        );
+        Ok(true)
+    }
+
+    /// Returns whether another process has made the published entry of `change`, which has `metadata`.
+    fn is_user_entry(
+        &self,
+        change: &Change,
+        metadata: &std::fs::Metadata,
+        replay: Option<&Replay>,
+    ) -> Result<bool> {
+        if metadata.is_file() {
+            // An empty flag file names no other.
+            return Ok(metadata.len() > 0 && !self.may_overwrite(change, metadata)?);
+        }
+        let path = self.directory.get_published_path(&change.name);
+        let mut steps = replay.into_iter().flat_map(|replay| &replay.steps);
+        Ok(self.is_superseded(&change.name)?
+            && !steps
+                .any(|step| *step.version.name == change.name && step.is_published_link(&path)))
+    }
+
+    /// A step that gives a directory's name to a file removes the entries of that directory early.
+    fn has_replaced_ancestor(&self, name: &OutputName) -> bool {
+        std::iter::successors(name.get_parent(), OutputName::get_parent)
+            .any(|ancestor| self.revisions.get(&ancestor).is_some_and(|it| it.is_replaced_by_file))
+    }
+
+    fn abandon_epoch(&self, epoch: Epoch, missing_name: &OutputName) -> Result<bool> {
+        self.lock
+            .write_marker(missing_name.as_path(), &get_abandonment_path(self.directory, epoch))?;
+        tracing::warn!(
+            "{} was removed from outside job {}, so the rest of its epoch {epoch} stays unpublished, below {}",
+            self.directory.get_published_path(missing_name).display(),
+            self.directory.job_id,
+            self.directory.state_root.display()
+        );
+        Ok(false)
+    }
+}

@@ -1,0 +1,19 @@
+# A crashed host's lock refused the next job
+
+## Found by
+Tester of NFS.
+
+## Symptom
+`--continue` reported a running job for as long as the lease.
+
+## Cause
+A held lock counted as a live agent.
+
+## Fix
+On a network file system the heartbeat decides, even if the lock is held.
+
+## Cost
+There, a job whose agents are all paused for 15 s is fenced by the next job with `--continue`.
+
+## Test
+The case `nfs-lock-of-crashed-host-refuses-next-job`.
