@@ -336,8 +336,9 @@ impl Workspace {
     /// Returns the mode and the group of the file `name` when it was last sealed, or copied from the published one.
     pub fn read_origin_attributes(&self, name: &OutputName) -> Result<Option<Attributes>> {
         match self.read_origin(name)? {
-            Some(Origin { revision: Some(_), epoch, mode, group_id, .. })
-                if epoch > Epoch(0) || self.find_input(name)?.is_none() =>
+            Some(Origin { revision: Some(_), inode, epoch, mode, group_id, .. })
+                if epoch > Epoch(0)
+                    || self.find_published(name)?.is_some_and(|it| it.metadata.ino() == inode) =>
             {
                 Ok(Some(Attributes { mode: mode & !libc::S_IFMT, group_id, modified: None }))
             }

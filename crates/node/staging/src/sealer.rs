@@ -252,9 +252,10 @@ impl Sealer {
             }
             ChangeKind::Replace { .. } => (workspace.read_origin_attributes(name)?, true),
             // A tail file has no origin, and changes no attributes.
-            ChangeKind::Patch { attributes, .. } => {
-                (workspace.read_origin_attributes(name)?.or(Some(attributes)), false)
+            ChangeKind::Patch { attributes, .. } if workspace.find_staged(name)?.is_none() => {
+                (Some(attributes), false)
             }
+            ChangeKind::Patch { .. } => (workspace.read_origin_attributes(name)?, false),
             _ => (None, false),
         };
         let path = workspace.get_staged_path(name);
