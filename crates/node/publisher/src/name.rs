@@ -61,17 +61,6 @@ impl OutputName {
             .map_err(|message| refuse_with_message(libc::EACCES, message))
     }
 
-    /// Whether this is a file in which Open MPI (`NAME-JOB-PID.lock`) or MPICH (`.NAME.shfp.N.PID`)
-    /// keeps a shared file pointer. A relaunched job uses another name, so it would never be removed.
-    pub fn is_mpi_scratch_file(&self) -> bool {
-        let file_name = self.as_path().file_name().unwrap_or_default().to_string_lossy();
-        let is_number = |text: &str| text.parse::<u32>().is_ok();
-        let open_mpi_parts =
-            file_name.strip_suffix(".lock").map(|stem| Vec::from_iter(stem.rsplitn(3, '-')));
-        matches!(open_mpi_parts.as_deref(), Some([pid, job, _]) if is_number(pid) && is_number(job))
-            || (file_name.starts_with('.') && file_name.contains(".shfp."))
-    }
-
     /// Returns a file name of fixed length that stands for this name.
     pub fn compute_key(&self) -> String {
         blake3::hash(&self.0).to_hex()[..32].to_owned()

@@ -316,7 +316,7 @@ impl Client {
             let link = format!("/proc/{process_id}/fd/{}", descriptor.number);
             let fields = StatxFlags::INO | StatxFlags::NLINK;
             let Ok(file) = statx(CWD, link, AtFlags::STATX_FORCE_SYNC, fields) else { continue };
-            if file.stx_nlink == 0 || name.is_mpi_scratch_file() {
+            if file.stx_nlink == 0 || workspace.is_mpi_scratch_file(&name) {
                 continue;
             }
             let entry = workspace.find_staged(&name)?.filter(|_| open_names.contains_key(&name));

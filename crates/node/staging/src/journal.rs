@@ -87,11 +87,11 @@ impl Workspace {
         position: Position,
         kind: EventKind,
     ) -> Result<()> {
-        let writer = &mut self.journal_writer;
-        let process = (self.worker_index, writer.process_id);
-        if writer.journal.has_overflowed || name.is_mpi_scratch_file() {
+        if self.journal_writer.journal.has_overflowed || self.is_mpi_scratch_file(name) {
             return Ok(());
         }
+        let writer = &mut self.journal_writer;
+        let process = (self.worker_index, writer.process_id);
         writer.first_event_time.get_or_insert_with(Instant::now);
         writer.journal.events.push(Event { name: name.clone(), position, process, kind });
         if writer.journal.events.len() > MAX_EVENT_COUNT
@@ -106,7 +106,7 @@ impl Workspace {
 
     /// Saves the working copy of `name`, which the current call is about to discard.
     pub fn save_superseded_entry(&mut self, name: &OutputName) -> Result<()> {
-        if self.journal_writer.journal.has_overflowed || name.is_mpi_scratch_file() {
+        if self.journal_writer.journal.has_overflowed || self.is_mpi_scratch_file(name) {
             return Ok(());
         }
         let Some(entry) = self.find_staged(name)? else { return Ok(()) };

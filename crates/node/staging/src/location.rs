@@ -18,6 +18,7 @@ use respare_publisher::name::OutputName;
 
 use crate::outside::ComponentUse;
 use crate::path_calls::is_write_open;
+use crate::path_suffix::{Suffix, check_suffixes, is_entry_change};
 use crate::workspace::{Entry, Layer, Workspace};
 
 const SYSTEM_DIRECTORIES: [&str; 3] = ["/dev", "/proc", "/sys"];
@@ -121,6 +122,11 @@ impl UnstagedDirectories {
         !spools.is_empty() && path.ancestors().any(|directory| spools.contains(directory))
     }
 
+    /// Returns whether `path` is a temporary directory of the system, or an ancestor of one.
+    pub fn contains_temporary_root(&self, path: &Path) -> bool {
+        self.temporary.iter().any(|directory| directory.starts_with(path))
+    }
+
     /// Lists the directories in which images save files.
     pub fn list_saved_directories(&self) -> Vec<PathBuf> {
         [&self.temporary[..], &self.memory, &self.caches].concat()
@@ -202,6 +208,10 @@ fn resolve_path(
     mut find_target: impl FnMut(&Path, bool) -> Result<Option<PathBuf>>,
 ) -> Result<PathBuf> {
     let mut components: VecDeque<OsString> = path.iter().map(Into::into).collect();
+    // `Path::iter` omits this component, which makes the one before it a directory.
+    if Suffix::from_path(path.as_os_str().as_bytes()) == Suffix::Dot {
+        components.push_back(".".into());
+    }
     let mut link_count = 0;
     while let Some(component) = components.pop_front() {
         if component == ".." {
@@ -215,6 +225,9 @@ fn resolve_path(
                 return Err(refuse(libc::ELOOP));
             }
             resolved.pop();
+            if Suffix::from_path(target.as_os_str().as_bytes()) != Suffix::None {
+                components.push_front(".".into());
+            }
             target.iter().rev().for_each(|component| components.push_front(component.into()));
         }
     }
@@ -257,20 +270,18 @@ impl Workspace {
         };
         let source = match call {
             PathCall::Rename { source, .. } | PathCall::Link { source, .. } => {
-                Some(self.locate_path(source, false, is_change, may_use_files)?)
+                let follows_last_link =
+                    matches!(call, PathCall::Link { .. }) && source.path.ends_with(b"/");
+                Some(self.locate_path(source, follows_last_link, is_change, may_use_files)?)
             }
             _ => None,
         };
         let (path, follows_last_link) = call.get_path();
-        // In a lookup, a trailing slash makes the kernel follow the last link.
-        let names_directory = (path.path.ends_with(b"/") || path.path.ends_with(b"/."))
-            && matches!(call, PathCall::Open { .. } | PathCall::Inspect { .. });
-        let target =
-            self.locate_path(path, follows_last_link || names_directory, is_change, may_use_files)?;
-        if names_directory && target.entry.as_ref().is_some_and(|entry| !entry.metadata.is_dir()) {
-            return Err(refuse(libc::ENOTDIR));
-        }
-        Ok(LocatedCall { source, target })
+        let follows_last_link =
+            follows_last_link || path.path.ends_with(b"/") && !is_entry_change(call);
+        let target = self.locate_path(path, follows_last_link, is_change, may_use_files)?;
+        let located = LocatedCall { source, target };
+        check_suffixes(call, &located).map(|()| located)
     }
 
     /// Follows the links in `path` as the program sees them. Fails with [`OutputError::Frozen`] if
@@ -287,6 +298,7 @@ impl Workspace {
             [&path.base, &path.path].map(|bytes| Path::new(OsStr::from_bytes(bytes)));
         let (mut entry, mut location, mut has_followed_staged_link) = (None, None, false);
         let (program_path, is_translated) = (path, Cell::new(false));
+        let anchor_entry_name = self.directory.get_anchor_entry_name();
         let mut find_target = |path: &Path, is_last: bool| {
             let roots = [self.get_launch_directory(), &self.directory.root];
             let follows_link = follows_last_link || !is_last;
@@ -296,6 +308,10 @@ impl Workspace {
                 || self.is_staging_path(path)
             {
                 return Ok(None);
+            }
+            // A program that walks a tree must not get into a remote staging directory.
+            if path.iter().any(|component| *component == *anchor_entry_name) {
+                return if is_last { Err(refuse(libc::ENOENT)) } else { Ok(None) };
             }
             let usage = ComponentUse {
                 is_last,
@@ -312,7 +328,11 @@ impl Workspace {
             };
             let Location::Staged { ref name, is_in_output_directory } = *location.insert(found)
             else {
-                return if follows_link { read_link(path) } else { Ok(None) };
+                let target = if follows_link { read_link(path)? } else { None };
+                if target.is_none() && !is_last && !path.starts_with("/proc") && path.is_file() {
+                    return Err(refuse(libc::ENOTDIR));
+                }
+                return Ok(target);
             };
             if !may_use_files {
                 return Err(OutputError::Frozen);
@@ -389,7 +409,8 @@ impl Workspace {
 
     /// Returns the path that the program knows for a working copy or a directory listing.
     fn translate_staging_path(&self, path: &Path) -> Option<PathBuf> {
-        let mut components = self.directory.split_staging_path(path)?.1.iter();
+        let (staging, rest) = self.directory.split_staging_path(path)?;
+        let mut components = rest.iter();
         components.next()?.to_str()?.strip_prefix(GENERATION_PREFIX)?;
         let root = match components.next()?.to_str()? {
             tree if tree == FILES_DIRECTORY || tree.starts_with(VIEW_PREFIX) => {
@@ -398,10 +419,42 @@ impl Workspace {
             tree if tree.starts_with(OUTPUT_VIEW_PREFIX) => &self.directory.root,
             _ => return None,
         };
-        Some(root.join(convert_staged_name(components.as_path())).components().collect())
+        let name = convert_staged_name(components.as_path());
+        // A remote staging directory has working copies only of the names below its anchor.
+        let anchor_entry_name = self.directory.get_anchor_entry_name();
+        let anchor_entry = staging.ancestors().find(|path| path.ends_with(&anchor_entry_name));
+        let is_known =
+            anchor_entry.and_then(Path::parent).is_none_or(|anchor| name.starts_with(anchor));
+        is_known.then(|| root.join(name).components().collect())
     }
 
     fn classify_path(&self, path: PathBuf) -> Location {
+        let cache = path.ancestors().filter(|path| path.ends_with(PYTHON_CACHE_DIRECTORY)).last();
+        // After an error the path is staged, and the lookup of its name reports that error.
+        if cache.is_some_and(|cache| matches!(self.is_cache_staged(cache), Ok(false))) {
+            return Location::Unstaged(path, Policy::Unprotected);
+        }
+        self.classify_by_directory(path)
+    }
+
+    /// Returns whether the job has created, renamed or removed the parent of the Python cache `path`,
+    /// so that the kernel would not find that cache as the program has left it.
+    fn is_cache_staged(&self, path: &Path) -> Result<bool> {
+        let name = match self.classify_by_directory(path.into()) {
+            Location::Staged { name, .. } => name,
+            Location::Unstaged(..) => OutputName::from_path(path).unwrap_or_default(),
+        };
+        let Some(parent) = name.get_parent() else { return Ok(true) };
+        if !path.parent().is_some_and(Path::is_dir) {
+            return Ok(self.find_entry(&parent)?.is_some());
+        }
+        Ok(self.find_staged(&parent)?.is_some()
+            && (self.find_staged(&name)?.is_some()
+                || self.read_whiteout(&name)?.is_some()
+                || self.read_whiteout(&parent)?.is_some()))
+    }
+
+    fn classify_by_directory(&self, path: PathBuf) -> Location {
         let (launch_directory, unstaged) =
             (self.get_launch_directory(), &self.unstaged_directories);
         let launch_match = find_longest_match(&[launch_directory], &path);
@@ -414,7 +467,6 @@ impl Workspace {
         let staged_match = launch_match.max(output_match);
         if (unstaged.is_mpi_session(&path) && temporary_match >= staged_match)
             || unstaged.is_spooled(&path)
-            || path.iter().any(|component| component == PYTHON_CACHE_DIRECTORY)
         {
             return Location::Unstaged(path, Policy::Unprotected);
         }

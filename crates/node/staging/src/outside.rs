@@ -8,6 +8,7 @@ use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use respare_publisher::directory::{is_present, read_marker};
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::file_system::check_shared_directory;
 use respare_publisher::name::OutputName;
@@ -92,13 +93,40 @@ impl Workspace {
         {
             return Ok(true);
         }
+        // The kernel would list a remote staging directory, and find a removed directory that holds one.
+        let published = self.directory.get_published_path(name);
+        if usage.is_last
+            && published.is_dir()
+            && is_present(&published.join(self.directory.get_anchor_entry_name()))
+            && !published.is_symlink()
+            || read_marker(&self.directory.get_tombstone_path(name))?.is_some()
+        {
+            return Ok(true);
+        }
         if self.find_staged(&parent)?.is_none() {
             return Ok(false);
         }
         Ok(match self.find_staged(name)? {
-            Some(entry) => is_result || !entry.metadata.is_dir(),
-            None => is_result && !usage.is_change || self.read_whiteout(name)?.is_some(),
+            // The listing of a temporary directory includes the files that a link has staged there.
+            Some(entry) => {
+                is_result
+                    || !entry.metadata.is_dir()
+                    || usage.is_last
+                        && !self.unstaged_directories.contains_temporary_root(name.as_path())
+                    || !self.has_original_directory(name)?
+            }
+            None => {
+                is_result && !usage.is_change
+                    || self.read_whiteout(name)?.is_some()
+                    || !self.has_original_directory(&parent)?
+            }
         })
+    }
+
+    /// Returns whether a lower layer has the directory `name`, and the program has not removed it.
+    fn has_original_directory(&self, name: &OutputName) -> Result<bool> {
+        Ok(self.read_whiteout(name)?.is_none()
+            && self.find_lower(name)?.is_some_and(|entry| entry.metadata.is_dir()))
     }
 
     /// Makes the ranks of all nodes ask their agents before they read an outside path.

@@ -218,6 +218,7 @@ impl Workspace {
                 self.create_entry(name, false, NameEvent::Append)?
             }
             None if has_flags(libc::O_CREAT) => {
+                self.mark_mpi_scratch_file(name, flags, process_id)?;
                 self.create_entry(name, false, NameEvent::Rewrite)?
             }
             None => return Err(refuse(libc::ENOENT)),

@@ -153,7 +153,8 @@ impl Timeline {
             let encode_usages =
                 |usages| encode(&Contribution { round, is_abstention, has_work, usages });
             let mut usages_by_owner = BTreeMap::<_, Usages>::new();
-            for (name, usage) in usages.into_iter().filter(|(name, _)| !name.is_mpi_scratch_file())
+            for (name, usage) in
+                usages.into_iter().filter(|(name, _)| !self.workspace.is_mpi_scratch_file(name))
             {
                 let owner = name.compute_owner(self.participant_count);
                 usages_by_owner.entry(owner).or_default().insert(name, usage);

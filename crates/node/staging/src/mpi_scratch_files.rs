@@ -1,0 +1,68 @@
+//! Recognizes the files in which MPI-IO keeps a shared file pointer. They are not published: a
+//! relaunched job uses other names, so nothing would remove them.
+//!
+//! The program can use such a name too, so the call that creates the file decides, and leaves the
+//! marker `KEY.scratch`.
+
+use std::path::Path;
+
+use respare_publisher::directory::is_present;
+use respare_publisher::error::Result;
+use respare_publisher::name::OutputName;
+
+use crate::workspace::Workspace;
+
+const SCRATCH_SUFFIX: &str = "scratch";
+
+struct ScratchName {
+    /// The file to which the pointer belongs.
+    data_file: OutputName,
+    /// The id of the process that creates the file, if the name tells.
+    creator_id: Option<u32>,
+}
+
+/// Parses Open MPI's `FILE-JOB-PID.lock` and ROMIO's `.FILE.shfp.NUMBER[.PID]`.
+fn parse_scratch_name(path: &Path) -> Option<ScratchName> {
+    let file_name = path.file_name()?.to_str()?;
+    let is_number = |text: &str| text.parse::<i64>().is_ok();
+    let (data_file, creator_id) = match file_name.strip_suffix(".lock") {
+        Some(stem) => {
+            let (stem, process_id) = stem.rsplit_once('-')?;
+            let (data_file, _) = stem.rsplit_once('-').filter(|(_, job_id)| is_number(job_id))?;
+            (data_file, Some(process_id.parse().ok()?))
+        }
+        None => {
+            let (data_file, numbers) = file_name.strip_prefix('.')?.rsplit_once(".shfp.")?;
+            numbers.split('.').all(is_number).then_some((data_file, None))?
+        }
+    };
+    Some(ScratchName {
+        data_file: OutputName::from_path(&path.with_file_name(data_file))?,
+        creator_id,
+    })
+}
+
+impl Workspace {
+    /// Call it before process `process_id` creates `name` by an `open` with `flags`.
+    pub fn mark_mpi_scratch_file(
+        &self,
+        name: &OutputName,
+        flags: i32,
+        process_id: u32,
+    ) -> Result<()> {
+        if let Some(ScratchName { data_file, creator_id }) = parse_scratch_name(name.as_path())
+            && flags & (libc::O_ACCMODE | libc::O_TRUNC | libc::O_APPEND) == libc::O_RDWR
+            && creator_id.is_none_or(|id| id == process_id)
+            && self.find_entry(&data_file)?.is_some_and(|entry| !entry.metadata.is_dir())
+        {
+            self.create_marker(&self.get_marker_path(name, SCRATCH_SUFFIX), name.as_path())?;
+        }
+        Ok(())
+    }
+
+    /// Returns `false` also if that cannot be told, so that the file is published.
+    pub fn is_mpi_scratch_file(&self, name: &OutputName) -> bool {
+        parse_scratch_name(name.as_path()).is_some()
+            && is_present(&self.get_marker_path(name, SCRATCH_SUFFIX))
+    }
+}
