@@ -12,6 +12,7 @@
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/un.h>
@@ -440,7 +441,7 @@ static enum forward_result resolve_call(struct message *message, const char **pa
     /* With regions, the agent checks which step wrote a temporary file. */
     int is_candidate = put_path(message, directory, *path, is_change, kind == CALL_OPEN && has_regions);
     if (is_candidate <= 0) return is_candidate ? fail_for_length() : FORWARD_PROCEED;
-    if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES)
+    if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES || kind == CALL_REPORT_FULL_DISK)
         put_integer(message, flags);
     return call_agent(message, path);
 }
@@ -520,19 +521,30 @@ void report_close(int descriptor) {
 }
 
 /* Its buffers stay off the stack of a caller whose write has failed for another reason. */
-__attribute__((noinline)) static void report_input_change(int descriptor) {
+__attribute__((noinline)) static void report_failed_change(int descriptor, enum call_kind kind, int error) {
     char own_path[PATH_MAX];
     read_descriptor_path(descriptor, own_path);
     const char *path = own_path;
+    if (kind == CALL_REPORT_FULL_DISK && !strstr(path, STAGING_MARKER)) return;
     DECLARE_MESSAGE(message);
-    resolve_call(&message, &path, CALL_CHANGE_INPUT, AT_FDCWD, 0);
+    resolve_call(&message, &path, kind, AT_FDCWD, error);
 }
 
 void check_failed_change(int descriptor) {
     int saved_errno = errno;
-    if (errno != EAGAIN && errno != EINTR &&
-        (syscall(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_SYNC)) == INPUT_FLAG)
-        report_input_change(descriptor);
+    if (errno == ENOSPC || errno == EDQUOT)
+        report_failed_change(descriptor, CALL_REPORT_FULL_DISK, errno);
+    else if (errno != EAGAIN && errno != EINTR &&
+             (syscall(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_SYNC)) == INPUT_FLAG)
+        report_failed_change(descriptor, CALL_CHANGE_INPUT, 0);
+    errno = saved_errno;
+}
+
+void check_short_write(int descriptor) {
+    int saved_errno = errno;
+    struct statfs space;
+    if (syscall(SYS_fstatfs, descriptor, &space) == 0 && space.f_blocks > 0 && space.f_bavail == 0)
+        report_failed_change(descriptor, CALL_REPORT_FULL_DISK, ENOSPC);
     errno = saved_errno;
 }
 

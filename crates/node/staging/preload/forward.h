@@ -29,6 +29,7 @@ enum call_kind {
     CALL_CHANGE_INPUT,
     CALL_MISS_LIBRARY,
     CALL_CLOSE_WRITER,
+    CALL_REPORT_FULL_DISK,
 };
 
 /* Marks a protected input. It has no effect on reads, and children and images keep it. */
@@ -95,8 +96,11 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
 void report_close(int descriptor);
 /* Makes `descriptor` read-only, since `path` is outside the staged directories. */
 void protect_input(int descriptor, const char *path);
-/* Call it if a change through `descriptor` has failed. It ends the job for a protected input. */
+/* Call it if a change through `descriptor` has failed. It ends the job for a protected input, and for
+ * a working copy on a full disk: the program may ignore an error that a plain run would not have had. */
 void check_failed_change(int descriptor);
+/* The same for a write that has stored only some of its bytes, and may have left errno unchanged. */
+void check_short_write(int descriptor);
 bool has_agent(void);
 const char *get_launch_directory(void);
 const char *get_output_directory(void);

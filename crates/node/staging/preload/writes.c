@@ -100,14 +100,21 @@ static void log_sequential_write(int descriptor, int64_t start, int64_t byte_cou
         write_log.active_count++;                                                                  \
         int64_t start = offset == -1 ? read_offset(descriptor) : offset;                           \
         if (start >= 0) report_write(descriptor, start, start + (size), true);                     \
+        int previous_errno = errno;                                                                \
+        errno = 0;                                                                                 \
         ssize_t result = call;                                                                     \
+        int write_errno = errno;                                                                   \
         if (result > 0 && start >= 0 && offset == -1)                                              \
             log_sequential_write(descriptor, start, result);                                       \
         else if (result > 0 && start >= 0)                                                         \
             log_range(descriptor, start, start + result);                                          \
         if (result > 0) write_log.byte_count += result;                                            \
         write_log.active_count--;                                                                  \
-        if (result <= 0) check_failed_change(descriptor);                                          \
+        /* A stream returns the number of bytes that it has written before an error. */            \
+        errno = write_errno;                                                                       \
+        if (write_errno) check_failed_change(descriptor);                                          \
+        else if (start >= 0 && (uint64_t)result < (uint64_t)(size)) check_short_write(descriptor); \
+        errno = write_errno ?: previous_errno;                                                     \
         result;                                                                                    \
     })
 

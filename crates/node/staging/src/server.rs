@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use respare_output_client::open_files::parse_path;
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL};
 use respare_output_client::protocol::{Operation, PathCall, Reply};
 use respare_publisher::StdoutSink;
@@ -401,6 +402,12 @@ impl Server {
                     workspace.record_close(OsStr::from_bytes(&path.path).as_ref())?;
                 }
                 Reply::Unchanged
+            }
+            Operation::Path(PathCall::ReportFullDisk { path, errno }) => {
+                let file = parse_path(&path.path, None, true);
+                let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
+                let cause = io::Error::from_raw_os_error(*errno as i32);
+                return Err(OutputError::Io { action: "write", path, cause });
             }
             Operation::ReportWrite(report) => {
                 if is_current && !must_wait {

@@ -157,6 +157,11 @@ pub enum PathCall {
     CloseWriter {
         path: ProgramPath,
     },
+    /// Ends the job, because a write to the working copy `path` has failed for lack of space.
+    ReportFullDisk {
+        path: ProgramPath,
+        errno: u32,
+    },
 }
 
 impl PathCall {
@@ -175,6 +180,7 @@ impl PathCall {
             | Self::ChangeExtendedAttribute { path }
             | Self::CloseReader { path }
             | Self::CloseWriter { path }
+            | Self::ReportFullDisk { path, .. }
             | Self::ChangeInput { path }
             | Self::MissLibrary { path }
             | Self::RunStatic { path } => (path, true),
