@@ -230,7 +230,9 @@ static bool needs_agent(char *path, bool is_change, bool checks_temporary_files)
                               (is_change && is_huge_page_path(resolved))
                           ? respare_staging_ignores_memory_files
                           : is_inside(resolved, "/dev");
-    if (is_ignored || is_unprotected(resolved)) return false;
+    if (is_ignored) return false;
+    /* The agent must know which of these files the job has created; see src/imports.rs. */
+    if (is_unprotected(resolved)) return is_change;
     return is_checked || (!is_inside(resolved, "/dev") && may_be_staged_outside(resolved));
 }
 

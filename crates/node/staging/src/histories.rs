@@ -80,6 +80,11 @@ impl Workspace {
     ) -> Result<()> {
         self.record_access(name, access)?;
         self.record_discard(name, event)?;
+        self.add_history_event(name, event)
+    }
+
+    /// Unlike [`Self::record_change`], it gives no right to overwrite the published file.
+    pub fn add_history_event(&mut self, name: &OutputName, event: NameEvent) -> Result<()> {
         let stamp = match self.histories.current_stamp {
             Some(stamp) => stamp,
             None => {

@@ -11,12 +11,15 @@
 
 mod background;
 mod client;
+mod directory_renames;
 mod histories;
 mod identities;
+mod imports;
 mod journal;
 mod listener;
 mod location;
 mod mpi_scratch_files;
+mod name_locks;
 mod origins;
 mod outside;
 mod path_calls;

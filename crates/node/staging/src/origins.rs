@@ -7,12 +7,15 @@
 //! |---|---|
 //! | `origin` | An [`Origin`]. |
 //! | `discarded` | The published revision when the program last truncated, replaced or removed the file. |
+//! | `checksum` | That of the discarded revision, if the program has removed a small file. |
 //! | `refreshed` | None. The copy has taken over an edit since it was last sealed. |
 //! | `held` | None. A process held the copy open at the last seal. |
 
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 
+use respare_coding::compute_checksum;
 use respare_publisher::attributes::overwrite_file;
 use respare_publisher::directory::{
     generate_unique_name, read_marker, remove_file_if_present, rename_path,
@@ -30,6 +33,9 @@ use crate::workspace::{Entry, Layer, Workspace};
 
 const ORIGIN_SUFFIX: &str = "origin";
 const DISCARDED_SUFFIX: &str = "discarded";
+const CHECKSUM_SUFFIX: &str = "checksum";
+/// Up to this length, a removed file can be told from a new one that the user writes in its place.
+const MAX_CHECKSUM_BYTES: u64 = 64 << 10;
 const REFRESHED_SUFFIX: &str = "refreshed";
 const HELD_SUFFIX: &str = "held";
 const FLAG_VALUE: &str = "true";
@@ -101,6 +107,13 @@ fn refuse_held_file(name: &OutputName) -> OutputError {
     ))
 }
 
+/// Returns the checksum of the first `length` bytes of `entry`, or `None` if it is unreadable.
+fn compute_prefix_checksum(entry: &Entry, length: u64) -> Option<String> {
+    let mut bytes = Vec::new();
+    File::open(&entry.path).ok()?.take(length).read_to_end(&mut bytes).ok()?;
+    Some(compute_checksum(&bytes).to_string())
+}
+
 impl Workspace {
     fn read_text_marker(&self, name: &OutputName, suffix: &str) -> Result<Option<String>> {
         let value = read_marker(&self.get_marker_path(name, suffix))?;
@@ -157,6 +170,13 @@ impl Workspace {
             return Ok(());
         };
         let value = Revision::from_metadata(&entry.metadata).format();
+        let length = entry.metadata.len();
+        if event == NameEvent::Remove {
+            match (length <= MAX_CHECKSUM_BYTES).then(|| compute_prefix_checksum(&entry, length)) {
+                Some(Some(checksum)) => self.write_text_marker(name, CHECKSUM_SUFFIX, &checksum)?,
+                _ => drop(self.take_text_marker(name, CHECKSUM_SUFFIX)?),
+            }
+        }
         match self.read_text_marker(name, DISCARDED_SUFFIX)? {
             Some(old_value) if old_value == value => Ok(()),
             _ => self.write_text_marker(name, DISCARDED_SUFFIX, &value),
@@ -269,15 +289,37 @@ impl Workspace {
         Ok(is_refreshed)
     }
 
+    /// Returns whether `original` no longer starts with the revision `removed`, whose removal is not
+    /// published. In a plain run, that content would not have been there to append to.
+    fn is_rewritten(&self, name: &OutputName, removed: Revision, original: &Entry) -> Result<bool> {
+        if removed.length == 0 || original.metadata.len() == 0 {
+            return Ok(true);
+        }
+        let Some(old_checksum) = self.read_text_marker(name, CHECKSUM_SUFFIX)? else {
+            return Ok(false);
+        };
+        Ok(compute_prefix_checksum(original, removed.length).is_some_and(|new| new != old_checksum))
+    }
+
     fn apply_edit(&self, name: &OutputName, edit: Edit, is_read: bool) -> Result<bool> {
         let Edit { origin, original } = edit;
         let mark_refreshed = || self.write_text_marker(name, REFRESHED_SUFFIX, FLAG_VALUE);
         let Some(copy) = self.find_staged(name)? else {
-            // The file is a new one only if the removal of the old one is published.
-            if origin.epoch == Epoch(0)
-                || origin.revision.is_some()
-                || self.read_text_marker(name, DISCARDED_SUFFIX)?.is_some()
-            {
+            let discarded = self.read_text_marker(name, DISCARDED_SUFFIX)?;
+            let is_new = match (discarded.as_deref().and_then(Revision::parse), &original) {
+                (Some(removed), Some(original)) if original.layer == Layer::Published => {
+                    let is_new = self.is_rewritten(name, removed, original)?;
+                    if !is_new && is_read {
+                        return Err(report_conflict(&original.path));
+                    }
+                    is_new
+                }
+                // The removal of the old file is published.
+                (removed, _) => {
+                    removed.is_none() && origin.epoch > Epoch(0) && origin.revision.is_none()
+                }
+            };
+            if !is_new {
                 return Ok(false);
             }
             return mark_refreshed().and_then(|()| self.remove_markers(name)).map(|()| true);
@@ -322,6 +364,7 @@ impl Workspace {
 
     pub fn remove_origin(&self, name: &OutputName) -> Result<()> {
         self.take_text_marker(name, DISCARDED_SUFFIX)?;
+        self.take_text_marker(name, CHECKSUM_SUFFIX)?;
         let Some(origin) = self.read_origin(name)? else { return Ok(()) };
         if origin.inode != 0 {
             self.remove_copy_markers(name, origin.inode)?;

@@ -9,17 +9,20 @@ use std::path::{Path, PathBuf};
 use respare_output_client::protocol::{PathCall, Reply};
 use respare_publisher::attributes::copy_file;
 use respare_publisher::directory::{
-    generate_unique_name, list_directory, read_marker, remove_file_if_present,
+    find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
     remove_tree_if_present, rename_path,
 };
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
 use respare_publisher::journal::EventKind;
 use respare_publisher::name::OutputName;
+use respare_publisher::nfs;
 use respare_publisher::order::NameEvent;
+use respare_publisher::remote::find_mount;
 use rustix::fs::Access as Permission;
 
 use crate::journal::get_file_status;
 use crate::location::{LocatedCall, Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
+use crate::name_locks::{hold_name_lock, hold_original};
 use crate::readers::check_unmapped;
 use crate::unstaged::refuse_static_program;
 use crate::workspace::{Access, Entry, Layer, Workspace, forget_cached_content};
@@ -29,6 +32,11 @@ pub fn is_write_open(flags: i32) -> bool {
     flags & libc::O_ACCMODE != libc::O_RDONLY || flags & libc::O_TRUNC != 0
 }
 
+/// Returns whether `open` with `flags` discards the content of an existing file.
+fn is_truncating(flags: i32) -> bool {
+    flags & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC
+}
+
 pub fn reply_with_path(path: PathBuf) -> Reply {
     Reply::Path(path.into_os_string().into_vec())
 }
@@ -36,8 +44,7 @@ pub fn reply_with_path(path: PathBuf) -> Reply {
 impl Workspace {
     /// Lets `call` see the edits of other processes. Returns whether it must be located again.
     pub fn refresh_entries(&self, call: &PathCall, located: &LocatedCall) -> Result<bool> {
-        let is_read =
-            matches!(call, PathCall::Open { flags, .. } if *flags as i32 & libc::O_TRUNC == 0);
+        let is_read = matches!(call, PathCall::Open { flags, .. } if !is_truncating(*flags as i32));
         let paths = located.source.iter().map(|source| (source, true));
         let mut is_refreshed = false;
         for (path, is_read) in paths.chain([(&located.target, is_read)]) {
@@ -60,7 +67,12 @@ impl Workspace {
         let (location, mut entry) = (target.location, target.entry);
         if let Some(source) = source {
             let flags = if let PathCall::Rename { flags, .. } = call { Some(*flags) } else { None };
-            let reply = self.move_or_link(&source.location, &location, flags)?;
+            let work = |this: &mut &mut Self| this.move_or_link(&source.location, &location, flags);
+            let reply = match source.location.get_name().filter(|_| source.entry.is_some()) {
+                Some(name) => hold_name_lock(&mut *self, name, work)?,
+                None if source.location.get_name().is_some() => return Err(refuse(libc::ENOENT)),
+                None => work(&mut &mut *self)?,
+            };
             return self.adopt_inode(call, &source.location, &location).map(|()| reply);
         }
         let Location::Staged { ref name, is_in_output_directory } = location else {
@@ -78,12 +90,8 @@ impl Workspace {
             }
             _ => {}
         }
-        let is_discarded = match call {
-            PathCall::Open { flags, .. } => {
-                *flags as i32 & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC
-            }
-            _ => false,
-        };
+        let is_discarded =
+            matches!(call, PathCall::Open { flags, .. } if is_truncating(*flags as i32));
         // Even an inspection must show the inode and the link count that an open file then has.
         if let Some(sealed) =
             entry.as_ref().filter(|_| !matches!(call, PathCall::RemoveFile { .. }))
@@ -128,13 +136,14 @@ impl Workspace {
             (_, None) => Err(refuse(libc::ENOENT)),
             (PathCall::ChangeExtendedAttribute { .. }, Some(_)) => Err(refuse(libc::ENOTSUP)),
             (PathCall::ChangeAttributes { .. }, Some(entry)) => {
-                self.prepare_attribute_change(name, &entry, process_id)
+                hold_original(self, name, &entry, |this| {
+                    this.prepare_attribute_change(name, &entry, process_id)
+                })
             }
-            (PathCall::RemoveFile { .. }, Some(_)) => {
-                self.remove_entry(name, false).map(|()| Reply::Done)
-            }
-            (PathCall::RemoveDirectory { .. }, Some(_)) => {
-                self.remove_entry(name, true).map(|()| Reply::Done)
+            (PathCall::RemoveFile { .. } | PathCall::RemoveDirectory { .. }, Some(_)) => {
+                let is_directory = matches!(call, PathCall::RemoveDirectory { .. });
+                hold_name_lock(self, name, |this| this.remove_entry(name, is_directory))?;
+                Ok(Reply::Done)
             }
             (PathCall::ChangeDirectory { .. }, Some(entry)) if entry.metadata.is_dir() => {
                 self.choose_current_directory(name).map(reply_with_path)
@@ -219,6 +228,9 @@ impl Workspace {
             }
             None if has_flags(libc::O_CREAT) => {
                 self.mark_mpi_scratch_file(name, flags, process_id)?;
+                if is_truncating(flags) {
+                    self.record_discard(name, NameEvent::Rewrite)?;
+                }
                 self.create_entry(name, false, NameEvent::Rewrite)?
             }
             None => return Err(refuse(libc::ENOENT)),
@@ -259,34 +271,55 @@ impl Workspace {
                 return Err(refuse(libc::EACCES));
             }
             Some(entry) => {
-                check_unmapped(&entry, process_id)?;
-                let keeps_content = !has_flags(libc::O_TRUNC);
-                self.check_outside_directory(&name.get_parent().unwrap_or_default())?;
-                match keeps_content {
-                    true if has_flags(libc::O_APPEND) => {
-                        self.record_change(name, Access::Logged, NameEvent::Append)?
-                    }
-                    true => self.record_change(name, Access::Logged, NameEvent::Open)?,
-                    false => self.record_change(name, Access::Write, NameEvent::Rewrite)?,
-                }
-                match keeps_content {
-                    true => self.add_open_event(name, Some(&entry.metadata))?,
-                    false => self.add_rewrite_event(name)?,
-                }
-                return self.reply_with_copy(name, &entry, keeps_content, process_id);
+                return hold_original(self, name, &entry, |this| {
+                    this.open_for_writing(name, &entry, flags, process_id)
+                });
             }
         };
         Ok(reply_with_path(path))
     }
 
-    fn create_entry(
+    fn open_for_writing(
+        &mut self,
+        name: &OutputName,
+        entry: &Entry,
+        flags: i32,
+        process_id: u32,
+    ) -> Result<Reply> {
+        check_unmapped(entry, process_id)?;
+        let keeps_content = flags & libc::O_TRUNC == 0;
+        self.check_outside_directory(&name.get_parent().unwrap_or_default())?;
+        match keeps_content {
+            true if flags & libc::O_APPEND != 0 => {
+                self.record_change(name, Access::Logged, NameEvent::Append)?
+            }
+            true => self.record_change(name, Access::Logged, NameEvent::Open)?,
+            false => self.record_change(name, Access::Write, NameEvent::Rewrite)?,
+        }
+        match keeps_content {
+            true => self.add_open_event(name, Some(&entry.metadata))?,
+            false => self.add_rewrite_event(name)?,
+        }
+        self.reply_with_copy(name, entry, keeps_content, process_id)
+    }
+
+    /// Fails, before any change, if the program may not create or remove `name`.
+    pub fn prepare_entry_change(&mut self, name: &OutputName) -> Result<()> {
+        self.record_access(name, Access::Read)?;
+        self.stage_parent(name)
+    }
+
+    /// A call that would also discard an existing file must first use [`Self::record_discard`].
+    pub fn create_entry(
         &mut self,
         name: &OutputName,
         is_directory: bool,
         event: NameEvent,
     ) -> Result<PathBuf> {
-        self.record_change(name, Access::Write, event)?;
+        self.record_access(name, Access::Read)?;
         let path = self.prepare_new_entry(name, is_directory)?;
+        self.record_access(name, Access::Write)?;
+        self.add_history_event(name, event)?;
         if event == NameEvent::Replace {
             self.save_superseded_entry(name)?;
         }
@@ -295,7 +328,7 @@ impl Workspace {
             .map(|()| path)
     }
 
-    fn remove_entry(&mut self, name: &OutputName, is_directory: bool) -> Result<()> {
+    pub fn check_removal(&self, name: &OutputName, is_directory: bool) -> Result<()> {
         let entry = self.find_entry(name)?.ok_or(refuse(libc::ENOENT))?;
         if entry.metadata.is_dir() != is_directory {
             return Err(refuse(if is_directory { libc::ENOTDIR } else { libc::EISDIR }));
@@ -303,21 +336,46 @@ impl Workspace {
         if is_directory && (name.is_root() || !self.list_entries(name)?.is_empty()) {
             return Err(refuse(libc::ENOTEMPTY));
         }
+        Ok(())
+    }
+
+    pub fn remove_entry(&mut self, name: &OutputName, is_directory: bool) -> Result<()> {
+        self.check_removal(name, is_directory)?;
+        self.prepare_entry_change(name)?;
         self.record_change(name, Access::Write, NameEvent::Remove)?;
-        self.stage_parent(name)?;
-        self.create_whiteout(name, is_directory)?;
         self.save_superseded_entry(name)?;
-        self.add_event(name, EventKind::Remove)?;
-        if is_directory && entry.layer == Layer::Staged {
-            self.restore_directory_mode(name)?;
+        if is_directory {
+            self.remove_staged_directory(name)?;
+        } else {
+            self.create_whiteout(name, false)?;
+            remove_file_if_present(&self.get_staged_path(name))?;
         }
-        let path = self.get_staged_path(name);
-        if !is_directory {
-            return remove_file_if_present(&path);
+        self.add_event(name, EventKind::Remove)
+    }
+
+    /// Leaves it to the kernel to tell whether another node has just created an entry in `name`.
+    fn remove_staged_directory(&self, name: &OutputName) -> Result<()> {
+        if let Some(entry) = self.find_staged(name)? {
+            let path = self.get_staged_path(name);
+            let result = fs::remove_dir(&entry.path).tolerate(ErrorKind::DirectoryNotEmpty);
+            if result.context("remove", &path)?.is_some() {
+                // The link to a working copy on another file system.
+                if entry.path != path {
+                    remove_file_if_present(&path)?;
+                }
+            } else if nfs::is_used() && list_directory(&entry.path)?.is_empty() {
+                // A removed file that is still open stays in its directory under a hidden name.
+                let removed = self.root.join(generate_unique_name("removed"));
+                rename_path(&path, &removed)?;
+                if !list_directory(&removed)?.is_empty() {
+                    return rename_path(&removed, &path).and(Err(refuse(libc::ENOTEMPTY)));
+                }
+            } else {
+                return Err(refuse(libc::ENOTEMPTY));
+            }
+            self.remove_directory_mode(name)?;
         }
-        // On NFS, a removed file that is still open stays in its directory under a hidden name.
-        remove_tree_if_present(&path)
-            .or_else(|_| rename_path(&path, &self.root.join(generate_unique_name("removed"))))
+        self.create_whiteout(name, true)
     }
 
     /// Prefers the input directory, where calls that are not forwarded, such as `exec`, also work.
@@ -425,12 +483,64 @@ impl Workspace {
                     copy_file(&entry.path, &path).context("copy", &entry.path)?;
                 }
             }
-            _ => self.move_entry(source, target)?,
+            _ => {
+                self.check_move(source, target)?;
+                self.move_entry(source, target, may_replace)?
+            }
         }
         Ok(Reply::Done)
     }
 
-    fn move_entry(&mut self, source: &Location, target: &Location) -> Result<()> {
+    /// Fails, before any change, if the program may not rename `source` to `target`.
+    fn check_move(&mut self, source: &Location, target: &Location) -> Result<()> {
+        if let Some((source, target)) = source.get_name().zip(target.get_name()) {
+            if source == target {
+                return Ok(());
+            }
+            let [source, target] =
+                [source, target].map(|name| self.get_launch_directory().join(name.as_path()));
+            if source.starts_with(target) {
+                return Err(refuse(libc::ENOTEMPTY));
+            }
+        }
+        let mut prepare = |location: &Location| match location {
+            Location::Staged { name, .. } => {
+                self.prepare_entry_change(name)?;
+                let is_directory = self.find_entry(name)?.map(|entry| entry.metadata.is_dir());
+                Ok::<_, OutputError>((
+                    self.get_staged_path(&name.get_parent().unwrap_or_default()),
+                    is_directory,
+                ))
+            }
+            Location::Unstaged(path, _) => {
+                let parent = path.parent().unwrap_or(path);
+                let result = rustix::fs::access(parent, Permission::WRITE_OK);
+                result.map_err(|error| refuse(error.raw_os_error()))?;
+                Ok((parent.into(), find_metadata(path)?.map(|metadata| metadata.is_dir())))
+            }
+        };
+        let (source_parent, is_source_directory) = prepare(source)?;
+        let (target_parent, is_target_directory) = prepare(target)?;
+        if source.get_name().and(target.get_name()).is_none()
+            && find_mount(&source_parent)? != find_mount(&target_parent)?
+        {
+            return Err(refuse(libc::EXDEV));
+        }
+        match (is_source_directory, is_target_directory) {
+            (Some(false), Some(true)) => Err(refuse(libc::EISDIR)),
+            (Some(true), Some(false)) if source.get_name().and(target.get_name()).is_none() => {
+                Err(refuse(libc::ENOTDIR))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn move_entry(
+        &mut self,
+        source: &Location,
+        target: &Location,
+        may_replace: bool,
+    ) -> Result<()> {
         let source_path = match source {
             Location::Unstaged(path, _)
                 if path.symlink_metadata().context("inspect", path)?.is_file() =>
@@ -448,21 +558,21 @@ impl Workspace {
                     _ if entry.metadata.is_dir() || entry.is_special_file() => {
                         return Err(refuse(libc::EXDEV));
                     }
-                    _ => self.record_change(name, Access::Write, NameEvent::Remove)?,
+                    _ => {}
                 }
-                self.stage_parent(name)?;
                 let path = self.copy_up(name, &entry, true)?;
+                self.record_change(name, Access::Write, NameEvent::Remove)?;
                 self.record_move(name, &entry, target).map(|()| path)?
             }
         };
         let target_path = match target {
             Location::Unstaged(path, _) => path.clone(),
-            Location::Staged { name, .. }
-                if self.find_entry(name)?.is_some_and(|entry| entry.metadata.is_dir()) =>
-            {
-                return Err(refuse(libc::EISDIR));
+            Location::Staged { name, .. } => {
+                if may_replace {
+                    self.record_discard(name, NameEvent::Replace)?;
+                }
+                self.create_entry(name, false, NameEvent::Replace)?
             }
-            Location::Staged { name, .. } => self.create_entry(name, false, NameEvent::Replace)?,
         };
         if let Some(name) = target.get_name() {
             self.replace_identity(name, source.get_name())?;
@@ -475,35 +585,8 @@ impl Workspace {
             (Location::Staged { .. }, Location::Staged { .. }) => {
                 self.move_file(&source_path, &target_path)
             }
+            (Location::Unstaged(..), _) => self.import_file(&source_path, &target_path),
             _ => rename_path(&source_path, &target_path),
         }
-    }
-
-    fn move_directory(&mut self, source: &OutputName, target: &OutputName) -> Result<()> {
-        if target.as_path().starts_with(source.as_path()) {
-            return Err(refuse(libc::EINVAL));
-        }
-        if source.is_outside() && self.directory.root.starts_with(source.as_path()) {
-            return Err(refuse(libc::EBUSY));
-        }
-        if self.find_entry(target)?.is_some() {
-            self.remove_entry(target, true)?;
-        }
-        let path = self.create_entry(target, true, NameEvent::Update)?;
-        self.replace_identity(target, Some(source))?;
-        self.directory.create_staging_directory(&path)?;
-        for (child, _) in self.list_entries(source)? {
-            let moved = target.as_path().join(child.as_path().file_name().unwrap_or_default());
-            let moved = OutputName::from_path(&moved).ok_or(refuse(libc::EINVAL))?;
-            self.complete_working_copy(&child, u64::MAX)?;
-            let [child, moved] =
-                [child, moved].map(|name| Location::Staged { name, is_in_output_directory: false });
-            self.move_entry(&child, &moved)?;
-        }
-        let old_path = self.stage_directory(source)?;
-        self.restore_directory_mode(source)?;
-        let permissions = old_path.metadata().context("inspect", &old_path)?.permissions();
-        fs::set_permissions(&path, permissions).context("create", &path)?;
-        self.remove_entry(source, true)
     }
 }

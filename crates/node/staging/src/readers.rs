@@ -77,7 +77,7 @@ impl Workspace {
     }
 
     /// `original` has just got a working copy.
-    fn record_copy(&self, name: &OutputName, original: &Entry) -> Result<()> {
+    pub fn record_copy(&self, name: &OutputName, original: &Entry) -> Result<()> {
         let inode = original.metadata.ino();
         // Publishing can free an inode number for another original.
         if self.read_copy_names(inode)? != Some([name.clone(), name.clone()]) {

@@ -207,8 +207,10 @@ impl Server {
                     plan.worker_index,
                     plan.shared_file_system,
                 );
-                self.timeline = Some(Timeline::new(&plan, ranks, workspace));
+                let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
+                let epoch = plan.resume.map_or(Epoch(0), |resume| resume.epoch);
+                timeline.workspace.undo_earlier_imports(plan.generation, epoch)?;
             }
             (Command::AddClient { client_id, mut client }, _) => {
                 let generation = client.get_generation();
@@ -443,6 +445,7 @@ impl Server {
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
                 temporary_paths.record_call(path_call, &located, &self.unstaged_directories)?;
+                workspace.record_unstaged_creation(path_call, &located);
                 identified_target = IdentifiedTarget::find(path_call, &located);
                 match client.unstaged_files.serve_call(path_call, &located, label)? {
                     Some(reply) => reply,

@@ -94,6 +94,7 @@ impl Timeline {
     /// Learns that this node has published `record`, the record of `epoch`.
     pub fn note_published(&mut self, epoch: Epoch, record: &OutputRecord) {
         self.published_epoch = epoch;
+        self.workspace.release_imports(epoch);
         if self.record.is_none() && self.resumed_epoch == Some(epoch) {
             self.record = Some(record.clone());
             self.step_files.labels = record.step_files.clone();
@@ -280,9 +281,10 @@ impl Timeline {
                 self.has_superseded_predecessors = true;
                 self.changed_blocks = Some(ChangedBlocks::new());
                 if let Round::Seal(epoch) = round {
+                    self.workspace.seal_imports(Some(epoch))?;
                     self.finish_seal(epoch, clients)
                 } else {
-                    Ok(())
+                    self.workspace.seal_imports(None)
                 }
             }
         }

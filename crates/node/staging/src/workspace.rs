@@ -5,7 +5,7 @@
 //! ```text
 //! generation-G/files/NAME      the working copy of a name that this generation has written
 //!     markers/KEY.removed      a whiteout: the lower layers of the name are hidden
-//!     markers/KEY.lock         held by the node that makes the working copy
+//!     markers/KEY.lock         see `name_locks`
 //!     markers/KEY.identity     see `identities`
 //!     markers/KEY.origin       see `origins`, which has further markers
 //!     markers/KEY.sealed       see `sealed_copies`
@@ -48,12 +48,12 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::histories::Histories;
+use crate::imports::Imports;
 use crate::journal::JournalWriter;
 use crate::location::UnstagedDirectories;
+use crate::name_locks::hold_original;
 use crate::segments::SegmentState;
 
-/// Only one node at a time makes a working copy of a larger file.
-const MAX_REDUNDANT_COPY_BYTES: u64 = 256 << 10;
 const WHITEOUT_SUFFIX: &str = "removed";
 const MODE_SUFFIX: &str = "mode";
 const DIRECTORY_WHITEOUT: &str = "directory";
@@ -115,6 +115,9 @@ pub struct Workspace {
     pub unchanged_copies: Mutex<HashMap<OutputName, ChangeTime>>,
     /// The new names of renamed inputs that local processes hold open, by last path and inode number.
     pub renamed_inputs: Mutex<HashMap<(PathBuf, u64), OutputName>>,
+    pub held_locks: Mutex<BTreeSet<PathBuf>>,
+    /// `None` in a generation that has ended.
+    pub imports: Option<Imports>,
 }
 
 impl Workspace {
@@ -139,6 +142,8 @@ impl Workspace {
             segment_states: HashMap::new(),
             unchanged_copies: Mutex::default(),
             renamed_inputs: Mutex::default(),
+            held_locks: Mutex::default(),
+            imports: None,
         }
     }
 
@@ -339,8 +344,11 @@ impl Workspace {
     pub fn stage_parent(&self, name: &OutputName) -> Result<()> {
         let parent = name.get_parent().unwrap_or_default();
         self.check_outside_directory(&parent)?;
-        self.stage_directory(&parent)?;
-        // The working copy always has the permission. The program may have given it to the original.
+        let staged = self.stage_directory(&parent)?;
+        if rustix::fs::access(&staged, rustix::fs::Access::WRITE_OK) == Err(Errno::ACCESS) {
+            return Err(refuse(libc::EACCES));
+        }
+        // A new working copy has the permission. The program may have given it to the original.
         let published = self.directory.get_published_path(&parent);
         if rustix::fs::access(&published, rustix::fs::Access::WRITE_OK)
             .is_err_and(|error| error != Errno::NOENT)
@@ -401,6 +409,31 @@ impl Workspace {
         remove_file_if_present(&marker)
     }
 
+    /// Stages the directory `name` with all permissions of its owner, whichever the program has set.
+    pub fn add_owner_permissions(&self, name: &OutputName) -> Result<()> {
+        let path = self.stage_directory(name)?;
+        let mode = path.metadata().context("inspect", &path)?.mode();
+        if mode & OWNER_PERMISSIONS == OWNER_PERMISSIONS {
+            return Ok(());
+        }
+        self.create_marker(&self.get_marker_path(name, MODE_SUFFIX), mode.to_string())?;
+        fs::set_permissions(&path, Permissions::from_mode(mode | OWNER_PERMISSIONS))
+            .context("change", &path)
+    }
+
+    pub fn remove_directory_mode(&self, name: &OutputName) -> Result<()> {
+        remove_file_if_present(&self.get_marker_path(name, MODE_SUFFIX))
+    }
+
+    /// Returns the program's mode of the staged directory `name`, which keeps its added permissions.
+    pub fn take_directory_mode(&self, name: &OutputName) -> Result<u32> {
+        let (marker, path) = (self.get_marker_path(name, MODE_SUFFIX), self.get_staged_path(name));
+        match read_number_marker(&marker)? {
+            Some(mode) => remove_file_if_present(&marker).map(|()| mode as u32),
+            None => Ok(path.metadata().context("inspect", &path)?.mode()),
+        }
+    }
+
     /// Gives the file or link `entry` a working copy, which is empty unless `keeps_content`. Several
     /// nodes may do so at once.
     pub fn copy_up(
@@ -413,34 +446,15 @@ impl Workspace {
         if entry.layer == Layer::Staged {
             return self.detach_sealed_copy(name, entry, keeps_content).map(|_| path);
         }
-        self.stage_directory(&name.get_parent().unwrap_or_default())?;
-        self.record_origin(name, entry)?;
-        if entry.metadata.is_symlink() {
-            let target = read_marker(&entry.path)?.ok_or(refuse(libc::ENOENT))?;
-            self.create_marker(&path, target)?;
-        } else if keeps_content && entry.metadata.len() > MAX_REDUNDANT_COPY_BYTES {
-            let copy = || match self.find_staged(name)? {
-                Some(_) => Ok(()),
-                None => self.link_new_copy(name, entry, true),
-            };
-            self.run_locked(name, copy)?;
-        } else {
-            self.link_new_copy(name, entry, keeps_content)?;
-        }
+        hold_original(self, name, entry, |_| {
+            self.stage_directory(&name.get_parent().unwrap_or_default())?;
+            self.record_origin(name, entry)?;
+            if !entry.metadata.is_symlink() {
+                return self.link_new_copy(name, entry, keeps_content);
+            }
+            self.create_marker(&path, read_marker(&entry.path)?.ok_or(refuse(libc::ENOENT))?)
+        })?;
         Ok(path)
-    }
-
-    /// Runs `work`, or fails with [`OutputError::Locked`] while another node does so for `name`.
-    pub fn run_locked(&self, name: &OutputName, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.run_with_lock(&self.get_marker_path(name, "lock"), work)
-    }
-
-    pub fn run_with_lock(&self, lock: &Path, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.directory.create_staging_parents(lock)?;
-        let result = fs::create_dir(lock).tolerate(ErrorKind::AlreadyExists);
-        result.context("create", lock)?.ok_or(OutputError::Locked)?;
-        let result = work();
-        fs::remove_dir(lock).context("remove", lock).and(result)
     }
 
     /// Copies `entry`, or only its attributes, to a new file that can become the working copy `path`.

@@ -1,0 +1,179 @@
+//! Undoes, at a rollback, the renames of unstaged files to staged names. The working copy would be the
+//! only copy of such a file, and is discarded with its generation.
+//!
+//! ```text
+//! imports/generation-G/ID/file    a copy, until an epoch with the rename is published
+//!     source                      a link to the old path; it is made last
+//!     created                     if the job created that file: the last epoch that was sealed before
+//!     sealed                      the first epoch with the rename
+//! ```
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use respare_output_client::protocol::PathCall;
+use respare_publisher::attributes::copy_file;
+use respare_publisher::directory::{
+    find_metadata, generate_unique_name, is_absent, list_directory, list_generations, read_marker,
+    read_number_marker, remove_tree_if_present, rename_path,
+};
+use respare_publisher::error::{IoContext, Result};
+use respare_publisher::revision::Revision;
+use respare_types::{Epoch, Generation};
+
+use crate::location::{LocatedCall, Location};
+use crate::workspace::Workspace;
+
+const IMPORTS_DIRECTORY: &str = "imports";
+const FILE_NAME: &str = "file";
+const SOURCE_NAME: &str = "source";
+const CREATED_NAME: &str = "created";
+const SEALED_NAME: &str = "sealed";
+
+/// One worker's renames in the current generation.
+#[derive(Default)]
+pub struct Imports {
+    last_sealed_epoch: Epoch,
+    published_epoch: Epoch,
+    /// The unstaged files that local ranks have created, with `last_sealed_epoch` at that time.
+    created_paths: HashMap<PathBuf, Epoch>,
+    /// The directory of each rename, and its epoch once it is sealed.
+    entries: Vec<(PathBuf, Option<Epoch>)>,
+}
+
+/// Moves the copy in `entry` back, unless a restore of `epoch` has the rename or repeats the creation.
+/// Several workers may do so at once.
+fn undo_import(entry: &Path, epoch: Epoch) -> Result<()> {
+    let file = entry.join(FILE_NAME);
+    let read_epoch = |name| read_number_marker(&entry.join(name)).map(|number| number.map(Epoch));
+    let is_obsolete = read_epoch(SEALED_NAME)?.is_some_and(|sealed| sealed <= epoch)
+        || read_epoch(CREATED_NAME)?.is_some_and(|created| created >= epoch);
+    if let Some(source) = read_marker(&entry.join(SOURCE_NAME))?.filter(|_| !is_obsolete)
+        && let Some(copy) = find_metadata(&file)?
+    {
+        let target = match find_metadata(&source)? {
+            None => Some(source),
+            // The node has failed before the rename.
+            Some(other) if Revision::from_metadata(&copy).matches(&other) => None,
+            Some(_) => {
+                let target = source.with_added_extension(generate_unique_name("displaced"));
+                tracing::warn!(
+                    "a rollback undoes the rename of {}, which exists again; the earlier file is {}",
+                    source.display(),
+                    target.display()
+                );
+                Some(target)
+            }
+        };
+        if let Some(target) = target {
+            let parent = target.parent().unwrap_or(&target);
+            std::fs::create_dir_all(parent).context("create", parent)?;
+            match rename_path(&file, &target) {
+                Err(error)
+                    if error.get_io_kind() == Some(ErrorKind::NotFound) && is_absent(&file) => {}
+                result => result?,
+            }
+        }
+    }
+    remove_import(entry)
+}
+
+fn remove_import(entry: &Path) -> Result<()> {
+    // Without its markers, another worker would move the copy back.
+    remove_tree_if_present(&entry.join(FILE_NAME)).and_then(|()| remove_tree_if_present(entry))
+}
+
+impl Workspace {
+    /// Call it before the ranks of `generation` resume `epoch`.
+    pub fn undo_earlier_imports(&mut self, generation: Generation, epoch: Epoch) -> Result<()> {
+        self.imports = Some(Imports { last_sealed_epoch: epoch, ..Imports::default() });
+        let directories = list_generations(&self.directory.staging.join(IMPORTS_DIRECTORY))?;
+        for (_, directory) in directories.iter().filter(|(earlier, _)| *earlier < generation) {
+            list_directory(directory)?.iter().try_for_each(|entry| undo_import(entry, epoch))?;
+        }
+        Ok(())
+    }
+
+    /// Runs before a rank makes `call`.
+    pub fn record_unstaged_creation(&mut self, call: &PathCall, located: &LocatedCall) {
+        let (Some(imports), Location::Unstaged(path, _)) =
+            (&mut self.imports, &located.target.location)
+        else {
+            return;
+        };
+        match (call, located.source.as_ref().map(|source| &source.location)) {
+            (PathCall::Open { flags, .. }, _)
+                if *flags as i32 & libc::O_CREAT != 0 && is_absent(path) =>
+            {
+                imports.created_paths.insert(path.clone(), imports.last_sealed_epoch);
+            }
+            (PathCall::RemoveFile { .. }, _) => drop(imports.created_paths.remove(path)),
+            (PathCall::Rename { .. }, source) => {
+                imports.created_paths.remove(path);
+                if let Some(Location::Unstaged(source, _)) = source
+                    && let Some(epoch) = imports.created_paths.remove(source)
+                {
+                    imports.created_paths.insert(path.clone(), epoch);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Renames the unstaged file `source` to the working copy `target`.
+    pub fn import_file(&mut self, source: &Path, target: &Path) -> Result<()> {
+        // The rollback that discards this generation has begun.
+        let Some(imports) = &mut self.imports else {
+            return copy_file(source, target).map(drop).context("copy", source);
+        };
+        let created_epoch = imports.created_paths.remove(source);
+        // No epoch lies between its creation and its rename.
+        if created_epoch == Some(imports.last_sealed_epoch) {
+            return rename_path(source, target);
+        }
+        // Of several files with one old path, the first gets it back.
+        let ticket = self.histories.current_stamp.unwrap_or_default().ticket;
+        let directory = self.directory.staging.join(IMPORTS_DIRECTORY);
+        let directory = directory.join(self.root.file_name().unwrap_or_default());
+        let entry = directory.join(generate_unique_name(&format!("{ticket:020}")));
+        imports.entries.push((entry.clone(), None));
+        if let Some(epoch) = created_epoch {
+            self.create_marker(&entry.join(CREATED_NAME), epoch.to_string())?;
+        }
+        self.directory.create_staging_directory(&entry)?;
+        let result = copy_file(source, &entry.join(FILE_NAME));
+        result.and_then(|copy| copy.sync_all()).context("copy", source)?;
+        self.create_marker(&entry.join(SOURCE_NAME), source)?;
+        rename_path(source, target)
+    }
+
+    /// Assigns the renames since the last seal to `epoch`, or undoes them if it is `None`, as it is after
+    /// a repeated initialization.
+    pub fn seal_imports(&mut self, epoch: Option<Epoch>) -> Result<()> {
+        let Some(imports) = &mut self.imports else { return Ok(()) };
+        imports.last_sealed_epoch = epoch.unwrap_or(imports.last_sealed_epoch);
+        let (last_epoch, mut paths) = (imports.last_sealed_epoch, Vec::new());
+        for (path, sealed) in imports.entries.iter_mut().filter(|(_, sealed)| sealed.is_none()) {
+            *sealed = Some(last_epoch);
+            paths.push(path.clone());
+        }
+        paths.iter().try_for_each(|path| match epoch {
+            Some(epoch) => self.create_marker(&path.join(SEALED_NAME), epoch.to_string()),
+            None => undo_import(path, last_epoch),
+        })
+    }
+
+    /// Removes what no rollback needs once `published_epoch` is published.
+    pub fn release_imports(&mut self, published_epoch: Epoch) {
+        let Some(imports) = &mut self.imports else { return };
+        if std::mem::replace(&mut imports.published_epoch, published_epoch) == published_epoch {
+            return;
+        }
+        imports.created_paths.retain(|_, epoch| *epoch >= published_epoch);
+        // After an error, the next call tries again.
+        imports.entries.retain(|(path, sealed)| {
+            sealed.is_none_or(|epoch| epoch > published_epoch) || remove_import(path).is_err()
+        });
+    }
+}
