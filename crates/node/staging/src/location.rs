@@ -326,6 +326,10 @@ impl Workspace {
                 }
                 staged => staged,
             };
+            if let Some(first_name) = self.find_alias(&found)? {
+                is_translated.set(true);
+                return Ok(Some(first_name));
+            }
             let Location::Staged { ref name, is_in_output_directory } = *location.insert(found)
             else {
                 let target = if follows_link { read_link(path)? } else { None };

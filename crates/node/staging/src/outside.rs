@@ -93,6 +93,9 @@ impl Workspace {
         {
             return Ok(true);
         }
+        if is_result && !usage.is_change && self.has_initial_view(name)? {
+            return Ok(true);
+        }
         // The kernel would list a remote staging directory, and find a removed directory that holds one.
         let published = self.directory.get_published_path(name);
         if usage.is_last

@@ -55,13 +55,13 @@ impl Workspace {
         Ok(is_refreshed)
     }
 
-    /// While `is_reinitializing`, exclusive creation succeeds on a name that an earlier generation
+    /// If `is_repeatable`, exclusive creation succeeds on a name that an earlier generation
     /// published, as it did in the first initialization. `process_id` makes the call.
     pub fn serve_path_call(
         &mut self,
         call: &PathCall,
         LocatedCall { source, target }: LocatedCall,
-        is_reinitializing: bool,
+        is_repeatable: bool,
         process_id: u32,
     ) -> Result<Reply> {
         let (location, mut entry) = (target.location, target.entry);
@@ -73,6 +73,7 @@ impl Workspace {
                 None if source.location.get_name().is_some() => return Err(refuse(libc::ENOENT)),
                 None => work(&mut &mut *self)?,
             };
+            location.get_name().map_or(Ok(()), |name| self.record_unsealed_copy(name))?;
             return self.adopt_inode(call, &source.location, &location).map(|()| reply);
         }
         let Location::Staged { ref name, is_in_output_directory } = location else {
@@ -103,7 +104,7 @@ impl Workspace {
         {
             entry = self.find_entry(name)?;
         }
-        let is_repeatable = is_reinitializing
+        let is_repeatable = is_repeatable
             && !name.is_root()
             && entry.as_ref().is_some_and(|entry| entry.layer == Layer::Published);
         match (call, entry) {
