@@ -369,10 +369,13 @@ impl<'a> ChangeWriter<'a> {
         let metadata = self.directory.find_published_metadata(name)?;
         let is_directory = metadata.as_ref().is_some_and(Metadata::is_dir);
         let is_kept = is_directory && !list_directory(&path)?.is_empty();
+        let write_tombstone = |this: &Self| {
+            let tombstone = this.directory.get_tombstone_path(name);
+            this.directory.create_staging_parents(&tombstone)?;
+            this.lock.write_marker(name.as_path(), &tombstone)
+        };
         if needs_tombstone || is_kept {
-            let tombstone = self.directory.get_tombstone_path(name);
-            self.directory.create_staging_parents(&tombstone)?;
-            self.lock.write_marker(name.as_path(), &tombstone)?;
+            write_tombstone(self)?;
         }
         if is_directory {
             self.checked_directories.remove(name);
@@ -383,6 +386,11 @@ impl<'a> ChangeWriter<'a> {
             let remove = || self.lock.remove_entry(&path);
             match metadata.filter(Metadata::is_file) {
                 Some(old_file) => self.displace_file(&path, &old_file, None, remove)?,
+                // Another process has just created an entry.
+                None if is_directory && !self.lock.remove_empty_directory(&path)? => {
+                    write_tombstone(self)?
+                }
+                None if is_directory => {}
                 None => remove()?,
             }
         }

@@ -244,7 +244,19 @@ impl PublishingLock {
         })
     }
 
-    /// Removes the file or the empty directory `path` if it exists, unless the lock is lost.
+    /// Removes the directory `path`, unless the lock is lost. Returns `false` if it has entries. A rename
+    /// would take along one that another process has just created.
+    pub fn remove_empty_directory(&self, path: &Path) -> Result<bool> {
+        reach_fault_point()?;
+        if !self.is_held() {
+            return Err(std::io::Error::from(ErrorKind::NotFound)).context("inspect", &self.work);
+        }
+        let result = nfs::use_current_entry(path, || fs::remove_dir(path));
+        let result = result.tolerate(ErrorKind::NotFound).tolerate(ErrorKind::DirectoryNotEmpty);
+        Ok(result.context("remove", path)?.is_some())
+    }
+
+    /// Removes the file or the link `path` if it exists, unless the lock is lost.
     pub fn remove_entry(&self, path: &Path) -> Result<()> {
         self.use_temporary_path(path, None, |temporary| {
             reach_fault_point()?;
