@@ -345,10 +345,10 @@ impl Workspace {
         self.prepare_entry_change(name)?;
         self.record_change(name, Access::Write, NameEvent::Remove)?;
         self.save_superseded_entry(name)?;
+        self.create_whiteout(name, is_directory)?;
         if is_directory {
             self.remove_staged_directory(name)?;
         } else {
-            self.create_whiteout(name, false)?;
             remove_file_if_present(&self.get_staged_path(name))?;
         }
         self.add_event(name, EventKind::Remove)
@@ -376,7 +376,7 @@ impl Workspace {
             }
             self.remove_directory_mode(name)?;
         }
-        self.create_whiteout(name, true)
+        Ok(())
     }
 
     /// Prefers the input directory, where calls that are not forwarded, such as `exec`, also work.

@@ -15,6 +15,6 @@ pub mod symbols;
 mod write_detector;
 
 pub use agent::Agent;
-pub use client::OutputClient;
+pub use client::{OutputClient, make_progress_until_readable};
 pub use flush::{StdoutFlusher, flush_all_streams};
 pub use protocol::OutputMode;
