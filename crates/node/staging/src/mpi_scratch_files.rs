@@ -43,21 +43,22 @@ fn parse_scratch_name(path: &Path) -> Option<ScratchName> {
 }
 
 impl Workspace {
-    /// Call it before process `process_id` creates `name` by an `open` with `flags`.
-    pub fn mark_mpi_scratch_file(
-        &self,
-        name: &OutputName,
-        flags: i32,
-        process_id: u32,
-    ) -> Result<()> {
-        if let Some(ScratchName { data_file, creator_id }) = parse_scratch_name(name.as_path())
-            && flags & (libc::O_ACCMODE | libc::O_TRUNC | libc::O_APPEND) == libc::O_RDWR
-            && creator_id.is_none_or(|id| id == process_id)
-            && self.find_entry(&data_file)?.is_some_and(|entry| !entry.metadata.is_dir())
-        {
-            self.create_marker(&self.get_marker_path(name, SCRATCH_SUFFIX), name.as_path())?;
+    /// Returns whether the current call, an `open` of `name` with `flags`, is one of MPI-IO.
+    pub fn is_mpi_scratch_open(&self, name: &OutputName, flags: i32) -> Result<bool> {
+        let Some(ScratchName { data_file, creator_id }) = parse_scratch_name(name.as_path()) else {
+            return Ok(false);
+        };
+        Ok(flags & (libc::O_ACCMODE | libc::O_TRUNC | libc::O_APPEND) == libc::O_RDWR
+            && creator_id.is_none_or(|id| id == self.journal_writer.process_id)
+            && self.find_entry(&data_file)?.is_some_and(|entry| !entry.metadata.is_dir()))
+    }
+
+    /// Call it before an `open` with `flags` creates `name`.
+    pub fn mark_mpi_scratch_file(&self, name: &OutputName, flags: i32) -> Result<()> {
+        if !self.is_mpi_scratch_open(name, flags)? {
+            return Ok(());
         }
-        Ok(())
+        self.create_marker(&self.get_marker_path(name, SCRATCH_SUFFIX), name.as_path())
     }
 
     /// Returns `false` also if that cannot be told, so that the file is published.

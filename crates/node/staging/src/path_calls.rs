@@ -228,7 +228,7 @@ impl Workspace {
                 self.create_entry(name, false, NameEvent::Append)?
             }
             None if has_flags(libc::O_CREAT) => {
-                self.mark_mpi_scratch_file(name, flags, process_id)?;
+                self.mark_mpi_scratch_file(name, flags)?;
                 if is_truncating(flags) {
                     self.record_discard(name, NameEvent::Rewrite)?;
                 }

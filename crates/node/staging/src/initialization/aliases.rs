@@ -127,7 +127,12 @@ impl Workspace {
         LocatedCall { target, .. }: &LocatedCall,
     ) -> Result<bool> {
         let name = target.location.get_name().filter(|_| is_creating_call(call));
-        match (self.initialization.view, name.filter(|name| !name.is_mpi_scratch_file())) {
+        if let (Some(name), PathCall::Open { flags, .. }) = (name, call)
+            && self.is_mpi_scratch_open(name, *flags as i32)?
+        {
+            return Ok(false);
+        }
+        match (self.initialization.view, name) {
             (View::Recording(rank), Some(name)) if self.find_lower(name)?.is_none() => {
                 let mut recording = self.initialization.lock_recording();
                 let created = &mut recording.chosen_names.entry(rank).or_default().created;
