@@ -12,17 +12,22 @@
 
 mod background;
 mod client;
+mod directory_renames;
 mod histories;
 mod identities;
+mod imports;
 mod initialization;
 mod journal;
 mod listener;
 mod location;
+mod mpi_scratch_files;
+mod name_locks;
 mod nfs_holders;
 mod origins;
 mod outside;
 mod path_calls;
 mod path_status;
+mod path_suffix;
 mod readers;
 mod renamed_inputs;
 mod rounds;

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use respare_output_client::open_files::parse_path;
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL};
 use respare_output_client::protocol::{Operation, PathCall, Reply};
 use respare_publisher::StdoutSink;
@@ -208,6 +209,8 @@ impl Server {
                 );
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
+                let epoch = plan.resume.map_or(Epoch(0), |resume| resume.epoch);
+                timeline.workspace.undo_earlier_imports(plan.generation, epoch)?;
                 timeline.workspace.start_initialization(&plan)?;
             }
             (Command::AddClient { client_id, mut client }, _) => {
@@ -418,6 +421,12 @@ impl Server {
                 }
                 Reply::Unchanged
             }
+            Operation::Path(PathCall::ReportFullDisk { path, errno }) => {
+                let file = parse_path(&path.path, None, true);
+                let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
+                let cause = io::Error::from_raw_os_error(*errno as i32);
+                return Err(OutputError::Io { action: "write", path, cause });
+            }
             Operation::ReportWrite(report) => {
                 if is_current && !must_wait {
                     workspace.record_write(report)?;
@@ -462,6 +471,7 @@ impl Server {
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
                 temporary_paths.record_call(path_call, &located, &self.unstaged_directories)?;
+                workspace.record_unstaged_creation(path_call, &located);
                 client.note_path_call(call.process_id, path_call, &located);
                 identified_target = IdentifiedTarget::find(path_call, &located);
                 match client.unstaged_files.serve_call(path_call, &located, label)? {
