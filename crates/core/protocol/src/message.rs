@@ -162,6 +162,8 @@ pub struct Report {
     pub signal: Option<JobSignal>,
     /// Whether the agent has received SIGTERM.
     pub is_terminating: bool,
+    /// Whether its ranks have received a SIGTERM that the job has not sent.
+    pub has_direct_termination: bool,
     pub drain_requests: Vec<Incarnation>,
     pub speed: Option<((u64, u32), Speed)>,
     /// `NodeConfig::spare_timeout`.

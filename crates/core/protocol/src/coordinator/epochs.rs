@@ -77,6 +77,9 @@ impl Coordinator {
         }
         let is_computing = state.recovery.is_none();
         if self.get_ranks_reports(state).all(|ranks| ranks.is_some_and(|ranks| ranks.has_exited)) {
+            if self.has_unconfirmed_termination(state, |report| report.has_direct_termination) {
+                return None;
+            }
             return (is_computing || state.program_failure.is_some())
                 .then_some(EpochPurpose::Final);
         }

@@ -223,6 +223,10 @@ impl Coordinator {
         now: Duration,
         failure: RankFailure,
     ) -> Option<Entry> {
+        // A rank of another worker can fail before this one has noticed the signal of its own ranks.
+        if self.has_unconfirmed_termination(state, |report| report.is_terminating) {
+            return None;
+        }
         let generation = state.generation;
         let has_resumed =
             |ranks: Option<&RanksReport>| ranks.is_some_and(|ranks| ranks.is_computing);

@@ -6,6 +6,7 @@ use respare_types::signal::{JobSignal, SIGTERM};
 use super::{Coordinator, View};
 use crate::JobState;
 use crate::entry::Entry;
+use crate::message::Report;
 use crate::state::{Phase, Stripe};
 
 impl Coordinator {
@@ -27,6 +28,17 @@ impl Coordinator {
             .then(|| JobSignal { is_broadcast: true, ..JobSignal::create_shared(SIGTERM, false) });
         let signals = self.reports.values().filter_map(|received| received.report.signal);
         signals.chain(termination).find(|signal| !state.has_signal(signal)).map(Entry::Signal)
+    }
+
+    /// Returns whether a worker reports, by `is_affected`, a SIGTERM that may be meant for its node
+    /// alone. The job must not end before the log has that signal, or the worker has left.
+    pub(super) fn has_unconfirmed_termination(
+        &self,
+        state: &JobState,
+        is_affected: fn(&Report) -> bool,
+    ) -> bool {
+        !state.has_signal_number(SIGTERM)
+            && state.get_workers().filter_map(|worker| self.get_report(worker)).any(is_affected)
     }
 }
 

@@ -83,6 +83,9 @@ pub enum Request {
     Signal(respare_types::signal::JobSignal),
     /// The agent has received SIGTERM, which is meant for the job if most shard holders have.
     Terminate,
+    /// The local ranks have received a SIGTERM that the job has not sent. Their end is not the
+    /// program's unless the log confirms that signal.
+    ConfirmTermination,
     Drain(Incarnation),
 }
 

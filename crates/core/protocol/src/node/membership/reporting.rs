@@ -23,7 +23,7 @@ impl<S: Clone> Membership<S> {
         self.requests.retain(|request| match request {
             Request::Stop => !state.stop_requested,
             Request::Signal(signal) => !state.has_signal(signal),
-            Request::Terminate => true,
+            Request::Terminate | Request::ConfirmTermination => true,
             Request::Drain(node) => {
                 state.members.get(node).is_some_and(|member| !member.is_draining)
             }
@@ -46,6 +46,7 @@ impl<S: Clone> Membership<S> {
                 _ => None,
             }),
             is_terminating: self.requests.contains(&Request::Terminate),
+            has_direct_termination: self.requests.contains(&Request::ConfirmTermination),
             drain_requests: self.requests.iter().filter_map(get_drained).collect(),
             speed: self.services.speed,
             spare_timeout: context.config.spare_timeout,
