@@ -81,6 +81,7 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
         fs::create_dir_all(subdirectory).context("create", subdirectory)?;
     }
     check_operations(&directory.staging, &directory.root)?;
+    directory.create_input_records()?;
     let flag = directory.get_outside_flag_path();
     File::options().create(true).append(true).open(&flag).context("create", &flag)?;
     let temporary = directory.staging.join(generate_unique_name("claim"));
@@ -125,6 +126,7 @@ pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Resul
     rename_if_present(&retired.join(EARLIER_OUTPUT_NAME), &kept_output)?;
     let keeps_files = read_complete_outcome(path, job_id).is_none();
     remove_remote_stagings(&retired, keeps_files)?;
+    directory.keep_input_tombstones(&retired)?;
     remove_tombstoned_directories(&directory, &retired)?;
     apply_directory_attributes(&directory, &retired)?;
     if keeps_files {

@@ -21,6 +21,7 @@ pub mod error;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
 pub mod file_system;
+mod hidden_inputs;
 pub mod identity;
 pub mod journal;
 mod last_message;

@@ -169,6 +169,12 @@ impl Workspace {
         if !self.is_shared_file_system {
             return Err(OutputError::NoSharedFileSystem { name: name.to_string() });
         }
+        if self.directory.root == self.directory.state_root
+            && !self.accesses.contains_key(name)
+            && let Some(input) = self.find_input(name)?
+        {
+            self.directory.record_input(name, &input.metadata)?;
+        }
         let recorded = self.accesses.entry(name.clone()).or_default();
         *recorded = access.max(*recorded);
         Ok(())
@@ -218,7 +224,10 @@ impl Workspace {
                 input => input,
             },
             Some(entry) => Some(entry),
-            None => self.find_input(name)?,
+            None => match self.find_input(name)? {
+                Some(input) if self.directory.is_input_removed(name, &input.metadata)? => None,
+                input => input,
+            },
         };
         if entry.is_some() && read_marker(&self.directory.get_tombstone_path(name))?.is_some() {
             return Ok(None);
@@ -228,13 +237,11 @@ impl Workspace {
 
     /// Returns the input `name` if the user has changed it since an earlier job has `published` it.
     fn find_newer_input(&self, name: &OutputName, published: &Entry) -> Result<Option<Entry>> {
-        let is_newer = |input: &Entry| {
-            !input.metadata.is_dir() && input.get_change_time() > published.get_change_time()
-        };
-        match self.find_input(name)?.filter(is_newer) {
-            Some(input) if !self.is_own_output(published)? => Ok(Some(input)),
-            _ => Ok(None),
-        }
+        let Some(input) = self.find_input(name)? else { return Ok(None) };
+        let is_newer = !input.metadata.is_dir()
+            && self.directory.is_input_newer(name, &input.metadata, &published.metadata)?
+            && !self.is_own_output(published)?;
+        Ok(is_newer.then_some(input))
     }
 
     /// Returns whether `entry` was published after the start of this job.
@@ -268,7 +275,10 @@ impl Workspace {
         let entry = metadata.map(|metadata| Entry { layer: Layer::Input, path, metadata });
         let entry = entry.filter(|entry| !is_published_path || entry.is_special_file());
         let get_path = |name: &OutputName| launch_directory.join(name.as_path());
-        let is_replaced = |name: &_| Ok(read_marker(&self.get_replaced_link_path(name))?.is_some());
+        let is_replaced = |name: &_| {
+            Ok(read_marker(&self.get_replaced_link_path(name))?.is_some()
+                || self.find_published(name)?.is_some_and(|entry| entry.metadata.is_dir()))
+        };
         let is_hidden = entry.is_some() && has_link_ancestor(name, get_path, is_replaced)?;
         Ok(entry.filter(|_| !is_hidden))
     }
