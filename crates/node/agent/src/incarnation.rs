@@ -12,6 +12,7 @@ use respare_protocol::{
     Action, Input, JobState, Node, NodeConfig, Request, SpeedProbe, Termination,
 };
 use respare_shard::{Shard, run_in_background};
+use respare_supervisor::Supervisor;
 use respare_transfer::JobClock;
 use respare_types::event::{Event, EventRecord};
 use respare_types::interval::compute_background_cost;
@@ -269,10 +270,9 @@ impl EventLoop<'_> {
                 let max_delay = self.history.stall_detector.measure_max_delay();
                 self.history.signals.push(create_job_signal(number, true, max_delay))
             }
-            Received::Signal(SIGTERM) if self.is_running() && !self.history.is_terminating => {
-                self.history.is_terminating = true;
-                input = Some(Input::Request(Request::Terminate));
-                self.schedule_termination_timeout(1, true);
+            // Slurm sends it twice at a time limit, and again at the end of a grace time.
+            Received::Signal(SIGTERM) if self.is_running() || self.history.is_terminating => {
+                self.begin_termination()
             }
             Received::Signal(number) => return Ok(Some(Exit::Interrupted(number))),
             // Unless the whole job has got the signal, it is this node that shuts down.
@@ -289,6 +289,22 @@ impl EventLoop<'_> {
             .into_iter()
             .for_each(|input| self.node.handle_input(self.started_at.elapsed(), input));
         Ok(None)
+    }
+
+    fn begin_termination(&mut self) {
+        if !std::mem::replace(&mut self.history.is_terminating, true) {
+            self.node.handle_input(self.started_at.elapsed(), Input::Request(Request::Terminate));
+            self.schedule_termination_timeout(1, true);
+        }
+    }
+
+    /// Call it before each poll, so that no report shows the ranks' exit without its cause.
+    fn report_direct_termination(&mut self) {
+        if self.components.get_supervisor().is_some_and(Supervisor::has_direct_termination) {
+            self.begin_termination();
+            let input = Input::Request(Request::ConfirmTermination);
+            self.node.handle_input(self.started_at.elapsed(), input);
+        }
     }
 
     fn schedule_termination_timeout(&self, failure_timeout_count: u32, may_drain: bool) {
@@ -328,6 +344,7 @@ impl EventLoop<'_> {
 
     fn execute_actions(&mut self) -> io::Result<Option<Termination>> {
         self.relay_signals();
+        self.report_direct_termination();
         let actions = self.node.poll_actions(self.started_at.elapsed());
         self.observe_state();
         for action in actions {

@@ -87,7 +87,7 @@ impl Worker {
         {
             if number == libc::SIGTERM {
                 self.context.has_direct_termination.store(true, Ordering::Relaxed);
-                self.signals.direct_termination_at = Some(Instant::now());
+                self.signals.has_direct_termination = true;
             }
             (0..self.ranks.len()).for_each(|index| self.count_direct_signal(index, number));
             if self.has_begun_snapshots() {
@@ -130,8 +130,7 @@ impl Worker {
     /// Returns whether the ranks have had a SIGTERM that may be meant for this node alone. No epoch
     /// may save its effect, until the agent has learned that and left.
     pub(crate) fn has_unconfirmed_termination(&self) -> bool {
-        let timeout = 2 * self.context.config.failure_timeout;
-        self.signals.direct_termination_at.is_some_and(|time| time.elapsed() < timeout)
+        self.signals.has_direct_termination
             && !self.signals.logged_counts.contains_key(&libc::SIGTERM)
     }
 }

@@ -33,8 +33,8 @@ pub(crate) struct WorkerSignals {
     pub logged_counts: SignalCounts,
     /// When the agent last received each signal.
     pub agent_times: BTreeMap<i32, Instant>,
-    /// When the ranks last received a SIGTERM that the supervisor has not sent.
-    pub direct_termination_at: Option<Instant>,
+    /// Whether the ranks have received a SIGTERM that the supervisor has not sent.
+    pub has_direct_termination: bool,
     next_poll_at: Option<Instant>,
 }
 

@@ -19,6 +19,7 @@ mod report;
 mod run;
 mod secret;
 mod signals;
+mod slurm_task;
 mod spares;
 mod stdin;
 mod table;
@@ -28,7 +29,7 @@ mod verify;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::{CommandFactory, FromArgMatches, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use respare_agent::diagnostics::{QueuedStderr, flush_diagnostics};
 use respare_types::event::Outcome;
 use tracing_subscriber::EnvFilter;
@@ -60,28 +61,48 @@ enum Command {
     Report(report::ReportArguments),
     /// Print the completion script for a shell.
     Completions { shell: clap_complete::Shell },
-    #[command(hide = true, name = run::LOCAL_AGENT_SUBCOMMAND)]
+}
+
+/// The processes that respare itself starts. No help, suggestion or completion offers them.
+#[derive(Parser)]
+#[command(name = "respare")]
+enum InternalCommand {
+    #[command(name = run::LOCAL_AGENT_SUBCOMMAND)]
     LocalAgent,
-    #[command(hide = true, name = run::CLEANUP_SUBCOMMAND)]
+    #[command(name = run::CLEANUP_SUBCOMMAND)]
     Cleanup { ram_directory: std::path::PathBuf },
-    #[command(hide = true, name = agent::SRUN_SUBCOMMAND)]
+    #[command(name = agent::SRUN_SUBCOMMAND)]
     SrunStep { output_directory: std::path::PathBuf, arguments: Vec<std::ffi::OsString> },
-    #[command(hide = true, name = respare_process_manager::PMIX_SERVER_SUBCOMMAND)]
+    #[command(name = respare_process_manager::PMIX_SERVER_SUBCOMMAND)]
     PmixServer,
-    #[command(hide = true, name = respare_process_manager::LAUNCHER_PROXY_SUBCOMMAND)]
+    #[command(name = respare_slurm::TASK_SUBCOMMAND)]
+    SlurmTask(slurm_task::TaskArguments),
+    #[command(name = respare_process_manager::LAUNCHER_PROXY_SUBCOMMAND)]
     MpiProxy { namespace: String, ranks_per_node: u32 },
 }
 
 fn main() -> ExitCode {
-    let matches = Command::command().get_matches();
-    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let name = std::env::args_os().nth(1).unwrap_or_default();
+    let name = name.to_string_lossy();
+    initialize_logging(["agent", run::LOCAL_AGENT_SUBCOMMAND].contains(&&*name));
+    let result = match InternalCommand::has_subcommand(&name) {
+        true => run_internal_command(InternalCommand::parse()),
+        false => run_command(&Command::command().get_matches()),
+    };
+    let exit_code = result.unwrap_or_else(|error| {
+        console::report_outcome(&Outcome::Misconfigured(format!("{error:#}")))
+    });
+    flush_diagnostics();
+    exit_code
+}
+
+fn initialize_logging(is_agent: bool) {
     let filter = EnvFilter::try_from_env("RESPARE_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
-    let writer = match command {
-        Command::Agent(_) | Command::LocalAgent => {
-            console::queue_diagnostics();
-            BoxMakeWriter::new(|| QueuedStderr)
-        }
-        _ => BoxMakeWriter::new(std::io::stderr),
+    let writer = if is_agent {
+        console::queue_diagnostics();
+        BoxMakeWriter::new(|| QueuedStderr)
+    } else {
+        BoxMakeWriter::new(std::io::stderr)
     };
     tracing_subscriber::fmt()
         .with_env_filter(filter)
@@ -90,10 +111,10 @@ fn main() -> ExitCode {
         // Reporting a failed write panics if stderr is a terminal that has hung up.
         .log_internal_errors(false)
         .init();
-    if matches!(command, Command::Cleanup { .. } | Command::PmixServer | Command::MpiProxy { .. }) {
-        signals::ignore_forwarded_signals();
-    }
-    let result = match command {
+}
+
+fn run_command(matches: &clap::ArgMatches) -> anyhow::Result<ExitCode> {
+    match Command::from_arg_matches(matches).unwrap_or_else(|error| error.exit()) {
         Command::Demo(arguments) => Ok(demo::run_demo(&arguments)),
         Command::Run(arguments) => {
             run::run_job(arguments, matches.subcommand_matches("run").expect("it was parsed"))
@@ -118,22 +139,27 @@ fn main() -> ExitCode {
             );
             Ok(ExitCode::SUCCESS)
         }
-        Command::LocalAgent => run::run_local_agent(),
-        Command::Cleanup { ram_directory } => run::clean_up_after_launcher(&ram_directory),
-        Command::SrunStep { output_directory, arguments } => {
+    }
+}
+
+fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
+    use InternalCommand::*;
+    if matches!(command, Cleanup { .. } | PmixServer | MpiProxy { .. }) {
+        signals::ignore_forwarded_signals();
+    }
+    match command {
+        LocalAgent => run::run_local_agent(),
+        Cleanup { ram_directory } => run::clean_up_after_launcher(&ram_directory),
+        SrunStep { output_directory, arguments } => {
             respare_slurm::launcher::create_srun_command(&output_directory, &arguments)
                 .and_then(|srun| detached::run_detached(srun).context("cannot run srun"))
         }
-        Command::PmixServer => respare_process_manager::run_pmix_server(),
-        Command::MpiProxy { namespace, ranks_per_node } => {
+        PmixServer => respare_process_manager::run_pmix_server(),
+        SlurmTask(arguments) => slurm_task::execute_agent(arguments),
+        MpiProxy { namespace, ranks_per_node } => {
             respare_process_manager::run_launcher_proxy(&namespace, ranks_per_node)
                 .map(|()| ExitCode::SUCCESS)
                 .map_err(Into::into)
         }
-    };
-    let exit_code = result.unwrap_or_else(|error| {
-        console::report_outcome(&Outcome::Misconfigured(format!("{error:#}")))
-    });
-    flush_diagnostics();
-    exit_code
+    }
 }

@@ -225,6 +225,11 @@ impl JobOptions {
         self.get_layout().validate()?;
         self.check_paths()?;
         ensure!(
+            !self.allow_continuation || self.requested_output_directory.is_some(),
+            "--continue needs the --output-directory of the earlier job, which was `respare-output` by \
+             default in release 0.2; omit --continue if that job has published in the current directory"
+        );
+        ensure!(
             self.failure_timeout >= MINIMUM_FAILURE_TIMEOUT,
             "--failure-timeout is {:?}; it must be at least {MINIMUM_FAILURE_TIMEOUT:?}",
             self.failure_timeout
@@ -389,8 +394,7 @@ impl JobOptions {
 
     /// Creates this launch's own directory in RAM, which is removed when the value is dropped.
     pub fn create_ram_directory(&self) -> anyhow::Result<tempfile::TempDir> {
-        let directory = tempfile::Builder::new().prefix("respare-").tempdir_in(&self.ram_directory);
-        directory
+        respare_job_control::create_private_directory(&self.ram_directory, "respare-")
             .with_context(|| format!("cannot use --ram-directory {}", self.ram_directory.display()))
     }
 }

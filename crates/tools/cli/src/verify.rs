@@ -146,7 +146,8 @@ fn create_work_directory(
         fs::create_dir(path).with_context(|| format!("cannot create --keep {}", path.display()))?;
         return Ok((path.canonicalize()?, None));
     }
-    let directory = tempfile::Builder::new().prefix("respare-verify-").tempdir()?;
+    let directory =
+        respare_job_control::create_private_directory(&std::env::temp_dir(), "respare-verify-")?;
     Ok((directory.path().canonicalize()?, Some(Cleanup::spawn(directory)?)))
 }
 

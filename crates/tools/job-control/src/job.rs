@@ -76,7 +76,7 @@ impl JobCommand {
 
     pub fn start(&self) -> Result<Job> {
         let parent = self.temporary_directory.clone().unwrap_or_else(std::env::temp_dir);
-        let directory = tempfile::Builder::new().prefix("respare-job-").tempdir_in(parent)?;
+        let directory = crate::create_private_directory(&parent, "respare-job-")?;
         let get_path = |name| directory.path().join(name);
         let (launcher, arguments) = self.launcher.split_first().context("the launcher is empty")?;
         let mut command = Command::new(launcher);

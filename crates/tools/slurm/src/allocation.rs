@@ -1,13 +1,14 @@
 //! The Slurm allocation in which `respare run` starts its agents.
 
 use std::ffi::OsString;
+use std::io;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
 use respare_types::Layout;
 
-use crate::command::{query_job, run_slurm_command};
+use crate::command::{expand_node_list, query_job};
 use crate::list_step_variables;
 
 /// Slurm numbers the batch script and the shell of `salloc` from here on.
@@ -23,10 +24,16 @@ const TASK_SIZE_VARIABLES: [&str; 7] = [
     "SLURM_NTASKS_PER_GPU",
 ];
 
+/// The subcommand of `respare` that runs as the task of an agents' step.
+pub const TASK_SUBCOMMAND: &str = "slurm-task";
+/// The most `srun` processes that probe single nodes at once.
+const MAX_PROBE_COUNT: usize = 128;
+
 pub struct Allocation {
-    pub node_count: u32,
-    /// In Slurm's notation, such as `n[1-4]`.
-    node_list: String,
+    /// The nodes that the job still has.
+    node_names: Vec<String>,
+    /// The nodes with which the job has started.
+    initial_node_count: u32,
     /// The `--ntasks-per-node` of the job, if it is above 1, which would describe the agents.
     tasks_per_node: Option<u32>,
     /// The ranks for which the smallest node has CPUs.
@@ -64,30 +71,64 @@ impl Allocation {
             );
             return Ok(None);
         }
-        let is_large_enough = read_number("SLURM_JOB_NUM_NODES") >= Some(min_node_count);
+        let initial_node_count = read_number("SLURM_JOB_NUM_NODES").unwrap_or(0);
+        let is_large_enough = initial_node_count >= min_node_count;
         let Some(job_id) = read_job_id().filter(|_| is_large_enough) else { return Ok(None) };
         // The variables still count the nodes that the job has lost.
-        let fields = query_job(job_id, "%D %N")?.unwrap_or_default();
-        let (node_count, node_list) = fields.split_once(' ').with_context(|| {
+        let node_list = query_job(job_id, "%N")?.filter(|list| !list.is_empty()).with_context(|| {
             format!("squeue shows no nodes of job {job_id}, which SLURM_JOB_ID names; pass --local to run on this host")
         })?;
         let cpu_counts = std::env::var("SLURM_JOB_CPUS_PER_NODE").unwrap_or_default();
         let cpus_per_task = read_number("SLURM_CPUS_PER_TASK").unwrap_or(1).max(1);
         Ok(Some(Self {
-            node_count: node_count.parse().context("squeue shows no node count")?,
-            node_list: node_list.into(),
+            node_names: expand_node_list(&node_list)?,
+            initial_node_count,
             tasks_per_node: read_number("SLURM_NTASKS_PER_NODE").filter(|&count| count > 1),
             max_ranks_per_node: (parse_smallest_count(&cpu_counts).unwrap_or(1) / cpus_per_task)
                 .max(1),
         }))
     }
 
+    pub fn get_node_count(&self) -> u32 {
+        self.node_names.len() as u32
+    }
+
+    /// Leaves out the nodes on which no task starts, and returns their names. Slurm lists a crashed
+    /// node until `SlurmdTimeout` has passed, and ends a step that it cannot launch on every node.
+    pub fn exclude_failed_nodes(&mut self) -> io::Result<Vec<String>> {
+        let start_probe = |names: &[String]| {
+            let mut command = create_step(names, "respare-probe");
+            command.arg("true").stdin(Stdio::null()).stdout(Stdio::null());
+            command.stderr(Stdio::null()).spawn()
+        };
+        let mut failed_names = Vec::new();
+        if start_probe(&self.node_names)?.wait()?.success() {
+            return Ok(failed_names);
+        }
+        for names in self.node_names.chunks(MAX_PROBE_COUNT) {
+            let probes = Vec::from_iter(names.chunks(1).map(start_probe));
+            for (name, probe) in names.iter().zip(probes) {
+                if !probe?.wait()?.success() {
+                    failed_names.push(name.clone());
+                }
+            }
+        }
+        // The cause is then not in the nodes, and the agents' `srun` prints it.
+        if failed_names == self.node_names {
+            failed_names.clear();
+        }
+        self.node_names.retain(|name| !failed_names.contains(name));
+        Ok(failed_names)
+    }
+
     /// Returns the job's `--ntasks-per-node`, or else the fewest ranks per node that leave nodes for
     /// the parity and the spares. If the CPUs do not suffice for that, the job has fewer spares.
+    ///
+    /// Lost nodes only reduce the spares, because the layout decides the order of MPI's reductions.
     pub fn choose_ranks_per_node(&self, layout: Layout) -> u32 {
         let fits = |&ranks_per_node: &u32| {
             count_required_nodes(&Layout { ranks_per_node, ..layout }, layout.spare_count)
-                <= self.node_count
+                <= self.initial_node_count
         };
         let limit = self.max_ranks_per_node;
         self.tasks_per_node.or((1..limit).find(fits)).unwrap_or(limit).min(layout.rank_count)
@@ -96,10 +137,10 @@ impl Allocation {
     pub fn check_layout(&self, layout: &Layout) -> anyhow::Result<()> {
         let required_count = count_required_nodes(layout, 0);
         ensure!(
-            required_count <= self.node_count,
+            required_count <= self.get_node_count(),
             "the allocation has {} nodes, and {} ranks at {} per node need {required_count} with their \
              parity nodes, before any spare; ask for --nodes={}, or raise --ranks-per-node",
-            self.node_count,
+            self.get_node_count(),
             layout.rank_count,
             layout.ranks_per_node,
             count_required_nodes(layout, layout.spare_count),
@@ -107,50 +148,51 @@ impl Allocation {
         Ok(())
     }
 
-    /// Returns the `srun` commands that run the words `agent` once on every node. Each agent
-    /// reads `stdin_file` if it is given, and otherwise the stdin of its `srun`.
+    /// Returns the `srun` commands that run this executable with `agent_arguments` once on every
+    /// node. Each agent reads `stdin_file` if it is given, and otherwise the stdin of its `srun`.
     pub fn create_agent_steps(
         &self,
-        agent: &[OsString],
+        agent_arguments: &[OsString],
         stdin_file: Option<&Path>,
         is_step_per_node: bool,
     ) -> anyhow::Result<Vec<Command>> {
-        let create_step = |node_count: u32, node_name: Option<&str>| {
-            let mut command = Command::new("srun");
-            // Each of the first three keeps Slurm from ending all agents when one is lost.
-            command.args(["--no-kill", "--kill-on-bad-exit=0", "--wait=0"]);
-            command.args(["--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=respare"]);
-            command.args([format!("--nodes={node_count}"), format!("--ntasks={node_count}")]);
-            command
-                .arg("--ntasks-per-node=1")
-                .args(node_name.map(|name| format!("--nodelist={name}")));
-            // Older versions of `srun` lack these options, and ignore the variables.
-            command.env("SLURM_OOM_KILL_STEP", "0").env("SLURM_WHOLE", "1");
-            // An earlier step that has lost a node can hold its CPUs long after its tasks have exited.
-            command.env("SLURM_OVERLAP", "1");
-            let job_variables =
-                ["SLURM_LABELIO", "SLURM_NNODES", "SLURM_JOB_NUM_NODES"].map(Into::into);
-            for name in list_step_variables().into_iter().chain(job_variables) {
-                command.env_remove(name);
-            }
-            command.arg("env");
+        let executable = std::env::current_exe()?;
+        let create_agent_step = |names| {
+            let mut command = create_step(names, "respare");
+            command.arg(&executable).arg(TASK_SUBCOMMAND);
             for name in TASK_SIZE_VARIABLES {
-                command.env_remove(name);
-                command.args(std::env::var(name).map(|value| format!("{name}={value}")));
+                command.args(std::env::var(name).map(|value| format!("--variable={name}={value}")));
             }
-            match stdin_file {
-                Some(path) => command.args(["sh", "-c", r#"exec "$@" < "$0""#]).arg(path),
-                None => command.args(["sh", "-c", r#"exec "$@""#, "sh"]),
-            };
-            command.args(agent);
+            if let Some(path) = stdin_file {
+                command.arg("--stdin-file").arg(path);
+            }
+            command.arg("--").args(agent_arguments);
             command
         };
-        if !is_step_per_node {
-            return Ok(vec![create_step(self.node_count, None)]);
-        }
-        let names = run_slurm_command("scontrol", &["show", "hostnames", &self.node_list])?;
-        Ok(names.lines().map(|name| create_step(1, Some(name))).collect())
+        let step_size = if is_step_per_node { 1 } else { self.node_names.len() };
+        Ok(self.node_names.chunks(step_size).map(create_agent_step).collect())
     }
+}
+
+/// Returns `srun` with the options for one task on each of `node_names`.
+fn create_step(node_names: &[String], step_name: &str) -> Command {
+    let (mut command, node_count) = (Command::new("srun"), node_names.len());
+    // Each of the first three keeps Slurm from ending all agents when one is lost.
+    command.args(["--no-kill", "--kill-on-bad-exit=0", "--wait=0"]);
+    command.args(["--cpu-bind=none", "--mpi=none", "--export=ALL", "--ntasks-per-node=1"]);
+    command.args([format!("--nodes={node_count}"), format!("--ntasks={node_count}")]);
+    command.arg(format!("--job-name={step_name}"));
+    command.arg(format!("--nodelist={}", node_names.join(",")));
+    // Older versions of `srun` lack these options, and ignore the variables.
+    command.env("SLURM_OOM_KILL_STEP", "0").env("SLURM_WHOLE", "1");
+    // An earlier step that has lost a node can hold its CPUs long after its tasks have exited.
+    command.env("SLURM_OVERLAP", "1");
+    let job_variables = ["SLURM_LABELIO", "SLURM_NNODES", "SLURM_JOB_NUM_NODES"];
+    let names = job_variables.into_iter().chain(TASK_SIZE_VARIABLES).map(Into::into);
+    for name in list_step_variables().into_iter().chain(names) {
+        command.env_remove(name);
+    }
+    command
 }
 
 #[cfg(test)]
@@ -169,8 +211,8 @@ mod tests {
         let choose = |node_count, tasks_per_node, cpu_counts| {
             let max_ranks_per_node = parse_smallest_count(cpu_counts).unwrap();
             let allocation = Allocation {
-                node_count,
-                node_list: String::new(),
+                node_names: vec![String::new(); node_count as usize],
+                initial_node_count: node_count,
                 tasks_per_node,
                 max_ranks_per_node,
             };

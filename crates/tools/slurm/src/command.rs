@@ -39,6 +39,12 @@ pub fn query_job(job_id: u32, format: &str) -> anyhow::Result<Option<String>> {
     }
 }
 
+/// Returns the names in `node_list`, such as `n[1-4]`.
+pub fn expand_node_list(node_list: &str) -> anyhow::Result<Vec<String>> {
+    let names = run_slurm_command("scontrol", &["show", "hostnames", node_list])?;
+    Ok(names.lines().map(Into::into).collect())
+}
+
 /// Returns what `scontrol` shows of a job, or `None` if `salloc` or `srun` created it.
 pub fn describe_batch_job(job_id: u32) -> anyhow::Result<Option<String>> {
     let description = run_slurm_command("scontrol", &["show", "job", &job_id.to_string()])?;

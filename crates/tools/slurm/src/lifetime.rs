@@ -13,7 +13,9 @@ use respare_types::event::{Outcome, Role};
 use respare_types::signal::JobSignal;
 
 use crate::SlurmStep;
-use crate::command::{describe_batch_job, find_field, query_job, run_slurm_command};
+use crate::command::{
+    describe_batch_job, expand_node_list, find_field, query_job, run_slurm_command,
+};
 use crate::shared_file::{get_slurm_directory, propose_value, read_value};
 
 /// The default margin is a tenth of the time left at the start, and at most this.
@@ -160,14 +162,15 @@ pub fn release_orphaned_allocation(
     let batch_host =
         find_field(&description, "BatchHost").context("scontrol shows no BatchHost")?;
     let nodes = find_field(&description, "NodeList").context("scontrol shows no NodeList")?;
-    if !run_slurm_command("scontrol", &["show", "hostnames", nodes])?
-        .lines()
-        .any(|node| node == batch_host)
-    {
+    if !expand_node_list(nodes)?.iter().any(|node| node == batch_host) {
         print_diagnostic(&format!(
             "cancelling Slurm job {owner}, which lost its batch host {batch_host}"
         ));
-        run_slurm_command("scancel", &[&owner.to_string()])?;
+        // One task of an array has the array's id, which selects all of its tasks.
+        let task =
+            find_field(&description, "ArrayJobId").zip(find_field(&description, "ArrayTaskId"));
+        let id = task.map_or(owner.to_string(), |(array, index)| format!("{array}_{index}"));
+        run_slurm_command("scancel", &[&id])?;
     }
     Ok(())
 }

@@ -12,6 +12,8 @@ use respare_agent::signals::list_termination_signals;
 use rustix::process::{Pid, Signal, kill_process_group};
 
 pub const CLEANUP_SUBCOMMAND: &str = "cleanup";
+/// The file that shows a directory to be the RAM directory of a launch.
+const MARKER_NAME: &str = "removed-by-respare";
 /// Dying ranks can still create files while the directory is being removed.
 const REMOVAL_ATTEMPT_COUNT: usize = 100;
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -21,6 +23,7 @@ pub struct Cleanup(Child);
 
 impl Cleanup {
     pub fn spawn(ram_directory: tempfile::TempDir) -> io::Result<Self> {
+        std::fs::File::create_new(ram_directory.path().join(MARKER_NAME))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.arg(CLEANUP_SUBCOMMAND).arg(ram_directory.path()).process_group(0);
         let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
@@ -50,6 +53,11 @@ impl Drop for Cleanup {
 
 /// Follows the records on stdin until it closes, then cleans up.
 pub fn clean_up_after_launcher(ram_directory: &Path) -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(
+        ram_directory.join(MARKER_NAME).exists(),
+        "`respare {CLEANUP_SUBCOMMAND}` is internal, and {} is no RAM directory of a job",
+        ram_directory.display()
+    );
     // A scheduler signals every process of a job; this one must run last.
     list_termination_signals().for_each(crate::signals::ignore_signal);
     let mut groups = BTreeSet::new();

@@ -34,8 +34,8 @@ pub fn run_job(
     if arguments.join {
         return slurm_launcher::start_spares(has_ranks_per_node);
     }
-    let allocation = if arguments.local { None } else { Allocation::from_environment(2)? };
-    match &allocation {
+    let mut allocation = if arguments.local { None } else { Allocation::from_environment(2)? };
+    match &mut allocation {
         Some(allocation) => {
             slurm_launcher::fit_layout(&mut arguments, allocation, has_ranks_per_node)?
         }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use respare_agent::admin::AdminRequest;
 use respare_agent::signals::{
@@ -10,8 +10,9 @@ use respare_agent::signals::{
 };
 use respare_net::Secret;
 use respare_slurm::lifetime;
-use respare_types::signal::SIGTERM;
+use respare_types::signal::{BROADCAST_WINDOW, SIGTERM};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 
 use crate::signals::relay_request;
 
@@ -27,26 +28,25 @@ pub struct JobContact {
 
 pub struct SignalRelay {
     signals: mpsc::UnboundedReceiver<i32>,
-    /// Repeats a SIGTERM that the job has not accepted.
-    sender: mpsc::UnboundedSender<i32>,
+    /// The relay of the first SIGTERM. It returns whether the job has accepted that in time.
+    termination: JoinSet<bool>,
     contact: watch::Sender<Option<JobContact>>,
     termination_timeout: Duration,
-    is_terminating: bool,
+    terminated_at: Option<Instant>,
 }
 
 impl SignalRelay {
     pub fn start(failure_timeout: Duration) -> io::Result<Self> {
         let (sender, signals) = mpsc::unbounded_channel();
-        let signal_sender = sender.clone();
         watch_signals(list_termination_signals().chain(USER_SIGNALS), move |number| {
-            _ = signal_sender.send(number)
+            _ = sender.send(number)
         })?;
         Ok(Self {
             signals,
-            sender,
+            termination: JoinSet::new(),
             contact: watch::Sender::new(None),
             termination_timeout: TERMINATION_TIMEOUT_FACTOR * failure_timeout,
-            is_terminating: false,
+            terminated_at: None,
         })
     }
 
@@ -85,12 +85,17 @@ impl SignalRelay {
     /// It can be cancelled.
     pub async fn wait_for_interruption(&mut self) -> i32 {
         loop {
-            let number = self.signals.recv().await.expect("`self` holds a sender");
+            let number = tokio::select! {
+                number = self.signals.recv() => number.expect("the signal tasks hold a sender"),
+                Some(Ok(false)) = self.termination.join_next() => return SIGTERM,
+            };
             let has_started = self.contact.borrow().is_some();
-            let is_first_termination =
-                number == SIGTERM && !std::mem::replace(&mut self.is_terminating, true);
-            if !(USER_SIGNALS.contains(&number) || is_first_termination && has_started) {
-                return number;
+            match (number, self.terminated_at) {
+                (SIGTERM, None) if has_started => self.terminated_at = Some(Instant::now()),
+                // `timeout` signals its child and then its process group, and Slurm repeats itself.
+                (SIGTERM, Some(time)) if time.elapsed() < BROADCAST_WINDOW => continue,
+                _ if USER_SIGNALS.contains(&number) => {}
+                _ => return number,
             }
             // Elsewhere the ranks are in other process groups, and no sender knows them.
             let signal = create_job_signal(
@@ -99,14 +104,12 @@ impl SignalRelay {
                 std::time::Duration::ZERO,
             );
             let relay = self.create_relay(AdminRequest::Signal(signal));
-            let (sender, timeout) = (self.sender.clone(), self.termination_timeout);
-            tokio::spawn(async move {
-                if number != SIGTERM {
-                    relay.await;
-                } else if tokio::time::timeout(timeout, relay).await.is_err() {
-                    let _ = sender.send(number);
-                }
-            });
+            if number == SIGTERM {
+                let relay = tokio::time::timeout(self.termination_timeout, relay);
+                self.termination.spawn(async { relay.await.is_ok() });
+            } else {
+                tokio::spawn(relay);
+            }
         }
     }
 }

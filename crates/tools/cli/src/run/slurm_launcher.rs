@@ -34,38 +34,48 @@ const SRUN_TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Checks that the job fits `allocation`, and chooses `--ranks-per-node` unless it is given.
 pub fn fit_layout(
     arguments: &mut RunArguments,
-    allocation: &Allocation,
+    allocation: &mut Allocation,
     has_ranks_per_node: bool,
 ) -> anyhow::Result<()> {
     ensure!(
         !arguments.replace_nodes && arguments.nodes_per_domain.is_none(),
         "--replace-nodes and --nodes-per-domain are for a cluster on one host, and this is a Slurm \
          allocation of {} nodes; omit them, or pass --local",
-        allocation.node_count
+        allocation.get_node_count()
     );
     let job = &mut arguments.job;
     job.get_layout().validate()?;
+    if !arguments.node.step_per_node {
+        exclude_failed_nodes(allocation)?;
+    }
     if !has_ranks_per_node {
         job.layout.ranks_per_node = allocation.choose_ranks_per_node(job.get_layout());
     }
     allocation.check_layout(&job.get_layout())
 }
 
-/// Returns the words of `respare agent`, with `options` before the arguments of this command.
-fn create_agent_command(options: Vec<(&str, OsString)>) -> anyhow::Result<Vec<OsString>> {
-    let program = [std::env::current_exe()?.into(), "agent".into()].into_iter();
+fn exclude_failed_nodes(allocation: &mut Allocation) -> anyhow::Result<()> {
+    for name in allocation.exclude_failed_nodes().context(SRUN_ERROR)? {
+        print_diagnostic(&format!("WARNING: srun starts no task on {name}, so the job omits it"));
+    }
+    Ok(())
+}
+
+/// Returns the arguments for `respare agent`, with `options` before those of this command.
+fn list_agent_arguments(options: Vec<(&str, OsString)>) -> Vec<OsString> {
     let options = options.into_iter().flat_map(|(name, value)| [name.into(), value]);
-    Ok(program.chain(options).chain(std::env::args_os().skip(2)).collect())
+    std::iter::once("agent".into()).chain(options).chain(std::env::args_os().skip(2)).collect()
 }
 
 /// Replaces this process by the `srun` whose agents join a running job.
 pub fn start_spares(has_ranks_per_node: bool) -> anyhow::Result<ExitCode> {
     let allocation = Allocation::from_environment(1)?;
-    let allocation = allocation
+    let mut allocation = allocation
         .context("--join needs a Slurm allocation; elsewhere use `respare agent --join`")?;
     ensure!(has_ranks_per_node, "--join needs the --ranks-per-node of the running job");
+    exclude_failed_nodes(&mut allocation)?;
     let mut steps =
-        allocation.create_agent_steps(&create_agent_command(Vec::new())?, None, false)?;
+        allocation.create_agent_steps(&list_agent_arguments(Vec::new()), None, false)?;
     Err(steps[0].exec()).context(SRUN_ERROR)
 }
 
@@ -112,12 +122,12 @@ pub async fn run_in_allocation(
     if options.requested_output_directory.is_none() {
         agent_options.push(("--output-directory", options.output_directory.clone().into()));
     }
-    let agent = create_agent_command(agent_options)?;
+    let agent = list_agent_arguments(agent_options);
     let layout = options.get_layout();
     let used_count = layout.get_member_count() + layout.get_extra_voter_count();
     print_diagnostic(&super::describe_start(
-        &respare_types::Layout { spare_count: allocation.node_count - used_count, ..layout },
-        allocation.node_count,
+        &respare_types::Layout { spare_count: allocation.get_node_count() - used_count, ..layout },
+        allocation.get_node_count(),
     ));
     // Any other stdin is a pipe that stays open, so the job ends if rank 0 reads it.
     let (stdin_reader, _stdin_writer) = std::io::pipe()?;
