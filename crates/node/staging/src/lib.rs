@@ -5,17 +5,20 @@
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `segments`, `preload/` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
+//! | A repeated initialization sees its first files | `initialization` |
 //! | Images save temporary files | `temporary`, `undo_log` |
-//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `origins` |
+//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `origins` |
 //! | A saved epoch is published | `background` |
 
 mod background;
 mod client;
 mod histories;
 mod identities;
+mod initialization;
 mod journal;
 mod listener;
 mod location;
+mod nfs_holders;
 mod origins;
 mod outside;
 mod path_calls;
@@ -37,6 +40,7 @@ mod ticket_delay;
 mod timeline;
 mod undo_log;
 mod unstaged;
+mod vanished_copies;
 mod workspace;
 mod write_log;
 

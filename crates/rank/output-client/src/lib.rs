@@ -5,6 +5,7 @@ mod client;
 mod flush;
 pub mod maps;
 pub mod name;
+pub mod name_template;
 pub mod open_files;
 pub mod page;
 pub mod protocol;
@@ -13,6 +14,7 @@ pub mod stdin;
 pub mod symbols;
 mod write_detector;
 
+pub use agent::Agent;
 pub use client::OutputClient;
 pub use flush::{StdoutFlusher, flush_all_streams};
 pub use protocol::OutputMode;
