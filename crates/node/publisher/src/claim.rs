@@ -86,7 +86,6 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
         false => create_private_directory(logs)?,
     }
     check_operations(&directory.staging, &directory.root)?;
-    directory.create_input_records()?;
     let flag = directory.get_outside_flag_path();
     File::options().create(true).append(true).open(&flag).context("create", &flag)?;
     let temporary = directory.staging.join(generate_unique_name("claim"));

@@ -55,7 +55,8 @@ impl OutputDirectory {
         self.get_hidden_path(INPUTS_DIRECTORY).join(key)
     }
 
-    pub(crate) fn create_input_records(&self) -> Result<()> {
+    /// Call it before the job publishes a file.
+    pub fn create_input_records(&self) -> Result<()> {
         let path = self.get_hidden_path(INPUTS_DIRECTORY);
         fs::create_dir_all(&path).context("create", &path)?;
         create_marker(self.job_id.to_string().as_ref(), &path.join(START_MARKER_NAME))
@@ -124,6 +125,7 @@ impl OutputDirectory {
             &temporary,
         )?;
         let path = self.get_input_record_path(name.compute_key());
+        self.create_input_records()?;
         remove_file_if_present(&path.with_extension(TOMBSTONE_EXTENSION))?;
         rename_path(&temporary, &path)
     }

@@ -172,11 +172,15 @@ impl Workspace {
         if !self.is_shared_file_system {
             return Err(OutputError::NoSharedFileSystem { name: name.to_string() });
         }
-        if self.directory.root == self.directory.state_root
+        if self.launch_directory.is_some()
+            && self.directory.root == self.directory.state_root
             && !self.accesses.contains_key(name)
-            && let Some(input) = self.find_input(name)?
         {
-            self.directory.record_input(name, &input.metadata)?;
+            match self.find_input(name)? {
+                Some(input) => self.directory.record_input(name, &input.metadata)?,
+                None if self.accesses.is_empty() => self.directory.create_input_records()?,
+                None => {}
+            }
         }
         let recorded = self.accesses.entry(name.clone()).or_default();
         *recorded = access.max(*recorded);

@@ -95,9 +95,13 @@ proptest! {
             let directory = &scenario.directory;
             mark_job_finished(&directory.root, directory.job_id, &Outcome::Succeeded).unwrap();
         };
+        let has_input_records =
+            Scenario::seal_script(&script).directory.get_hidden_path("inputs").exists();
         pause_at_every_point(&script, finish_job, |scenario| {
             let directory = &scenario.directory;
-            let expected = [directory.get_finished_path(), directory.get_hidden_path("job")];
+            let mut expected = vec![directory.get_finished_path()];
+            expected.extend(has_input_records.then(|| directory.get_hidden_path("inputs")));
+            expected.push(directory.get_hidden_path("job"));
             assert_eq!(list_directory(&directory.get_hidden_path("")).unwrap(), expected);
         });
     }
