@@ -148,6 +148,7 @@ fn retire_staging(directory: &OutputDirectory, outcome: &Outcome) -> Result<()> 
     rename_if_present(&retired.join(EARLIER_OUTPUT_NAME), &kept_output)?;
     let keeps_files = read_complete_outcome(path, job_id).is_none();
     remove_remote_stagings(&retired, keeps_files)?;
+    directory.keep_input_tombstones(&retired)?;
     remove_tombstoned_directories(directory, &retired)?;
     apply_directory_attributes(directory, &retired)?;
     if keeps_files {
