@@ -42,6 +42,10 @@ fn parse_scratch_name(path: &Path) -> Option<ScratchName> {
     })
 }
 
+pub fn has_mpi_scratch_name(path: &Path) -> bool {
+    parse_scratch_name(path).is_some()
+}
+
 impl Workspace {
     /// Returns whether the current call, an `open` of `name` with `flags`, is one of MPI-IO.
     pub fn is_mpi_scratch_open(&self, name: &OutputName, flags: i32) -> Result<bool> {
