@@ -100,6 +100,11 @@ impl Workspace {
         }
     }
 
+    /// Returns whether this generation has given `name` another file, which is not evicted yet.
+    pub fn has_new_identity(&self, name: &OutputName) -> Result<bool> {
+        Ok(read_marker(&self.get_marker_path(name, IDENTITY_SUFFIX))?.is_some())
+    }
+
     fn read_published_identity(&self, name: &OutputName) -> Result<Option<Identity>> {
         Identity::read_marker(&self.directory.get_identity_path(name))
     }

@@ -265,11 +265,12 @@ impl Workspace {
         // In a lookup, a trailing slash makes the kernel follow the last link.
         let names_directory = (path.path.ends_with(b"/") || path.path.ends_with(b"/."))
             && matches!(call, PathCall::Open { .. } | PathCall::Inspect { .. });
-        let target =
+        let mut target =
             self.locate_path(path, follows_last_link || names_directory, is_change, may_use_files)?;
         if names_directory && target.entry.as_ref().is_some_and(|entry| !entry.metadata.is_dir()) {
             return Err(refuse(libc::ENOTDIR));
         }
+        self.follow_hard_link(call, &mut target)?;
         Ok(LocatedCall { source, target })
     }
 
@@ -324,7 +325,7 @@ impl Workspace {
             if is_last {
                 self.complete_working_copy(name, u64::MAX)?;
             }
-            entry = self.find_entry(name)?;
+            entry = self.find_current_entry(name)?;
             let is_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir());
             if is_in_output_directory
                 && entry.as_ref().is_some_and(|entry| entry.layer == Layer::Input)

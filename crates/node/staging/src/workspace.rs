@@ -44,7 +44,7 @@ use respare_publisher::file_copy::create_empty_copy;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::revision::Revision;
-use respare_types::Generation;
+use respare_types::{Epoch, Generation};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -382,6 +382,9 @@ impl Workspace {
             }
             Some(parent) => {
                 let parent_path = self.stage_ancestor(&parent, false)?;
+                if entry.path == self.directory.get_published_path(name) {
+                    self.write_published_marker(name, Epoch(0))?;
+                }
                 let mode = self.record_directory_mode(name, &entry)?;
                 let prepare = |copy: &Path| prepare_directory(copy, &entry, mode);
                 let result =
