@@ -116,7 +116,12 @@ impl Publisher {
             retry_transient(|| reach_fault_point().and_then(|()| self.remove_batch_files(batch)))?;
         }
         if self.worker_index == 0 {
-            retry_transient(|| check_displaced_files(&self.directory))?;
+            let lock = self.lock.as_ref().filter(|lock| lock.is_held());
+            match retry_transient(|| check_displaced_files(&self.directory, lock)) {
+                // The successor repeats the check.
+                Err(OutputError::Io { .. }) if lock.is_some_and(|lock| !lock.is_held()) => {}
+                result => result?,
+            }
         }
         Ok(())
     }

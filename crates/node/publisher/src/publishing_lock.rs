@@ -122,7 +122,9 @@ impl PublishingLock {
                 continue;
             }
             let has_ended = lock_liveness_file(&work, false).is_some();
-            for entry in list_directory(&work)? {
+            let (mut entries, liveness_path) = (list_directory(&work)?, get_liveness_path(&work));
+            entries.sort_by_key(|entry| Some(entry) == liveness_path.as_ref());
+            for entry in entries {
                 let name = entry.file_name().unwrap_or_default().to_string_lossy();
                 if name.starts_with(INTENT_PREFIX)
                     && let Some(name) =
@@ -130,7 +132,7 @@ impl PublishingLock {
                 {
                     self.directory.create_staging_directory(&self.get_interruption_path(&name)?)?;
                     if !has_ended {
-                        self.detach_file(&name)?;
+                        self.detach_file(&name, &work)?;
                     }
                     reach_fault_point()?;
                 } else if name.starts_with(REMOTE_PREFIX)
@@ -156,7 +158,8 @@ impl PublishingLock {
         Ok(self.may_repeat_changes && find_metadata(&self.get_interruption_path(name)?)?.is_some())
     }
 
-    fn detach_file(&self, name: &OutputName) -> Result<()> {
+    /// `work` is the work directory of the publisher that may still write `name`.
+    fn detach_file(&self, name: &OutputName, work: &Path) -> Result<()> {
         let path = &self.directory.get_published_path(name);
         if !find_metadata(path)?.is_some_and(|metadata| metadata.is_file()) {
             return Ok(());
@@ -164,9 +167,9 @@ impl PublishingLock {
         self.make_directory_writable(&name.get_parent().unwrap_or_default())?;
         self.use_temporary_path(path, None, |copy| {
             reach_fault_point()?;
-            let result =
-                copy_file(path, copy).and_then(|file| file.sync_all().and(file.metadata()));
-            watch_displaced_file(&self.directory, name, result.context("copy", path)?.len())?;
+            copy_file(path, copy).and_then(|file| file.sync_all()).context("copy", path)?;
+            let liveness_path = get_liveness_path(work).filter(|path| is_present(path));
+            watch_displaced_file(&self.directory, name, copy, liveness_path.as_deref())?;
             reach_fault_point()?;
             rename_path(copy, path)
         })
@@ -286,10 +289,14 @@ impl PublishingLock {
     }
 }
 
-/// Locks the file in `work` that stands for its owner on this host. An NFS server can revoke a lock, so
+/// Returns the file in `work` that stands for its owner on this host. An NFS server can revoke a lock, so
 /// there is no such file on NFS.
-fn lock_liveness_file(work: &Path, is_owner: bool) -> Option<File> {
-    let path = work.join(format!("alive-{}", read_boot_id().ok().filter(|_| !nfs::is_used())?));
+pub(crate) fn get_liveness_path(work: &Path) -> Option<PathBuf> {
+    Some(work.join(format!("alive-{}", read_boot_id().ok().filter(|_| !nfs::is_used())?)))
+}
+
+pub(crate) fn lock_liveness_file(work: &Path, is_owner: bool) -> Option<File> {
+    let path = get_liveness_path(work)?;
     let file = File::options().write(true).create_new(is_owner).open(&path).ok()?;
     let is_locked = flock(&file, FlockOperation::NonBlockingLockExclusive).is_ok();
     if is_owner && !is_locked {

@@ -93,6 +93,9 @@ impl Workspace {
         kind: EventKind,
     ) -> Result<()> {
         self.track_unsealed_copy(name, &kind)?;
+        if matches!(kind, EventKind::Create { is_open: false, .. } | EventKind::Remove) {
+            self.remove_published_marker(name)?;
+        }
         let writer = &mut self.journal_writer;
         let process = (self.worker_index, writer.process_id);
         if writer.journal.has_overflowed || name.is_mpi_scratch_file() {

@@ -7,11 +7,12 @@
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | A repeated initialization sees its first files | `initialization` |
 //! | Images save temporary files | `temporary`, `undo_log` |
-//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `origins` |
+//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `published_entries`, `origins` |
 //! | A saved epoch is published | `background` |
 
 mod background;
 mod client;
+mod hard_links;
 mod histories;
 mod identities;
 mod initialization;
@@ -23,6 +24,7 @@ mod origins;
 mod outside;
 mod path_calls;
 mod path_status;
+mod published_entries;
 mod readers;
 mod renamed_inputs;
 mod rounds;

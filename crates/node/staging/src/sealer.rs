@@ -151,6 +151,7 @@ impl Sealer {
     ) -> Result<Vec<Change>> {
         self.inline_bytes = 0;
         self.update_held_names(workspace, usages)?;
+        workspace.check_linked_copies(usages)?;
         self.retained_files.update_links(workspace, usages)?;
         let mut changes = Vec::new();
         let uses_segments = workspace.uses_segments()?;
@@ -173,6 +174,7 @@ impl Sealer {
             let kind = match workspace.find_staged(name)? {
                 Some(entry) if entry.metadata.is_dir() || entry.metadata.is_symlink() => {
                     self.versions.insert(name.clone(), Version::NoFile);
+                    workspace.write_published_marker(name, epoch)?;
                     Some(seal_directory_or_link(&entry)?)
                 }
                 Some(entry) if is_outdated(&entry)? => {

@@ -1,0 +1,102 @@
+//! Lets the program see that another process has retargeted a published link, or has moved a published
+//! directory. `origins` does the same for regular files.
+//!
+//! The marker `KEY.published` has the epoch from which on the working copy has a published twin.
+
+use std::fs;
+use std::io::ErrorKind;
+
+use respare_publisher::directory::{
+    list_directory, read_marker, read_number_marker, remove_file_if_present,
+};
+use respare_publisher::error::{IoContext, IoTolerance, Result};
+use respare_publisher::name::OutputName;
+use respare_publisher::publishing_lock::PublishingLock;
+use respare_types::Epoch;
+
+use crate::workspace::{Entry, Workspace};
+
+const PUBLISHED_SUFFIX: &str = "published";
+
+impl Workspace {
+    /// Records that the link or directory `name` is as its working copy once `epoch` is published.
+    pub fn write_published_marker(&self, name: &OutputName, epoch: Epoch) -> Result<()> {
+        self.replace_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX), epoch.to_string())
+    }
+
+    /// Call it before the program gives `name` another entry.
+    pub fn remove_published_marker(&self, name: &OutputName) -> Result<()> {
+        remove_file_if_present(&self.get_marker_path(name, PUBLISHED_SUFFIX))
+    }
+
+    /// Like [`Self::find_entry`], without an outdated link or directory.
+    pub fn find_current_entry(&self, name: &OutputName) -> Result<Option<Entry>> {
+        match self.find_entry(name)? {
+            Some(entry) if self.evict_outdated_entry(name, &entry)? => self.find_entry(name),
+            entry => Ok(entry),
+        }
+    }
+
+    /// Evicts the working copy `entry` of a link or directory if it is outdated. Returns whether it was.
+    fn evict_outdated_entry(&self, name: &OutputName, entry: &Entry) -> Result<bool> {
+        if name.is_root()
+            || entry.metadata.is_file()
+            || entry.path != self.get_staged_path(name)
+            || self.has_twin(name, entry)?
+        {
+            return Ok(false);
+        }
+        let read_epoch = || read_number_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX));
+        let Some(epoch) = read_epoch()? else {
+            return Ok(false);
+        };
+        // The publication may have ended since the first lookup.
+        if PublishingLock::peek_progress(&self.directory)? < Epoch(epoch)
+            || self.has_twin(name, entry)?
+        {
+            return Ok(false);
+        }
+        let evict = || {
+            // Another node may have been first.
+            if read_epoch()?.is_none()
+                || entry.metadata.is_dir() && !self.evict_directory(name, entry)?
+            {
+                return Ok(());
+            }
+            self.remove_markers(name)?;
+            if entry.metadata.is_symlink() {
+                remove_file_if_present(&entry.path)?;
+            }
+            self.remove_published_marker(name)
+        };
+        self.run_locked(name, evict).map(|()| true)
+    }
+
+    fn has_twin(&self, name: &OutputName, copy: &Entry) -> Result<bool> {
+        Ok(match self.find_published(name)? {
+            Some(twin) if twin.metadata.is_symlink() && copy.metadata.is_symlink() => {
+                read_marker(&twin.path)? == read_marker(&copy.path)?
+            }
+            twin => twin.is_some_and(|twin| twin.metadata.is_dir() && copy.metadata.is_dir()),
+        })
+    }
+
+    /// Returns `false` if the directory stays, because it holds unpublished changes.
+    fn evict_directory(&self, name: &OutputName, directory: &Entry) -> Result<bool> {
+        for path in list_directory(&directory.path)? {
+            let child =
+                OutputName::from_path(&name.as_path().join(path.file_name().unwrap_or_default()));
+            if let Some(child) = child
+                && let Some(entry) = self.find_staged(&child)?
+                && !self.evict_outdated_entry(&child, &entry)?
+            {
+                self.refresh_entry(&child, Some(&entry), false)?;
+            }
+        }
+        let result = fs::remove_dir(&directory.path).tolerate(ErrorKind::NotFound);
+        Ok(result
+            .tolerate(ErrorKind::DirectoryNotEmpty)
+            .context("remove", &directory.path)?
+            .is_some())
+    }
+}
