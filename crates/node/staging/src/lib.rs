@@ -6,8 +6,8 @@
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | A repeated initialization sees its first files | `initialization` |
-//! | Images save temporary files | `temporary`, `undo_log` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `published_entries`, `origins` |
+//! | Images save temporary files | `temporary`, `undo_log`, `script_processes` |
 //! | A saved epoch is published | `background` |
 
 mod background;
@@ -28,6 +28,7 @@ mod published_entries;
 mod readers;
 mod renamed_inputs;
 mod rounds;
+mod script_processes;
 mod sealed_copies;
 mod sealer;
 mod segments;
