@@ -182,7 +182,7 @@ pub(crate) fn record_own_tail(directory: &OutputDirectory, path: &Path) -> Resul
 }
 
 /// Returns whether `tail` starts with all bytes of `actual` other than holes.
-fn is_prefix(actual: File, tail: &Path) -> io::Result<bool> {
+fn is_prefix(actual: impl Read, tail: &Path) -> io::Result<bool> {
     let mut expected = BufReader::new(open_for_reading(tail)?).bytes();
     for byte in BufReader::new(actual).bytes() {
         let (byte, expected_byte) = (byte?, expected.next().transpose()?);
@@ -211,10 +211,11 @@ pub(crate) fn check_displaced_files(
             path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(TAIL_PREFIX))
         });
         let mut is_own = metadata.len() <= *length;
+        // A successor may be extending the file, beyond the tails that were listed.
         for tail in &tails {
             is_own = is_own
                 || open_tail(link, *length)
-                    .and_then(|actual| is_prefix(actual, tail))
+                    .and_then(|actual| is_prefix(actual.take(metadata.len() - length), tail))
                     .context("read", link)?;
         }
         match lock {
@@ -230,8 +231,8 @@ pub(crate) fn check_displaced_files(
 }
 
 impl DisplacedFile {
-    /// Gives this file the content and the name of its copy, if the fenced publisher has ended and
-    /// only this file is open. Its first `own_length` bytes are the job's.
+    /// Gives this file the content and the name of its copy, if the fenced publisher has ended, the copy
+    /// has only grown, and only this file is open. Its first `own_length` bytes are the job's.
     fn reattach(&self, lock: &PublishingLock, own_length: u64) -> Result<()> {
         let Self { entry, link, published, .. } = self;
         let copy =
@@ -248,6 +249,11 @@ impl DisplacedFile {
         }
         // There is one attempt, since this publisher can be fenced while it writes.
         fs::remove_file(&liveness_path).context("remove", &liveness_path)?;
+        let has_only_grown =
+            open_for_reading(link).and_then(|file| is_prefix(file.take(own_length), published));
+        if !has_only_grown.context("read", link)? {
+            return Ok(());
+        }
         record_own_tail(&lock.directory, published)?;
         let restore = || {
             let (mut reader, handle) =
