@@ -96,11 +96,11 @@ impl Workspace {
         if matches!(kind, EventKind::Create { is_open: false, .. } | EventKind::Remove) {
             self.remove_published_marker(name)?;
         }
-        let writer = &mut self.journal_writer;
-        let process = (self.worker_index, writer.process_id);
-        if writer.journal.has_overflowed || name.is_mpi_scratch_file() {
+        if self.journal_writer.journal.has_overflowed || self.is_mpi_scratch_file(name) {
             return Ok(());
         }
+        let writer = &mut self.journal_writer;
+        let process = (self.worker_index, writer.process_id);
         writer.first_event_time.get_or_insert_with(Instant::now);
         writer.journal.events.push(Event { name: name.clone(), position, process, kind });
         if writer.journal.events.len() > MAX_EVENT_COUNT
@@ -116,7 +116,7 @@ impl Workspace {
 
     /// Saves the working copy of `name`, which the current call is about to discard.
     pub fn save_superseded_entry(&mut self, name: &OutputName) -> Result<()> {
-        if self.journal_writer.journal.has_overflowed || name.is_mpi_scratch_file() {
+        if self.journal_writer.journal.has_overflowed || self.is_mpi_scratch_file(name) {
             return Ok(());
         }
         let Some(entry) = self.find_staged(name)? else { return Ok(()) };
@@ -130,7 +130,7 @@ impl Workspace {
             journal.events.truncate(saved.event_count);
             return Ok(());
         }
-        let kind = self.copy_entry(&entry).unwrap_or_else(|error| {
+        let kind = self.copy_entry(name, &entry).unwrap_or_else(|error| {
             // Another node can discard the file at the same time, and the program's call must not fail.
             tracing::debug!("cannot save a version of {name}: {error}");
             None
@@ -182,16 +182,16 @@ impl Workspace {
     }
 
     /// Returns `None` for a file that is unchanged since the last seal, or would fill the disk.
-    fn copy_entry(&mut self, entry: &Entry) -> Result<Option<ChangeKind>> {
+    fn copy_entry(&mut self, name: &OutputName, entry: &Entry) -> Result<Option<ChangeKind>> {
         let length = entry.metadata.len();
         if entry.metadata.is_file() && length > MAX_INLINE_BYTES {
             let get_time = |metadata: &Metadata| (metadata.ctime(), metadata.ctime_nsec());
             let seal_time = find_metadata(&self.root.join(SEAL_TIME_NAME))?;
             let space = rustix::fs::statvfs(&entry.path).map_err(std::io::Error::from);
             let space = space.context("inspect", &entry.path)?;
-            // Only a sealed file has a second link. Publishing it changes its time.
+            // Publishing a sealed file changes its time.
             if seal_time.is_some_and(|it| get_time(&entry.metadata) < get_time(&it))
-                || entry.metadata.nlink() > 1
+                || self.is_sealed_copy(name, entry)?
                 || self.journal_writer.saved_bytes + length > space.f_bavail * space.f_frsize / 2
             {
                 return Ok(None);

@@ -94,6 +94,7 @@ impl Timeline {
     /// Learns that this node has published `record`, the record of `epoch`.
     pub fn note_published(&mut self, epoch: Epoch, record: &OutputRecord) {
         self.published_epoch = epoch;
+        self.workspace.release_imports(epoch);
         if self.record.is_none() && self.resumed_epoch == Some(epoch) {
             self.record = Some(record.clone());
             self.step_files.labels = record.step_files.clone();
@@ -124,6 +125,7 @@ impl Timeline {
         }
         clients.values_mut().try_for_each(|client| client.check_cut(&self.workspace))?;
         self.step_files.check_accesses()?;
+        self.workspace.adopt_segment_neighbors(is_final)?;
         if !is_final {
             clients.values().try_for_each(Client::check_background_files)?;
             self.workspace.save_initial_record()?;
@@ -157,7 +159,8 @@ impl Timeline {
             let encode_usages =
                 |usages| encode(&Contribution { round, is_abstention, has_work, usages });
             let mut usages_by_owner = BTreeMap::<_, Usages>::new();
-            for (name, usage) in usages.into_iter().filter(|(name, _)| !name.is_mpi_scratch_file())
+            for (name, usage) in
+                usages.into_iter().filter(|(name, _)| !self.workspace.is_mpi_scratch_file(name))
             {
                 let owner = name.compute_owner(self.participant_count);
                 usages_by_owner.entry(owner).or_default().insert(name, usage);
@@ -285,8 +288,10 @@ impl Timeline {
                 self.has_superseded_predecessors = true;
                 self.changed_blocks = Some(ChangedBlocks::new());
                 if let Round::Seal(epoch) = round {
+                    self.workspace.seal_imports(Some(epoch))?;
                     self.finish_seal(epoch, clients)
                 } else {
+                    self.workspace.seal_imports(None)?;
                     self.workspace.finish_repetition()
                 }
             }
