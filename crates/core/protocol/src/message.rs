@@ -89,6 +89,8 @@ pub enum MemberMessage {
     },
     Update(Update),
     Ping,
+    /// Like `Ping`, with padding that fills a packet of the largest size.
+    LargePing(Vec<u8>),
     Pong {
         leader: Option<Leader>,
         applied_index: u64,
@@ -155,6 +157,8 @@ pub struct Report {
     pub missing_shard_indexes: Vec<u32>,
     pub published: Option<Epoch>,
     pub unreachable: Vec<Incarnation>,
+    /// The network ports of the host that were up and are down.
+    pub lost_ports: Vec<String>,
     /// Whether this spare has reached all nodes in its entry of `JobState::broken_links`.
     pub has_verified_links: bool,
     pub stop_requested: bool,

@@ -5,7 +5,14 @@ use std::time::Duration;
 
 use respare_types::{Incarnation, Peer};
 
+use crate::MemberMessage;
+
+/// More than a jumbo frame. A switch port with a smaller MTU than the hosts' passes only small packets.
+const LARGE_PING_BYTES: usize = 9216;
+
 struct Target {
+    /// Whether the pings are large.
+    tests_link: bool,
     peer: Peer,
     expires_at: Duration,
     next_ping_at: Duration,
@@ -28,9 +35,21 @@ impl Prober {
     /// Pings `peer` periodically. The caller repeats this call for as long as it needs the result.
     pub fn watch_peer(&mut self, peer: Peer, now: Duration) {
         let expires_at = now + self.ping_interval * 3;
-        let target =
-            Target { peer, expires_at, next_ping_at: now, silent_since: now, has_answered: false };
+        let target = Target {
+            tests_link: false,
+            peer,
+            expires_at,
+            next_ping_at: now,
+            silent_since: now,
+            has_answered: false,
+        };
         self.targets.entry(peer.incarnation).or_insert(target).expires_at = expires_at;
+    }
+
+    /// Like `watch_peer`, with pings that need a link on which data can flow.
+    pub fn watch_link(&mut self, peer: Peer, now: Duration) {
+        self.watch_peer(peer, now);
+        self.targets.entry(peer.incarnation).and_modify(|target| target.tests_link = true);
     }
 
     /// Disregards the earlier answers of a peer in `has_answered`.
@@ -38,13 +57,16 @@ impl Prober {
         self.targets.entry(incarnation).and_modify(|target| target.has_answered = false);
     }
 
-    /// Returns the peers to ping now.
-    pub fn take_due_pings(&mut self, now: Duration) -> Vec<Peer> {
+    /// Returns the pings to send now.
+    pub fn take_due_pings(&mut self, now: Duration) -> Vec<(Peer, MemberMessage)> {
         self.targets.retain(|_, target| now < target.expires_at);
         let due = self.targets.values_mut().filter(|target| target.next_ping_at <= now);
         due.map(|target| {
             target.next_ping_at = now + self.ping_interval;
-            target.peer
+            match target.tests_link {
+                true => (target.peer, MemberMessage::LargePing(vec![0; LARGE_PING_BYTES])),
+                false => (target.peer, MemberMessage::Ping),
+            }
         })
         .collect()
     }

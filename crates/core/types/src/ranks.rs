@@ -273,6 +273,9 @@ pub enum RankFailureKind {
     /// Another signal, the step timeout or a broken channel. The job rolls back once every worker
     /// has answered a probe.
     Crashed,
+    /// An exit, an abort or a signal before the rank has resumed from its snapshot. It counts as
+    /// `Crashed`, but if it repeats, a spare replaces the rank's node.
+    NotResumed,
     /// An error exit, an exit without `finalize`, an abort or a misuse of the API. The job fails
     /// once every worker has answered a probe and none reports an earlier kind.
     Errored,

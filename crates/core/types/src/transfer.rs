@@ -79,7 +79,10 @@ pub enum TransferError {
     ResultMismatch,
     #[error("cannot allocate a shard: {0}")]
     OutOfMemory(String),
-    /// A connection failed, or a segment was damaged in transit. Another attempt can succeed.
+    /// A segment from `sender` does not match its checksum. Another attempt can succeed.
+    #[error("{description}")]
+    DamagedSegment { sender: Peer, description: String },
+    /// A connection failed. Another attempt can succeed.
     #[error("{0}")]
     Interrupted(String),
 }

@@ -113,6 +113,7 @@ pub(crate) async fn run_incarnation(
 ) -> io::Result<Exit> {
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let (inbox, dialer) = (Inbox(sender), endpoint.get_dialer());
+    tokio::spawn(crate::ports::watch_ports(inbox.clone()));
     let connection_inbox = inbox.clone();
     tokio::spawn(
         endpoint

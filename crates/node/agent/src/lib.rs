@@ -13,6 +13,7 @@ mod ending;
 mod event_queue;
 mod inbox;
 mod incarnation;
+mod ports;
 mod priority;
 mod process;
 mod scrub;

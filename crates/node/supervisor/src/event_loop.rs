@@ -80,6 +80,7 @@ pub(crate) enum TaskResult {
         epoch: Epoch,
         vote: CutVote,
     },
+    SnapshotsDescribed(Epoch),
     /// The task has no result.
     Finished,
 }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::Duration;
 
 use respare_net::exchange::Exchange;
 use respare_process_manager::{ProcessManager, ProcessManagerConfig};
@@ -57,8 +57,8 @@ pub(crate) struct Worker {
     pub has_reported_computing: bool,
     has_reported_finalizing: bool,
     has_reported_exit: bool,
-    /// Set by `RankCommand::KillRanks`: the time until which finalized ranks may still run.
-    pub kill_deadline: Option<Instant>,
+    /// Set by `RankCommand::KillRanks`: the run time until which finalized ranks may still run.
+    pub kill_deadline: Option<Duration>,
 }
 
 impl Worker {
@@ -218,8 +218,10 @@ impl Worker {
             TaskResult::Failed(failure)
                 if failure.ending.is_some() && self.kill_deadline.is_some() => {}
             TaskResult::Failed(failure) => {
+                let is_error = failure.kind == RankFailureKind::Errored;
+                let failure = self.attribute_failure(failure);
                 // After `MPI_Abort` a rank can end by a signal, which must not cause a rollback.
-                if failure.kind == RankFailureKind::Errored
+                if is_error
                     && let Some(index) = self.find_index(failure.rank)
                     && self.ranks[index].stage != Stage::RollingBack
                 {
@@ -234,6 +236,7 @@ impl Worker {
                 self.watchdog.is_job_computing = true;
                 self.store_job_launches(launches);
             }
+            TaskResult::SnapshotsDescribed(epoch) => self.pause_progress(epoch),
             TaskResult::GrowthSampleDue => self.sample_growth(),
             TaskResult::AllWorkersWaited => self.confirm_waiting(),
             TaskResult::HangDecided(earlier_count) => self.finish_hang_round(earlier_count),
@@ -266,6 +269,9 @@ impl Worker {
                 return self
                     .context
                     .emit_misconfiguration(format!("rank {} {cause}", identity.rank));
+            }
+            Greeting::Crashed { cause, .. } => {
+                return self.fail_rank(index, RankFailureKind::Crashed, cause);
             }
             Greeting::CannotRestore { cause, .. } => {
                 self.ranks[index].stage = Stage::Failed;

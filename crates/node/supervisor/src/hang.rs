@@ -4,6 +4,7 @@
 //! A worker whose ranks have waited for the timeout joins an allgather. When all have joined, each
 //! reports in a second one whether its ranks have waited ever since. Then all waited at once.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use procfs::process::Process;
@@ -11,7 +12,7 @@ use respare_types::ranks::{RankFailure, RankFailureKind};
 
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
-use crate::rank::LocalRank;
+use crate::rank::{LocalRank, RankProcess};
 use crate::restore::RestoreProgress;
 
 /// The first timeout, in failure timeouts. It doubles after each hang, in case a call is only slow.
@@ -40,8 +41,13 @@ impl HangDetector {
     }
 }
 
-/// Returns whether a second thread of the process runs. One polls MPI.
-fn has_computing_thread(pid: u32) -> bool {
+/// Returns whether a second thread of the process runs, and may end the wait of the one that polls MPI.
+fn has_computing_thread(process: &RankProcess) -> bool {
+    let control = process.get_control();
+    if !control.is_some_and(|control| control.wait_state.is_thread_multiple.load(Relaxed)) {
+        return false;
+    }
+    let pid = process.get_rank_pid();
     let threads =
         Process::new(pid as i32).and_then(|process| process.tasks()).into_iter().flatten();
     let states = threads.flatten().flat_map(|thread| thread.stat()).map(|status| status.state);
@@ -72,8 +78,7 @@ impl Worker {
         let timeout = self.get_hang_timeout();
         let is_waiting = progress_count == self.hang.progress_count
             && self.ranks.iter().all(|rank| self.is_waiting_in_mpi(rank))
-            && (self.hang.waiting_time < timeout / 2
-                || !processes().any(|process| has_computing_thread(process.get_rank_pid())));
+            && (self.hang.waiting_time < timeout / 2 || !processes().any(has_computing_thread));
         let hang = &mut self.hang;
         hang.progress_count = progress_count;
         if is_waiting {

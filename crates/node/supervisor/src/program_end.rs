@@ -1,11 +1,10 @@
 //! Ends the ranks of a program that has itself ended the job, so that their output can be sealed.
 
-use std::time::Instant;
-
 use respare_types::ranks::{ProgramEnding, RankFailure, RankFailureKind};
 
 use crate::generation::Worker;
 use crate::rank::{LocalRank, RankProcess, Stage};
+use crate::restore::RestoreProgress;
 
 /// After the failure of a finalized rank, the other finalized ranks may run for this many failure
 /// timeouts. The limit is for those that wait for it inside `MPI_Finalize`.
@@ -23,20 +22,36 @@ impl Worker {
         let rank = &self.ranks[index];
         let ending =
             ProgramEnding { exit_status: exit_status as u8, has_finalized: rank.is_finalized() };
-        // A plain run has no restore, and does not repeat its initialization.
-        let ending = Some(ending).filter(|_| self.plan.resume.is_none() || rank.is_initialized());
-        self.report_failure(index, RankFailure { rank: rank.rank, kind, description, ending });
+        let failure = RankFailure { rank: rank.rank, kind, description, ending: Some(ending) };
+        self.report_failure(index, self.attribute_failure(failure));
+    }
+
+    /// A plain run has no restore, and does not repeat its initialization, so the end of a rank
+    /// that has not resumed is not the program's.
+    pub(crate) fn attribute_failure(&self, failure: RankFailure) -> RankFailure {
+        let is_resuming = self.plan.resume.is_some()
+            && self.find_index(failure.rank).is_some_and(|index| {
+                !matches!(self.ranks[index].restore, RestoreProgress::Finished)
+            });
+        let kind = match failure.kind {
+            _ if !is_resuming || failure.ending.is_none() => return failure,
+            RankFailureKind::Crashed | RankFailureKind::Errored => RankFailureKind::NotResumed,
+            kind => kind,
+        };
+        RankFailure { kind, ending: None, ..failure }
     }
 
     pub(crate) fn start_killing(&mut self, waits_for_finalized: bool) {
         self.record_unhandled_signals();
         let factor = if waits_for_finalized { FINALIZED_EXIT_FACTOR } else { 0 };
-        self.kill_deadline = Some(Instant::now() + self.context.config.failure_timeout * factor);
+        self.kill_deadline =
+            Some(self.get_run_time() + self.context.config.failure_timeout * factor);
     }
 
     pub(crate) fn kill_remaining_ranks(&mut self) {
         let Some(deadline) = self.kill_deadline else { return };
-        let may_run = |rank: &LocalRank| rank.is_finalized() && Instant::now() < deadline;
+        let is_due = self.get_run_time() >= deadline;
+        let may_run = |rank: &LocalRank| rank.is_finalized() && !is_due;
         for rank in self.ranks.iter_mut().filter(|rank| !may_run(rank)) {
             rank.stage = Stage::Failed;
             rank.process.iter_mut().for_each(RankProcess::kill);

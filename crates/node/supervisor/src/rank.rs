@@ -111,6 +111,12 @@ impl LocalRank {
         self.process.as_ref().filter(|_| self.stage == Stage::Computing)?.get_control()
     }
 
+    pub fn set_progress_paused(&self, is_paused: bool) {
+        if let Some(control) = self.get_control() {
+            control.is_progress_paused.store(is_paused, Ordering::Relaxed);
+        }
+    }
+
     pub fn get_limit(&self) -> u64 {
         self.limit
     }

@@ -27,6 +27,10 @@ pub(crate) fn get_tick_interval(config: &SupervisorConfig) -> Duration {
 
 pub(crate) struct Watchdog {
     last_tick: Instant,
+    /// The age of the generation at `last_tick`, without the pauses of the supervisor.
+    run_time: Duration,
+    /// For how long this worker has been in a stage that ends with an allgather.
+    exchange_time: Duration,
     /// Until then a rank can be blocked by the initialization of another one.
     pub is_job_computing: bool,
     pub is_stalled: bool,
@@ -41,6 +45,8 @@ impl Watchdog {
     pub fn new() -> Self {
         Self {
             last_tick: Instant::now(),
+            run_time: Duration::ZERO,
+            exchange_time: Duration::ZERO,
             is_job_computing: false,
             is_stalled: false,
             reported_peer_count: 0,
@@ -91,16 +97,22 @@ impl Activity {
 }
 
 impl Worker {
-    pub(crate) fn check_ranks(&mut self) {
+    /// Returns the age of the generation, without the time in which the job was suspended.
+    pub(crate) fn get_run_time(&self) -> Duration {
         let max_elapsed = 2 * get_tick_interval(&self.context.config);
-        let elapsed = self.watchdog.last_tick.elapsed().min(max_elapsed);
+        self.watchdog.run_time + self.watchdog.last_tick.elapsed().min(max_elapsed)
+    }
+
+    pub(crate) fn check_ranks(&mut self) {
+        let elapsed = self.get_run_time() - self.watchdog.run_time;
+        self.watchdog.run_time += elapsed;
         self.watchdog.last_tick = Instant::now();
         for index in 0..self.ranks.len() {
             self.observe_rank(index, elapsed);
             self.enforce_timeouts(index);
         }
         self.count_direct_signals();
-        self.report_stall();
+        self.report_stall(elapsed);
         self.observe_waiting(elapsed);
         self.warn_about_late_cut();
         self.warn_about_late_connection();
@@ -195,18 +207,27 @@ impl Worker {
         }
     }
 
-    fn report_stall(&mut self) {
-        let is_stalled = self.ranks.iter().any(|rank| {
-            !matches!(rank.stage, Stage::Exited | Stage::Failed)
-                && rank.activity.idle_time >= self.context.config.failure_timeout
-        });
+    fn report_stall(&mut self, elapsed: Duration) {
+        // The allgathers of the workers use links that the ranks may not, and also run without ranks.
+        self.watchdog.exchange_time = match !self.has_reported_computing || self.is_in_exchange() {
+            true => self.watchdog.exchange_time + elapsed,
+            false => Duration::ZERO,
+        };
+        let is_exchange_stalled =
+            self.watchdog.exchange_time >= self.context.config.failure_timeout;
+        let is_stalled = is_exchange_stalled
+            || self.ranks.iter().any(|rank| {
+                !matches!(rank.stage, Stage::Exited | Stage::Failed)
+                    && rank.activity.idle_time >= self.context.config.failure_timeout
+            });
         let was_stalled = std::mem::replace(&mut self.watchdog.is_stalled, is_stalled);
         if is_stalled {
-            if self.context.config.mpi.is_enabled()
-                && !self
-                    .process_manager
-                    .as_ref()
-                    .is_some_and(|manager| manager.borrow().is_unused())
+            if is_exchange_stalled
+                || self.context.config.mpi.is_enabled()
+                    && !self
+                        .process_manager
+                        .as_ref()
+                        .is_some_and(|manager| manager.borrow().is_unused())
             {
                 self.peer_worker_indexes.extend(self.exchange.get_neighbor_indexes());
             }

@@ -150,7 +150,9 @@ impl Stream {
 
     pub fn verify_segment(&self, index: usize, segment: &[u8], checksum: u64) -> Result<()> {
         if compute_checksum(segment) != checksum {
-            return Err(self.create_error(format!("segment {index} does not match its checksum")));
+            let error = self.create_error(format!("segment {index} does not match its checksum"));
+            let (sender, description) = (self.remote.peer, error.to_string());
+            return Err(TransferError::DamagedSegment { sender, description });
         }
         Ok(())
     }

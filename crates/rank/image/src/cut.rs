@@ -12,6 +12,7 @@ use respare_rank_ipc::MonotonicTime;
 use crate::lower::{call_lower, get_control_block, get_lower_half, with_lower_half};
 use crate::signals::SignalActions;
 use crate::suspension::{check_restored_registers, resume_process};
+use crate::wait_state::{enter_runtime_wait, enter_runtime_work};
 use crate::{checkpoint_calls, environment, interpose, process};
 
 /// A program that links the C API gets this long to reach its first checkpoint call. After that,
@@ -196,10 +197,14 @@ pub fn decline_requested_cut(reason: &str) {
 /// Saves an image if the agent wants one. Returns `true` in a process that was restored from it.
 pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     let saved_errno = errno::errno();
+    let _work = enter_runtime_work();
     crate::tile_registers::verify_restore();
     let staging_obstacle = crate::staging::check_cut().map(|obstacle| (obstacle, false));
     let (layer, suspension) = (find_mpi_layer(), crate::staging::suspend_outside_calls());
-    let mpi_obstacle = layer.and_then(|layer| layer.save_state().err());
+    let mpi_obstacle = layer.and_then(|layer| {
+        let _wait = enter_runtime_wait();
+        layer.save_state().err()
+    });
     let actions = SignalActions::read();
     let tiles = crate::tile_registers::capture_tiles();
     let libc_obstacle =
@@ -238,7 +243,10 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
     }
     interpose::resume(is_restored);
     checkpoint_calls::record_cut(is_restored, get_lower_half().is_stop_requested());
-    layer.inspect(|layer| layer.resume(is_restored));
+    layer.inspect(|layer| {
+        let _wait = enter_runtime_wait();
+        layer.resume(is_restored)
+    });
     drop(suspension);
     errno::set_errno(saved_errno);
     is_restored

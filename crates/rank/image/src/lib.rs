@@ -24,6 +24,7 @@ mod thread_state;
 mod thread_storage;
 mod tile_registers;
 mod unmapping;
+mod wait_state;
 
 pub use cut::{
     MpiLayer, announce_mpi_ready, call_lower_in_step, decline_requested_cut,
@@ -31,9 +32,10 @@ pub use cut::{
 };
 pub use lower::{call_lower, call_upper, find_lower_symbol};
 pub use process::{
-    fail_unsupported, finish_mpi, finish_process, initialize_process, is_enabled,
+    fail_generation, fail_unsupported, finish_mpi, finish_process, initialize_process, is_enabled,
     prepare_mpi_finalization, start_mpi,
 };
 pub use respare_image_abi::{ALIAS_REGION, patch_function_entries};
 pub use suspension::CriticalSection;
 pub use thread_storage::get_suspension_count;
+pub use wait_state::{enter_runtime_wait, enter_runtime_work, enter_user_operation};

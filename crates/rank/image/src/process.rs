@@ -95,6 +95,11 @@ pub fn fail_unsupported(cause: &str) -> ! {
     })
 }
 
+/// Ends the process, and rolls the job back. `cause` completes "rank N ...".
+pub fn fail_generation(cause: &str) -> ! {
+    AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::Crashed { identity, cause })
+}
+
 /// Initializes `library`, which the application has loaded, in the lower half. Returns the
 /// provided thread level.
 pub fn start_mpi(

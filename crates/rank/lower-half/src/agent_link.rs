@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use respare_image_abi::CONTROL_BLOCK_ADDRESS;
 use respare_rank_ipc::{
-    AgentAddress, AgentConnection, FrameReader, FrameWriter, Greeting, LINK_VERSION, RankMessage,
-    ResumeState, SupervisorMessage,
+    AgentAddress, AgentConnection, ControlBlock, FrameReader, FrameWriter, Greeting, LINK_VERSION,
+    RankMessage, ResumeState, SupervisorMessage,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::RecvFlags;
@@ -27,6 +27,11 @@ pub(crate) fn fail_unsupported(cause: &str) -> ! {
         identity,
         cause,
     })
+}
+
+/// Ends the process, and rolls the job back. `cause` completes "rank N ...".
+pub(crate) fn fail_generation(cause: &str) -> ! {
+    AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::Crashed { identity, cause })
 }
 
 /// Reports that the saved image does not fit this host.
@@ -71,11 +76,12 @@ impl AgentLink {
 
     /// Shows the agent that the rank waits for other ranks while `wait` runs.
     pub fn report_waiting<R>(&self, wait: impl FnOnce() -> R) -> R {
-        let was_waiting = self.connection.control.is_waiting();
-        self.connection.control.set_waiting(true);
-        let result = wait();
-        self.connection.control.set_waiting(was_waiting);
-        result
+        let _wait = self.get_control().wait_state.enter_runtime_wait();
+        wait()
+    }
+
+    pub fn get_control(&self) -> &ControlBlock {
+        &self.connection.control
     }
 
     pub fn send(&self, message: &RankMessage) {

@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_int};
 
 use respare_kernel_state::Ranks;
 
-use crate::agent_link::{AgentLink, require_success};
+use crate::agent_link::{AgentLink, fail_generation};
 use crate::mpi::find_symbol;
 
 /// A handle or an address. Every MPI passes each in one integer register.
@@ -25,8 +25,11 @@ unsafe fn call_mpi(name: &CStr, arguments: &[Word]) {
     let error = unsafe {
         std::mem::transmute::<usize, Function>(find_symbol(name))(a, b, c, d, e, f, g, h, i)
     };
-    let failure = || std::io::Error::other(format!("{name:?} has returned the error code {error}"));
-    require_success("reach the other ranks", (error == 0).then_some(()).ok_or_else(failure));
+    if error != 0 {
+        fail_generation(&format!(
+            "cannot reach the other ranks: {name:?} has returned the error code {error}"
+        ));
+    }
 }
 
 fn get_address<T: ?Sized>(value: &mut T) -> Word {

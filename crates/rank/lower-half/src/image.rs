@@ -1,6 +1,7 @@
 //! Saves an image at a cut, and restores one.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -155,6 +156,7 @@ impl Imager {
         loop {
             match self.link.receive_within(PROGRESS_INTERVAL) {
                 Some(received) => return received,
+                None if self.link.get_control().is_progress_paused.load(Relaxed) => {}
                 None => mpi.make_progress(),
             }
         }
@@ -185,8 +187,8 @@ impl Imager {
             thread::scope(|scope| {
                 let memory_thread = thread::Builder::new().spawn_scoped(scope, &mut restore_memory);
                 let memory_thread = require_success("create a thread", memory_thread);
-                let library = link
-                    .report_waiting(|| launch.mpi.as_ref().map(MpiLibrary::initialize).transpose());
+                let library =
+                    launch.mpi.as_ref().map(|launch| MpiLibrary::start(launch, link)).transpose();
                 *mpi = library.unwrap_or_else(|cause| fail_unsupported(&cause));
                 memory_thread.join().expect("a panic aborts the process")
             })

@@ -3,14 +3,17 @@
 use std::env;
 use std::ffi::{CStr, c_int, c_void};
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use respare_rank_ipc::MpiLaunch;
 use respare_rank_ipc::environment::{FOREIGN_PMI_VARIABLES, MPI_DEFAULT_PREFIX, PMI_SERVER};
 
+use crate::agent_link::AgentLink;
 use crate::collectives::Communicator;
 
 /// `MPI_COMM_WORLD` in the ABI that MPICH and its derivatives share.
 const MPICH_COMM_WORLD: usize = 0x4400_0000;
+const THREAD_MULTIPLE: c_int = 3;
 
 type InitThreadFunction = unsafe extern "C" fn(usize, usize, c_int, &mut c_int) -> c_int;
 type ProbeFunction = unsafe extern "C" fn(c_int, c_int, usize, &mut c_int, &mut [u64; 8]) -> c_int;
@@ -75,7 +78,14 @@ fn apply_agent_settings() {
 
 impl MpiLibrary {
     /// An error completes "rank N ...".
-    pub fn initialize(launch: &MpiLaunch) -> Result<Self, String> {
+    pub fn start(launch: &MpiLaunch, link: &AgentLink) -> Result<Self, String> {
+        let library = link.report_waiting(|| Self::initialize(launch))?;
+        let is_multiple = library.thread_level == THREAD_MULTIPLE;
+        link.get_control().wait_state.is_thread_multiple.store(is_multiple, Relaxed);
+        Ok(library)
+    }
+
+    fn initialize(launch: &MpiLaunch) -> Result<Self, String> {
         let (library, dependencies) = launch.libraries.split_last().ok_or("has no MPI library")?;
         // SAFETY: the application has loaded the same libraries. The functions have these
         // signatures in every MPI, since a handle is passed in one integer register.

@@ -156,9 +156,7 @@ impl LowerHalf for Runtime {
     fn initialize_mpi(&self, launch: &MpiLaunch) -> c_int {
         let mut imager = lock_state(&self.imager);
         mpi::apply_environment_changes(launch);
-        let library = imager
-            .audit
-            .run_mpi_initialization(|| self.link.report_waiting(|| MpiLibrary::initialize(launch)));
+        let library = imager.audit.run_mpi_initialization(|| MpiLibrary::start(launch, self.link));
         let library = require_audit(library).unwrap_or_else(|cause| fail_unsupported(&cause));
         (imager.launch.mpi, imager.mpi) = (Some(launch.clone()), Some(library));
         library.thread_level

@@ -24,11 +24,16 @@ pub(crate) fn record_collective(state: &mut State, sequence: Handle) {
 /// Counts a collective, after a cut if one is due.
 #[inline(always)]
 fn count_collective(mut state: StateGuard, sequence: Handle) -> StateGuard {
-    let mut backoff = Backoff::default();
+    let (mut backoff, mut was_held) = (Backoff::default(), false);
     while is_cut_requested() && cut::serve_cut(&mut state, true) {
         drop(state);
+        was_held = true;
+        report_waiting(true);
         backoff.pass_lock();
         state = lock_state();
+    }
+    if was_held {
+        report_waiting(false);
     }
     record_collective(&mut state, sequence);
     respare_image::record_operation();

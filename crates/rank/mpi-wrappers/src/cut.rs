@@ -155,6 +155,7 @@ pub(crate) fn serve_cut(state: &mut StateGuard, is_at_collective: bool) -> bool 
     if !state.duplicated_communicators.is_empty() {
         return false;
     }
+    let _wait = respare_image::enter_runtime_wait();
     let mut backoff = Backoff::default();
     loop {
         match advance_negotiation(state, is_at_collective) {
@@ -233,14 +234,12 @@ fn wait_for_checkpoint_calls(state: &mut State) -> bool {
     let (mut barrier, mut backoff, mut has_received) = (0_usize, Backoff::default(), false);
     let deadline = clock::read_clock() + BLOCKED_SENDER_TIMEOUT;
     require_real!(Ibarrier, state.control.communicator, &mut barrier);
-    respare_image::report_waiting(true);
     while !test_internal(&mut barrier) {
         if clock::read_clock() > deadline {
             has_received |= drain::buffer_unexpected_messages(state);
         }
         backoff.spin();
     }
-    respare_image::report_waiting(false);
     has_received
 }
 
@@ -264,6 +263,7 @@ impl MpiLayer for Layer {
 
     fn quiesce(&self) {
         let mut state = lock_state();
+        let _wait = respare_image::enter_runtime_wait();
         let has_received_early = wait_for_checkpoint_calls(&mut state);
         let has_sent_synchronously = std::mem::take(&mut state.traffic.has_sent_synchronously);
         request::test_active_requests(&mut state);

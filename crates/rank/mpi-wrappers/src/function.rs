@@ -5,7 +5,7 @@ use std::mem::transmute;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use respare_image::{call_lower, fail_unsupported, find_lower_symbol};
+use respare_image::{call_lower, fail_generation, find_lower_symbol};
 
 pub use self::generated::{FUNCTION_COUNT, Function};
 use crate::abi::{Handle, Kind};
@@ -92,7 +92,8 @@ macro_rules! call_real {
     }};
 }
 
-/// Like [`call_real`], for calls that the application has not made. An error ends the job.
+/// Like [`call_real`], for calls that the application has not made. An error rolls the job back,
+/// since the death of a peer can cause it.
 #[macro_export]
 macro_rules! require_real {
     ($function:expr $(, $argument:expr)* $(,)?) => {{
@@ -160,9 +161,7 @@ impl Function {
     pub(crate) fn require(self, words: &[usize]) {
         if let Err(Error { code, .. }) = self.call(words) {
             let name = self.get_name();
-            fail_unsupported(&format!(
-                "got error {code} from the runtime's own call of MPI_{name}"
-            ));
+            fail_generation(&format!("got error {code} from the runtime's own call of MPI_{name}"));
         }
     }
 }

@@ -64,6 +64,7 @@ pub(crate) fn initialize(library: &Library, required_level: c_int) -> c_int {
     find_lower_symbols();
     clock::start_clock();
     let mut state = lock_state();
+    let wait = respare_image::enter_runtime_wait();
     state.control.connect();
     call_history::connect_history(&mut state);
     state.negotiator =
@@ -74,6 +75,7 @@ pub(crate) fn initialize(library: &Library, required_level: c_int) -> c_int {
         state.early_infos.insert(early_handle, handle);
     }
     history_probe::check_reductions(&state);
+    drop(wait);
     let mut processor_name = [0; _];
     require_real!(Get_processor_name, &mut processor_name, &mut 0_i32);
     INITIALIZATION.get_or_init(|| Initialization {
@@ -117,11 +119,13 @@ pub fn finalize(_: Call) -> Outcome {
     for child in list_children(state.control.rank, state.control.rank_count) {
         send_internal(&mut state, child, FINALIZATION_TAG, Box::default());
     }
+    let wait = respare_image::enter_runtime_wait();
     state.control.disconnect();
     request::test_active_requests(&mut state);
     require_real!(Comm_free, &mut state.communicators[INTERNAL].real);
     prepare_mpi_finalization();
     call_real!(Finalize)?;
+    drop(wait);
     IS_FINALIZED.store(true, Relaxed);
     drop(state);
     finish_mpi();

@@ -35,6 +35,7 @@ extern "C" fn run_callback(
     // application has registered the function with this signature.
     unsafe {
         call_upper(|| {
+            let _operation = respare_image::enter_user_operation();
             let &(function, language) = CALLBACKS[index].get().expect("the thunk is assigned");
             let mut handle = datatype::find_handle(Kind::Datatype.read(datatype, 0));
             if language != Language::C {

@@ -43,6 +43,11 @@ pub struct ControlBlock {
     /// Images: the sends and collectives that the rank has begun.
     operation_count: AtomicU64,
     pub signal_gate: crate::signal_gate::SignalGate,
+    /// Images: overrides `is_waiting`.
+    pub wait_state: crate::wait_state::WaitState,
+    /// Set while all ranks of the job wait for the log's decision on an epoch. None needs the progress
+    /// of MPI then, and a call into MPI would abort the rank after the death of a peer.
+    pub is_progress_paused: AtomicBool,
 }
 
 impl ControlBlock {
@@ -92,7 +97,7 @@ impl ControlBlock {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.is_waiting.load(Relaxed)
+        self.wait_state.is_waiting(self.is_waiting.load(Relaxed))
     }
 
     /// Concurrent calls can count as one.

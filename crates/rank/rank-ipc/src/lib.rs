@@ -12,6 +12,7 @@ mod region_table;
 mod signal_gate;
 mod socket;
 mod stop_signal;
+mod wait_state;
 
 pub use connection::{AgentAddress, AgentConnection};
 pub use control_block::{ControlBlock, NO_LIMIT, SharedControlBlock};
@@ -26,6 +27,7 @@ pub use region_table::{RegionTable, encode_header};
 pub use signal_gate::SignalGate;
 pub use socket::{FrameReader, FrameWriter};
 pub use stop_signal::ignore_unhandled_stop_signal;
+pub use wait_state::{OperationScope, RuntimeScope, WaitState};
 
 /// The executable of a program contains these bytes if it uses the Rust API.
 pub const RUST_API_MARKER: &[u8] = b"respare::run restores regions in place";

@@ -56,6 +56,12 @@ pub enum Greeting {
         identity: RankIdentity,
         cause: String,
     },
+    /// The runtime has failed, possibly because a peer died. The job rolls back. `cause` completes
+    /// "rank N ...".
+    Crashed {
+        identity: RankIdentity,
+        cause: String,
+    },
 }
 
 impl Greeting {
@@ -64,6 +70,7 @@ impl Greeting {
         | Self::Abort { identity, .. }
         | Self::JoinWithImage { identity, .. }
         | Self::Unsupported { identity, .. }
+        | Self::Crashed { identity, .. }
         | Self::CannotRestore { identity, .. }) = self;
         *identity
     }

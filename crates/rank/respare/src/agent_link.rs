@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use respare_communicator::{Channel, ChannelProvider, ChannelSocket};
@@ -95,7 +96,9 @@ impl AgentLink {
             && let Ok(0) | Err(Errno::INTR) =
                 poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&PROGRESS_INTERVAL))
         {
-            make_progress();
+            if !self.control.is_progress_paused.load(Relaxed) {
+                make_progress();
+            }
         }
         self.read_message(mailbox, RecvFlags::empty())
             .map_err(Error::wrap_io("read from the agent"))

@@ -8,7 +8,7 @@ use crate::entry::{Entry, FenceReason, Removal};
 
 /// The faulty nodes, beyond `--spares`, that may be fenced before the saved step advances. Without
 /// a limit, a fault of the program would consume every node that joins.
-const MAX_FAULT_COUNT: u32 = 16;
+pub(super) const MAX_FAULT_COUNT: u32 = 16;
 
 impl Coordinator {
     pub(super) fn get_fault(&self, incarnation: Incarnation) -> Option<&String> {

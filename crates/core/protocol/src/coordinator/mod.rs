@@ -13,6 +13,7 @@ mod slow_nodes;
 mod spares;
 mod speculation;
 mod startup;
+mod suspect_workers;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -149,7 +150,8 @@ impl Coordinator {
             Self::decide_slow_node,
             Self::decide_epoch,
         ];
-        decisions.iter().find_map(|decide| decide(self, view))
+        let entry = decisions.iter().find_map(|decide| decide(self, view))?;
+        Some(self.avoid_spares_without_port(view.state, entry))
     }
 
     fn decide_fence(&mut self, view: View) -> Option<Entry> {

@@ -168,7 +168,8 @@ impl Coordinator {
         failures.min_by_key(|failure| failure.kind).filter(|_| !state.is_finished())
     }
 
-    pub(super) fn decide_rank_failure(&mut self, View { state, now, .. }: View) -> Option<Entry> {
+    pub(super) fn decide_rank_failure(&mut self, view: View) -> Option<Entry> {
+        let View { state, now, .. } = view;
         let generation = state.generation;
         let failure = self.find_rank_failure(state)?.clone();
         let first_failure = &mut self.recovery_timers.first_failure;
@@ -198,14 +199,17 @@ impl Coordinator {
                 return None;
             }
         }
+        if let Some(fence) = self.replace_suspect_worker(view, &failure) {
+            return Some(fence);
+        }
         let (count, limit) = match failure.kind {
             RankFailureKind::Killed => (state.counters.kill_count, MAX_KILL_COUNT),
             RankFailureKind::Interrupted => {
                 (state.counters.interruption_count, MAX_INTERRUPTION_COUNT)
             }
-            RankFailureKind::Signaled(_) | RankFailureKind::Crashed => {
-                (state.counters.crash_count, MAX_CRASH_COUNT)
-            }
+            RankFailureKind::Signaled(_)
+            | RankFailureKind::Crashed
+            | RankFailureKind::NotResumed => (state.counters.crash_count, MAX_CRASH_COUNT),
             RankFailureKind::Errored => return self.end_program(state, now, failure),
         };
         if count < limit {

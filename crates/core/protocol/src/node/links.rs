@@ -54,7 +54,7 @@ impl LinkMonitor {
                 }
             }
         }
-        self.pending.iter().for_each(|node| prober.watch_peer(state.members[node].peer, now));
+        self.pending.iter().for_each(|node| prober.watch_link(state.members[node].peer, now));
         let is_silent =
             |&node: &Incarnation| prober.get_silence(node, now) >= state.config.failure_timeout;
         self.pending.iter().copied().filter(is_silent).collect()
@@ -85,6 +85,6 @@ pub(super) fn verify_links(
     let Some(nodes) = state.broken_links.get(&state.members[&own].node) else { return false };
     let peers: Vec<_> =
         nodes.iter().filter_map(|&node| Some(state.find_node(node)?.peer)).collect();
-    peers.iter().for_each(|&peer| prober.watch_peer(peer, now));
+    peers.iter().for_each(|&peer| prober.watch_link(peer, now));
     peers.iter().all(|peer| prober.has_answered(peer.incarnation))
 }

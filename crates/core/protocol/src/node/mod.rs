@@ -54,6 +54,8 @@ pub enum Input<S> {
         request: u32,
         reason: String,
     },
+    /// The network ports of the host that were up and are down now.
+    PortsLost(Vec<String>),
     /// The answer to the `Action::MeasureSpeed` with this id.
     SpeedMeasured((u64, u32), Speed),
 }
@@ -150,6 +152,7 @@ struct Context<S> {
     is_terminated: bool,
     /// The first `RankEvent::NodeFault`, or a failed allocation of the data plane.
     fault: Option<String>,
+    lost_ports: Vec<String>,
     /// The entries of the seed list that lead to this node.
     own_seeds: SeedSet,
     visit_count: u64,
@@ -209,6 +212,7 @@ impl<S: Clone> Node<S> {
             actions: Vec::new(),
             is_terminated: false,
             fault: None,
+            lost_ports: Vec::new(),
             visit_count: 0,
         };
         Self { context, stage: Stage::Discovery(Discovery::default()), poll_interval }
@@ -229,6 +233,7 @@ impl<S: Clone> Node<S> {
                 let (sender, message) = relay::unwrap_relay(&mut self.context, sender, message);
                 Input::Message { sender, message }
             }
+            Input::PortsLost(ports) => return self.context.lost_ports = ports,
             input => input,
         };
         // A seed's address can differ from the one that its agent advertises.

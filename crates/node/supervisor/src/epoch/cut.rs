@@ -226,6 +226,7 @@ impl Worker {
         let progress = std::mem::replace(&mut cut.progress, CutProgress::Released);
         let limit = self.get_limit_after_cut();
         self.ranks[index].set_limit(limit);
+        self.ranks[index].set_progress_paused(false);
         if let CutProgress::AwaitingBuffer | CutProgress::Waiting = progress {
             self.ranks[index].send(&SupervisorMessage::Continue { is_stop_requested }, None);
         }

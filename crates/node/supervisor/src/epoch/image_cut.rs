@@ -1,6 +1,6 @@
 //! The part of a cut that only images have: the ranks prepare it together, and can refuse it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use respare_rank_ipc::{MonotonicTime, NO_LIMIT, SnapshotSize};
 use respare_types::Step;
@@ -17,7 +17,8 @@ const LATE_CUT_FACTOR: u32 = 30;
 
 /// The cuts that local ranks have refused since the last saved epoch.
 pub(super) struct Refusals {
-    first_at: Instant,
+    /// In run time.
+    first_at: Duration,
     count: u32,
     /// The age of `first_at` at the last warning.
     warned_age: Duration,
@@ -67,13 +68,14 @@ impl Worker {
             return;
         }
         let reason = format!("rank {} {obstacle}", self.ranks[index].rank);
+        let now = self.get_run_time();
         let refusals = self.checkpoints.refusals.get_or_insert_with(|| Refusals {
-            first_at: Instant::now(),
+            first_at: now,
             count: 0,
             warned_age: Duration::ZERO,
         });
         refusals.count += 1;
-        let age = refusals.first_at.elapsed();
+        let age = now - refusals.first_at;
         let timeout =
             if is_transient { TRANSIENT_OBSTACLE_TIMEOUT } else { LASTING_OBSTACLE_TIMEOUT };
         if refusals.count >= MIN_REFUSAL_COUNT && age >= timeout.max(2 * refusals.warned_age) {

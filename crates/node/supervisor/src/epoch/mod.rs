@@ -3,6 +3,7 @@
 mod commit;
 mod cut;
 mod image_cut;
+mod live_barrier;
 mod slowdown;
 mod snapshot;
 
@@ -198,6 +199,12 @@ impl Worker {
 
     pub(crate) fn is_in_epoch(&self) -> bool {
         self.checkpoints.open.is_some()
+    }
+
+    /// Returns whether the open epoch waits for an allgather of the workers.
+    pub(crate) fn is_in_exchange(&self) -> bool {
+        let phase = self.checkpoints.open.as_ref().map(|open| &open.phase);
+        matches!(phase, Some(Phase::Agreeing { .. } | Phase::Sealing))
     }
 
     pub(crate) fn is_committing(&self) -> bool {

@@ -51,7 +51,10 @@ impl Worker {
         } else {
             open.phase = Phase::Sealing;
             let epoch = open.epoch;
-            self.context.output.borrow().seal(epoch, false);
+            match open.mode {
+                CheckpointMode::Background => self.context.output.borrow().seal(epoch, false),
+                CheckpointMode::Blocking => self.wait_for_live_snapshots(epoch),
+            }
         }
     }
 

@@ -121,7 +121,11 @@ fn damage_in_transit_interrupts_the_transfer_and_blames_no_shard() {
             let mut stripe = start_stripe();
             let proxy = insert_proxy(&mut stripe, receiver, fault);
             let results = fail_transfer(&stripe, &stripe.create_encoding(), receiver);
-            assert!(matches!(get_error(&results[receiver]), Some(TransferError::Interrupted(_))));
+            assert!(matches!(
+                (fault, get_error(&results[receiver])),
+                (Fault::FlipBit(_), Some(TransferError::DamagedSegment { .. }))
+                    | (Fault::Disconnect(_), Some(TransferError::Interrupted(_)))
+            ));
             let is_blamed = |result| get_error(result) == Some(&TransferError::LocalShardCorrupt);
             assert!(!results.iter().any(is_blamed));
             proxy.set_fault(Fault::None);

@@ -40,6 +40,7 @@ fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
     let (integer, maximum) = (Predefined::Integer.get_real(), Predefined::Maximum.get_real());
     require_real!(Allreduce, get_in_place(), &mut flags, 2, integer, maximum, communicator);
     if flags[0] != 0 {
+        let _work = respare_image::enter_runtime_work();
         // On NFS, the data is otherwise only in this node's cache.
         require_real!(File_sync, real);
     }
@@ -56,6 +57,7 @@ fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
 }
 
 fn reopen_file(state: &mut State, handle: Handle) {
+    let _work = respare_image::enter_runtime_work();
     let (file, communicator) = (&state.files[handle], get_real_communicator(state, handle));
     let mode = file.mode & !(MODE_CREATE | MODE_EXCLUSIVE | MODE_APPEND);
     let (name, mut info, mut real) = (file.location.get_name(), file.hints.create_real(), 0_usize);

@@ -106,7 +106,7 @@ impl<S: Clone> Membership<S> {
                 self.prober.record_gone(incarnation, now);
                 self.voter.iter_mut().for_each(Voter::request_decision);
             }
-            Input::AddressFailed { .. } => {}
+            Input::AddressFailed { .. } | Input::PortsLost(_) => {}
             Input::OutputClaimed(result) => self.handle_claim(context, result),
             Input::Rank(event) => {
                 self.participant.handle_rank_event(context, &self.replica.state, event)
@@ -232,7 +232,7 @@ impl<S: Clone> Membership<S> {
                 }
             }
             MemberMessage::Update(update) => self.handle_update(sender, update, now),
-            MemberMessage::Ping => {
+            MemberMessage::Ping | MemberMessage::LargePing(_) => {
                 // The voters may leave before they have elected a leader that would tell the sender.
                 if let Phase::Ended(outcome) = &self.replica.state.phase
                     && !self.replica.state.voters.contains(&sender.incarnation)
@@ -332,8 +332,8 @@ impl<S: Clone> Membership<S> {
             self.leave_ended_job(context, &state, outcome);
         }
         self.prober.retain_gone(now, |incarnation| state.members.contains_key(&incarnation));
-        for peer in self.prober.take_due_pings(now) {
-            context.send_to_member(state.job, peer, MemberMessage::Ping);
+        for (peer, ping) in self.prober.take_due_pings(now) {
+            context.send_to_member(state.job, peer, ping);
         }
         match &self.voter {
             Some(voter) => voter.get_poll_interval(&state, has_leader),

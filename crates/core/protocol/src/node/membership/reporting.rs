@@ -29,6 +29,8 @@ impl<S: Clone> Membership<S> {
             }
         });
         let stall = self.participant.get_stall(state, now);
+        let mut unreachable = self.links.find_unreachable(state, own, stall, &mut self.prober, now);
+        unreachable.extend(self.participant.list_damaging_peers(state));
         let get_drained = |request: &Request| match *request {
             Request::Drain(node) => Some(node),
             _ => None,
@@ -38,7 +40,8 @@ impl<S: Clone> Membership<S> {
             output_token: self.output_token,
             seeds: context.own_seeds,
             probe: self.queries.probe,
-            unreachable: self.links.find_unreachable(state, own, stall, &mut self.prober, now),
+            unreachable,
+            lost_ports: context.lost_ports.clone(),
             has_verified_links: verify_links(state, own, &mut self.prober, now),
             stop_requested: self.requests.contains(&Request::Stop),
             signal: self.requests.iter().find_map(|request| match *request {

@@ -3,7 +3,7 @@
 mod ranks;
 mod transfers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use respare_types::event::Outcome;
@@ -16,6 +16,9 @@ use super::{Action, Context};
 use crate::JobState;
 use crate::message::{EpochProgress, Queries, RanksReport, Report};
 use transfers::plan_transfer;
+
+/// After this many transfers in a row with a damaged segment, their links count as broken.
+const MAX_DAMAGED_TRANSFER_COUNT: usize = 6;
 
 /// The epoch in which the supervisor is engaged.
 struct Snapshot {
@@ -71,6 +74,8 @@ pub(super) struct Participant<S> {
     transfer: Option<ActiveTransfer>,
     last_transfer: TransferId,
     has_transfer_failed: bool,
+    /// For each transfer that a damaged segment has ended since the last success, its sender.
+    damage_senders: Vec<Incarnation>,
     repair_result: Option<(TransferId, Result<Duration, String>)>,
     /// The saved epoch that the ranks of this generation resume and have not been given yet.
     awaited_restore: Option<Epoch>,
@@ -98,6 +103,7 @@ impl<S> Default for Participant<S> {
             transfer: None,
             last_transfer: TransferId(0),
             has_transfer_failed: false,
+            damage_senders: Vec::new(),
             repair_result: None,
             awaited_restore: None,
             dropped_epoch: None,
@@ -134,6 +140,13 @@ impl<S: Clone> Participant<S> {
                 || self.transfer.as_ref().is_some_and(is_slow),
             rank_peers: self.stalled_rank_peers.as_deref(),
         }
+    }
+
+    /// Returns the nodes whose links to this one damage the data of every transfer.
+    pub fn list_damaging_peers(&self, state: &JobState) -> BTreeSet<Incarnation> {
+        let senders = self.damage_senders.iter().filter(|node| state.members.contains_key(node));
+        let is_lasting = senders.clone().count() >= MAX_DAMAGED_TRANSFER_COUNT;
+        senders.copied().filter(|_| is_lasting).collect()
     }
 
     pub fn create_report(&self, state: &JobState, own: Incarnation, queries: Queries) -> Report {

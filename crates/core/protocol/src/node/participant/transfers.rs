@@ -105,6 +105,13 @@ impl<S: Clone> Participant<S> {
             return;
         }
         self.has_transfer_failed = result.is_err();
+        match &result {
+            Ok(_) => self.damage_senders.clear(),
+            Err(TransferError::DamagedSegment { sender, .. }) => {
+                self.damage_senders.push(sender.incarnation)
+            }
+            Err(_) => {}
+        }
         match result {
             Ok(mut outcome) => {
                 if let Some((shard_index, shard)) = destination.zip(outcome.shard.take()) {
