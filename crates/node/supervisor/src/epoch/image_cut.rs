@@ -69,7 +69,7 @@ impl Worker {
         }
         let reason = format!("rank {} {obstacle}", self.ranks[index].rank);
         let now = self.get_run_time();
-        let refusals = self.checkpoints.refusals.get_or_insert_with(|| Refusals {
+        let refusals = self.checkpoints.refusals.get_or_insert(Refusals {
             first_at: now,
             count: 0,
             warned_age: Duration::ZERO,
