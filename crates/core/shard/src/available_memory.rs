@@ -29,6 +29,10 @@ pub fn read_available_memory_bytes() -> io::Result<u64> {
 
 /// A memfd has no size limit, so the kernel would answer with the OOM killer, not an error.
 pub(crate) fn check_available_memory(required_bytes: usize) -> io::Result<()> {
+    if required_bytes as u64 <= read_available_memory_bytes()? {
+        return Ok(());
+    }
+    crate::background::wait_for_background_drops();
     let available_bytes = read_available_memory_bytes()?;
     if required_bytes as u64 > available_bytes {
         let message = format!("only {available_bytes} bytes of memory are available");

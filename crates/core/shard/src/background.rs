@@ -4,10 +4,14 @@
 //! priority can hold for seconds. So a permanent dispatcher thread starts the temporary ones.
 
 use std::sync::mpsc::{Sender, channel};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Condvar, LazyLock, Mutex};
 use std::thread::Builder;
 
 type Task = Box<dyn FnOnce() + Send>;
+
+const POISONED: &str = "counting does not panic";
+static PENDING_DROP_COUNT: Mutex<usize> = Mutex::new(0);
+static DROP_FINISHED: Condvar = Condvar::new();
 
 static DISPATCHER: LazyLock<Sender<Task>> = LazyLock::new(|| {
     let (sender, tasks) = channel::<Task>();
@@ -41,5 +45,16 @@ pub fn run_in_background(task: impl FnOnce() + Send + 'static) {
 /// The kernel needs about 0.5 s per GB to free a file on tmpfs, which would delay heartbeats past
 /// the failure timeout.
 pub fn drop_in_background(value: impl Send + 'static) {
-    run_in_background(|| drop(value));
+    *PENDING_DROP_COUNT.lock().expect(POISONED) += 1;
+    run_in_background(|| {
+        drop(value);
+        *PENDING_DROP_COUNT.lock().expect(POISONED) -= 1;
+        DROP_FINISHED.notify_all();
+    });
+}
+
+/// Waits until every value of `drop_in_background` is freed.
+pub(crate) fn wait_for_background_drops() {
+    let count = PENDING_DROP_COUNT.lock().expect(POISONED);
+    drop(DROP_FINISHED.wait_while(count, |count| *count > 0).expect(POISONED));
 }

@@ -7,6 +7,7 @@ mod manifest;
 mod mapping;
 mod part;
 mod pool;
+mod resource_limits;
 mod shard;
 mod store;
 
@@ -17,5 +18,6 @@ pub use manifest::{Manifest, PartLabel, PartManifest, SegmentRun};
 pub use mapping::Mapping;
 pub use part::{Part, ReadError, Storage};
 pub use pool::{AllocationError, Buffer, BufferDescription, BufferId, BufferPool};
+pub use resource_limits::{get_original_limits, raise_resource_limits};
 pub use shard::Shard;
 pub use store::{SlotList, SlotLoan};

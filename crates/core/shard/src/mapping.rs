@@ -25,6 +25,10 @@ const MADV_COLLAPSE: libc::c_int = 25;
 /// From `linux/mempolicy.h`.
 const MPOL_MF_MOVE: usize = 2;
 
+pub(crate) fn get_mapped_bytes() -> usize {
+    MAPPED_BYTES.load(Ordering::Relaxed)
+}
+
 /// A readable and writable mapping that dereferences to its bytes.
 #[derive(Debug)]
 pub struct Mapping {

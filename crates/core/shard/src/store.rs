@@ -13,6 +13,8 @@ use respare_coding::{SEGMENT_BYTES, SlotOffer, ZERO_SEGMENT, ZERO_SLOT};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::available_memory::check_available_memory;
+use crate::mapping::get_mapped_bytes;
+use crate::resource_limits::is_within_limits;
 use crate::{AllocationError, Buffer, BufferDescription, Mapping, drop_in_background};
 
 /// The length of an extended memfd relative to its buffer. A state that outgrows it gets a new store.
@@ -146,6 +148,11 @@ impl SlotList {
         let min_length = buffer_bytes.saturating_sub(4 * SEGMENT_BYTES + buffer_bytes / 16);
         !self.store.lock_usage().is_retired
             && (min_length..=buffer_bytes * (EXTENSION_FACTOR / 2 - 1)).contains(&length)
+            && (self.store.extension.get().is_some()
+                || is_within_limits(
+                    buffer_bytes * EXTENSION_FACTOR,
+                    get_mapped_bytes() * EXTENSION_FACTOR,
+                ))
     }
 
     /// Returns the number of slots to allocate for a successor of `length` bytes, unless the present

@@ -9,10 +9,11 @@ use std::sync::{Arc, Mutex};
 
 use respare_publisher::claim::list_claiming_jobs;
 use respare_publisher::claim_output_directory;
-use respare_publisher::liveness::JobLock;
+use respare_publisher::liveness::{JobLock, revive_released_job};
 use respare_types::JobId;
 
 use crate::config::AgentConfig;
+use crate::earlier_job::get_voters_path;
 
 #[derive(Clone)]
 pub(crate) struct Claimant {
@@ -41,6 +42,10 @@ impl Claimant {
         self.check_other_jobs(job)?;
         let lock = JobLock::acquire(&self.path, job).map_err(|error| error.to_string())?;
         self.locks.lock().expect("no claimant panics").insert(job, lock);
+        // The voters that an earlier agent of this host knew may all have been replaced.
+        if get_voters_path(&self.path, job).exists() {
+            revive_released_job(&self.path, job).map_err(|error| error.to_string())?;
+        }
         let token = claim_output_directory(&self.path, job, self.allow_continuation);
         // This process can pause for a whole job after the first check.
         self.check_other_jobs(job)?;

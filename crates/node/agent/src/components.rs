@@ -155,9 +155,16 @@ impl<'a> Components<'a> {
         self.reserved_for = key;
         let buffer_bytes = saved.statistics.max_part_bytes.max(SEGMENT_BYTES as u64);
         let buffer_count = saved.statistics.max_node_state_bytes.div_ceil(buffer_bytes);
+        // Parity needs no buffer per part, and ranks of unequal sizes would inflate its reservation.
+        let mean_bytes = saved.statistics.max_node_state_bytes / buffer_count.max(1);
+        let buffer_bytes = match member.role {
+            Role::Parity => buffer_bytes.min(mean_bytes + mean_bytes / 64 + SEGMENT_BYTES as u64),
+            _ => buffer_bytes,
+        };
         let pool = self.pool.clone();
         // Without a reservation the buffers are allocated when they are needed.
         run_with_niceness(get_background_niceness(&self.config.resources), move || {
+            pool.trim(buffer_count as usize);
             pool.reserve(buffer_count as usize, buffer_bytes as usize);
         });
     }

@@ -29,6 +29,7 @@ use crate::completion::{FinalPublication, record_final_publication};
 use crate::components::Components;
 use crate::config::AgentConfig;
 use crate::control::{ControlNetwork, Destination};
+use crate::earlier_job::{VoterRecorder, get_voters_path};
 use crate::ending::finish_output;
 use crate::event_queue::EventQueue;
 use crate::inbox::{Inbox, Received};
@@ -104,6 +105,7 @@ struct EventLoop<'a> {
     speed_prober: SpeedProber,
     observed_index: u64,
     recorded_addresses: Vec<SocketAddr>,
+    voter_recorder: Option<VoterRecorder>,
 }
 
 pub(crate) async fn run_incarnation(
@@ -157,6 +159,7 @@ pub(crate) async fn run_incarnation(
         speed_prober: SpeedProber::default(),
         observed_index: 0,
         recorded_addresses: Vec::new(),
+        voter_recorder: None,
         dialer,
         inbox,
     };
@@ -397,6 +400,12 @@ impl EventLoop<'_> {
                     tracing::warn!("cannot record the job's addresses: {error}")
                 })
             });
+        }
+        if state.phase == Phase::Running && state.output_token.is_none() {
+            let path = get_voters_path(&self.config.output_directory, state.job);
+            self.voter_recorder
+                .get_or_insert_with(|| VoterRecorder::spawn(path))
+                .record_voters(&voter_addresses);
         }
         (self.history.job, self.history.known_addresses) = (Some(state.job), voter_addresses);
         if self.history.node.is_none()

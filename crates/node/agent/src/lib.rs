@@ -9,6 +9,7 @@ mod components;
 mod config;
 mod control;
 pub mod diagnostics;
+pub mod earlier_job;
 mod ending;
 mod event_queue;
 mod inbox;
@@ -50,6 +51,7 @@ pub enum AgentExit {
 /// From then on, a panic in any thread kills the process.
 pub fn run_agent(config: &AgentConfig, listener: &TcpListener) -> io::Result<AgentExit> {
     process::prepare_process();
+    respare_shard::raise_resource_limits()?;
     let exit = run_incarnations(config, listener);
     diagnostics::flush_diagnostics();
     exit

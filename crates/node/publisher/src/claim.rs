@@ -76,13 +76,18 @@ pub fn claim_output_directory(path: &Path, job_id: JobId, allow_continuation: bo
     }
 }
 
-fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
+pub(crate) fn create_staging(directory: &OutputDirectory) -> Result<()> {
     for subdirectory in [&directory.staging, &directory.state_root.join(STDOUT_DIRECTORY)] {
         fs::create_dir_all(subdirectory).context("create", subdirectory)?;
     }
     check_operations(&directory.staging, &directory.root)?;
     let flag = directory.get_outside_flag_path();
     File::options().create(true).append(true).open(&flag).context("create", &flag)?;
+    Ok(())
+}
+
+fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
+    create_staging(directory)?;
     let temporary = directory.staging.join(generate_unique_name("claim"));
     let content = format!("{} {:016x}\n", directory.job_id, rand::random::<u64>());
     fs::write(&temporary, content).context("write", &temporary)?;

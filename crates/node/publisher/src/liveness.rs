@@ -18,15 +18,17 @@ use respare_types::event::Outcome;
 
 use crate::attributes::open_for_reading;
 use crate::claim::{
-    has_job_ended, has_staged_output, list_claiming_jobs, mark_job_finished, read_complete_outcome,
+    create_staging, has_job_ended, has_staged_output, list_claiming_jobs, mark_job_finished,
+    read_complete_outcome,
 };
-use crate::directory::{OutputDirectory, find_metadata};
+use crate::directory::{OutputDirectory, find_metadata, remove_file_if_present};
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::file_system::is_shareable;
 use crate::nfs;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(15);
+const KILLED_REASON: &str = "it was killed";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Shows that a job has a live agent, until it is dropped.
@@ -120,5 +122,20 @@ pub fn release_killed_job(path: &Path, exit_timeout: Duration) -> Result<()> {
         return Ok(());
     }
     let outcome = read_complete_outcome(path, job_id);
-    mark_job_finished(path, job_id, &outcome.unwrap_or(Outcome::Failed("it was killed".into())))
+    mark_job_finished(path, job_id, &outcome.unwrap_or(Outcome::Failed(KILLED_REASON.into())))
+}
+
+/// Undoes [`release_killed_job`] for a job that proves to run on hosts that do not share `path`.
+pub fn revive_released_job(path: &Path, job_id: JobId) -> Result<()> {
+    let directory = OutputDirectory::new(path, job_id);
+    let marker_path = directory.get_finished_path();
+    let marker = fs::read_to_string(&marker_path).tolerate(ErrorKind::NotFound);
+    if marker
+        .context("read", &marker_path)?
+        .is_some_and(|text| text.trim_end().ends_with(KILLED_REASON))
+    {
+        create_staging(&directory)?;
+        remove_file_if_present(&marker_path)?;
+    }
+    Ok(())
 }

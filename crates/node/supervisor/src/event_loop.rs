@@ -241,6 +241,9 @@ impl EventLoop {
                 (Some(RankCommand::StartGeneration(plan)), _) => self.start_generation(plan),
                 // A node that takes over after the final epoch publishes without a generation.
                 (Some(RankCommand::Publish { epoch, worker_index, shard, .. }), _) => {
+                    // What a superseded shard, a parity shard or a reservation has left idle is
+                    // beyond the budget of a worker.
+                    self.context.pool.trim(0);
                     self.context.publish_output(epoch, worker_index, &shard)
                 }
                 (Some(command), Some(worker)) => worker.execute_command(command),

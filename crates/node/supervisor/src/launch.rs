@@ -97,6 +97,7 @@ fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildC
     child.stdin = Some(File::open("/dev/null")?.into());
     child.niceness = config.rank_niceness;
     child.limits.push((Resource::Locks, compute_tag(&context.socket_name, identity)));
+    child.limits.extend(respare_shard::get_original_limits());
     if let current @ Some(_) = config.open_file_limit {
         child.limits.push((Resource::Nofile, Rlimit { current, ..getrlimit(Resource::Nofile) }));
     }

@@ -108,6 +108,7 @@ impl Worker {
     }
 
     fn request_restart_files(&mut self, index: usize) {
+        self.context.pool.trim(0);
         self.get_open_epoch().ranks[index].progress =
             match restart_files::create_directory(&self.context.ram_directory) {
                 Ok(directory) => {
@@ -172,6 +173,14 @@ impl Worker {
     fn request_snapshot(&mut self, index: usize) {
         let OpenEpoch { epoch, mode, must_wait, background_fits, .. } = *self.get_open_epoch();
         if !self.is_within_budget(mode) {
+            // State can move between ranks, so a sum with sizes of the previous cut proves nothing.
+            let has_old_size = |cut: &RankCut| {
+                matches!(cut.progress, CutProgress::Approaching | CutProgress::Preparing)
+                    || cut.restart_files.is_none()
+            };
+            if self.get_open_epoch().ranks.iter().any(has_old_size) {
+                return;
+            }
             if background_fits && mode == CheckpointMode::Background {
                 return self.refuse_snapshot("the state has outgrown background mode".into());
             }
@@ -304,7 +313,6 @@ impl Worker {
         };
         let message_counts = std::mem::take(&mut open.message_counts);
         open.phase = Phase::Ready(Arc::clone(&shard));
-        // After the event, the buffers of the superseded shard can be idle, and must stay.
         if open.mode == CheckpointMode::Background {
             self.free_unused_buffers();
         }

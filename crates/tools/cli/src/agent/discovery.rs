@@ -9,6 +9,7 @@ use crate::spares::has_requesting_job_ended;
 use anyhow::{Context, ensure};
 use respare_agent::addresses;
 use respare_agent::admin::AdminRequest;
+use respare_agent::earlier_job::is_earlier_job_running;
 use respare_net::Secret;
 use respare_protocol::state::Phase;
 use respare_publisher::{OutputError, check_output_directory};
@@ -107,8 +108,14 @@ impl AgentArguments {
             )?;
             return self.discover_step_agents(step, secret);
         };
-        // An agent that joins a running job must not wait.
-        self.job.release_output_directory(Duration::ZERO)?;
+        if !is_earlier_job_running(
+            directory,
+            &Secret::from_bytes(&secret),
+            self.job.unrecoverable_timeout,
+        )? {
+            // An agent that joins a running job must not wait.
+            self.job.release_output_directory(Duration::ZERO)?;
+        }
         let seeds = self.seeds.iter().filter(|seed| !seed.trim().is_empty());
         let seeds: Vec<SocketAddr> =
             seeds.map(|seed| resolve_address("--seeds", seed, None)).collect::<Result<_, _>>()?;

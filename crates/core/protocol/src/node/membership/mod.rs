@@ -166,6 +166,10 @@ impl<S: Clone> Membership<S> {
             return;
         }
         match message {
+            // The agent belongs to the next job, which has the same seeds.
+            Message::Join(request)
+                if matches!(state.phase, Phase::Ended(_))
+                    && request.fingerprint != context.config.fingerprint => {}
             Message::Join(request) if request.previous_job.is_none_or(|job| job == state.job) => {
                 let leader = self.get_live_leader(context.clock.now).map(|leader| leader.peer);
                 context.send_message(sender, Message::Announce(create_announcement(state, leader)));

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use respare_types::event::Outcome;
-use respare_types::ranks::{MessageCount, SnapshotSummary};
+use respare_types::ranks::{CheckpointMode, MessageCount, SnapshotSummary};
 use respare_types::transfer::TransferCommand;
 use respare_types::{Epoch, Generation, Incarnation, TransferId};
 
@@ -200,7 +200,12 @@ impl<S: Clone> Participant<S> {
         });
         if let Some(shard_index) = stripe.get_worker_shard_index(own) {
             self.end_snapshot(context, state);
-            if self.snapshot.is_none() {
+            // In blocking mode, a promoted parity node has no memory for ranks beside its two shards.
+            let lacks_memory = stripe.get_shard_indexes(own).count() > 1
+                && state
+                    .saved
+                    .is_some_and(|saved| saved.statistics.mode == CheckpointMode::Blocking);
+            if self.snapshot.is_none() && !lacks_memory {
                 self.command_generation(
                     context,
                     state,
