@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use respare_net::Secret;
 use respare_protocol::state::Phase;
 use respare_publisher::claim::{has_job_ended, list_claiming_jobs};
-use respare_publisher::directory::OutputDirectory;
+use respare_publisher::directory::{OutputDirectory, create_private_directory};
 use respare_types::JobId;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -38,7 +38,8 @@ impl VoterRecorder {
                 let (path, voters) = (path.clone(), receiver.borrow_and_update().clone());
                 let write_file = move || {
                     // A late spare learns of the voters before it claims the directory.
-                    std::fs::create_dir_all(path.parent().expect("the path has a parent"))?;
+                    create_private_directory(path.parent().expect("the path has a parent"))
+                        .map_err(io::Error::other)?;
                     write_address_file(&path, &voters)
                 };
                 if let Ok(Err(error)) = spawn_blocking(write_file).await {

@@ -36,7 +36,7 @@ use crate::name::OutputName;
 use crate::nfs;
 use crate::other_writers::watch_displaced_file;
 use crate::publisher::reach_fault_point;
-use crate::remote::{MountId, find_mount};
+use crate::remote::{MountId, find_mount, find_real_directory};
 
 const PROGRESS_NAME: &str = "published";
 const MAX_PEEK_COUNT: u32 = 16;
@@ -46,7 +46,7 @@ const INTERRUPTED_DIRECTORY: &str = "interrupted";
 const REMOTE_PREFIX: &str = "remote";
 
 pub struct PublishingLock {
-    directory: OutputDirectory,
+    pub(crate) directory: OutputDirectory,
     holder: PathBuf,
     work: PathBuf,
     work_directories: Mutex<HashMap<WorkScope, PathBuf>>,
@@ -161,6 +161,7 @@ impl PublishingLock {
         if !find_metadata(path)?.is_some_and(|metadata| metadata.is_file()) {
             return Ok(());
         }
+        self.make_directory_writable(&name.get_parent().unwrap_or_default())?;
         self.use_temporary_path(path, None, |copy| {
             reach_fault_point()?;
             let result =
@@ -211,23 +212,18 @@ impl PublishingLock {
     }
 
     fn create_remote_work(&self, scope: &WorkScope, parent: &Path) -> Result<PathBuf> {
-        let is_in_scope =
-            |path: &PathBuf| find_mount(path).is_ok_and(|mount| WorkScope::Mount(mount) == *scope);
-        let staging = match self.directory.list_remote_stagings()?.into_iter().find(is_in_scope) {
-            Some(staging) => staging,
-            None => self.directory.create_remote_staging(
-                parent
-                    .ancestors()
-                    .find(|path| path.is_dir() && !path.is_symlink())
-                    .unwrap_or(parent),
-            )?,
+        let staging = match scope {
+            WorkScope::Mount(_) => self.directory.find_or_create_staging(parent)?,
+            WorkScope::Directory(_) => {
+                self.directory.create_remote_staging(find_real_directory(parent))?
+            }
         };
         // A directory is used only once its link exists, and is never created again.
         let work = staging.join(generate_unique_name("work"));
         self.directory.create_staging_directory(&work)?;
         let link = self.work.join(generate_unique_name(REMOTE_PREFIX));
         reach_fault_point()?;
-        symlink(&work, &link).context("create", &link).map(|()| work)
+        self.directory.create_marker(&work, &link).map(|()| work)
     }
 
     pub fn get_progress(&self) -> Result<Epoch> {
@@ -243,7 +239,10 @@ impl PublishingLock {
     /// Makes `path` a symbolic link to `value`, unless the lock is lost.
     pub fn write_marker(&self, value: &Path, path: &Path) -> Result<()> {
         self.use_temporary_path(path, None, |temporary| {
-            symlink(value, temporary).context("create", temporary)?;
+            match path.starts_with(&self.directory.staging) {
+                true => self.directory.create_marker(value, temporary)?,
+                false => symlink(value, temporary).context("create", temporary)?,
+            }
             reach_fault_point()?;
             rename_path(temporary, path)
         })
@@ -267,15 +266,20 @@ impl PublishingLock {
     }
 
     /// Runs `write`, which changes the published file `name` through a descriptor that was opened
-    /// before this call. If `write` fails, the intent stays for the next holder.
+    /// before this call. If `write` fails, the intent stays for the next holder. `is_remote` says that
+    /// the file is on another mount, which could commit the write before this one commits the intent.
     pub fn write_in_place(
         &self,
         name: &OutputName,
+        is_remote: bool,
         write: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
         let intent = self.work.join(generate_unique_name(INTENT_PREFIX));
         reach_fault_point()?;
-        symlink(name.as_path(), &intent).context("create", &intent)?;
+        self.directory.create_marker(name.as_path(), &intent)?;
+        if is_remote {
+            sync_path(&self.work)?;
+        }
         write()?;
         reach_fault_point()?;
         fs::remove_file(&intent).context("remove", &intent)

@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::directory::{
-    HIDDEN_DIRECTORY, OutputDirectory, list_directory, list_generations, read_marker,
-    remove_tree_if_present,
+    HIDDEN_DIRECTORY, OutputDirectory, create_private_directory, is_absent, list_directory,
+    list_generations, read_marker, remove_tree_if_present,
 };
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::file_system::check_operations;
@@ -40,6 +40,11 @@ pub fn find_mount(path: &Path) -> Result<MountId> {
     }
 }
 
+/// Returns `path`, or its nearest ancestor that is a directory and no link.
+pub(crate) fn find_real_directory(path: &Path) -> &Path {
+    path.ancestors().find(|path| path.is_dir() && !path.is_symlink()).unwrap_or(path)
+}
+
 impl OutputDirectory {
     /// Returns the name of the entry that holds a remote staging directory.
     pub fn get_anchor_entry_name(&self) -> String {
@@ -56,19 +61,34 @@ impl OutputDirectory {
     /// Returns the staging directory in the directory `anchor`, which this creates if needed.
     pub fn create_remote_staging(&self, anchor: &Path) -> Result<PathBuf> {
         let anchor = &std::path::absolute(anchor).context("resolve", anchor)?;
-        let hidden = anchor.join(self.get_anchor_entry_name()).join(HIDDEN_DIRECTORY);
-        let staging = hidden.join(self.staging.file_name().unwrap_or_default());
+        let entry = anchor.join(self.get_anchor_entry_name());
+        let staging =
+            entry.join(HIDDEN_DIRECTORY).join(self.staging.file_name().unwrap_or_default());
         let key = blake3::hash(anchor.as_os_str().as_encoded_bytes()).to_hex();
         let marker = self.staging.join(REMOTE_DIRECTORY).join(&key[..32]);
         // The marker comes first: it fails after the job's end, which removes what it names.
         self.create_staging_parents(&marker)?;
         let result = symlink(&staging, &marker).tolerate(ErrorKind::AlreadyExists);
         let is_new = result.context("create", &marker)?.is_some();
-        self.create_staging_directory(&staging)?;
+        create_private_directory(&entry).and_then(|()| create_private_directory(&staging))?;
+        // The job has ended while this node was paused, so nobody else would remove `entry`.
+        if is_absent(&marker) {
+            staging.ancestors().take(3).for_each(|path| drop(fs::remove_dir(path)));
+            return Err(ErrorKind::NotFound.into()).context("create", &staging);
+        }
         if is_new {
             check_operations(&staging, anchor)?;
         }
         Ok(staging)
+    }
+
+    /// Returns a staging directory on the mount of the directory `path`.
+    pub fn find_or_create_staging(&self, path: &Path) -> Result<PathBuf> {
+        let mount = find_mount(path)?;
+        let mut stagings = [self.staging.clone()].into_iter().chain(self.list_remote_stagings()?);
+        let staging =
+            stagings.find(|staging| find_mount(staging).is_ok_and(|other| other == mount));
+        staging.map_or_else(|| self.create_remote_staging(find_real_directory(path)), Ok)
     }
 
     pub fn list_remote_stagings(&self) -> Result<Vec<PathBuf>> {

@@ -206,8 +206,9 @@ impl Server {
                     plan.worker_index,
                     plan.shared_file_system,
                 );
-                self.timeline = Some(Timeline::new(&plan, ranks, workspace));
+                let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
+                timeline.workspace.start_initialization(&plan)?;
             }
             (Command::AddClient { client_id, mut client }, _) => {
                 let generation = client.get_generation();
@@ -215,11 +216,6 @@ impl Server {
                     UndoLog::new(&self.unstaged_directories, self.directory.job_id, generation);
                 undo_log.undo_earlier_generations()?;
                 client.unstaged_files.temporary_paths.undo_log = Some(undo_log);
-                for old in
-                    self.clients.values_mut().filter(|old| old.get_generation() != generation)
-                {
-                    old.unstaged_files.temporary_paths.remove_new_paths();
-                }
                 self.ranks_by_client_id.retain(|_, rank| *rank != client.rank);
                 self.ranks_by_client_id.insert(client_id, client.rank);
                 self.clients.insert(client.rank, *client);
@@ -298,7 +294,9 @@ impl Server {
             .iter_mut()
             .for_each(|timeline| timeline.workspace.histories.current_stamp = None);
         for call in std::mem::take(&mut self.calls) {
-            let (errno, error) = match self.serve_call(&call) {
+            let result = self.serve_call(&call);
+            self.timeline.iter_mut().for_each(|it| it.workspace.initialization.select_view(None));
+            let (errno, error) = match result {
                 Ok(()) => continue,
                 Err(error @ (OutputError::Frozen | OutputError::Locked)) => {
                     if matches!(error, OutputError::Locked) {
@@ -347,6 +345,7 @@ impl Server {
             is_current && !timeline.rounds.may_use_files(is_reinitializing, client.get_cut_epoch());
         if let Operation::AnnounceWriteLog { address, is_restored } = call.request.operation {
             client.add_write_log(call.process_id, address, is_restored);
+            client.note_program_start(call.process_id);
             call.reply(&Reply::Done, &[]);
             return Ok(());
         }
@@ -354,6 +353,7 @@ impl Server {
         let awaits_record = timeline.awaits_record();
         let workspace = old_workspace.as_mut().unwrap_or(&mut timeline.workspace);
         workspace.journal_writer.process_id = call.process_id;
+        workspace.initialization.select_view(Some((client, call.process_id)));
         // The holder of an old generation's lock may be dead.
         let refuse_old_lock = |error| match error {
             OutputError::Locked if !is_current => refuse(libc::ESTALE),
@@ -363,6 +363,8 @@ impl Server {
         let reply = match &call.request.operation {
             Operation::Attach => {
                 client.rank_process_id = Some(call.process_id);
+                client.note_rank_start(call.process_id);
+                workspace.note_rank_arguments(call.process_id)?;
                 call.reply(&Reply::Done, &[&client.page_file, &client.pipe]);
                 return Ok(());
             }
@@ -378,9 +380,23 @@ impl Server {
                 let paths = &mut client.unstaged_files.temporary_paths;
                 Reply::Path(paths.encode_paths_after(OsStr::from_bytes(previous_path).as_ref()))
             }
+            Operation::ListCreatedPaths { start_index } => Reply::Path(
+                client.unstaged_files.temporary_paths.encode_created_paths(*start_index),
+            ),
+            Operation::FindBackgroundWriter => {
+                let name = client.find_background_writer(call.process_id);
+                name.map_or(Reply::Done, |name| Reply::Path(name.into()))
+            }
+            Operation::AnnounceRegions => {
+                client.unstaged_files.temporary_paths.discard_undo_entries();
+                Reply::Done
+            }
             Operation::FindProtectedPath { paths } => {
                 let path = paths.iter().find(|path| workspace.is_protected_path(path));
                 path.cloned().map_or(Reply::Done, Reply::Path)
+            }
+            Operation::FindHeldPath { path, inode } => {
+                Reply::Path(workspace.find_held_path(path, *inode)?)
             }
             Operation::CheckMappings => {
                 if is_current && workspace.has_copied_files() {
@@ -412,9 +428,16 @@ impl Server {
             Operation::Path(path_call) => {
                 let mut located =
                     workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
-                if is_current && workspace.refresh_entries(path_call, &located)? {
+                // The working copies of a repeated initialization need not match the published files.
+                let may_refresh = is_current && !is_reinitializing;
+                if may_refresh && workspace.refresh_entries(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
                 }
+                if workspace.prepare_initial_call(path_call, &located)? {
+                    located = workspace.locate_call(path_call, true)?;
+                }
+                let is_repeatable =
+                    is_reinitializing && workspace.is_creation_repeatable(&located)?;
                 if let (PathCall::Open { flags, .. }, Location::Staged { name, .. }) =
                     (path_call, &located.target.location)
                     && is_write_open(*flags as i32)
@@ -436,11 +459,12 @@ impl Server {
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
                 temporary_paths.record_call(path_call, &located, &self.unstaged_directories)?;
+                client.note_path_call(call.process_id, path_call, &located);
                 identified_target = IdentifiedTarget::find(path_call, &located);
                 match client.unstaged_files.serve_call(path_call, &located, label)? {
                     Some(reply) => reply,
                     None => workspace
-                        .serve_path_call(path_call, located, is_reinitializing, call.process_id)
+                        .serve_path_call(path_call, located, is_repeatable, call.process_id)
                         .map_err(refuse_old_lock)?,
                 }
             }

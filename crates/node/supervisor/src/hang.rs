@@ -74,7 +74,9 @@ impl Worker {
     pub(crate) fn observe_waiting(&mut self, elapsed: Duration) {
         let processes = || self.ranks.iter().flat_map(|rank| &rank.process);
         let controls = processes().flat_map(|process| process.get_control());
-        let progress_count = controls.map(|control| control.get_progress_count()).sum();
+        // The end of the initialization is progress, since it shortens the timeout.
+        let progress_count = controls.map(|control| control.get_progress_count()).sum::<u64>()
+            + u64::from(self.has_reported_computing);
         let timeout = self.get_hang_timeout();
         let is_waiting = progress_count == self.hang.progress_count
             && self.ranks.iter().all(|rank| self.is_waiting_in_mpi(rank))

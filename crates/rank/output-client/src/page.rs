@@ -41,10 +41,17 @@ pub struct Page {
     pub cut_label: AtomicU64,
     /// Whether a resumed rank has yet to reach its first checkpoint call.
     pub is_reinitializing: AtomicBool,
+    /// Whether the program has asked if it resumes. A repeated initialization then no longer follows
+    /// the first one, and sees the files of the resumed epoch.
+    pub has_queried_resume: AtomicBool,
     /// Set by the agent once it has given the rank a path to write to.
     pub uses_files: AtomicBool,
     /// Set by the agent once the rank has changed a path in a temporary directory.
     pub uses_temporary_files: AtomicBool,
+    /// Set by the agent while a process of a wrapper script that has changed a path may be running.
+    pub has_script_writers: AtomicBool,
+    /// Set by the agent if an earlier process of this launch had the rank's executable and arguments.
+    pub has_ambiguous_command: AtomicBool,
     /// Whether the program marks its steps itself.
     pub has_checkpoint_calls: AtomicBool,
     /// Twice the bytes that the agent has read from the stdout pipe, plus 1 while it reads.

@@ -90,6 +90,7 @@ impl ProtectedRank {
     }
 
     pub fn get_restored_step(&self) -> Option<u64> {
+        self.output.note_resume_query();
         self.timeline.resume.map(|resume| resume.step.0)
     }
 
@@ -108,6 +109,7 @@ impl ProtectedRank {
             let message = "the saved state is available only before the first checkpoint call";
             return Err(Error::Usage(message.into()));
         }
+        self.output.note_resume_query();
         while self.timeline.resume.is_some() && self.timeline.saved.is_none() {
             let (source, file) = self.link.wait_for_snapshot_source()?;
             let snapshot =
@@ -183,8 +185,11 @@ impl ProtectedRank {
         let Some(resume) = self.timeline.resume else { return Ok(()) };
         let saved = self.wait_for_saved_snapshot()?.expect("the rank resumes");
         let has_regions = !saved.table.entries.is_empty();
+        let entries = saved.source.restart_directory.as_ref().map(std::fs::read_dir).transpose();
+        // A program that has read its restart files may have removed their directory.
+        let has_files = entries.map_or(true, |entries| entries.into_iter().flatten().count() > 0);
         // At step 0 a model starts from its initial conditions, which equal its restart files.
-        let must_read_files = saved.source.restart_directory.is_some() && resume.step.0 > 0;
+        let must_read_files = has_files && resume.step.0 > 0;
         let problem = if has_regions && !self.timeline.has_restored_regions {
             "the protected regions have not been restored; call restore first".to_owned()
         } else if must_read_files && !self.timeline.has_requested_restart_files {
