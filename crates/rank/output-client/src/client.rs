@@ -343,7 +343,7 @@ impl OutputClient {
 }
 
 /// Calls `make_progress` periodically until `socket` has a message or has failed.
-pub fn make_progress_until_readable(socket: impl AsFd, make_progress: fn()) {
+pub fn make_progress_until_readable(socket: impl AsFd, make_progress: impl Fn()) {
     while let Ok(0) | Err(Errno::INTR) =
         poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&PROGRESS_INTERVAL))
     {
