@@ -14,7 +14,8 @@ A cut inside a wait left the waiting flag set.
 
 ## Fix
 
-A cut counts as work in `WaitState`, except where it waits for other ranks.
+A cut counts as work in `WaitState`, except where it waits for other ranks. Work pauses the count of waiting time.
+Resetting it was tried first, and hid every deadlock in a job with frequent epochs.
 
 ## Cost
 

@@ -54,6 +54,11 @@ fn has_computing_thread(process: &RankProcess) -> bool {
     states.filter(|state| matches!(state, 'R' | 'D')).count() > 1
 }
 
+fn is_held_by_runtime(rank: &LocalRank) -> bool {
+    let control = rank.process.as_ref().and_then(RankProcess::get_control);
+    control.is_some_and(|control| control.wait_state.is_runtime_working())
+}
+
 impl Worker {
     fn get_hang_timeout(&self) -> Duration {
         let config = &self.context.config;
@@ -81,10 +86,12 @@ impl Worker {
         let is_waiting = progress_count == self.hang.progress_count
             && self.ranks.iter().all(|rank| self.is_waiting_in_mpi(rank))
             && (self.hang.waiting_time < timeout / 2 || !processes().any(has_computing_thread));
+        // A deadlocked program still takes cuts, so they only pause the count.
+        let is_paused = self.ranks.iter().any(is_held_by_runtime);
         let hang = &mut self.hang;
         hang.progress_count = progress_count;
         if is_waiting {
-            hang.waiting_time += elapsed;
+            hang.waiting_time += if is_paused { Duration::ZERO } else { elapsed };
         } else {
             hang.waiting_time = Duration::ZERO;
             hang.round_state = hang.round_state.map(|_| false);
@@ -105,7 +112,9 @@ impl Worker {
 
     pub(crate) fn confirm_waiting(&mut self) {
         let (key, exchange) = (format!("hung-{}", self.hang.round), self.exchange.clone());
-        let answer = (self.hang.round_state == Some(true)).then_some(self.hang.hang_count);
+        let is_hung =
+            self.hang.round_state == Some(true) && !self.ranks.iter().any(is_held_by_runtime);
+        let answer = is_hung.then_some(self.hang.hang_count);
         self.spawn_task(async move {
             let answers = exchange.allgather(&key, answer.into_iter().collect()).await;
             let counts = answers.into_iter().flatten().map(|answer| answer.first().copied());

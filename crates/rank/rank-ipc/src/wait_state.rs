@@ -40,14 +40,14 @@ impl WaitState {
         OperationScope(&self.operation_count)
     }
 
-    /// Returns whether the rank waits for other ranks.
+    pub fn is_runtime_working(&self) -> bool {
+        self.runtime_activity.load(Relaxed) == RUNTIME_WORKS
+    }
+
+    /// Returns whether the program waits, for other ranks or for the runtime.
     pub(crate) fn is_waiting(&self, is_program_waiting: bool) -> bool {
-        match self.runtime_activity.load(Relaxed) {
-            _ if self.operation_count.load(Relaxed) > 0 => false,
-            RUNTIME_WAITS => true,
-            RUNTIME_WORKS => false,
-            _ => is_program_waiting,
-        }
+        self.operation_count.load(Relaxed) == 0
+            && (is_program_waiting || self.runtime_activity.load(Relaxed) != 0)
     }
 }
 
