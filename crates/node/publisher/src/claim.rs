@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use respare_output_client::open_files::FILES_DIRECTORY;
+use respare_output_client::open_files::{FILES_DIRECTORY, SEGMENTS_DIRECTORY};
 use respare_types::event::Outcome;
 use respare_types::{JobId, Rank};
 
@@ -153,6 +153,7 @@ fn retire_staging(directory: &OutputDirectory, outcome: &Outcome) -> Result<()> 
     rename_if_present(&retired.join(EARLIER_OUTPUT_NAME), &kept_output)?;
     let keeps_files = read_complete_outcome(path, job_id).is_none();
     remove_remote_stagings(&retired, keeps_files)?;
+    directory.keep_input_tombstones(&retired)?;
     remove_tombstoned_directories(directory, &retired)?;
     apply_directory_attributes(directory, &retired)?;
     if keeps_files {
@@ -266,9 +267,9 @@ fn remove_tombstoned_directories(directory: &OutputDirectory, retired: &Path) ->
 /// Moves the staged logs and the files of the last generation out of `retired`.
 fn keep_unpublished_output(directory: &OutputDirectory, retired: &Path) -> Result<()> {
     let mut sources = list_directory(&retired.join(UNPUBLISHED_DIRECTORY))?;
-    sources.extend(
-        list_generations(retired)?.into_iter().max().map(|(_, last)| last.join(FILES_DIRECTORY)),
-    );
+    if let Some((_, last)) = list_generations(retired)?.into_iter().max() {
+        sources.extend([FILES_DIRECTORY, SEGMENTS_DIRECTORY].map(|name| last.join(name)));
+    }
     let unpublished = directory.get_unpublished_path();
     sources.iter().try_for_each(|source| {
         create_private_directory(&unpublished)?;
