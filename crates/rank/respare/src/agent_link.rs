@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use respare_communicator::{Channel, ChannelProvider, ChannelSocket};
@@ -88,7 +89,11 @@ impl AgentLink {
 
     fn read_blocking(&self, mailbox: &mut Mailbox) -> Result<()> {
         if let Some(&make_progress) = self.progress_hook.get() {
-            respare_output_client::make_progress_until_readable(&self.socket, make_progress);
+            respare_output_client::make_progress_until_readable(&self.socket, || {
+                if !self.control.is_progress_paused.load(Relaxed) {
+                    make_progress()
+                }
+            });
         }
         self.read_message(mailbox, RecvFlags::empty())
             .map_err(Error::wrap_io("read from the agent"))
