@@ -93,6 +93,9 @@ impl Workspace {
         kind: EventKind,
     ) -> Result<()> {
         self.track_unsealed_copy(name, &kind)?;
+        if matches!(kind, EventKind::Create { is_open: false, .. } | EventKind::Remove) {
+            self.remove_published_marker(name)?;
+        }
         if self.journal_writer.journal.has_overflowed || self.is_mpi_scratch_file(name) {
             return Ok(());
         }

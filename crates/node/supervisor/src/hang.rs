@@ -4,6 +4,7 @@
 //! A worker whose ranks have waited for the timeout joins an allgather. When all have joined, each
 //! reports in a second one whether its ranks have waited ever since. Then all waited at once.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use procfs::process::Process;
@@ -11,7 +12,7 @@ use respare_types::ranks::{RankFailure, RankFailureKind};
 
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
-use crate::rank::LocalRank;
+use crate::rank::{LocalRank, RankProcess};
 use crate::restore::RestoreProgress;
 
 /// The first timeout, in failure timeouts. It doubles after each hang, in case a call is only slow.
@@ -40,12 +41,22 @@ impl HangDetector {
     }
 }
 
-/// Returns whether a second thread of the process runs. One polls MPI.
-fn has_computing_thread(pid: u32) -> bool {
+/// Returns whether a second thread of the process runs, and may end the wait of the one that polls MPI.
+fn has_computing_thread(process: &RankProcess) -> bool {
+    let control = process.get_control();
+    if !control.is_some_and(|control| control.wait_state.is_thread_multiple.load(Relaxed)) {
+        return false;
+    }
+    let pid = process.get_rank_pid();
     let threads =
         Process::new(pid as i32).and_then(|process| process.tasks()).into_iter().flatten();
     let states = threads.flatten().flat_map(|thread| thread.stat()).map(|status| status.state);
     states.filter(|state| matches!(state, 'R' | 'D')).count() > 1
+}
+
+fn is_held_by_runtime(rank: &LocalRank) -> bool {
+    let control = rank.process.as_ref().and_then(RankProcess::get_control);
+    control.is_some_and(|control| control.wait_state.is_runtime_working())
 }
 
 impl Worker {
@@ -68,16 +79,19 @@ impl Worker {
     pub(crate) fn observe_waiting(&mut self, elapsed: Duration) {
         let processes = || self.ranks.iter().flat_map(|rank| &rank.process);
         let controls = processes().flat_map(|process| process.get_control());
-        let progress_count = controls.map(|control| control.get_progress_count()).sum();
+        // The end of the initialization is progress, since it shortens the timeout.
+        let progress_count = controls.map(|control| control.get_progress_count()).sum::<u64>()
+            + u64::from(self.has_reported_computing);
         let timeout = self.get_hang_timeout();
         let is_waiting = progress_count == self.hang.progress_count
             && self.ranks.iter().all(|rank| self.is_waiting_in_mpi(rank))
-            && (self.hang.waiting_time < timeout / 2
-                || !processes().any(|process| has_computing_thread(process.get_rank_pid())));
+            && (self.hang.waiting_time < timeout / 2 || !processes().any(has_computing_thread));
+        // A deadlocked program still takes cuts, so they only pause the count.
+        let is_paused = self.ranks.iter().any(is_held_by_runtime);
         let hang = &mut self.hang;
         hang.progress_count = progress_count;
         if is_waiting {
-            hang.waiting_time += elapsed;
+            hang.waiting_time += if is_paused { Duration::ZERO } else { elapsed };
         } else {
             hang.waiting_time = Duration::ZERO;
             hang.round_state = hang.round_state.map(|_| false);
@@ -98,7 +112,9 @@ impl Worker {
 
     pub(crate) fn confirm_waiting(&mut self) {
         let (key, exchange) = (format!("hung-{}", self.hang.round), self.exchange.clone());
-        let answer = (self.hang.round_state == Some(true)).then_some(self.hang.hang_count);
+        let is_hung =
+            self.hang.round_state == Some(true) && !self.ranks.iter().any(is_held_by_runtime);
+        let answer = is_hung.then_some(self.hang.hang_count);
         self.spawn_task(async move {
             let answers = exchange.allgather(&key, answer.into_iter().collect()).await;
             let counts = answers.into_iter().flatten().map(|answer| answer.first().copied());
