@@ -7,10 +7,11 @@
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | A repeated initialization sees its first files | `initialization` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `published_entries`, `origins` |
-//! | Images save temporary files | `temporary`, `undo_log`, `script_processes` |
+//! | Images save temporary files | `temporary`, `undo_log`, `cache_entries`, `script_processes` |
 //! | A saved epoch is published | `background` |
 
 mod background;
+mod cache_entries;
 mod client;
 mod directory_renames;
 mod hard_links;

@@ -6,16 +6,22 @@ use std::ops::Bound;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use respare_output_client::open_files::list_descriptors;
 use respare_output_client::protocol::{PathCall, RESTORED_FILE_PREFIX, TEMPORARY_LIST_BYTES};
 use respare_publisher::error::Result;
+use respare_types::Epoch;
 
 use crate::location::{LocatedCall, Location, Policy, UnstagedDirectories};
 use crate::path_calls::is_write_open;
 use crate::path_status::is_absent;
+use crate::readers::tolerate_exit;
 use crate::undo_log::UndoLog;
 
 /// How many removed paths stay listed, apart from those that the undo log would bring back.
 const MAX_ABSENT_COUNT: usize = 256;
+
+/// No resumed epoch follows it.
+const LAST_EPOCH: Epoch = Epoch(u64::MAX);
 
 #[derive(Clone, Copy)]
 struct Change {
@@ -25,6 +31,8 @@ struct Change {
     /// Whether a repeated wrapper script can bring the path back, so that its absence must stay listed.
     is_repeated: bool,
     has_undo_entry: bool,
+    /// For a file in a cache, the last epoch that `cache_entries` has for it.
+    cache_epoch: Option<Epoch>,
     /// The numbers of the rank's first and last call on it.
     first_call_index: u64,
     call_index: u64,
@@ -36,6 +44,8 @@ pub struct TemporaryPaths {
     pub is_imaged: bool,
     /// Whether the rank was launched for images, and has not chosen regions.
     pub may_use_images: bool,
+    /// The last cut that the rank has passed.
+    pub cut_epoch: Epoch,
     pub undo_log: Option<UndoLog>,
     changes: BTreeMap<PathBuf, Change>,
     call_count: u64,
@@ -107,6 +117,7 @@ impl TemporaryPaths {
             is_before_images,
             is_repeated: is_before_images,
             has_undo_entry: false,
+            cache_epoch: None,
             first_call_index: self.call_count,
             call_index: 0,
         });
@@ -118,7 +129,35 @@ impl TemporaryPaths {
         {
             change.has_undo_entry = undo_log.add_entry(path)?;
         }
+        // A repeated wrapper script needs the original.
+        self.record_cache_change(path, if is_before_images { LAST_EPOCH } else { self.cut_epoch })
+    }
+
+    fn record_cache_change(&mut self, path: &Path, epoch: Epoch) -> Result<()> {
+        if let Some((undo_log, change)) = self.undo_log.as_ref().zip(self.changes.get_mut(path))
+            && change.cache_epoch < Some(epoch)
+            && undo_log.is_in_cache(path)
+        {
+            undo_log.add_cache_change(path, epoch)?;
+            change.cache_epoch = Some(epoch);
+        }
         Ok(())
+    }
+
+    /// Runs at a cut. A file that the rank holds open can then change without a call on its path.
+    pub fn record_held_cache_files(&mut self, process_id: u32) -> Result<()> {
+        if self.changes.values().all(|change| change.cache_epoch.is_none()) {
+            return Ok(());
+        }
+        let descriptors = tolerate_exit(list_descriptors(process_id), process_id)?;
+        let mut writers = descriptors.iter().filter(|descriptor| descriptor.is_writable);
+        writers.try_for_each(|descriptor| self.record_cache_change(&descriptor.path, LAST_EPOCH))
+    }
+
+    /// Answers `Operation::ListKeptPaths`.
+    pub fn encode_kept_paths(&self, start_index: usize) -> Vec<u8> {
+        let paths = self.undo_log.as_ref().map(UndoLog::list_kept_paths);
+        encode_paths(paths.iter().flatten().skip(start_index))
     }
 
     /// A directory moves with all its entries, also those that the rank has not changed.

@@ -19,16 +19,18 @@ use std::time::{Duration, Instant, SystemTime};
 
 use respare_coding::compute_checksum;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
-use respare_publisher::directory::generate_unique_name;
+use respare_publisher::directory::{OWNER_PERMISSIONS, generate_unique_name};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
-use respare_types::{Generation, JobId};
+use respare_types::{Epoch, Generation, JobId};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use crate::cache_entries;
 use crate::location::UnstagedDirectories;
 use crate::path_status::{find_entry, may_be_writable, tolerate_unreachable};
+use crate::readers::compare_content;
 
 /// How long an agent waits for the holder of the lock before it revokes the link of that holder.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -51,14 +53,24 @@ pub struct UndoLog {
     roots: Vec<PathBuf>,
     /// These cannot store an entry, so [`HUGE_PAGE_LOG_ROOT`] holds their part.
     huge_page_mounts: Vec<PathBuf>,
+    caches: Vec<PathBuf>,
     name: String,
     generation: Generation,
+    /// 0 if the generation starts fresh.
+    pub resumed_epoch: Epoch,
 }
 
 impl UndoLog {
     pub fn new(directories: &UnstagedDirectories, job: JobId, generation: Generation) -> Self {
         let (roots, name) = (directories.list_saved_directories(), format!(".respare-undo-{job}"));
-        Self { roots, huge_page_mounts: directories.huge_page_mounts.clone(), name, generation }
+        Self {
+            roots,
+            huge_page_mounts: directories.huge_page_mounts.clone(),
+            caches: directories.caches.clone(),
+            name,
+            generation,
+            resumed_epoch: Epoch(0),
+        }
     }
 
     fn is_huge_page_path(&self, path: &Path) -> bool {
@@ -94,6 +106,29 @@ impl UndoLog {
             )));
         }
         write_entry(&entry_path, path).context("keep the original of", path)
+    }
+
+    /// Returns whether a rank of this generation has changed `path`.
+    pub fn has_entry(&self, path: &Path) -> bool {
+        self.find_entry_path(path).is_some_and(|entry_path| entry_path.exists())
+    }
+
+    pub fn is_in_cache(&self, path: &Path) -> bool {
+        self.caches.iter().any(|cache| path.starts_with(cache))
+    }
+
+    /// Records that `path`, which is in a cache, changes after the cut of `epoch`.
+    pub fn add_cache_change(&self, path: &Path, epoch: Epoch) -> Result<()> {
+        let entry_path = self.find_entry_path(path).filter(|entry_path| entry_path.exists());
+        let add_change =
+            |entry: PathBuf| cache_entries::add_change(&entry, epoch.max(self.resumed_epoch));
+        entry_path.map_or(Ok(()), add_change).context("record a change of", path)
+    }
+
+    /// Lists the files that [`Self::undo_earlier_generations`] has left as they are.
+    pub fn list_kept_paths(&self) -> Vec<PathBuf> {
+        let directories = self.caches.iter().map(|cache| cache.join(&self.name));
+        directories.flat_map(|it| cache_entries::list_kept_paths(&it, self.generation)).collect()
     }
 
     /// Returns whether a rank of this generation has created `path`.
@@ -153,9 +188,18 @@ impl UndoLog {
             }
         }
         entries.sort_unstable();
-        for (_, _, entry_path) in entries {
+        for (Reverse(generation), _, entry_path) in entries {
             if let Some((path, original, content)) = read_entry(&entry_path)? {
-                restore_original(&link.get_path(&path), original, content)?;
+                // In a generation between the two, the rank can have changed another host's file.
+                if generation.0 + 1 == self.generation.0
+                    && path.symlink_metadata().is_ok_and(|entry| entry.is_file())
+                    && cache_entries::is_unchanged_since(&entry_path, self.resumed_epoch)
+                {
+                    cache_entries::keep_path(&link.get_path(&entry_path), &path, self.generation)?;
+                } else {
+                    let path = link.get_path(&path);
+                    run_with_writable_parent(&path, || restore_original(&path, original, content))?;
+                }
                 fs::remove_file(link.get_path(&entry_path))?;
             }
         }
@@ -257,6 +301,22 @@ fn read_entry(entry_path: &Path) -> io::Result<Option<(PathBuf, Original, BufRea
     Ok(Some((OsString::from_vec(path).into(), original, reader)))
 }
 
+/// The lost generation can have made the directory of `path` read-only.
+fn run_with_writable_parent(
+    path: &Path,
+    change: impl FnOnce() -> io::Result<()>,
+) -> io::Result<()> {
+    let parent = path.parent().expect("the path lies in a root");
+    match find_entry(parent)?.filter(|entry| entry.mode() & OWNER_PERMISSIONS != OWNER_PERMISSIONS)
+    {
+        Some(entry) if is_own_directory(parent)? => {
+            fs::set_permissions(parent, Permissions::from_mode(entry.mode() | OWNER_PERMISSIONS))?;
+            change().and(fs::set_permissions(parent, entry.permissions()))
+        }
+        _ => change(),
+    }
+}
+
 fn restore_original(
     path: &Path,
     original: Original,
@@ -285,12 +345,17 @@ fn restore_original(
             }
         }
         Original::File { mode, modification_time } => {
-            let size_bytes = content.get_ref().metadata()?.len() - content.stream_position()?;
+            let start = content.stream_position()?;
+            let size_bytes = content.get_ref().metadata()?.len() - start;
+            // On tmpfs, a write through a mapping need not change the time.
             let is_unchanged = path.symlink_metadata().is_ok_and(|entry| {
                 (entry.mode(), entry.len(), entry.modified().ok())
                     == (mode, size_bytes, Some(modification_time))
-            });
+            }) && File::open(path)
+                .and_then(|file| compare_content(&mut content, file))
+                .unwrap_or(false);
             if !is_unchanged {
+                content.seek(io::SeekFrom::Start(start))?;
                 // A paused rank of the lost generation can still write the old inode.
                 let directory = path.parent().expect("the path lies in a root");
                 fs::create_dir_all(directory)?;
@@ -313,6 +378,8 @@ mod tests {
         UndoLog {
             roots: vec![root.into()],
             huge_page_mounts: Vec::new(),
+            caches: Vec::new(),
+            resumed_epoch: Epoch(0),
             name: "log".into(),
             generation: Generation(generation),
         }

@@ -30,6 +30,7 @@ fn reap_inherited_children() {
     INHERITED_CHILDREN.lock().expect("no holder panics").retain(is_running);
 }
 
+/// Call it before any file is listed, since a process that ends meanwhile may have changed one.
 pub fn check_children() -> Result<(), Obstacle> {
     reap_inherited_children();
     let options = WaitIdOptions::EXITED

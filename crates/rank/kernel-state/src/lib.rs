@@ -30,7 +30,7 @@ use std::time::SystemTime;
 use respare_image_abi::IdChanges;
 use serde::{Deserialize, Serialize};
 
-pub use crate::children::set_inherited_children;
+pub use crate::children::{check_children, set_inherited_children};
 use crate::descriptors::OpenFiles;
 pub use crate::descriptors::{PrivateMapping, SSSD_CACHE_DIRECTORY, SharedMapping};
 use crate::error::Context;
@@ -57,6 +57,11 @@ pub struct KernelState {
 }
 
 impl KernelState {
+    /// Makes the restore leave the closed files among `paths` as they are.
+    pub fn keep_files(&mut self, paths: &[PathBuf]) {
+        self.files.keep_files(paths);
+    }
+
     /// Lets the processes that feed the rank through pipes finish, as they had before the cut.
     pub fn drain_input_pipes(&self) -> Result<(), Error> {
         self.files.drain_input_pipes().context("read the pipe from its wrapper script")
@@ -191,7 +196,6 @@ impl ProcessAudit {
             .retain(|path| !self.name_pairs.iter().any(|pair| pair.is_script_path(path)));
         let files = FileUses { temporary_paths: &temporary_paths, ..*files };
         let files = OpenFiles::capture(&files, &self.locations, RankGroup(ranks));
-        children::check_children()?;
         let attributes = ProcessAttributes::capture(&self.confinement)?;
         Ok(KernelState {
             files: files?,

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use respare_coding::{SegmentHasher, gather_into_slots, update_placement};
 use respare_image_abi::{IdChanges, SuspendedProcess};
-use respare_kernel_state::{FileUses, KernelState, ProcessAudit, Ranks, skip_capture};
+use respare_kernel_state::{
+    FileUses, KernelState, Obstacle, ProcessAudit, Ranks, check_children, skip_capture,
+};
 use respare_output_client::OutputClient;
 use respare_rank_ipc::{
     ImageTrailer, LaunchRecord, LiveSnapshot, MappingCache, MonotonicTime, RankMessage,
@@ -134,6 +136,7 @@ impl Imager {
             );
             return Err(RankMessage::CutRefused { obstacle, is_transient: true });
         }
+        check_children().inspect_err(|_| self.skip_image()).map_err(create_refusal)?;
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings())
             .inspect_err(|_| self.skip_image())
@@ -144,12 +147,7 @@ impl Imager {
             temporary_paths,
         };
         let kernel_state =
-            self.audit.capture(&files, self.find_ranks().as_deref()).map_err(|obstacle| {
-                RankMessage::CutRefused {
-                    obstacle: obstacle.to_string(),
-                    is_transient: obstacle.is_transient,
-                }
-            })?;
+            self.audit.capture(&files, self.find_ranks().as_deref()).map_err(create_refusal)?;
         self.placement = update_placement(&self.placement, &memory.space.extents);
         memory.space.extents.clone_from(&self.placement);
         let resume_address = process.resume as usize;
@@ -186,7 +184,10 @@ impl Imager {
             .unwrap_or_else(|error| fail_restore(&format!("cannot clear its memory: {error}")));
         let Self { link, audit, catalog, buffers, launch, mpi, .. } = self;
         let mut restore_memory = || {
-            let description = receive_memory(link, &restorer, catalog, buffers);
+            let mut description = receive_memory(link, &restorer, catalog, buffers);
+            description
+                .kernel_state
+                .keep_files(&require_success(STAGE_OUTPUT, output.list_kept_paths()));
             let result = description.kernel_state.drain_input_pipes();
             result.unwrap_or_else(|error| fail_restore(&error.to_string()));
             require_success(STAGE_OUTPUT, output.wait_for_background_writers());
@@ -215,6 +216,10 @@ impl Imager {
         self.placement = description.space.extents;
         (description.resume_address, id_changes)
     }
+}
+
+fn create_refusal(obstacle: Obstacle) -> RankMessage {
+    RankMessage::CutRefused { obstacle: obstacle.to_string(), is_transient: obstacle.is_transient }
 }
 
 /// Waits for an intact image, and fills the upper half from it.

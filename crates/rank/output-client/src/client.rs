@@ -169,6 +169,11 @@ impl OutputClient {
         self.request_path_list(|paths| Operation::ListCreatedPaths { start_index: paths.len() })
     }
 
+    /// Lists the files in caches that need no restore.
+    pub fn list_kept_paths(&self) -> io::Result<Vec<PathBuf>> {
+        self.request_path_list(|paths| Operation::ListKeptPaths { start_index: paths.len() })
+    }
+
     /// Returns whether an earlier process of this launch had the rank's executable and arguments.
     pub fn has_ambiguous_command(&self) -> bool {
         self.page.has_ambiguous_command.load(Acquire)

@@ -161,7 +161,7 @@ impl Workspace {
         let arguments = read_argument_values(process_id);
         match self.initialization.view {
             _ if arguments.is_empty() => {}
-            View::Current => {}
+            View::Current | View::Resuming => {}
             View::Recording(rank) => {
                 let mut recording = self.initialization.lock_recording();
                 recording.chosen_names.entry(rank).or_default().arguments = arguments;

@@ -43,6 +43,8 @@ enum View {
     Current,
     Recording(Rank),
     Repeating(Rank),
+    /// A repeated initialization that knows that it resumes sees the job's changes, but not the user's.
+    Resuming,
 }
 
 #[derive(Default)]
@@ -76,6 +78,7 @@ impl Initialization {
             {
                 View::Repeating(*rank)
             }
+            Some(client) if self.is_repeating && client.is_reinitializing() => View::Resuming,
             _ => View::Current,
         };
     }
@@ -121,6 +124,9 @@ impl Workspace {
                 self.initialization.lock_recording().add_lookup(name, current.as_ref());
             }
             (View::Repeating(_), Some(record)) => return record.find_entry(name, current),
+            (View::Resuming, Some(record)) if record.is_constant_input(name)? => {
+                return record.find_entry(name, current);
+            }
             _ => {}
         }
         Ok(current)
@@ -166,8 +172,9 @@ impl Workspace {
             (View::Recording(_), _, Some((name, _))) => {
                 self.initialization.lock_recording().add_read(name, located.source.is_some());
             }
-            (View::Repeating(_), Some(record), Some((name, entry)))
-                if entry.as_ref().is_none_or(|entry| entry.layer != Layer::Staged) =>
+            (view @ (View::Repeating(_) | View::Resuming), Some(record), Some((name, entry)))
+                if entry.as_ref().is_none_or(|entry| entry.layer != Layer::Staged)
+                    && (view != View::Resuming || record.is_constant_input(name)?) =>
             {
                 record.check_content(name, self.find_lower(name)?.as_ref())?;
             }

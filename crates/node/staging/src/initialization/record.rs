@@ -256,6 +256,11 @@ impl InitialRecord {
         Ok(())
     }
 
+    /// Returns whether the first initialization has read `name`, and the job has not changed it.
+    pub fn is_constant_input(&self, name: &OutputName) -> Result<bool> {
+        Ok(self.has_file(name, READ_SUFFIX)? && !self.has_file(name, ORIGINAL_SUFFIX)?)
+    }
+
     pub fn is_changed(&self, name: &OutputName) -> Result<bool> {
         self.has_file(name, CHANGED_SUFFIX)
     }

@@ -16,6 +16,8 @@ use super::huge_page_file::is_on_hugetlbfs;
 use super::scratch::ScratchTable;
 use crate::error::{Context, Error, Obstacle};
 
+const OWNER_PERMISSIONS: u32 = 0o700;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Content {
     /// The rank has removed it, and a later step of the lost generation can have created it again.
@@ -57,9 +59,14 @@ pub fn capture_entries(
     paths.iter().map(capture_entry).collect()
 }
 
-/// Restores all but the regular files.
+/// Restores all but the regular files. Directories are writable until [`restore_directory_modes`].
 pub fn restore_entries(entries: &[TemporaryEntry]) -> Result<(), Error> {
     let is_absent = |entry: &&TemporaryEntry| matches!(entry.content, Content::Absent);
+    // A repeated wrapper script can have made a directory read-only.
+    let mut directories = entries.iter().filter(|entry| {
+        matches!(entry.content, Content::Directory { .. }) && entry.path.as_path().is_dir()
+    });
+    directories.try_for_each(TemporaryEntry::restore)?;
     let absent_entries = entries.iter().rev().filter(is_absent);
     absent_entries
         .chain(entries.iter().filter(|entry| !is_absent(entry)))
@@ -71,6 +78,16 @@ pub fn announce_files(entries: &[TemporaryEntry]) {
     for entry in entries.iter().filter(|entry| matches!(entry.content, Content::File)) {
         let _ = entry.path.open_staged(OFlags::WRONLY);
     }
+}
+
+/// All ranks must have restored their entries.
+pub fn restore_directory_modes(entries: &[TemporaryEntry]) -> io::Result<()> {
+    entries.iter().rev().try_for_each(|entry| match entry.content {
+        Content::Directory { mode } if mode & OWNER_PERMISSIONS != OWNER_PERMISSIONS => {
+            fs::set_permissions(entry.path.as_path(), Permissions::from_mode(mode))
+        }
+        _ => Ok(()),
+    })
 }
 
 /// Sets the times of the directories and links, and returns their new inodes. All ranks must have
@@ -139,8 +156,9 @@ impl TemporaryEntry {
         let path = self.path.as_path();
         let result = match &self.content {
             Content::Absent => remove_entry(path),
-            Content::Directory { mode } => fs::create_dir_all(path)
-                .and_then(|()| fs::set_permissions(path, Permissions::from_mode(*mode))),
+            Content::Directory { mode } => fs::create_dir_all(path).and_then(|()| {
+                fs::set_permissions(path, Permissions::from_mode(mode | OWNER_PERMISSIONS))
+            }),
             Content::SymbolicLink(target) => replace_with_link(path, target.as_path()),
             Content::File => Ok(()),
         };

@@ -19,6 +19,8 @@ use elf::segment::SegmentTable;
 use respare_coding::{SEGMENT_BYTES, SegmentHasher, compute_checksum};
 use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::{check_result, invoke};
+use respare_output_client::Agent;
+use respare_output_client::protocol::{Operation, Reply};
 use serde::{Deserialize, Serialize};
 
 use super::maps::{MappingStatistics, MapsEntry};
@@ -48,8 +50,8 @@ pub(crate) struct FileCatalog {
     preload_paths: Vec<PathBuf>,
     /// When the process started. A file that has changed since is the job's own work.
     started_at: SystemTime,
-    /// By inode and time of change.
-    digests: HashMap<(u64, SystemTime), Digest>,
+    /// By inode and time of change. `None` for a scratch file.
+    digests: HashMap<(u64, SystemTime), Option<Digest>>,
     /// The page size of each file system, by its device numbers.
     page_sizes: HashMap<(u32, u32), usize>,
 }
@@ -88,9 +90,11 @@ impl FileCatalog {
         if is_staged || changed_at > self.started_at && !is_preload {
             return None;
         }
-        let digest = *self.digests.entry((entry.inode, changed_at)).or_insert_with(|| {
-            read_build_id(&file).unwrap_or_else(|| hash_content(&file, &metadata))
-        });
+        let digest = (*self.digests.entry((entry.inode, changed_at)).or_insert_with(|| {
+            let digest = read_build_id(&file).unwrap_or_else(|| hash_content(&file, &metadata));
+            // The copy that a repeated wrapper script makes has another modification time.
+            (digest != Digest::Unknown || !is_scratch_file(entry.get_path())).then_some(digest)
+        }))?;
         let (path, modified_at) = (entry.get_path().into(), metadata.modified().ok());
         Some(MappedFile { path, length: metadata.len(), modified_at, digest })
     }
@@ -116,7 +120,26 @@ impl FileCatalog {
     }
 }
 
+/// Returns whether any rank of this host has changed the temporary file `path`.
+fn is_scratch_file(path: &Path) -> bool {
+    let operation = Operation::FindScratchFile { path: path.as_os_str().as_bytes().into() };
+    matches!(Agent::from_environment().and_then(|agent| agent.call(operation)), Ok(Reply::Path(_)))
+}
+
 impl MappedFile {
+    /// Returns whether the job has removed or replaced the file, which this epoch will publish.
+    pub fn is_superseded(&self) -> bool {
+        !self.path.as_bytes().starts_with(PRELOAD_PREFIX)
+            && match std::fs::metadata(&self.path) {
+                Ok(visible) => {
+                    (visible.len(), visible.modified().ok()) != (self.length, self.modified_at)
+                }
+                Err(error) => {
+                    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+                }
+            }
+    }
+
     fn is_same_file(&self, file: &File, metadata: &Metadata) -> bool {
         metadata.len() == self.length
             && match self.digest {

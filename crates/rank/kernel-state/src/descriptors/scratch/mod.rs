@@ -56,3 +56,15 @@ pub struct ScratchFile {
     needs_new_inode: bool,
     content: Content,
 }
+
+impl ScratchFile {
+    /// Makes a restore leave the file as it is, if it is closed and among `paths`.
+    pub fn keep_if_listed(&mut self, paths: &std::collections::HashSet<&std::path::Path>) {
+        if !self.is_held
+            && !self.has_dependents
+            && matches!(&self.names[..], [name] if paths.contains(name.as_path()) && name.as_path().is_file())
+        {
+            self.content = Content::Unneeded;
+        }
+    }
+}
