@@ -28,7 +28,11 @@ const TEMPORARY_DIRECTORIES: [&str; 2] = ["/tmp", "/var/tmp"];
 const CACHE_DIRECTORIES: [&str; 2] = [".cache", ".nv"];
 const PYTHON_CACHE_DIRECTORY: &str = "__pycache__";
 /// How the names start that MPI libraries and their launchers create in a temporary directory.
-const MPI_SESSION_PREFIXES: [&str; 6] = ["ompi.", "openmpi-", "pmix", "prte", "spmix_", "mpich_"];
+const MPI_SESSION_PREFIXES: [&str; 5] =
+    ["openmpi-sessions-", "pmix_dstor_", "spmix_appdir_", "mpich_shar_tmp", "mpich_shm_"];
+/// The same for the names that go on with a host, a user id or a process id, and so have a digit.
+const NUMBERED_SESSION_PREFIXES: [&str; 6] =
+    ["ompi.", "pmix.", "pmix-", "prte.", "prted.", "prterun."];
 /// The start of the name of a directory with listings of the launch directory.
 pub const VIEW_PREFIX: &str = "view-";
 /// The same for the output directory.
@@ -82,7 +86,7 @@ pub struct UnstagedDirectories {
     memory: Vec<PathBuf>,
     /// They are among `memory`.
     pub huge_page_mounts: Vec<PathBuf>,
-    caches: Vec<PathBuf>,
+    pub caches: Vec<PathBuf>,
     /// See `spool_directory.rs`.
     spools: Mutex<BTreeSet<PathBuf>>,
 }
@@ -150,9 +154,12 @@ impl UnstagedDirectories {
 
     fn is_mpi_session(&self, path: &Path) -> bool {
         self.temporary.iter().any(|directory| {
-            let name =
-                path.strip_prefix(directory).map_or(&[][..], |name| name.as_os_str().as_bytes());
-            MPI_SESSION_PREFIXES.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+            let name = path.strip_prefix(directory).ok().and_then(|rest| rest.iter().next());
+            let name = name.unwrap_or_default().as_bytes();
+            let has_prefix = |prefix: &&str| name.starts_with(prefix.as_bytes());
+            MPI_SESSION_PREFIXES.iter().any(has_prefix)
+                || NUMBERED_SESSION_PREFIXES.iter().any(has_prefix)
+                    && name.iter().any(u8::is_ascii_digit)
         })
     }
 

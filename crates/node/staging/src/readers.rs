@@ -327,8 +327,12 @@ pub fn check_unmapped(original: &Entry, process_id: u32) -> Result<()> {
 fn compare_files(left: &Path, right: &Path) -> io::Result<bool> {
     let left = open_for_reading(left)?;
     nfs::bypass_page_cache(&left)?;
-    let mut left = BufReader::with_capacity(COMPARISON_BYTES, left);
-    let (mut right, mut buffer) = (open_for_reading(right)?, Vec::new());
+    compare_content(left, open_for_reading(right)?)
+}
+
+/// Like [`compare_files`], for what remains of two readers.
+pub fn compare_content(left: impl Read, mut right: impl Read) -> io::Result<bool> {
+    let (mut left, mut buffer) = (BufReader::with_capacity(COMPARISON_BYTES, left), Vec::new());
     loop {
         let bytes = left.fill_buf()?;
         buffer.clear();

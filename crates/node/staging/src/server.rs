@@ -215,9 +215,15 @@ impl Server {
             }
             (Command::AddClient { client_id, mut client }, _) => {
                 let generation = client.get_generation();
-                let undo_log =
+                let mut undo_log =
                     UndoLog::new(&self.unstaged_directories, self.directory.job_id, generation);
+                undo_log.resumed_epoch =
+                    self.timeline.as_ref().and_then(|it| it.resumed_epoch).unwrap_or_default();
                 undo_log.undo_earlier_generations()?;
+                client
+                    .page
+                    .uses_temporary_files
+                    .store(!undo_log.list_kept_paths().is_empty(), Release);
                 client.unstaged_files.temporary_paths.undo_log = Some(undo_log);
                 self.ranks_by_client_id.retain(|_, rank| *rank != client.rank);
                 self.ranks_by_client_id.insert(client_id, client.rank);
@@ -381,11 +387,22 @@ impl Server {
             }
             Operation::ListTemporaryPaths { previous_path } => {
                 let paths = &mut client.unstaged_files.temporary_paths;
+                paths.record_held_cache_files(call.process_id)?;
                 Reply::Path(paths.encode_paths_after(OsStr::from_bytes(previous_path).as_ref()))
             }
             Operation::ListCreatedPaths { start_index } => Reply::Path(
                 client.unstaged_files.temporary_paths.encode_created_paths(*start_index),
             ),
+            Operation::ListKeptPaths { start_index } => {
+                Reply::Path(client.unstaged_files.temporary_paths.encode_kept_paths(*start_index))
+            }
+            Operation::FindScratchFile { path } => {
+                let undo_log = client.unstaged_files.temporary_paths.undo_log.as_ref();
+                match undo_log.is_some_and(|log| log.has_entry(OsStr::from_bytes(path).as_ref())) {
+                    true => Reply::Path(path.clone()),
+                    false => Reply::Done,
+                }
+            }
             Operation::FindBackgroundWriter => {
                 let name = client.find_background_writer(call.process_id);
                 name.map_or(Reply::Done, |name| Reply::Path(name.into()))
@@ -470,6 +487,7 @@ impl Server {
                     timeline.step_files.check_call(path_call, &located, label)?;
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
+                temporary_paths.cut_epoch = Epoch(client.page.cut_epoch.load(Acquire));
                 temporary_paths.record_call(path_call, &located, &self.unstaged_directories)?;
                 workspace.record_unstaged_creation(path_call, &located);
                 client.note_path_call(call.process_id, path_call, &located);

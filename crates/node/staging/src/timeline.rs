@@ -41,7 +41,7 @@ pub struct Timeline {
     pub has_superseded_predecessors: bool,
     /// The last record; `None` until that of the resumed epoch is published.
     pub record: Option<OutputRecord>,
-    resumed_epoch: Option<Epoch>,
+    pub resumed_epoch: Option<Epoch>,
     /// The last epoch that this node has published.
     published_epoch: Epoch,
     /// The number of workers in a round: 1 without a shared file system.

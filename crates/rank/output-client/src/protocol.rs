@@ -78,6 +78,11 @@ pub enum Operation {
     FindBackgroundWriter,
     /// The rank saves regions, so no restore rolls back its temporary files.
     AnnounceRegions,
+    /// Answered with `path` if a rank of this generation has changed that temporary file, or else with
+    /// [`Reply::Done`].
+    FindScratchFile { path: Vec<u8> },
+    /// Like [`Self::ListCreatedPaths`], for the files in caches that a restore must leave as they are.
+    ListKeptPaths { start_index: usize },
     /// `path` is what `/proc` shows for an open working copy with `inode` on NFS. Answered with what it
     /// would show if this host had made the renames and removals of all hosts.
     FindHeldPath { path: Vec<u8>, inode: u64 },

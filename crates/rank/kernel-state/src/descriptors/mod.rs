@@ -6,6 +6,7 @@ mod events;
 mod file;
 mod generated_file;
 mod huge_page_file;
+mod listing_order;
 mod locks;
 mod mappings;
 mod name_service;

@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 
 use respare_image_abi::InodeChange;
 use respare_image_abi::placeholders::{RESERVED_NUMBERS, open_placeholder};
@@ -12,6 +13,7 @@ use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
 
 use super::devices::Devices;
+use super::listing_order::ListingOrder;
 use super::mappings::SavedMapping;
 use super::nfs_paths::{correct_private_mapping, correct_shared_mapping};
 use super::object::{
@@ -33,6 +35,7 @@ pub struct OpenFiles {
     objects: Vec<(Object, Vec<Description>)>,
     mappings: Vec<SavedMapping>,
     temporary_entries: Vec<TemporaryEntry>,
+    listing_orders: Vec<ListingOrder>,
     scratch_files: Vec<ScratchFile>,
     devices: Devices,
     /// Whether any rank has scratch files, so that all restore them together.
@@ -59,7 +62,12 @@ impl OpenFiles {
         }
         let listing = listing.inspect_err(|_| scratch::exchange_nothing(ranks));
         let result = listing.and_then(|(open_files, table)| {
-            Ok(Self { scratch_files: table.read_files(ranks)?, is_collective: true, ..open_files })
+            Ok(Self {
+                scratch_files: table.read_files(ranks)?,
+                listing_orders: ListingOrder::capture_all(files.temporary_paths),
+                is_collective: true,
+                ..open_files
+            })
         });
         // No rank may continue while another still reads a file.
         ranks.wait_for_ranks();
@@ -124,12 +132,18 @@ impl OpenFiles {
                 objects,
                 mappings,
                 temporary_entries,
+                listing_orders: Vec::new(),
                 scratch_files,
                 devices,
                 is_collective: false,
             },
             table,
         ))
+    }
+
+    pub fn keep_files(&mut self, paths: &[PathBuf]) {
+        let paths = paths.iter().map(PathBuf::as_path).collect();
+        self.scratch_files.iter_mut().for_each(|file| file.keep_if_listed(&paths));
     }
 
     pub fn drain_input_pipes(&self) -> io::Result<()> {
@@ -150,6 +164,9 @@ impl OpenFiles {
             RestoredFiles::create(&self.scratch_files, &inherited)
         })?;
         ranks.wait_for_ranks();
+        let result = self.listing_orders.iter().try_for_each(ListingOrder::restore);
+        result.context("restore the order of a temporary directory")?;
+        ranks.wait_for_ranks();
         run_with_listed_memory_files(|| temporary::announce_files(&self.temporary_entries));
         scratch_files.open_held_files(ranks)?;
         for (object, descriptions) in &self.objects {
@@ -165,6 +182,8 @@ impl OpenFiles {
         inode_changes
             .extend(self.devices.list_changes(&Devices::read().context("list the mounts")?));
         inode_changes.extend(temporary::finish_entries(&self.temporary_entries));
+        temporary::restore_directory_modes(&self.temporary_entries)
+            .context("restore the mode of a temporary directory")?;
         // Closing any descriptor of a file releases the POSIX locks on it.
         drop(inherited);
         for (object, descriptions) in &self.objects {

@@ -78,6 +78,7 @@ pub(crate) fn capture_memory(
         catalog,
         temporary_paths,
         file_indexes: HashMap::new(),
+        superseded_files: Vec::new(),
         page_map: PageMap::open().map_err(describe_error)?,
         statistics: None,
         shared_mappings: Vec::new(),
@@ -145,6 +146,8 @@ struct Scan<'a> {
     temporary_paths: &'a [PathBuf],
     /// By inode and name.
     file_indexes: HashMap<(u64, &'a [u8]), Option<usize>>,
+    /// The mapped inputs that this epoch removes or replaces.
+    superseded_files: Vec<(u64, &'a [u8])>,
     page_map: PageMap,
     statistics: Option<MappingStatistics>,
     shared_mappings: Vec<SharedMapping>,
@@ -175,9 +178,19 @@ impl<'a> Scan<'a> {
             {
                 return None;
             }
-            self.space.files.push(self.catalog.identify_file(entry)?);
+            let file = self.catalog.identify_file(entry)?;
+            if file.is_superseded() {
+                self.superseded_files.push((entry.inode, entry.name));
+                return None;
+            }
+            self.space.files.push(file);
             Some(self.space.files.len() - 1)
         });
+        if self.superseded_files.contains(&(entry.inode, entry.name))
+            && entry.protection & libc::PROT_WRITE == 0
+        {
+            return Ok(None);
+        }
         if index.is_none() && (!entry.is_shared || is_shared_zeros(entry)) {
             let page_bytes = self.catalog.find_page_bytes(entry).map_err(describe_error)?;
             if page_bytes > PAGE_BYTES {

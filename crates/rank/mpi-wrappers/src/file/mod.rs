@@ -4,6 +4,7 @@
 
 pub(crate) mod access;
 mod location;
+mod memory_paths;
 pub(crate) mod restore;
 
 use std::ffi::CString;
@@ -21,6 +22,8 @@ use crate::state::{State, StateGuard, lock_state};
 use crate::{call_real, collective, datatype, error_handler};
 
 const MODE_CREATE: i32 = 1;
+const MODE_READ_ONLY: i32 = 2;
+const MODE_DELETE_ON_CLOSE: i32 = 16;
 const MODE_EXCLUSIVE: i32 = 64;
 const MODE_APPEND: i32 = 128;
 const MODE_SEQUENTIAL: i32 = 256;
@@ -75,6 +78,10 @@ pub(crate) fn open(call: Call) -> Outcome {
     }
     // SAFETY: `result` receives a handle of this kind.
     unsafe { result.write_handle(Kind::File, 0, Kind::File.get_null()) };
+    if mode & (MODE_READ_ONLY | MODE_DELETE_ON_CLOSE) != MODE_READ_ONLY {
+        // SAFETY: `name` is a C string.
+        memory_paths::announce_change(unsafe { name.get_string() });
+    }
     let directory = std::env::current_dir().ok();
     let communicator = create_private_communicator(parent.get_word())?;
     crate::call_history::count_internal_calls(parent.get_word(), 1, 0);
@@ -108,6 +115,12 @@ pub(crate) fn open(call: Call) -> Outcome {
         free_private_communicator(communicator)?;
     }
     outcome.map_err(|error| error.attribute_to(Kind::File, Kind::File.get_null()))
+}
+
+pub(crate) fn delete(call: Call) -> Outcome {
+    // SAFETY: argument 0 is a C string.
+    memory_paths::announce_change(unsafe { call.arguments[0].get_string() });
+    crate::call::forward(call)
 }
 
 pub(crate) fn close(call: Call) -> Outcome {
