@@ -15,7 +15,7 @@ use crate::collective::record_collective;
 use crate::function::{Function, Outcome};
 use crate::predefined::Predefined;
 use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{call_real, cut, datatype, probe, request, require_real};
+use crate::{call_real, cut, datatype, packing, request, require_real};
 
 /// Above this many bytes per rank, libraries make a sender wait for its receiver.
 const MAX_EAGER_SIZE: i64 = 64 << 10;
@@ -136,7 +136,7 @@ fn copy_staged_data(
         let typed = (0, count.get_count(), datatype);
         let packed = (staging, size, Predefined::Packed.get_real());
         let (source, target) = if is_unpacking { (packed, typed) } else { (typed, packed) };
-        return probe::copy_data(state, source, target);
+        return packing::copy_data(state, source, target);
     }
     match is_unpacking {
         true => call_real!(Unpack, staging, size, &mut 0_i32, buffer, count, datatype, real),

@@ -14,10 +14,11 @@ use crate::info::{self, Hints};
 use crate::negotiation::compute_hash;
 use crate::predefined::Predefined;
 use crate::probe::BufferedMessage;
+use crate::reentry::call_virtual;
 use crate::request::Operation;
 use crate::state::{State, StateGuard, lock_state};
 use crate::topology::Topology;
-use crate::{attribute, cut, error_handler, group, require_real};
+use crate::{attribute, completion, cut, error_handler, group, require_real};
 
 /// The first entries of the table.
 pub const WORLD: Handle = VIRTUAL_HANDLES.start;
@@ -369,11 +370,27 @@ pub fn set_info(call: Call) -> Outcome {
     run_blocking_call(&mut state, || real_call.run())
 }
 
+fn check_freeable(handle: Handle) -> Outcome {
+    match lock_state().communicators.get(handle) {
+        Some(entry) if entry.reference_count > 0 => Ok(()),
+        _ => Err(Error::new(abi::COMMUNICATOR_ERROR)),
+    }
+}
+
+/// Completes the transfers whose requests the application has freed, and waits for all members.
+pub fn disconnect(call: Call) -> Outcome {
+    let (_, handle) = call.get_object();
+    check_freeable(handle)?;
+    completion::wait_for_matching(|request| {
+        request.is_detached && request.operation.get_transfer_communicator() == Some(handle)
+    });
+    call_virtual!(Barrier, handle)?;
+    free(call)
+}
+
 pub fn free(call: Call) -> Outcome {
     let (kind, handle) = call.get_object();
-    if lock_state().communicators.get(handle).is_none_or(|entry| entry.reference_count == 0) {
-        return Err(Error::new(abi::COMMUNICATOR_ERROR));
-    }
+    check_freeable(handle)?;
     attribute::delete_attributes(kind, handle)?;
     lock_state().release(kind, handle);
     // SAFETY: argument 0 receives a handle of this kind.

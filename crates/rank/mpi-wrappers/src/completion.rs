@@ -8,7 +8,7 @@ use crate::call::{Argument, Call};
 use crate::cut::enter_communication;
 use crate::function::{Error, Function, Outcome};
 use crate::generalized::Callbacks;
-use crate::request::{self, BATCH_SIZE, Definition, Phase, create_invalid_request_error};
+use crate::request::{self, BATCH_SIZE, Definition, Phase, Request, create_invalid_request_error};
 use crate::state::{Backoff, State, StateGuard, lock_state};
 use crate::{call_real, collective, generalized, point_to_point};
 
@@ -29,6 +29,14 @@ pub fn wait_until<T>(mut test: impl FnMut(&mut StateGuard) -> Option<T>) -> T {
         backoff.pass_lock();
     }
     unreachable!()
+}
+
+/// Waits until no request satisfies `is_included`, which must not hold for a complete one.
+pub(crate) fn wait_for_matching(is_included: impl Fn(&Request) -> bool) {
+    wait_until(|state| {
+        request::test_matching(state, &is_included);
+        state.requests.table.iter().all(|(_, request)| !is_included(request)).then_some(())
+    });
 }
 
 /// Calls `test` once if the call is not blocking.
@@ -247,11 +255,17 @@ impl RequestArray {
     /// Tests the active requests among the next `BATCH_SIZE`.
     fn test_batch(&self, state: &mut State, first_index: usize) {
         let (mut batch, mut size) = ([0; BATCH_SIZE], 0);
-        for index in first_index..self.count.min(first_index + BATCH_SIZE) {
+        let indices = first_index..self.count.min(first_index + BATCH_SIZE);
+        for index in indices.clone() {
             batch[size] = self.get_handle(index);
             size += usize::from(is_active(state, batch[size]));
         }
         request::test_batch(state, &batch[..size]);
+        for index in indices {
+            if let Some(request) = state.requests.table.get_mut(self.get_handle(index)) {
+                request.is_completion_unobserved = false;
+            }
+        }
     }
 
     fn test_all(&self, state: &mut State) {
@@ -319,7 +333,12 @@ pub fn complete_all(call: Call) -> Outcome {
 pub fn complete_any(call: Call) -> Outcome {
     let mut array = RequestArray::new(call);
     let result = poll(array.is_blocking, |state| {
-        let index = array.find_index(state, 0, Progress::Complete).or_else(|| {
+        let is_observed_complete = |&index: &usize| {
+            let handle = array.get_handle(index);
+            get_progress(state, handle) == Progress::Complete
+                && !state.requests.table[handle].is_completion_unobserved
+        };
+        let index = (0..array.count).find(is_observed_complete).or_else(|| {
             array.test_all(state);
             array.find_index(state, 0, Progress::Complete)
         });

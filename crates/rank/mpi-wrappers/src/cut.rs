@@ -97,6 +97,12 @@ impl Control {
         Some(postcard::from_bytes(&bytes).expect("all ranks run the same runtime"))
     }
 
+    /// Lets the library serve the operations of other ranks.
+    pub fn make_progress(&self) {
+        let (source, status) = (abi::get_any_source(), abi::get_status_ignore());
+        require_real!(Iprobe, source, COPY_TAG, self.communicator, &mut 0, status);
+    }
+
     /// Adds `values` over all ranks.
     pub fn sum_over_ranks<const N: usize>(&self, mut values: [u64; N]) -> [u64; N] {
         let (datatype, sum) = (Predefined::Unsigned64.get_real(), Predefined::Sum.get_real());

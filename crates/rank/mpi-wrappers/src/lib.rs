@@ -36,6 +36,7 @@ mod lifecycle;
 mod lookup;
 pub mod negotiation;
 pub mod operation;
+mod packing;
 mod point_to_point;
 pub mod predefined;
 mod probe;

@@ -8,12 +8,13 @@ use crate::abi::{self, ANY_TAG, Handle, Kind, RealHandle, Status};
 use crate::call::{Argument, Call};
 use crate::call_real;
 use crate::communicator::{self, INTERNAL};
-use crate::completion::{wait_for_request, wait_until};
+use crate::completion::{wait_for_matching, wait_for_request};
 use crate::cut::enter_communication;
 use crate::function::{Error, Function, Outcome};
 use crate::handle_table::VIRTUAL_HANDLES;
+use crate::packing::{self, PackedLayout};
 use crate::predefined::Predefined;
-use crate::probe::{self, PackedLayout};
+use crate::probe;
 use crate::request::{self, Definition, Operation, Phase, Request, Send};
 use crate::state::{State, StateGuard, lock_state};
 
@@ -93,6 +94,12 @@ impl Transfer {
     pub fn create_internal(world_rank: i32, tag: i32) -> Self {
         let datatype = Predefined::Byte.get_handle();
         Self { buffer: 0, count: 0, datatype, peer: world_rank, tag, communicator: INTERNAL }
+    }
+
+    /// Returns whether a message that a cut has drained can complete the transfer at its start.
+    #[inline(always)]
+    fn can_match_drained(&self, mode: Mode) -> bool {
+        mode == Mode::Receive && self.peer != abi::get_null_process()
     }
 
     #[inline(always)]
@@ -283,7 +290,7 @@ fn start_copied_send(state: &mut State, mode: Mode, transfer: &Transfer) -> Outc
     let started = match transfer.peer == abi::get_null_process() {
         true => start_transfer(state, Mode::Standard, transfer, false)?,
         false => {
-            let data = probe::pack(state, transfer)?;
+            let data = packing::pack(state, transfer)?;
             start_packed_send(state, mode, transfer, data)?
         }
     };
@@ -390,6 +397,7 @@ pub fn handle_start(call: Call) -> Outcome {
     let mode = Mode::find(call.function);
     let is_tested = mode == Mode::Standard && transfer.count <= MAX_TESTED_COUNT;
     let handle = start_transfer(&mut state, mode, &transfer, is_tested)?.insert(&mut state);
+    state.requests.table[handle].is_completion_unobserved = transfer.can_match_drained(mode);
     // SAFETY: argument 6 receives a handle of this kind.
     unsafe { call.arguments[6].write_handle(Kind::Request, 0, handle) };
     Ok(())
@@ -411,7 +419,11 @@ pub fn create_persistent(call: Call) -> Outcome {
 
 /// Starts a persistent request, or a receive that was withdrawn for a cut.
 pub fn restart(state: &mut State, handle: Handle, mode: Mode, transfer: Transfer) -> Outcome {
-    start_transfer(state, mode, &transfer, false).map(|started| started.assign(state, handle))
+    start_transfer(state, mode, &transfer, false)?.assign(state, handle);
+    if let Some(request) = state.requests.table.get_mut(handle) {
+        request.is_completion_unobserved = transfer.can_match_drained(mode);
+    }
+    Ok(())
 }
 
 pub fn get_acknowledgement_tag(request: Handle) -> i32 {
@@ -480,13 +492,10 @@ pub fn attach_buffer(call: Call) -> Outcome {
 }
 
 pub fn flush_buffer(_: Call) -> Outcome {
-    let is_buffered = |request: &Request| {
+    wait_for_matching(|request| {
         matches!(request.operation, Operation::Send(Send { is_buffered: true, .. }))
-    };
-    wait_until(|state| {
-        request::test_matching(state, is_buffered);
-        state.requests.table.iter().all(|(_, request)| !is_buffered(request)).then_some(Ok(()))
-    })
+    });
+    Ok(())
 }
 
 pub fn detach_buffer(call: Call) -> Outcome {

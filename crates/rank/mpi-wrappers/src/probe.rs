@@ -3,93 +3,14 @@
 use crate::abi::{self, ANY_TAG, Handle, Kind, RealHandle, Status};
 use crate::call::Call;
 use crate::completion::{poll, wait_for_request};
-use crate::cut::{COPY_TAG, enter_communication};
+use crate::cut::enter_communication;
 use crate::function::{Error, Function, Outcome};
-use crate::point_to_point::{self, Transfer, select_variant};
+use crate::packing::{PackedLayout, unpack_data};
+use crate::point_to_point::{self, select_variant};
 use crate::predefined::Predefined;
 use crate::request::{Operation, Phase, Request};
 use crate::state::State;
 use crate::{call_real, communicator, require_real};
-
-const CHUNK_SIZE: usize = 1 << 30;
-
-/// Describes any number of packed bytes with a 32-bit count.
-pub struct PackedLayout {
-    pub count: i32,
-    pub datatype: RealHandle,
-    is_derived: bool,
-}
-
-impl PackedLayout {
-    pub fn new(size: usize) -> Self {
-        let packed = Predefined::Packed.get_real();
-        if let Ok(count) = i32::try_from(size) {
-            return Self { count, datatype: packed, is_derived: false };
-        }
-        let (mut chunk, mut datatype) = (0_usize, 0_usize);
-        require_real!(Type_contiguous, CHUNK_SIZE, packed, &mut chunk);
-        let mut counts = [size / CHUNK_SIZE, size % CHUNK_SIZE].map(|count| count as i32);
-        let mut offsets = [0, size - size % CHUNK_SIZE];
-        let datatypes = Kind::Datatype.pack([chunk, packed].into_iter());
-        require_real!(
-            Type_create_struct,
-            2,
-            &mut counts,
-            &mut offsets,
-            datatypes.as_ptr(),
-            &mut datatype
-        );
-        require_real!(Type_commit, &mut datatype);
-        require_real!(Type_free, &mut chunk);
-        Self { count: 1, datatype, is_derived: true }
-    }
-}
-
-impl Drop for PackedLayout {
-    fn drop(&mut self) {
-        if self.is_derived {
-            require_real!(Type_free, &mut self.datatype);
-        }
-    }
-}
-
-/// Copies between two descriptions of data by a message to this rank, which has the exact semantics
-/// of a receive for short and for truncated messages.
-pub(crate) fn copy_data(
-    state: &State,
-    source: (usize, i64, RealHandle),
-    target: (usize, i64, RealHandle),
-) -> Outcome {
-    let function =
-        select_variant(source.1.max(target.1), [Function::Sendrecv, Function::Sendrecv_c]);
-    let (rank, communicator) = (state.control.rank, state.control.communicator);
-    let outcome = call_real!(
-        function,
-        source.0,
-        source.1,
-        source.2,
-        rank,
-        COPY_TAG,
-        target.0,
-        target.1,
-        target.2,
-        rank,
-        COPY_TAG,
-        communicator,
-        abi::get_status_ignore()
-    );
-    outcome.map_err(|error| Error::new(error.code))
-}
-
-pub fn pack(state: &State, transfer: &Transfer) -> Outcome<Box<[u8]>> {
-    let (datatype, mut element_size) = (state.get_real(Kind::Datatype, transfer.datatype), 0_i64);
-    call_real!(Type_size_x, datatype, &mut element_size)?;
-    let size = element_size.checked_mul(transfer.count).and_then(|size| usize::try_from(size).ok());
-    let mut data = vec![0_u8; size.ok_or(Error::new(abi::get_count_error()))?].into_boxed_slice();
-    let layout = PackedLayout::new(data.len());
-    let target = (data.as_mut_ptr() as usize, layout.count.into(), layout.datatype);
-    copy_data(state, (transfer.buffer, transfer.count, datatype), target).map(|()| data)
-}
 
 pub struct BufferedMessage {
     pub source: i32,
@@ -126,12 +47,8 @@ impl BufferedMessage {
         count: i64,
         datatype: Handle,
     ) -> (Status, Outcome) {
-        let layout = PackedLayout::new(self.data.len());
-        let source = (self.data.as_ptr() as usize, layout.count.into(), layout.datatype);
-        (
-            self.get_status(),
-            copy_data(state, source, (buffer, count, state.get_real(Kind::Datatype, datatype))),
-        )
+        let target = (buffer, count, state.get_real(Kind::Datatype, datatype));
+        (self.get_status(), unpack_data(state, &self.data, target))
     }
 }
 

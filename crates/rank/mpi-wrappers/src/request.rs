@@ -35,6 +35,18 @@ pub(crate) enum Operation {
     },
 }
 
+impl Operation {
+    /// Returns the communicator of a send or a receive.
+    pub(crate) fn get_transfer_communicator(&self) -> Option<Handle> {
+        match self {
+            Self::Send(Send { communicator, .. })
+            | Self::Receive { transfer: Transfer { communicator, .. }, .. }
+            | Self::MatchedReceive { communicator } => Some(*communicator),
+            Self::None | Self::Collective { .. } => None,
+        }
+    }
+}
+
 pub(crate) struct Send {
     pub communicator: Handle,
     pub peer: i32,
@@ -78,6 +90,9 @@ pub struct Request {
     /// The application has no handle, so the request is removed when it completes.
     pub(crate) is_detached: bool,
     pub(crate) is_cancel_requested: bool,
+    /// Whether a cut may have completed the request, and the application has not tested it since.
+    /// Without the cut it would still be pending, so `MPI_Waitany` prefers other complete requests.
+    pub(crate) is_completion_unobserved: bool,
 }
 
 #[derive(Default)]
@@ -90,7 +105,14 @@ pub struct Requests {
 impl Request {
     #[inline(always)]
     pub(crate) fn new(operation: Operation, phase: Phase) -> Self {
-        Self { operation, phase, definition: None, is_detached: false, is_cancel_requested: false }
+        Self {
+            operation,
+            phase,
+            definition: None,
+            is_detached: false,
+            is_cancel_requested: false,
+            is_completion_unobserved: false,
+        }
     }
 
     pub(crate) fn define(definition: Definition, phase: Phase) -> Self {
@@ -198,7 +220,7 @@ pub(crate) fn record_completion(
 #[inline(always)]
 pub(crate) fn set_complete(state: &mut State, handle: Handle, status: Status, outcome: Outcome) {
     let request = &mut state.requests.table[handle];
-    request.phase = Phase::Complete(status, outcome);
+    (request.phase, request.is_completion_unobserved) = (Phase::Complete(status, outcome), true);
     if request.is_detached {
         remove(state, handle);
     }

@@ -66,6 +66,8 @@ struct Attributes {
 
 pub struct Window {
     communicator: Handle,
+    /// The same on all members, and larger than that of each older window of any member.
+    creation_ordinal: u64,
     rank: i32,
     rank_count: i32,
     attributes: Box<Attributes>,
@@ -87,12 +89,7 @@ impl Window {
                 let function = if is_large { Function::Win_create_c } else { Function::Win_create };
                 call_real!(function, base, size, unit, info, communicator, &mut real)?;
             }
-            Memory::Dynamic(regions) => {
-                call_real!(Win_create_dynamic, info, communicator, &mut real)?;
-                for (&address, &size) in regions.iter() {
-                    call_real!(Win_attach, real, address, size)?;
-                }
-            }
+            Memory::Dynamic(_) => call_real!(Win_create_dynamic, info, communicator, &mut real)?,
             Memory::Shared(memory) => real = memory.create_window(communicator, self.rank)?,
         }
         let mut real_model: *const i32 = &model;
@@ -130,9 +127,14 @@ fn find_window(state: &mut State, handle: Handle) -> Outcome<&mut Entry<Window>>
 /// Takes a cut if one is due, and serves the operations of other ranks. A program can wait for
 /// those in a loop that has no other MPI call than a flush or a lock.
 fn make_progress() {
-    let state = cut::enter_communication();
-    let (source, status) = (abi::get_any_source(), abi::get_status_ignore());
-    require_real!(Iprobe, source, abi::ANY_TAG, state.control.communicator, &mut 0, status);
+    cut::enter_communication().control.make_progress();
+}
+
+/// Returns the largest `value` of any member. It is collective.
+fn find_maximum(mut value: u64, communicator: RealHandle) -> u64 {
+    let (datatype, maximum) = (Predefined::Unsigned64.get_real(), Predefined::Maximum.get_real());
+    require_real!(Allreduce, abi::get_in_place(), &mut value, 1, datatype, maximum, communicator);
+    value
 }
 
 /// Lays out a shared window. It is collective.
@@ -197,6 +199,7 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
     call_virtual!(Comm_size, communicator, &mut rank_count)?;
     let mut window = Window {
         communicator,
+        creation_ordinal: 0,
         rank,
         rank_count,
         attributes: Box::new(Attributes {
@@ -221,7 +224,12 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
             allocate_memory(state, &mut window, flavor)?;
         }
         let real_communicator = state.get_real(Kind::Communicator, communicator);
-        let real = collective::run_blocking_call(state, || window.create_real(real_communicator))?;
+        let ordinals = state.windows.iter().map(|(_, window)| window.creation_ordinal + 1);
+        let min_ordinal = ordinals.max().unwrap_or(0);
+        let real = collective::run_blocking_call(state, || {
+            window.creation_ordinal = find_maximum(min_ordinal, real_communicator);
+            window.create_real(real_communicator)
+        })?;
         let (base, [result]) = (window.attributes.base, call.get_last_arguments());
         window.hints = hints::merge_with_defaults(real, window.hints);
         let handle = state.windows.insert(real, window);

@@ -102,6 +102,8 @@ fn acquire_lock(handle: Handle, target: i32, lock: Lock) -> Outcome {
         if !lock.is_granted(ticket, releases) {
             drop(state);
             completion::wait_until(|state| {
+                // The holder can wait for this rank, and counters in shared memory make no progress.
+                state.control.make_progress();
                 let [releases] =
                     state.windows[handle].locks.add_to_counters(target, [(RELEASES, 0)]);
                 lock.is_granted(ticket, releases).then_some(())
