@@ -10,6 +10,7 @@ use respare_image_abi::{IMAGE_STACK, SuspendedProcess};
 use respare_rank_ipc::MonotonicTime;
 
 use crate::lower::{call_lower, get_control_block, get_lower_half, with_lower_half};
+use crate::runtime_stack::{CUT_STACK_BYTES, run_on_runtime_stack};
 use crate::signals::SignalActions;
 use crate::suspension::{check_restored_registers, resume_process};
 use crate::{checkpoint_calls, environment, interpose, process};
@@ -195,6 +196,12 @@ pub fn decline_requested_cut(reason: &str) {
 
 /// Saves an image if the agent wants one. Returns `true` in a process that was restored from it.
 pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
+    let mut is_restored = false;
+    run_on_runtime_stack(CUT_STACK_BYTES, || is_restored = save_and_resume(step, held_since));
+    is_restored
+}
+
+fn save_and_resume(step: u64, held_since: MonotonicTime) -> bool {
     let saved_errno = errno::errno();
     crate::tile_registers::verify_restore();
     let staging_obstacle = crate::staging::check_cut().map(|obstacle| (obstacle, false));

@@ -15,6 +15,7 @@ mod loader_mappings;
 mod lower;
 mod process;
 mod register_area;
+mod runtime_stack;
 mod scheduling;
 mod signal_frame;
 mod signals;

@@ -22,6 +22,7 @@ use respare_rank_ipc::MonotonicTime;
 use rustix::fs::{Mode, OFlags, RawDir};
 
 use crate::lower::{set_lower_half, with_lower_half};
+use crate::runtime_stack::{SUSPENSION_STACK_BYTES, run_on_runtime_stack};
 use crate::signal_frame::find_lost_component;
 use crate::signals::SA_RESTORER;
 use crate::thread_state::{RESTORED, ThreadState};
@@ -102,9 +103,15 @@ extern "C" fn handle_signal(signal: c_int, information: &libc::siginfo_t, contex
     }
     let storage = get_thread_storage();
     storage.suspension_count.fetch_add(1, Relaxed);
+    if storage.critical_depth.load(Relaxed) == 0 {
+        run_on_runtime_stack(SUSPENSION_STACK_BYTES, || wait_in_handler(context));
+    }
+}
+
+/// Keeps the calling thread suspended. `context` is that of its signal handler.
+fn wait_in_handler(context: *mut c_void) {
     // The next suspension can begin before this thread has noticed the end of the previous one.
-    while storage.critical_depth.load(Relaxed) == 0
-        && let sequence = SEQUENCE.load(Acquire)
+    while let sequence = SEQUENCE.load(Acquire)
         && sequence % 2 == 1
     {
         let is_restored = run_suspended(sequence, |_| {
@@ -113,7 +120,7 @@ extern "C" fn handle_signal(signal: c_int, information: &libc::siginfo_t, contex
             wait_for_release(sequence);
         });
         if is_restored {
-            // SAFETY: `context` is this handler's, which blocks all signals.
+            // SAFETY: `context` is that of the handler, which blocks all signals.
             check_restored_registers(unsafe { find_lost_component(context.cast()) });
         }
         wait_for_release(sequence);

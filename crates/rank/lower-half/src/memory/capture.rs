@@ -12,7 +12,8 @@ use respare_image_abi::{PAGE_BYTES, WINDOW, find_readable_prefix};
 use respare_kernel_state::{PrivateMapping, SharedMapping};
 
 use super::maps::{
-    MappingStatistics, MapsEntry, PageMap, iterate_entries, list_resident_pages, read_proc_file,
+    MappingStatistics, MapsEntry, PageMap, PageRanges, iterate_entries, list_resident_pages,
+    read_proc_file,
 };
 use super::process_layout::ProcessLayout;
 use super::{AddressSpace, Backing, FileCatalog, SavedMapping, name_service, subtract_ranges};
@@ -95,8 +96,8 @@ pub(crate) fn capture_memory(
                 && !entry.is_shared
                 && Some(entry.get_path()) != executable.as_deref()
             {
-                let pages = scan.page_map.list_private_pages(entry.range.clone());
-                let private_pages = pages.map_err(describe_error)?;
+                let pages = scan.page_map.classify_pages(entry.range.clone());
+                let private_pages = pages.map_err(describe_error)?.private_pages;
                 private_mappings
                     .push(PrivateMapping { line: convert_entry(&entry), private_pages });
             }
@@ -115,6 +116,14 @@ fn describe_error(error: io::Error) -> String {
 
 fn is_shared_zeros(entry: &MapsEntry<'_>) -> bool {
     entry.is_shared && [SHARED_ZEROS_NAME, HUGE_ZEROS_NAME].contains(&entry.name)
+}
+
+/// The kernel accepts `PROT_GROWSDOWN` only for such a mapping. The flags in `smaps` would cost a
+/// walk of all page tables.
+fn is_growing_downwards(entry: &MapsEntry<'_>) -> bool {
+    let protection = (entry.protection | libc::PROT_GROWSDOWN) as usize;
+    // SAFETY: the mapping has this protection already.
+    unsafe { invoke(libc::SYS_mprotect, [entry.range.start, PAGE_BYTES, protection]) == 0 }
 }
 
 /// Refuses anonymous pages that `mremap` has given a second address. A restore would copy them.
@@ -155,6 +164,8 @@ impl<'a> Scan<'a> {
     fn find_backing(&mut self, entry: &MapsEntry<'a>) -> Result<Option<Backing>, String> {
         match entry.name {
             b"[stack]" => return Ok(Some(Backing::Stack)),
+            // Of a stack that `mlock` or `madvise` has split, only the top part has the name.
+            b"" if is_growing_downwards(entry) => return Ok(Some(Backing::Stack)),
             b"" | b"[heap]" | b"/dev/zero" if !entry.is_shared => return Ok(Some(Backing::Zeros)),
             name if name.starts_with(b"[anon:") => return Ok(Some(Backing::Zeros)),
             // Only a child process could share it, and a child refuses the cut.
@@ -194,17 +205,29 @@ impl<'a> Scan<'a> {
 
     fn add_mapping(&mut self, entry: &MapsEntry<'_>, backing: Option<Backing>) -> io::Result<()> {
         let range = entry.range.clone();
+        let PageRanges { private_pages, guard_pages } = match self.is_large_and_untouched(&range)? {
+            true => PageRanges::default(),
+            false => self.page_map.classify_pages(range.clone())?,
+        };
         let extents = match backing {
-            None if is_shared_zeros(entry) => list_shared_pages(&range)?,
             // The page map of an older kernel omits a huge page that is being migrated.
             Some(Backing::HugePages { .. })
                 if entry.name == HUGE_ZEROS_NAME && !entry.is_shared =>
             {
                 list_resident_pages(range.clone())?
             }
-            None | Some(Backing::HugePages { .. }) => vec![find_readable_prefix(&range)?],
-            Some(_) if entry.is_shared || self.is_large_and_untouched(&range)? => Vec::new(),
-            Some(_) => self.page_map.list_private_pages(range.clone())?,
+            None | Some(Backing::HugePages { .. }) => {
+                let mut extents = Vec::new();
+                for part in subtract_ranges(range.clone(), &guard_pages) {
+                    match backing.is_none() && is_shared_zeros(entry) {
+                        true => extents.extend(list_shared_pages(&part)?),
+                        false => extents.push(find_readable_prefix(&part)?),
+                    }
+                }
+                extents
+            }
+            Some(_) if entry.is_shared => Vec::new(),
+            Some(_) => private_pages,
         };
         self.space.mappings.push(SavedMapping {
             range,
@@ -212,6 +235,7 @@ impl<'a> Scan<'a> {
             is_shared: entry.is_shared,
             backing: backing.unwrap_or(Backing::Zeros),
             saved_bytes: extents.iter().map(Range::len).sum(),
+            guard_pages,
         });
         self.space.extents.extend(extents.into_iter().filter(|extent| !extent.is_empty()));
         Ok(())

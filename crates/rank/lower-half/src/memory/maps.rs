@@ -12,6 +12,10 @@ pub(super) use respare_output_client::maps::{MapsEntry, iterate_entries};
 
 const PAGE_IS_PRESENT_OR_SWAPPED: u64 = 3 << 62;
 const PAGE_IS_FILE_BACKED: u64 = 1 << 61;
+const PAGE_IS_SWAPPED: u64 = 1 << 62;
+const PAGE_IS_GUARD: u64 = 1 << 58;
+/// These releases have `MADV_GUARD_INSTALL`, and show its pages only as swapped.
+const RELEASES_WITHOUT_GUARD_FLAG: [&[u8]; 2] = [b"6.13.", b"6.14."];
 const PAGES_PER_READ: usize = 8192;
 
 pub(super) fn read_proc_file(name: &str) -> io::Result<Vec<u8>> {
@@ -64,31 +68,55 @@ pub(super) fn list_resident_pages(range: Range<usize>) -> io::Result<Vec<Range<u
     Ok(extents)
 }
 
+#[derive(Default)]
+pub(super) struct PageRanges {
+    /// The pages that the process has touched, and that no file holds.
+    pub private_pages: Vec<Range<usize>>,
+    /// The pages of `MADV_GUARD_INSTALL`. They have no content, and an access is a SIGSEGV.
+    pub guard_pages: Vec<Range<usize>>,
+}
+
 pub(super) struct PageMap {
     file: File,
+    /// `/proc/self/mem`, where only a failed read identifies a guard page.
+    memory: Option<File>,
     entries: Vec<u8>,
 }
 
 impl PageMap {
     pub fn open() -> io::Result<Self> {
-        Ok(Self { file: File::open("/proc/self/pagemap")?, entries: vec![0; 8 * PAGES_PER_READ] })
+        let system = rustix::system::uname();
+        let is_release = |prefix: &&[u8]| system.release().to_bytes().starts_with(prefix);
+        let lacks_guard_flag = RELEASES_WITHOUT_GUARD_FLAG.iter().any(is_release);
+        Ok(Self {
+            file: File::open("/proc/self/pagemap")?,
+            memory: lacks_guard_flag.then(|| File::open("/proc/self/mem")).transpose()?,
+            entries: vec![0; 8 * PAGES_PER_READ],
+        })
     }
 
-    /// Returns the pages of `range` that the process has touched, and that no file holds.
-    pub fn list_private_pages(&mut self, range: Range<usize>) -> io::Result<Vec<Range<usize>>> {
-        let mut extents = Vec::<Range<usize>>::new();
+    pub fn classify_pages(&mut self, range: Range<usize>) -> io::Result<PageRanges> {
+        let mut ranges = PageRanges::default();
         for start in range.clone().step_by(PAGES_PER_READ * PAGE_BYTES) {
             let page_count = PAGES_PER_READ.min((range.end - start) / PAGE_BYTES);
             let entries = &mut self.entries[..8 * page_count];
             self.file.read_exact_at(entries, (start / PAGE_BYTES * 8) as u64)?;
             let entries = entries.as_chunks().0.iter().copied().map(u64::from_ne_bytes);
             for (entry, page) in entries.zip((start..).step_by(PAGE_BYTES)) {
-                if entry & PAGE_IS_PRESENT_OR_SWAPPED != 0 && entry & PAGE_IS_FILE_BACKED == 0 {
-                    append_page(&mut extents, page);
+                let is_unreadable = |memory: &File| memory.read_at(&mut [0], page as u64).is_err();
+                if entry & PAGE_IS_GUARD != 0
+                    || entry & PAGE_IS_SWAPPED != 0
+                        && self.memory.as_ref().is_some_and(is_unreadable)
+                {
+                    append_page(&mut ranges.guard_pages, page);
+                } else if entry & PAGE_IS_PRESENT_OR_SWAPPED != 0
+                    && entry & PAGE_IS_FILE_BACKED == 0
+                {
+                    append_page(&mut ranges.private_pages, page);
                 }
             }
         }
-        Ok(extents)
+        Ok(ranges)
     }
 }
 
@@ -112,7 +140,7 @@ mod tests {
             unsafe { (get_page(index) as *mut u8).write_volatile(1) };
         }
         assert_eq!(count_bytes(), 3 * PAGE_BYTES);
-        let extents = PageMap::open().unwrap().list_private_pages(range.clone()).unwrap();
+        let extents = PageMap::open().unwrap().classify_pages(range.clone()).unwrap().private_pages;
         assert_eq!(extents, list_resident_pages(range).unwrap());
         assert_eq!(extents, [get_page(1)..get_page(3), get_page(7)..get_page(8)]);
     }

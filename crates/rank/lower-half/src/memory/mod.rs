@@ -36,6 +36,8 @@ struct SavedMapping {
     backing: Backing,
     /// The part of `range` that is in `extents`.
     saved_bytes: usize,
+    /// The pages of `MADV_GUARD_INSTALL`.
+    guard_pages: Vec<Range<usize>>,
 }
 
 /// What a page holds unless it is in an extent.

@@ -19,6 +19,7 @@ use super::{AddressSpace, Backing, FileCatalog, PageReserve, SavedMapping, subtr
 const UPPER_ADDRESSES: Range<usize> = 0x1_0000..0x7fff_ffff_f000;
 const MIN_HUGE_MAPPING_BYTES: usize = 4 << 20;
 const MAX_FILLED_BYTES: usize = 64 << 10;
+const MADV_GUARD_INSTALL: usize = 102;
 
 pub(crate) struct MemoryRestorer {
     kernel_mappings: KernelMappings,
@@ -103,6 +104,7 @@ impl MemoryRestorer {
         extents.sort_unstable_by_key(|extent| extent.start);
         for mapping in &space.mappings {
             mapping.release_holes(&extents);
+            mapping.install_guard_pages().map_err(|error| mapping.describe_error(error))?;
             if mapping.get_initial_protection() != mapping.protection {
                 let (range, protection) = (&mapping.range, mapping.protection as usize);
                 // SAFETY: the mapping had this protection.
@@ -158,6 +160,14 @@ impl SavedMapping {
                 advise_range(&hole, libc::MADV_DONTNEED);
             }
         }
+    }
+
+    fn install_guard_pages(&self) -> io::Result<()> {
+        self.guard_pages.iter().try_for_each(|pages| {
+            let arguments = [pages.start, pages.len(), MADV_GUARD_INSTALL];
+            // SAFETY: the pages had no content.
+            check_result(unsafe { invoke(libc::SYS_madvise, arguments) }).map(drop)
+        })
     }
 
     fn describe_error(&self, error: io::Error) -> String {
