@@ -47,9 +47,12 @@ pub async fn run_lane(
     destination: Option<&Destination>,
 ) -> Result<()> {
     let position = session.roles.source.as_ref().map(|source| source.position);
-    let window = &SendWindow::new(streams.to_reducers.len(), position.unwrap_or(0));
-    // Loopback drops no packet, so there the window would only make the senders wait.
-    if session.roles.is_on_one_address() {
+    let (stream_count, max_bytes) = (streams.to_reducers.len(), session.lane_buffer_bytes);
+    let window = &SendWindow::new(stream_count, position.unwrap_or(0), max_bytes);
+    // Loopback drops packets only beyond the kernel's `tcp_mem`. If the socket buffers exclude that,
+    // the window would only make the senders wait.
+    if session.roles.is_on_one_address() && stream_count * session.stream_buffer_bytes <= max_bytes
+    {
         window.permit_all_turns();
     }
     let Some(pacing) = session.pacing else {

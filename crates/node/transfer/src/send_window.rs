@@ -4,12 +4,15 @@
 //! part of the shard into the network at once, and then wait for retransmissions.
 //!
 //! A *turn* is one block on one stream, in the order of `send_inputs_in_turn`. A lane may send turn
-//! t once its reducer has read turn t - `TURN_COUNT`. So the least turn that is unfinished anywhere
+//! t once its reducer has read turn t - `turn_count`. So the least turn that is unfinished anywhere
 //! is always permitted, and the window cannot deadlock.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use respare_coding::SEGMENT_BYTES;
 use tokio::sync::Semaphore;
+
+use crate::plan::BLOCK_SEGMENTS;
 
 /// Up to 4 MiB of inputs in flight per lane.
 const TURN_COUNT: usize = 16;
@@ -22,11 +25,13 @@ pub struct SendWindow {
 }
 
 impl SendWindow {
-    /// `position` is that of the local source.
-    pub fn new(stream_count: usize, position: usize) -> Self {
+    /// `position` is that of the local source, and `max_bytes` the lane's share of the host's socket
+    /// memory.
+    pub fn new(stream_count: usize, position: usize, max_bytes: usize) -> Self {
+        let turn_count = (max_bytes / (BLOCK_SEGMENTS * SEGMENT_BYTES)).clamp(1, TURN_COUNT);
         let permits = (0..stream_count).map(|_| Semaphore::new(0)).collect();
         let window = Self { permits, next_index: position.into() };
-        (0..TURN_COUNT).for_each(|_| window.permit_next_turn());
+        (0..turn_count).for_each(|_| window.permit_next_turn());
         window
     }
 
@@ -66,7 +71,7 @@ mod tests {
 
     #[test]
     fn permits_start_at_the_next_position_and_follow_the_reducer() {
-        let window = SendWindow::new(TURN_COUNT + 2, 3);
+        let window = SendWindow::new(TURN_COUNT + 2, 3, usize::MAX);
         let mut expected = vec![1; TURN_COUNT + 2];
         expected[1..3].fill(0);
         assert_eq!(take_permits(&window), expected);

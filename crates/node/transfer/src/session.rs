@@ -37,7 +37,9 @@ pub struct Session {
     pub clock: JobClock,
     /// The CPUs to which a source deals out its sliced lanes.
     pub lane_cpus: Vec<usize>,
-    stream_buffer_bytes: usize,
+    pub stream_buffer_bytes: usize,
+    /// The budget of one lane. The minimum of `stream_buffer_bytes` can exceed it in a wide stripe.
+    pub lane_buffer_bytes: usize,
 }
 
 pub struct Completion {
@@ -69,8 +71,15 @@ pub async fn run_transfer(
     let lane_cpus =
         if is_sliced_source { resources.cpu_selector.select_cpus() } else { Vec::new() };
     let clock = config.clock.clone();
-    let session =
-        Arc::new(Session { roles, connections, pacing, clock, lane_cpus, stream_buffer_bytes });
+    let session = Arc::new(Session {
+        roles,
+        connections,
+        pacing,
+        clock,
+        lane_cpus,
+        lane_buffer_bytes,
+        stream_buffer_bytes,
+    });
     let roles = &session.roles;
 
     let outlines = roles.source.iter().flat_map(|source| source.outlines.clone()).collect();
