@@ -25,7 +25,7 @@ work_directory.chmod(0o777)
 if not os.environ.get("KEEP_WORK_DIRECTORY"):
     atexit.register(subprocess.run, ["sh", "-c", 'chmod -R u+rwX "$0"; rm -rf "$0"', work_directory])
 respare = os.path.realpath(sys.argv[1]) + "/respare"
-if subprocess.run(["test", "-x", respare], **CREDENTIALS).returncode != 0:
+if subprocess.run(["test", "-x", respare], check=False, **CREDENTIALS).returncode != 0:
     respare = shutil.copy(respare, work_directory)
 program = work_directory / "file_operations"
 subprocess.run(["mpicc.openmpi", "-O1", "-o", program, pathlib.Path(__file__).with_name("file_operations.c")], check=True)
