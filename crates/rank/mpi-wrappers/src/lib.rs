@@ -8,6 +8,7 @@
 #![cfg(target_arch = "x86_64")]
 
 pub mod abi;
+mod abort;
 mod arrival;
 pub mod attribute;
 pub mod call;

@@ -64,6 +64,7 @@ fn record_access(state: &mut State, call: Call) -> Outcome {
     file.is_changed |=
         name.contains("write") || matches!(call.function, File_set_size | File_preallocate);
     file.uses_shared_pointer |= name.contains("shared") || name.contains("ordered");
+    super::position::count_movement(state, call, get_blocking_function(call.function));
     Ok(())
 }
 

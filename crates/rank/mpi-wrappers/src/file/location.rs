@@ -41,6 +41,14 @@ impl Location {
         self.identity = read_identity(&self.paths[self.path_index]);
     }
 
+    /// Returns whether the file is a device or a pipe, which rejects `fsync`.
+    pub fn is_special_file(&self) -> bool {
+        let statuses = self.paths.iter().filter_map(|path| read_status(path));
+        statuses
+            .filter(|status| self.identity == Some((status.st_dev, status.st_ino)))
+            .any(|status| matches!(status.st_mode & libc::S_IFMT, libc::S_IFCHR | libc::S_IFIFO))
+    }
+
     /// Chooses a path that still names the file. An error completes "rank N ...".
     pub fn select_path(&mut self) -> Result<(), String> {
         let is_same_file = |path: &CString| {
@@ -59,14 +67,17 @@ impl Location {
     }
 }
 
-/// Uses the lower half's `stat`, which sees the staged files and can run while threads are suspended.
 fn read_identity(path: &CStr) -> Option<(u64, u64)> {
+    read_status(path).map(|status| (status.st_dev, status.st_ino))
+}
+
+/// Uses the lower half's `stat`, which sees the staged files and can run while threads are suspended.
+fn read_status(path: &CStr) -> Option<libc::stat> {
     type Stat = unsafe extern "C" fn(*const c_char, *mut libc::stat) -> i32;
     let (symbol, mut status) = (find_lower_symbol(c"stat")?, MaybeUninit::<libc::stat>::uninit());
     // SAFETY: `stat` has this type, and fills `status` if it succeeds.
     unsafe {
         let stat = transmute::<*mut libc::c_void, Stat>(symbol.as_ptr());
-        (call_lower(|| stat(path.as_ptr(), status.as_mut_ptr())) == 0)
-            .then(|| (status.assume_init().st_dev, status.assume_init().st_ino))
+        (call_lower(|| stat(path.as_ptr(), status.as_mut_ptr())) == 0).then(|| status.assume_init())
     }
 }

@@ -4,6 +4,7 @@
 
 pub(crate) mod access;
 mod location;
+mod position;
 pub(crate) mod restore;
 
 use std::ffi::CString;
@@ -21,6 +22,7 @@ use crate::state::{State, StateGuard, lock_state};
 use crate::{call_real, collective, datatype, error_handler};
 
 const MODE_CREATE: i32 = 1;
+const MODE_READ_ONLY: i32 = 2;
 const MODE_EXCLUSIVE: i32 = 64;
 const MODE_APPEND: i32 = 128;
 const MODE_SEQUENTIAL: i32 = 256;
@@ -44,6 +46,8 @@ pub struct File {
     uses_shared_pointer: bool,
     /// The result of a split collective operation that the application has not ended yet.
     split_status: Option<Status>,
+    /// The individual pointer in bytes of the view, as the application's calls have moved it.
+    counted_position_bytes: i64,
     pointers: restore::Pointers,
 }
 
@@ -92,6 +96,7 @@ pub(crate) fn open(call: Call) -> Outcome {
             is_changed: mode & MODE_CREATE != 0,
             uses_shared_pointer: mode & MODE_APPEND != 0,
             split_status: None,
+            counted_position_bytes: 0,
             pointers: Default::default(),
         };
         let handle = state.files.insert(real, file);
@@ -148,6 +153,7 @@ pub(crate) fn set_view(call: Call) -> Outcome {
             representation: unsafe { representation.get_string() }.into(),
         };
         let previous_view = state.files[handle.get_word()].view.replace(view);
+        state.files[handle.get_word()].counted_position_bytes = 0;
         release_view(state, previous_view);
         add_hints(state, call);
     })

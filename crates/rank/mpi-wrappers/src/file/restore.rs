@@ -1,14 +1,13 @@
 //! What a cut and a restore do with open files. Each step is collective for the file's ranks.
 
-use super::{MODE_APPEND, MODE_CREATE, MODE_EXCLUSIVE, View};
+use super::position::{SEEK_SET, read_position, restore_position};
+use super::{MODE_APPEND, MODE_CREATE, MODE_EXCLUSIVE, MODE_READ_ONLY};
 use crate::abi::{Handle, Kind, get_in_place};
 use crate::cut::Extension;
 use crate::predefined::Predefined;
 use crate::reentry::get_communicator_id;
 use crate::require_real;
 use crate::state::State;
-
-const SEEK_SET: i32 = 600;
 
 #[derive(Default)]
 pub(super) struct Pointers {
@@ -30,13 +29,10 @@ fn get_real_communicator(state: &State, handle: Handle) -> usize {
 
 fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
     let communicator = get_real_communicator(state, handle);
-    // A view without bytes has no position.
-    let mut view_size = 1_i64;
-    if let Some(View { datatypes: [_, file_type], .. }) = state.files[handle].view {
-        require_real!(Type_size_x, state.get_real(Kind::Datatype, file_type), &mut view_size);
-    }
     let (real, file) = (state.files[handle].real, &mut state.files[handle].value);
-    let mut flags = [file.is_changed, file.uses_shared_pointer].map(i32::from);
+    let needs_sync =
+        file.is_changed && file.mode & MODE_READ_ONLY == 0 && !file.location.is_special_file();
+    let mut flags = [needs_sync, file.uses_shared_pointer].map(i32::from);
     let (integer, maximum) = (Predefined::Integer.get_real(), Predefined::Maximum.get_real());
     require_real!(Allreduce, get_in_place(), &mut flags, 2, integer, maximum, communicator);
     if flags[0] != 0 {
@@ -47,12 +43,9 @@ fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
     if file.uses_shared_pointer {
         require_real!(File_get_position_shared, real, &mut file.pointers.shared);
     }
-    file.pointers.individual = 0;
-    if view_size > 0 {
-        require_real!(File_get_position, real, &mut file.pointers.individual);
-    }
     require_real!(File_get_atomicity, real, &mut file.pointers.is_atomic);
-    file.location.select_path()
+    state.files[handle].pointers.individual = read_position(state, handle);
+    state.files[handle].location.select_path()
 }
 
 fn reopen_file(state: &mut State, handle: Handle) {
@@ -81,10 +74,8 @@ fn reopen_file(state: &mut State, handle: Handle) {
     if file.uses_shared_pointer {
         require_real!(File_seek_shared, real, file.pointers.shared, SEEK_SET);
     }
-    if file.pointers.individual != 0 {
-        require_real!(File_seek, real, file.pointers.individual, SEEK_SET);
-    }
     state.files[handle].real = real;
+    restore_position(state, handle, state.files[handle].pointers.individual);
     state.files[handle].location.record_identity();
 }
 
