@@ -112,9 +112,20 @@ pub fn unpack_data(state: &State, data: &[u8], target: (usize, i64, RealHandle))
 fn unpack_elements(
     state: &State,
     data: &[u8],
-    (buffer, _, datatype): (usize, i64, RealHandle),
+    (buffer, count, datatype): (usize, i64, RealHandle),
     element_size: usize,
 ) -> Outcome {
+    // MPICH rejects `MPI_BOTTOM` here, so the same addresses get another base.
+    if buffer == 0 {
+        const BASE_ADDRESS: usize = 4096;
+        let (mut offset, mut shifted_type) = (BASE_ADDRESS.wrapping_neg(), 0_usize);
+        call_real!(Type_create_hindexed_block, 1, 1, &mut offset, datatype, &mut shifted_type)?;
+        require_real!(Type_commit, &mut shifted_type);
+        let outcome =
+            unpack_elements(state, data, (BASE_ADDRESS, count, shifted_type), element_size);
+        require_real!(Type_free, &mut shifted_type);
+        return outcome;
+    }
     let (communicator, mut extent) = (state.control.communicator, 0_i64);
     call_real!(Type_get_extent_x, datatype, &mut 0_i64, &mut extent)?;
     let get_address = |index: usize| buffer.wrapping_add(index.wrapping_mul(extent as usize));
