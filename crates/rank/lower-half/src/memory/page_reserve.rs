@@ -88,7 +88,7 @@ mod tests {
         let target = (3 << 40) + PAGE_BYTES..(3 << 40) + 3 * HUGE_PAGE_BYTES;
         map_unused_range(target.start, target.len(), libc::PROT_READ | libc::PROT_WRITE).unwrap();
         let list_allocated =
-            || PageMap::open().unwrap().list_private_pages(target.clone()).unwrap();
+            || PageMap::open().unwrap().classify_pages(target.clone()).unwrap().private_pages;
         PageReserve::allocate(8 * HUGE_PAGE_BYTES, || false).move_pages(&target);
         assert_eq!(list_allocated(), []);
         PageReserve::allocate(8 * HUGE_PAGE_BYTES, || true).move_pages(&target);
