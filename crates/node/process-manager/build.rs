@@ -3,8 +3,9 @@
 fn main() {
     println!("cargo::rerun-if-changed=preload");
     let output_directory = std::env::var("OUT_DIR").expect("cargo sets OUT_DIR");
-    let libraries: [(_, &[_]); 2] = [
+    let libraries: [(_, &[_]); 3] = [
         ("markers", &["preload/segments.c", "preload/listeners.c"]),
+        ("peer_owner", &["preload/peer_owner.c"]),
         ("yield", &["preload/yield.c"]),
     ];
     for (name, sources) in libraries {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use respare_types::{Incarnation, JobId, Peer};
 use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::AbortHandle;
 
@@ -167,11 +168,14 @@ impl Endpoint {
     ) -> io::Result<()> {
         self.listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(self.listener)?;
+        // Unauthenticated connections must leave descriptors for the job.
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let max_handshake_count = MAX_PENDING_HANDSHAKES.min((descriptor_limit / 2) as usize);
         let mut handshakes = VecDeque::<AbortHandle>::new();
         loop {
             let accepted = listener.accept().await;
             handshakes.retain(|handshake| !handshake.is_finished());
-            if (accepted.is_err() || handshakes.len() >= MAX_PENDING_HANDSHAKES)
+            if (accepted.is_err() || handshakes.len() >= max_handshake_count)
                 && let Some(oldest) = handshakes.pop_front()
             {
                 oldest.abort();

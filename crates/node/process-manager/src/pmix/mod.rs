@@ -20,6 +20,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use respare_net::frame::{read_chunked, write_chunked};
+use respare_preload::PreloadLibrary;
 use respare_types::{Layout, Rank};
 use serde::{Deserialize, Serialize};
 use tokio::io::unix::AsyncFd;
@@ -70,6 +71,8 @@ struct ServerProcess {
     _process: Child,
 }
 
+const PEER_OWNER_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/peer_owner.so"));
+
 impl ServerProcess {
     /// Starts the process with the agent's socket as its stdin and `listener` as its stdout.
     async fn spawn(
@@ -89,6 +92,9 @@ impl ServerProcess {
         command.env("HWLOC_SYNTHETIC", "pu:1").env("HWLOC_PLUGINS_PATH", "/nonexistent");
         // The other stores create shared memory files.
         command.env("PMIX_MCA_gds", "hash");
+        // The process has loaded it when it answers the setup.
+        let peer_check = PreloadLibrary::create(PEER_OWNER_LIBRARY)?;
+        peer_check.add_to_command(&mut command);
         let process = tokio::process::Command::from(command).kill_on_drop(true).spawn()?;
         let setup = Setup {
             library,
