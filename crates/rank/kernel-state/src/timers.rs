@@ -126,8 +126,10 @@ fn read_interval_timer(kind: i32) -> io::Result<Schedule> {
     let convert =
         |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
     let (remaining, interval) = (convert(timer.it_value), convert(timer.it_interval));
-    // The kernel arms a periodic `ITIMER_REAL` again only when it delivers the signal.
-    Ok(Schedule { remaining: if remaining.is_zero() { interval } else { remaining }, interval })
+    // The kernel arms a periodic `ITIMER_REAL` again only when it delivers the signal. A CPU
+    // timer has no remainder only if it is disarmed, and then keeps its interval.
+    let is_expired = kind == libc::ITIMER_REAL && remaining.is_zero();
+    Ok(Schedule { remaining: if is_expired { interval } else { remaining }, interval })
 }
 
 fn write_interval_timer(kind: i32, schedule: Schedule) -> io::Result<()> {

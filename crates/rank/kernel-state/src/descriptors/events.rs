@@ -4,10 +4,11 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 
-use rustix::event::{EventfdFlags, epoll};
+use rustix::event::{EventfdFlags, PollFlags, Timespec, epoll};
 use serde::{Deserialize, Serialize};
 
 use super::OpenDescriptor;
+use super::pipe::poll_events;
 use crate::error::{Context, Obstacle, check_result};
 use crate::ownership::borrow_descriptor;
 use crate::proc_file::parse_number;
@@ -20,6 +21,8 @@ pub struct EpollTarget {
     number: RawFd,
     events: u32,
     data: u64,
+    /// Whether the target is edge-triggered and ready, and its event has been delivered.
+    has_consumed_edge: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,7 +60,10 @@ fn parse_epoll_target(line: &str) -> io::Result<(EpollTarget, u64)> {
     let fields: Vec<_> = line.split([' ', ':']).filter(|field| !field.is_empty()).collect();
     let parse_field = |index: usize, radix| parse_number(fields.get(index).copied(), radix);
     let (number, events) = (parse_field(0, 10)? as RawFd, parse_field(2, 16)? as u32);
-    Ok((EpollTarget { number, events, data: parse_field(4, 16)? }, parse_field(8, 16)?))
+    Ok((
+        EpollTarget { number, events, data: parse_field(4, 16)?, has_consumed_edge: false },
+        parse_field(8, 16)?,
+    ))
 }
 
 impl EventObject {
@@ -71,19 +77,28 @@ impl EventObject {
             b"[eventfd]" => match get_number("eventfd-count", 16)? {
                 count if count > u64::MAX - 3 => Err(descriptor.refuse("whose counter is full")),
                 count => {
-                    let is_semaphore = test_semaphore(descriptor, count).context(action)?;
+                    let is_semaphore = match get_number("eventfd-semaphore", 10) {
+                        Ok(flag) => flag != 0,
+                        Err(_) => test_semaphore(descriptor, count).context(action)?,
+                    };
                     Ok(Self::Counter { count, is_semaphore })
                 }
             },
             b"[eventpoll]" => {
                 let mut targets: Vec<EpollTarget> = Vec::new();
+                let has_events =
+                    !poll_events(descriptor, PollFlags::IN).context(action)?.is_empty();
                 for line in descriptor.details.list_values("tfd") {
-                    let (target, inode) = parse_epoll_target(line).context(action)?;
-                    let is_open = all_descriptors
+                    let (mut target, inode) = parse_epoll_target(line).context(action)?;
+                    let open = all_descriptors
                         .iter()
-                        .any(|open| open.number == target.number && open.status.st_ino == inode);
-                    if !is_open || targets.iter().any(|other| other.number == target.number) {
-                        return Err(descriptor.refuse("which watches a closed descriptor"));
+                        .find(|open| open.number == target.number && open.status.st_ino == inode)
+                        .filter(|_| targets.iter().all(|other| other.number != target.number))
+                        .ok_or_else(|| descriptor.refuse("which watches a closed descriptor"))?;
+                    if !has_events && target.events & epoll::EventFlags::ET.bits() != 0 {
+                        let events = PollFlags::from_bits_truncate(target.events as _);
+                        target.has_consumed_edge =
+                            !poll_events(open, events).context(action)?.is_empty();
                     }
                     targets.push(target);
                 }
@@ -96,7 +111,7 @@ impl EventObject {
                 let result =
                     unsafe { libc::timerfd_gettime(descriptor.number, &mut specification) };
                 check_result(result).context(action)?;
-                let events = super::pipe::poll_events(descriptor, rustix::event::PollFlags::IN);
+                let events = poll_events(descriptor, PollFlags::IN);
                 if !events.context(action)?.is_empty() {
                     return Err(descriptor.refuse("a timer whose expiration it has not read"));
                 }
@@ -134,10 +149,23 @@ impl EventObject {
 
     pub fn restore_targets(&self, set: BorrowedFd<'_>) -> io::Result<()> {
         let Self::Epoll(targets) = self else { return Ok(()) };
-        Ok(targets.iter().try_for_each(|target| {
+        let add_target = |target: &&EpollTarget| {
             let data = epoll::EventData::new_u64(target.data);
             let events = epoll::EventFlags::from_bits_retain(target.events);
             epoll::add(set, borrow_descriptor(target.number), data, events)
-        })?)
+        };
+        // Adding a ready target queues an event.
+        let (consumed, others): (Vec<_>, Vec<_>) =
+            targets.iter().partition(|target| target.has_consumed_edge);
+        if !consumed.is_empty() {
+            consumed.iter().try_for_each(add_target)?;
+            let mut events = Vec::with_capacity(consumed.len());
+            epoll::wait(
+                set,
+                rustix::buffer::spare_capacity(&mut events),
+                Some(&Timespec::default()),
+            )?;
+        }
+        Ok(others.iter().try_for_each(add_target)?)
     }
 }

@@ -1,0 +1,29 @@
+# An edge-triggered epoll event is repeated
+
+## Found by
+
+Tester of open leads.
+
+## Symptom
+
+A descriptor that stays readable gave extra events: an eventfd at each cut, a pipe after each restore.
+
+## Cause
+
+A cut wrote to each eventfd to learn whether it is a semaphore, and a restore added ready targets, which queues an
+event.
+
+## Fix
+
+The semaphore flag comes from `fdinfo`. If a set has no pending event at the cut, its ready edge-triggered targets are
+added first at a restore, and their events are consumed. Still open: before Linux 6.5, `fdinfo` lacks the flag and the
+write remains; and a set with a pending event at the cut repeats the edges of its other ready targets, because the
+kernel does not show which target is pending.
+
+## Cost
+
+One `poll` per epoll set and edge-triggered target at a cut.
+
+## Test
+
+Case `edge-triggered-epoll-event-repeated`.
