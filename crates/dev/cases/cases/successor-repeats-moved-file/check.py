@@ -1,0 +1,39 @@
+"""Kills worker 0 once `ready` is published, and moves `data`. Expects status 0, and that `data` stays absent."""
+
+import os
+import pathlib
+import shutil
+import signal
+import sys
+import time
+
+from compare_with_mpiexec import InPlaceJob
+
+build_directory, work_directory, variant = sys.argv[1], pathlib.Path(sys.argv[2]), sys.argv[3]
+is_control = os.environ.get("CONTROL") == "1"
+root = work_directory / variant
+launch = root / "launch"
+launch.mkdir(parents=True)
+options = ["--ranks", 2, "--parity", 1, "--spares", 1, "--checkpoint-interval", "200ms", "--failure-timeout", "5s"]
+job = InPlaceJob(build_directory, launch, options, [work_directory / "model", variant], 90)
+job.wait_until((launch / "started").exists)
+worker = job.get_live_nodes("worker")[0]
+worker_pid = next(event["pid"] for event in job.read_events("node_started") if event["node"] == worker)
+(root / "may-write").touch()
+while not (launch / "ready").exists() and job.process.poll() is None and time.monotonic() < job.deadline:
+    time.sleep(0.0001)
+os.killpg(worker_pid, signal.SIGSTOP)
+is_interrupted = (launch / "ready").exists() and not (launch / "tile-999").exists()
+if is_interrupted:
+    (shutil.copy if is_control else os.rename)(launch / "data", root / "archived")
+job.kill_node(worker)
+(root / "may-exit").touch()
+status = job.wait_for_exit()
+if not is_interrupted:
+    print("INVALID CASE: the kill did not fall in the publication")
+    sys.exit(2)
+has_data = (launch / "data").exists()
+print(f"{variant}: status={status} has_data={has_data}, expected status=0 has_data={is_control}")
+if status:
+    print(job.get_stderr_tail(1))
+sys.exit((status, has_data) != (0, is_control))
