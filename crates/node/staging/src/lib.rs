@@ -6,13 +6,14 @@
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | A repeated initialization sees its first files | `initialization` |
+//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `published_entries`, `origins` |
 //! | Images save temporary files | `temporary`, `undo_log`, `script_processes` |
-//! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `origins` |
 //! | A saved epoch is published | `background` |
 
 mod background;
 mod client;
 mod directory_renames;
+mod hard_links;
 mod histories;
 mod identities;
 mod imports;
@@ -28,6 +29,7 @@ mod outside;
 mod path_calls;
 mod path_status;
 mod path_suffix;
+mod published_entries;
 mod readers;
 mod renamed_inputs;
 mod rounds;

@@ -13,6 +13,7 @@ use crate::lower::{call_lower, get_control_block, get_lower_half, with_lower_hal
 use crate::runtime_stack::{CUT_STACK_BYTES, run_on_runtime_stack};
 use crate::signals::SignalActions;
 use crate::suspension::{check_restored_registers, resume_process};
+use crate::wait_state::{enter_runtime_wait, enter_runtime_work};
 use crate::{checkpoint_calls, environment, interpose, process};
 
 /// A program that links the C API gets this long to reach its first checkpoint call. After that,
@@ -205,12 +206,16 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
 
 fn save_and_resume(step: u64, held_since: MonotonicTime) -> bool {
     let saved_errno = errno::errno();
+    let _work = enter_runtime_work();
     crate::tile_registers::verify_restore();
     let staging_obstacle = crate::staging::check_cut().map(|obstacle| (obstacle, false));
     let staging_obstacle =
         staging_obstacle.or(crate::output_paths::find_obstacle().zip(Some(true)));
     let (layer, suspension) = (find_mpi_layer(), crate::staging::suspend_outside_calls());
-    let mpi_obstacle = layer.and_then(|layer| layer.save_state().err());
+    let mpi_obstacle = layer.and_then(|layer| {
+        let _wait = enter_runtime_wait();
+        layer.save_state().err()
+    });
     let actions = SignalActions::read();
     let tiles = crate::tile_registers::capture_tiles();
     let libc_obstacle =
@@ -249,7 +254,10 @@ fn save_and_resume(step: u64, held_since: MonotonicTime) -> bool {
     }
     interpose::resume(is_restored);
     checkpoint_calls::record_cut(is_restored, get_lower_half().is_stop_requested());
-    layer.inspect(|layer| layer.resume(is_restored));
+    layer.inspect(|layer| {
+        let _wait = enter_runtime_wait();
+        layer.resume(is_restored)
+    });
     drop(suspension);
     errno::set_errno(saved_errno);
     is_restored
