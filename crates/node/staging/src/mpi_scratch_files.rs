@@ -42,6 +42,12 @@ fn parse_scratch_name(path: &Path) -> Option<ScratchName> {
     })
 }
 
+/// Returns whether `path` has the name of the pointer file of another file in its directory.
+pub fn is_scratch_file_of_sibling(path: &Path) -> bool {
+    let name = path.file_name().and_then(|name| parse_scratch_name(Path::new(name)));
+    name.is_some_and(|name| is_present(&path.with_file_name(name.data_file.as_path())))
+}
+
 impl Workspace {
     /// Returns whether the current call, an `open` of `name` with `flags`, is one of MPI-IO.
     pub fn is_mpi_scratch_open(&self, name: &OutputName, flags: i32) -> Result<bool> {

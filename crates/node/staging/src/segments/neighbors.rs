@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use respare_publisher::directory::{find_metadata, list_directory, remove_file_if_present};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_publisher::name::OutputName;
 
 use super::SegmentName;
+use crate::mpi_scratch_files::is_scratch_file_of_sibling;
 use crate::workspace::Workspace;
 
 impl Workspace {
@@ -47,12 +48,10 @@ impl Workspace {
 
     /// Lists what the program has left beside the segments of `name`.
     fn list_neighbors(&self, name: &OutputName) -> Result<Vec<PathBuf>> {
-        let is_mpi_file =
-            |path: &Path| OutputName::from_path(path).is_some_and(|it| it.is_mpi_scratch_file());
         let mut neighbors = Vec::new();
         for path in list_directory(&self.get_segment_path(name, ""))? {
             if !matches!(SegmentName::parse(name, &path), Some((_, "")))
-                && !is_mpi_file(&path)
+                && !is_scratch_file_of_sibling(&path)
                 && find_metadata(&path)?.is_some_and(|metadata| !metadata.is_symlink())
             {
                 neighbors.push(path);
