@@ -42,8 +42,10 @@ fn parse_scratch_name(path: &Path) -> Option<ScratchName> {
     })
 }
 
-pub fn has_mpi_scratch_name(path: &Path) -> bool {
-    parse_scratch_name(path).is_some()
+/// Returns whether `path` has the name of the pointer file of another file in its directory.
+pub fn is_scratch_file_of_sibling(path: &Path) -> bool {
+    let name = path.file_name().and_then(|name| parse_scratch_name(Path::new(name)));
+    name.is_some_and(|name| is_present(&path.with_file_name(name.data_file.as_path())))
 }
 
 impl Workspace {

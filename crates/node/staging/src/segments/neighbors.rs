@@ -10,7 +10,7 @@ use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_publisher::name::OutputName;
 
 use super::SegmentName;
-use crate::mpi_scratch_files::has_mpi_scratch_name;
+use crate::mpi_scratch_files::is_scratch_file_of_sibling;
 use crate::workspace::Workspace;
 
 impl Workspace {
@@ -51,7 +51,7 @@ impl Workspace {
         let mut neighbors = Vec::new();
         for path in list_directory(&self.get_segment_path(name, ""))? {
             if !matches!(SegmentName::parse(name, &path), Some((_, "")))
-                && !has_mpi_scratch_name(&path)
+                && !is_scratch_file_of_sibling(&path)
                 && find_metadata(&path)?.is_some_and(|metadata| !metadata.is_symlink())
             {
                 neighbors.push(path);
