@@ -17,7 +17,8 @@ Nothing recorded what the initialization read.
 The first initialization records each name that it looks up, and a seal keeps the original of such a name
 before the job first changes it. A repeated initialization sees that record below its working copies
 (`crates/node/staging/src/initialization/`). The first cut also copies the small files that were read. If the
-user changes a file without a copy, the repeated read ends the job with status 2. Left: reads after the
+user changes a file without a copy, the repeated read ends the job with status 2. Left: the job's own changes are seen by
+reads after the
 program has asked whether it resumes, and in the Rust API.
 
 ## Cost

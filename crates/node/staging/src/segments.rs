@@ -291,8 +291,8 @@ impl Workspace {
 
     /// Folds and removes all segments of `name`, while no rank can write one.
     pub fn finish_segments(&self, name: &OutputName) -> Result<()> {
-        self.fold_segments(name, u64::MAX)?;
         self.check_no_neighbors(name)?;
+        self.fold_segments(name, u64::MAX)?;
         self.remove_segments(name)
     }
 
