@@ -313,6 +313,5 @@ pub fn read_number_marker(path: &Path) -> Result<Option<u64>> {
 }
 
 pub fn rename_path(source: &Path, target: &Path) -> Result<()> {
-    let rename = || nfs::refresh_entry(target).and_then(|()| fs::rename(source, target));
-    nfs::use_current_entry(source, rename).context("move a file to", target)
+    nfs::rename_entry(source, target).context("move a file to", target)
 }

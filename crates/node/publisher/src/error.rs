@@ -58,8 +58,9 @@ impl OutputError {
         if let Self::Io { cause, .. } = self { Some(cause.kind()) } else { None }
     }
 
+    /// `EEXIST` is how a restarted NFS server answers a repeated creation.
     pub fn may_be_transient(&self) -> bool {
-        matches!(self, Self::Io { cause, .. } if cause.raw_os_error() == Some(libc::EIO))
+        matches!(self, Self::Io { cause, .. } if matches!(cause.raw_os_error(), Some(libc::EIO | libc::EEXIST)))
     }
 
     pub fn is_disk_full(&self) -> bool {

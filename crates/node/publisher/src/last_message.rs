@@ -15,10 +15,16 @@ fn read_tail(path: &Path) -> io::Result<String> {
     let (mut file, mut bytes) = (open_for_reading(path)?, Vec::new());
     file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(MAX_TAIL_BYTES)))?;
     io::copy(&mut file, &mut bytes)?;
-    let text = String::from_utf8_lossy(&bytes);
+    Ok(format_tail(&bytes))
+}
+
+/// Returns the last lines of `bytes`, without control characters.
+pub fn format_tail(bytes: &[u8]) -> String {
+    let text =
+        String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(MAX_TAIL_BYTES as usize)..]);
     let lines = Vec::from_iter(text.trim_end().lines());
     let tail = lines[lines.len().saturating_sub(MAX_LINE_COUNT)..].join("\n");
-    Ok(tail.replace(|letter: char| letter.is_control() && !"\n\t".contains(letter), "?"))
+    tail.replace(|letter: char| letter.is_control() && !"\n\t".contains(letter), "?")
 }
 
 /// Formats the ends of a few different unpublished logs in `directory`: first that of the rank which

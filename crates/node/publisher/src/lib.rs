@@ -61,7 +61,7 @@ pub use claim::{
     read_complete_outcome,
 };
 pub use error::OutputError;
-pub use last_message::format_last_messages;
+pub use last_message::{format_last_messages, format_tail};
 pub use merger::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
 pub use spool::{SpoolReader, SpoolWriter, create_spooled_pipe};
 pub use stdout_publisher::StdoutSink;

@@ -13,15 +13,17 @@ use crate::attributes::open_for_reading;
 use crate::directory::{
     OutputDirectory, generate_unique_name, is_present, rename_path, report_damage,
 };
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, IoTolerance, Result};
 
 const VALUES_DIRECTORY: &str = "long-values";
 const LINK_PREFIX: &str = "/.respare/long-values";
 
 impl OutputDirectory {
-    /// Creates the link `path`, for which `read_marker` returns `value` anywhere in the staging directory.
+    /// Creates the link `path` unless it exists. In the staging directory, `read_marker` then returns `value`.
     pub fn create_marker(&self, value: &Path, path: &Path) -> Result<()> {
-        match symlink(value, path) {
+        let create =
+            |target: &Path| symlink(target, path).tolerate(ErrorKind::AlreadyExists).map(drop);
+        match create(value) {
             Err(error) if error.kind() == ErrorKind::InvalidFilename => {}
             result => return result.context("create", path),
         }
@@ -34,7 +36,7 @@ impl OutputDirectory {
             .and_then(|mut file| file.write_all(bytes).and(file.sync_all()));
         result.context("write", &temporary)?;
         rename_path(&temporary, &stored)?;
-        symlink(Path::new(LINK_PREFIX).join(key.as_str()), path).context("create", path)
+        create(&Path::new(LINK_PREFIX).join(key.as_str())).context("create", path)
     }
 }
 

@@ -11,6 +11,9 @@
 //! | Attributes | `AT_STATX_FORCE_SYNC` |
 //! | Data | `POSIX_FADV_DONTNEED` |
 //!
+//! A server that restarts can execute a request twice. The creation of a unique name therefore tolerates
+//! `EEXIST`, and a removal `ENOENT`.
+//!
 //! On any other file system these functions send no such requests.
 
 use std::cell::Cell;
@@ -20,7 +23,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::IntoRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,6 +37,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use crate::change_time::ChangeTime;
+use crate::error::IoTolerance;
 
 /// Bounds the memory of `LISTINGS`.
 const MAX_LISTING_COUNT: usize = 4096;
@@ -99,6 +103,23 @@ pub fn use_current_entry<T>(path: &Path, operation: impl Fn() -> io::Result<T>) 
     attempt()
 }
 
+/// Renames `source`, also if a restarted server executes the request again, and then misses `source`.
+pub fn rename_entry(source: &Path, target: &Path) -> io::Result<()> {
+    let read_inode =
+        |path: &Path| is_used().then(|| path.symlink_metadata().ok())?.map(|entry| entry.ino());
+    use_current_entry(source, || {
+        refresh_entry(target)?;
+        let inode = read_inode(source);
+        fs::rename(source, target).or_else(|error| {
+            let is_renamed = error.kind() == ErrorKind::NotFound
+                && inode.is_some()
+                && fetch_entry(target)?
+                && read_inode(target) == inode;
+            if is_renamed { Ok(()) } else { Err(error) }
+        })
+    })
+}
+
 /// Makes this host read the data of `file` from the server again.
 pub fn drop_cached_data(file: &File) -> io::Result<()> {
     if is_used() {
@@ -137,10 +158,27 @@ fn fetch_attributes(path: &Path, flags: AtFlags) -> io::Result<Option<Statx>> {
     }
 }
 
-/// Returns whether `path` exists.
-fn fetch_entry(path: &Path) -> io::Result<bool> {
+fn revalidate_name(path: &Path) {
     // A link to a directory always fails, but only after its new name is looked up on the server.
     let _ = fs::hard_link("/", path);
+}
+
+/// Returns whether `path` exists.
+fn fetch_entry(path: &Path) -> io::Result<bool> {
+    // A cached file or link stays valid after another host has renamed it, and has given its name to a
+    // directory. A staged directory is renamed by creating another, so its handle becomes stale.
+    for ancestor in Vec::from_iter(path.ancestors().skip(1)).into_iter().rev() {
+        let cached = statx(
+            CWD,
+            ancestor,
+            AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC,
+            StatxFlags::TYPE,
+        );
+        if cached.is_ok_and(|cached| u32::from(cached.stx_mode) & libc::S_IFMT != libc::S_IFDIR) {
+            revalidate_name(ancestor);
+        }
+    }
+    revalidate_name(path);
     let is_found =
         || fetch_attributes(path, AtFlags::SYMLINK_NOFOLLOW).map(|found| found.is_some());
     if is_found()? {
@@ -170,7 +208,7 @@ fn fetch_entry(path: &Path) -> io::Result<bool> {
     // A creation that the server refuses makes the client forget the absence. It succeeds only if
     // another host has just removed the name. Unlike `unlink`, `rmdir` then cannot hit that host's next file.
     if !is_found()? && fs::DirBuilder::new().mode(0o0).create(path).is_ok() {
-        fs::remove_dir(path)?;
+        fs::remove_dir(path).tolerate(ErrorKind::NotFound)?;
     }
     is_found()
 }
@@ -235,7 +273,6 @@ pub fn read_names(directory: &Path) -> io::Result<HashSet<OsString>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::error::IoTolerance;
 
     #[test]
     fn stale_handle_is_retried_and_never_taken_for_absence() {

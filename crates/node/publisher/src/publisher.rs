@@ -37,7 +37,7 @@ use crate::stdout_publisher::{StdoutSink, detach_logs, send_to_sink, write_logs}
 const MAX_ATTEMPT_COUNT: u32 = 16;
 /// A predecessor's last system call can move a file. One that stays missing is an error.
 const MAX_MISSING_COUNT: u32 = 8;
-/// The attempts after which `EIO` is an error. Each writes its bytes again, so no failed sync is trusted.
+/// The attempts after which a transient error is final. Each writes its bytes again, so no failed sync is trusted.
 const MAX_TRANSIENT_COUNT: u32 = 4;
 /// A worker that waits for another looks again after a quarter of the time that it has waited,
 /// within these bounds.

@@ -133,7 +133,7 @@ fn open_log(directory: &OutputDirectory, path: &Path) -> io::Result<File> {
     let temporary = directory.staging.join(generate_unique_name("log"));
     File::create(&temporary)?;
     fs::hard_link(&temporary, path).tolerate(ErrorKind::AlreadyExists)?;
-    fs::remove_file(&temporary)?;
+    fs::remove_file(&temporary).tolerate(ErrorKind::NotFound)?;
     open()
 }
 

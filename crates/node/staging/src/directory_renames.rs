@@ -93,6 +93,7 @@ impl Workspace {
             let [child, moved] =
                 [child, moved].map(|name| Location::Staged { name, is_in_output_directory: false });
             self.move_entry(&child, &moved, false)?;
+            moved.get_name().map_or(Ok(()), |name| self.record_unsealed_copy(name))?;
         }
         fs::set_permissions(&path, Permissions::from_mode(mode)).context("create", &path)?;
         self.remove_entry(source, true)

@@ -6,8 +6,10 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::ops::Deref;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 
+use respare_publisher::directory::generate_unique_name;
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_publisher::name::OutputName;
 
@@ -29,10 +31,16 @@ fn hold_lock<W: Deref<Target = Workspace>, T>(
         return work(&mut workspace);
     }
     let result = workspace.directory.create_staging_parents(path).and_then(|()| {
-        let result = fs::create_dir(path).tolerate(ErrorKind::AlreadyExists);
-        result.context("create", path)?.ok_or(OutputError::Locked)?;
+        // A restarted NFS server can answer this node's own request with `EEXIST`.
+        let token = generate_unique_name("holder");
+        let result = symlink(&token, path).tolerate(ErrorKind::AlreadyExists);
+        if result.context("create", path)?.is_none()
+            && fs::read_link(path).ok() != Some(token.into())
+        {
+            return Err(OutputError::Locked);
+        }
         let result = work(&mut workspace);
-        fs::remove_dir(path).context("remove", path).and(result)
+        fs::remove_file(path).tolerate(ErrorKind::NotFound).context("remove", path).and(result)
     });
     update(&workspace, false);
     result

@@ -4,11 +4,12 @@
 //! the marker `KEY.sealed`, and the next call that uses the working copy first replaces it with a copy.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use respare_publisher::directory::{read_number_marker, remove_file_if_present, rename_path};
-use respare_publisher::error::{IoContext, Result};
+use respare_publisher::error::{IoContext, IoTolerance, Result};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 
@@ -24,7 +25,10 @@ impl Workspace {
             &self.get_marker_path(name, SEALED_SUFFIX),
             entry.metadata.ino().to_string(),
         )?;
-        fs::hard_link(&entry.path, sealed).context("create", sealed)
+        fs::hard_link(&entry.path, sealed)
+            .tolerate(ErrorKind::AlreadyExists)
+            .map(drop)
+            .context("create", sealed)
     }
 
     pub fn remove_sealed_marker(&self, name: &OutputName) -> Result<()> {

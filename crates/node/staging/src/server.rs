@@ -15,12 +15,12 @@ use std::time::Duration;
 use respare_output_client::open_files::parse_path;
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL};
 use respare_output_client::protocol::{Operation, PathCall, Reply};
-use respare_publisher::StdoutSink;
 use respare_publisher::claim::save_unpublished_log;
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::error::{OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
 use respare_publisher::stdout_publisher::get_chunks;
+use respare_publisher::{StdoutSink, format_tail};
 use respare_types::event::Outcome;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Rank};
@@ -123,8 +123,8 @@ impl Server {
             // Commands come second: one that precedes a request is then sure to be seen before it.
             for command in commands.try_iter() {
                 if let Command::Stop { keeps_logs } = command {
-                    if keeps_logs && let Err(error) = self.write_unpublished_logs() {
-                        tracing::warn!("{error}");
+                    if keeps_logs {
+                        self.write_unpublished_logs();
                     }
                     return;
                 }
@@ -155,7 +155,11 @@ impl Server {
         let Some((error, timeline)) = result.err().zip(self.timeline.as_ref()) else { return };
         self.has_round_failed = true;
         let (generation, message) = (timeline.generation, error.to_string());
-        (self.on_event)(OutputEvent::RoundFailed { generation, message });
+        (self.on_event)(OutputEvent::RoundFailed {
+            generation,
+            message,
+            is_transient: error.may_be_transient(),
+        });
     }
 
     fn wait_for_input(&mut self) -> Result<()> {
@@ -233,6 +237,9 @@ impl Server {
             }
             (Command::AddSpoolDirectory(path), _) => self.unstaged_directories.add_spool(path),
             (Command::ReportPanic, _) => (self.on_event)(OutputEvent::Panicked),
+            (Command::FinishSealing(Err(error)), Some(_)) if error.may_be_transient() => {
+                self.report_round_failure(Err(error))
+            }
             (Command::FinishSealing(result), _) => (self.on_event)(result?),
             (Command::Seal { epoch, is_final }, Some(timeline)) => {
                 timeline.request_seal(epoch, is_final, &mut self.clients)?;
@@ -502,8 +509,8 @@ impl Server {
     }
 
     /// Keeps the stdout that was not published, since it holds the program's error message.
-    fn write_unpublished_logs(&mut self) -> Result<()> {
-        let Some(timeline) = &self.timeline else { return Ok(()) };
+    fn write_unpublished_logs(&mut self) {
+        let Some(timeline) = &self.timeline else { return };
         let published_epoch = self.background.get_published().map_or(Epoch(0), |(epoch, _)| epoch);
         let batches = timeline.record.iter().flat_map(|record| &record.batches);
         let batches = batches.filter(|batch| batch.epoch > published_epoch);
@@ -516,8 +523,12 @@ impl Server {
                 continue;
             }
             let name = format!("rank-{rank}.generation-{}.log", timeline.generation);
-            save_unpublished_log(&self.directory, &name, &bytes)?;
+            if let Err(error) = save_unpublished_log(&self.directory, &name, &bytes) {
+                tracing::warn!(
+                    "{error}; the last stdout of rank {rank} is:\n{}",
+                    format_tail(&bytes)
+                );
+            }
         }
-        Ok(())
     }
 }

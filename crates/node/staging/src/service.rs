@@ -67,6 +67,8 @@ pub enum OutputEvent {
     RoundFailed {
         generation: Generation,
         message: String,
+        /// Whether a rollback may avoid the error.
+        is_transient: bool,
     },
     Fatal(Outcome),
     /// A thread of the service has panicked, so this node seals and publishes nothing more.

@@ -330,10 +330,7 @@ impl Workspace {
     /// Stores `value` at `path`, unless a value is there already.
     pub fn create_marker(&self, path: &Path, value: impl AsRef<Path>) -> Result<()> {
         self.directory.create_staging_parents(path)?;
-        match self.directory.create_marker(value.as_ref(), path) {
-            Err(error) if error.get_io_kind() == Some(ErrorKind::AlreadyExists) => Ok(()),
-            result => result,
-        }
+        self.directory.create_marker(value.as_ref(), path)
     }
 
     /// Returns the path of the marker of an input link whose name the program has given to a directory.

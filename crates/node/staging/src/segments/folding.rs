@@ -226,7 +226,9 @@ impl Workspace {
         }
         let (target, link) = (self.prepare_output_entry(name)?, generate_unique_name("link"));
         let link = self.root.join(link);
-        fs::hard_link(&segment.path, &link).context("create", &link)?;
+        fs::hard_link(&segment.path, &link)
+            .tolerate(ErrorKind::AlreadyExists)
+            .context("create", &link)?;
         match rename_path(&link, &target) {
             Err(error) if error.get_io_kind() == Some(ErrorKind::CrossesDevices) => {
                 remove_file_if_present(&link)?;
