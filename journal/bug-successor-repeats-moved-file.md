@@ -1,10 +1,10 @@
 # A successor repeated steps, and a fenced node recreated a staging directory
 
 ## Found by
-Review of the code.
+Tester of clients and connectors.
 
 ## Symptom
-Found by reading: a file that a consumer had moved could appear again, and `.respare-JOB` could stay after the job.
+A file that a consumer had moved appeared again, or failed the job. By reading, `.respare-JOB` could also stay after the job.
 
 ## Cause
 The marker advanced only when a name changed twice. Missing ancestors were created up to the root.
@@ -17,4 +17,5 @@ has ended meanwhile.
 See `bug-consumer-move-fails-publication.md`.
 
 ## Test
-`successor_does_not_recreate_a_file_that_a_consumer_has_taken`. The remote directory has no test.
+The case `successor-repeats-moved-file`, and `successor_does_not_recreate_a_file_that_a_consumer_has_taken`. The remote directory
+has no test.

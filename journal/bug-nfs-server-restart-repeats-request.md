@@ -1,0 +1,20 @@
+# A restart of the NFS server failed the job
+
+## Found by
+Tester of clients and connectors.
+
+## Symptom
+Every agent ended with `ENOENT` from the rename of a marker.
+
+## Cause
+The restarted server had lost its reply cache, and executed the request again.
+
+## Fix
+A rename counts as done if the target has the source's inode. Creations of unique names tolerate `EEXIST`, or repeat the
+publication or the epoch. A lock is a link to a token, so its owner recognizes it.
+
+## Cost
+One cached lookup per rename on NFS; not measured.
+
+## Test
+The case `nfs-server-restart-repeats-request`.
