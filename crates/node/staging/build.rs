@@ -14,6 +14,7 @@ const SOURCES: &[&str] = &[
     "preload/inline_calls.c",
     "preload/libc_entries.c",
     "preload/libraries.c",
+    "preload/listings.c",
     "preload/mappings.c",
     "preload/foreign_memory.c",
     "preload/process_links.c",

@@ -134,7 +134,7 @@ static uint64_t take_integer(unsigned char **cursor) {
 
 static bool put_text(struct message *message, const char *text) {
     size_t length = strlen(text);
-    if (message->length + length + 16 > sizeof message->bytes) return false;
+    if (message->length + length + 24 > sizeof message->bytes) return false;
     put_integer(message, length);
     memcpy(message->bytes + message->length, text, length);
     message->length += length;
@@ -237,8 +237,8 @@ static bool needs_agent(char *path, bool is_change, bool checks_temporary_files)
 }
 
 void read_descriptor_path(int descriptor, char *path) {
-    char link[32];
-    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    char link[32] = "/proc/self/cwd";
+    if (descriptor != AT_FDCWD) snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     long length = call_unstaged(SYS_readlinkat, AT_FDCWD, link, path, PATH_MAX - 1);
     path[length < 0 ? 0 : length] = 0;
 }
@@ -249,11 +249,16 @@ static int put_path(struct message *message, int directory, const char *path, bo
     char base[PATH_MAX];
     base[0] = 0;
     if (path[0] != '/' && directory == AT_FDCWD) {
-        if (syscall(SYS_getcwd, base, sizeof base) <= 0) base[0] = 0;
+        /* The publication of its rename removes a directory. */
+        int saved_errno = errno;
+        if (syscall(SYS_getcwd, base, sizeof base) <= 0) read_descriptor_path(AT_FDCWD, base);
+        errno = saved_errno;
     } else if (path[0] != '/') {
         read_descriptor_path(directory, base);
     }
     if (!put_text(message, base) || !put_text(message, path)) return -1;
+    put_integer(message, directory >= 0);
+    if (directory >= 0) put_integer(message, directory);
     if (path[0] != '/' && base[0] != '/') return 0;
     size_t length = strlen(base);
     if (length + strlen(path) + 2 > sizeof base) return 1;
@@ -333,9 +338,8 @@ int refuse_process(const char *start, const char *middle, const char *end) {
     return -1;
 }
 
-/* Makes `descriptor` a read-only one of `path`, at the same offset. */
-static bool move_reader(int descriptor, const char *path, int open_flags) {
-    int copy = call_unstaged(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | open_flags);
+bool move_descriptor(int descriptor, const char *path, int open_flags) {
+    int copy = call_unstaged(SYS_openat, AT_FDCWD, path, O_CLOEXEC | open_flags);
     if (copy < 0) return false;
     int flags = fcntl(descriptor, F_GETFD) & FD_CLOEXEC ? O_CLOEXEC : 0;
     long offset = syscall(SYS_lseek, descriptor, 0L, SEEK_CUR);
@@ -347,7 +351,7 @@ static bool move_reader(int descriptor, const char *path, int open_flags) {
 
 /* If this fails, the agent still notices a change at the next cut. */
 void protect_input(int descriptor, const char *path) {
-    if (descriptor >= 0) move_reader(descriptor, path, INPUT_FLAG);
+    if (descriptor >= 0) move_descriptor(descriptor, path, O_RDONLY | INPUT_FLAG);
 }
 
 static enum forward_result call_agent(struct message *message, const char **path) {
@@ -359,6 +363,11 @@ static enum forward_result call_agent(struct message *message, const char **path
     if (variant == REPLY_IDENTIFIED) {
         message->staged_id.device = take_integer(&cursor);
         message->staged_id.inode = take_integer(&cursor);
+        message->has_times = take_integer(&cursor);
+        for (int index = 0; message->has_times && index < 2; index++) {
+            message->times[index].tv_sec = take_integer(&cursor);
+            message->times[index].tv_nsec = take_integer(&cursor);
+        }
         variant = take_integer(&cursor);
     }
     message->is_input = variant == REPLY_READ_ONLY_PATH;
@@ -374,7 +383,7 @@ static enum forward_result call_agent(struct message *message, const char **path
         *path = (const char *)cursor;
         while (reader_count-- > 0) {
             int reader = take_integer(&readers);
-            if (!move_reader(reader, *path, 0)) return FORWARD_FAILED;
+            if (!move_descriptor(reader, *path, O_RDONLY)) return FORWARD_FAILED;
             keep_identity(reader, true, message->staged_id);
         }
         return FORWARD_PROCEED;
@@ -453,6 +462,13 @@ __attribute__((noinline)) static enum forward_result
 resolve_process_link(struct message *message, const char **path, enum call_kind kind, int flags) {
     char expanded[PATH_MAX];
     const char *link = *path, *actual_path = expanded;
+    int directory;
+    const char *rest = split_own_link(link, &directory), *staged_path = rest;
+    if (rest && *rest) {
+        enum forward_result status = resolve_call(message, &staged_path, kind, directory, flags);
+        if (staged_path != rest) *path = staged_path;
+        return status;
+    }
     redirect_process(message, &link);
     bool changes_target = kind == CALL_OPEN ? flags & (O_ACCMODE | O_TRUNC) && !(flags & O_NOFOLLOW)
                                             : kind == CALL_CHANGE_ATTRIBUTES && !(flags & AT_SYMLINK_NOFOLLOW);
@@ -466,7 +482,7 @@ resolve_process_link(struct message *message, const char **path, enum call_kind 
 
 enum forward_result forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags) {
-    message->is_input = false;
+    message->is_input = message->has_times = false;
     message->staged_id = (struct file_id){0};
     /* glibc makes some of these calls where they trap, also on threads that it has made itself. */
     if (kind == CALL_CHANGE_ATTRIBUTES) unblock_filter_signal();
@@ -489,9 +505,13 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
     unblock_filter_signal();
     const char *staged_path = own_path;
     enum forward_result status = FORWARD_PROCEED;
-    if (has_agent() && (is_inside(own_path, launch_directory) || is_in_output_directory(own_path) ||
-                        strstr(own_path, STAGING_MARKER)))
-        status = resolve_call(message, &staged_path, kind, AT_FDCWD, 0);
+    /* STAGED_DESCRIPTOR_FLAG in protocol.rs. */
+    int flags = is_staged_descriptor(descriptor) << 30;
+    struct stat file;
+    bool is_named = *own_path == '/' && syscall(SYS_fstat, descriptor, &file) == 0 && file.st_nlink > 0;
+    /* The agent knows the new name of a renamed directory. */
+    if (is_named && S_ISDIR(file.st_mode)) strcpy(own_path, ".");
+    if (is_named || descriptor == AT_FDCWD) status = resolve_call(message, &staged_path, kind, descriptor, flags);
     /* A removed file has no name to stage. */
     if (status == FORWARD_FAILED && errno != ENOENT) return status;
     if (staged_path != own_path) *path = staged_path;
@@ -552,14 +572,34 @@ void check_short_write(int descriptor) {
 
 /* `put_path` for one end of a rename or a link. */
 static int put_pair_path(struct message *message, int directory, const char *path) {
+    int own_directory;
+    const char *rest = split_own_link(path, &own_directory);
+    if (rest && *rest) return put_path(message, own_directory, rest, true, false);
     char expanded[may_have_process_link(path) ? PATH_MAX : 1];
     if (sizeof expanded == PATH_MAX && expand_process_link(path, false, expanded)) path = expanded;
     return put_path(message, directory, path, true, false);
 }
 
+/* A link is a copy, so a `descriptor` from O_TMPFILE must continue with that. */
+static enum forward_result follow_first_link(struct message *message, int descriptor, int directory, const char *path) {
+    struct stat file;
+    int flags = syscall(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC);
+    if (syscall(SYS_fstat, descriptor, &file) != 0 || file.st_nlink > 0 || !(file.st_mode & S_IWUSR)) return FORWARD_DONE;
+    if (forward_call(message, &path, CALL_OPEN, directory, flags) == FORWARD_FAILED ||
+        !move_descriptor(descriptor, path, flags))
+        return FORWARD_FAILED;
+    keep_identity(descriptor, true, message->staged_id);
+    return FORWARD_DONE;
+}
+
 enum forward_result forward_pair(enum call_kind kind, int source_directory, const char *source,
                           int target_directory, const char *target, unsigned flags) {
     DECLARE_MESSAGE(message);
+    char own_link[32];
+    if (kind == CALL_LINK && flags & AT_EMPTY_PATH && source && !*source) {
+        snprintf(own_link, sizeof own_link, "/proc/self/fd/%d", source_directory);
+        source = own_link;
+    }
     if (!source || !target || !*source || !*target || !start_request(&message, kind))
         return FORWARD_PROCEED;
     int source_status = put_pair_path(&message, source_directory, source);
@@ -569,8 +609,13 @@ enum forward_result forward_pair(enum call_kind kind, int source_directory, cons
     if (kind == CALL_RENAME) {
         put_integer(&message, flags);
         put_integer(&message, read_unstaged_inode(source_directory, source));
+    } else {
+        put_integer(&message, (flags & AT_SYMLINK_FOLLOW) != 0);
     }
+    int descriptor;
+    const char *rest = kind == CALL_LINK ? split_own_link(source, &descriptor) : NULL;
     enum forward_result status = call_agent(&message, &source);
+    if (status == FORWARD_DONE && rest && !*rest) status = follow_first_link(&message, descriptor, target_directory, target);
     if (status != FORWARD_FAILED) log_unstaged_write(target_directory, target);
     return status;
 }

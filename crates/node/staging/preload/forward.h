@@ -49,6 +49,9 @@ struct message {
     bool is_input;
     /* The numbers that the agent has assigned to the file, or zeros. */
     struct file_id staged_id;
+    /* Whether a directory must show `times`: its modification time and its change time. */
+    bool has_times;
+    struct timespec times[2];
 };
 
 /* Connects a restored process to the agent with the abstract address `socket_name`. Its children
@@ -86,6 +89,7 @@ static inline void end_call(struct message *message) {
 #pragma GCC visibility push(hidden)
 enum forward_result forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags);
+/* `flags` are those of `renameat2` or of `linkat`. */
 enum forward_result forward_pair(enum call_kind kind, int source_directory, const char *source,
                           int target_directory, const char *target, unsigned flags);
 /* Sets `*path` to the working copy if `descriptor` refers to a staged name. */
@@ -94,6 +98,8 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
 /* Lets the agent check that `descriptor`, if it reads an input, has missed no write, and record when a
  * working copy is complete. */
 void report_close(int descriptor);
+/* Makes `descriptor` one of `path` with `open_flags`, at the same offset. */
+bool move_descriptor(int descriptor, const char *path, int open_flags);
 /* Makes `descriptor` read-only, since `path` is outside the staged directories. */
 void protect_input(int descriptor, const char *path);
 /* Call it if a change through `descriptor` has failed. It ends the job for a protected input, and for
@@ -139,6 +145,12 @@ long call_for(enum caller caller, long number, long *arguments);
 /* Defined in process_links.c. The second returns whether it has written the path of a named file. */
 bool may_have_process_link(const char *path);
 bool expand_process_link(const char *path, bool follows_last_link, char expanded[PATH_MAX]);
+/* Returns the rest of a `path` that starts with the link to this process's descriptor or working directory
+ * `*directory`, or else null. */
+const char *split_own_link(const char *path, int *directory);
+
+/* Defined in listings.c. Returns whether the directory `descriptor` is a staged one. */
+bool is_listing(int descriptor);
 
 /* Defined in foreign_memory.c. The first is for a shared mapping through a writable descriptor. */
 void check_huge_page_mapping(int descriptor);

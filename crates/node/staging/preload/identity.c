@@ -215,6 +215,11 @@ void keep_identity(int descriptor, bool is_staged, struct file_id staged_id) {
     errno = saved_errno;
 }
 
+bool is_staged_descriptor(int descriptor) {
+    return has_record(descriptor) && records[descriptor].state == RECORD_STAGED &&
+           is_same_id(records[descriptor].kernel_id, inspect_descriptor(descriptor).id);
+}
+
 void drop_identity(int descriptor) {
     if (has_record(descriptor)) records[descriptor].state = RECORD_EMPTY;
 }

@@ -43,6 +43,8 @@ void keep_identity(int descriptor, bool is_staged, struct file_id staged_id);
 int copy_identity(int descriptor, int duplicate);
 /* Call it before `descriptor` is closed. */
 void drop_identity(int descriptor);
+/* Returns whether this process has opened `descriptor` by a staged name. */
+bool is_staged_descriptor(int descriptor);
 #pragma GCC visibility pop
 
 #endif

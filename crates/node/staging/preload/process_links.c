@@ -3,6 +3,7 @@
 #include "forward.h"
 
 #include <errno.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
 
@@ -34,4 +35,20 @@ bool expand_process_link(const char *path, bool follows_last_link, char expanded
         return false;
     strcpy(expanded + length, rest);
     return !may_have_process_link(expanded);
+}
+
+const char *split_own_link(const char *path, int *directory) {
+    const char *rest = strncmp(path, "/proc/self/fd/", 14) == 0 ? path + 14
+                       : strncmp(path, "/dev/fd/", 8) == 0      ? path + 8
+                                                                : NULL;
+    if (rest) {
+        size_t digit_count = strspn(rest, "0123456789");
+        if (digit_count == 0 || digit_count > 9) return NULL;
+        *directory = atoi(rest);
+        rest += digit_count;
+    } else if (strncmp(path, "/proc/self/cwd", 14) == 0) {
+        *directory = AT_FDCWD;
+        rest = path + 14;
+    }
+    return rest && (!*rest || *rest == '/') ? rest + strspn(rest, "/") : NULL;
 }

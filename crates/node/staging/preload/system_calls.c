@@ -8,6 +8,7 @@
 #include <fcntl.h>
 #include <linux/seccomp.h>
 #include <string.h>
+#include <sys/inotify.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -225,6 +226,9 @@ long call_for(enum caller caller, long number, long *arguments) {
     case SYS_mknodat: STAGE_AT(CALL_OPEN, CREATE_FLAGS);
     case SYS_mkdirat: STAGE_AT(CALL_MAKE_DIRECTORY, 0);
     case SYS_unlinkat: STAGE_AT(arguments[2] & AT_REMOVEDIR ? CALL_REMOVE_DIRECTORY : CALL_REMOVE_FILE, 0);
+    case SYS_inotify_add_watch:
+        return call_with_path(call, 1, CALL_INSPECT, AT_FDCWD, arguments[2] & IN_DONT_FOLLOW ? AT_SYMLINK_NOFOLLOW : 0);
+    case SYS_name_to_handle_at: STAGE_AT(CALL_INSPECT, arguments[4] & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW);
     case SYS_faccessat: STAGE_AT(CALL_INSPECT, 0);
     case SYS_readlinkat: STAGE_AT(CALL_INSPECT, AT_SYMLINK_NOFOLLOW);
     case SYS_statx: STAGE_AT(CALL_INSPECT, arguments[2]);
@@ -233,7 +237,7 @@ long call_for(enum caller caller, long number, long *arguments) {
     case SYS_symlinkat: return call_with_path(call, 2, CALL_MAKE_SYMBOLIC_LINK, arguments[1], 0);
     case SYS_renameat: return call_with_pair(call, CALL_RENAME, true, 0);
     case SYS_renameat2: return call_with_pair(call, CALL_RENAME, true, arguments[4]);
-    case SYS_linkat: return call_with_pair(call, CALL_LINK, true, 0);
+    case SYS_linkat: return call_with_pair(call, CALL_LINK, true, arguments[4]);
     case OPENAT2_NUMBER: {
         const struct open_options *options = (void *)arguments[2];
         if (!options || (size_t)arguments[3] < sizeof *options) break;

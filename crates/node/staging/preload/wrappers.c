@@ -117,7 +117,7 @@ WRAP_PAIR(renameat2, (int source_at, text source, int target_at, text target, un
           (source_at, source, target_at, target, flags), CALL_RENAME, source_at, target_at, flags)
 WRAP_PAIR(link, (text source, text target), (source, target), CALL_LINK, AT_FDCWD, AT_FDCWD, 0)
 WRAP_PAIR(linkat, (int source_at, text source, int target_at, text target, int flags),
-          (source_at, source, target_at, target, flags), CALL_LINK, source_at, target_at, 0)
+          (source_at, source, target_at, target, flags), CALL_LINK, source_at, target_at, flags)
 /* clang-format on */
 
 /* glibc's own versions of the functions below make internal calls, which cannot be replaced. */
@@ -148,17 +148,32 @@ DEFINE(char *, __realpath_chk, (text path, char *result, size_t size)) {
 
 DEFINE(char *, canonicalize_file_name, (text path)) { return wrap_realpath(path, NULL); }
 
+/* Writes the working directory as the program knows it. The job can have renamed any but the launch directory. */
+static bool find_working_directory(char path[PATH_MAX]) {
+    int saved_errno = errno;
+    bool is_linked = call_kernel_directly(SYS_getcwd, (long[6]){(long)path, PATH_MAX}) > 0 && *path == '/';
+    if (is_linked && (!has_agent() || strcmp(path, get_launch_directory()) == 0)) return true;
+    text known_path = ".";
+    DECLARE_MESSAGE(message);
+    if (forward_call(&message, &known_path, CALL_RESOLVE, AT_FDCWD, 0) == FORWARD_FAILED &&
+        (!is_linked || errno == ENOENT || strstr(path, STAGING_MARKER)))
+        return false;
+    if (*known_path == '/') strcpy(path, known_path);
+    else if (!is_linked) return false;
+    errno = saved_errno;
+    return true;
+}
+
 DEFINE(char *, getcwd, (char *result, size_t size)) {
     char path[PATH_MAX];
-    if (!NEXT(getcwd)(path, sizeof path) || !strstr(path, "/.respare/staging-"))
-        return NEXT(getcwd)(result, size);
-    return wrap_realpath(".", path) ? return_path(path, result, size) : NULL;
+    if (result && !size) return errno = EINVAL, NULL;
+    if (find_working_directory(path)) return return_path(path, result, size);
+    return errno == ENAMETOOLONG ? CALL_AS_STAGED(NEXT(getcwd)(result, size)) : NULL;
 }
 
 long read_working_directory(char *result, size_t size) {
     char path[PATH_MAX];
-    long length = call_kernel_directly(SYS_getcwd, (long[6]){(long)path, sizeof path});
-    if (length < 0 || (strstr(path, STAGING_MARKER) && !wrap_realpath(".", path))) return -1;
+    if (!find_working_directory(path)) return -1;
     if (!result || !size) return errno = size ? EFAULT : ERANGE, -1;
     return return_path(path, result, size) ? (long)strlen(path) + 1 : -1;
 }
@@ -168,9 +183,11 @@ DEFINE(char *, __getcwd_chk, (char *result, size_t size, size_t capacity)) {
 }
 
 DEFINE(char *, get_current_dir_name, (void)) {
-    char *path = NEXT(get_current_dir_name)();
-    if (!path || !strstr(path, "/.respare/staging-")) return path;
-    free(path);
+    text path = getenv("PWD");
+    struct stat named, current;
+    if (path && !strstr(path, STAGING_MARKER) && stat_target(path, &named) == 0 && stat_target(".", &current) == 0 &&
+        named.st_dev == current.st_dev && named.st_ino == current.st_ino)
+        return strdup(path);
     return wrap_getcwd(NULL, 0);
 }
 
@@ -217,34 +234,9 @@ int stat_unstaged(int at, text path, void *result, int flags) {
                     : call_unstaged(SYS_newfstatat, at, path, result, flags);
 }
 
-/* An open directory is a listing in .../generation-G/[output-]view-W/NAME. This gives it the status
- * of the directory NAME, since programs that walk a tree compare the two. */
-__attribute__((noinline)) static void stat_listed_directory(int descriptor, struct stat *result) {
-    char view[PATH_MAX], path[PATH_MAX];
-    read_descriptor_path(descriptor, view);
-    char *staging = strstr(view, "/.respare/staging-");
-    char *tree = staging ? strstr(staging, "/generation-") : NULL;
-    if (!tree || !(tree = strchr(tree + 1, '/'))) return;
-    bool is_output = strncmp(tree, "/output-view-", 13) == 0;
-    if (!is_output && strncmp(tree, "/view-", 6) != 0) return;
-    text name = strchrnul(tree + 1, '/'), launch = get_launch_directory();
-    text output = get_output_directory();
-    /* As in the agent, an outside directory is shown in preference to its working copy. */
-    if (strncmp(name, "/.respare/root/", 15) == 0 && stat_unstaged(AT_FDCWD, name + 14, result, 0) == 0) return;
-    const struct { text root; int length; text tree; bool applies; } layers[] = {
-        {view, tree - view, "/files", *name},
-        {output, strlen(output), "", *name || is_output},
-        {launch, strlen(launch), "", true},
-    };
-    for (size_t index = 0; index < sizeof layers / sizeof *layers; index++) {
-        struct stat status;
-        snprintf(path, sizeof path, "%.*s%s%s", layers[index].length, layers[index].root,
-                 layers[index].tree, name);
-        if (layers[index].applies && stat_unstaged(AT_FDCWD, path, &status, 0) == 0) {
-            *result = status;
-            return;
-        }
-    }
+/* Gives a listing the status of its directory, since programs that walk a tree compare the two. */
+static void stat_listed_directory(int descriptor, struct stat *result) {
+    if (is_listing(descriptor)) read_path_status(descriptor, ".", result, 0, &(struct file_id){0});
 }
 
 /* Returns `status`, the outcome of a call that has read `result` from `descriptor`. */
@@ -255,10 +247,14 @@ static int finish_descriptor_stat(int status, int descriptor, struct stat *resul
     return status;
 }
 
-int read_path_status(int at, text path, void *result, int flags, struct file_id *staged_id) {
+__attribute__((noinline)) int read_path_status(int at, text path, void *result, int flags, struct file_id *staged_id) {
     FORWARD(int, INSPECT_AT);
     *staged_id = message.staged_id;
     int outcome = stat_unstaged(at, path, result, flags);
+    if (outcome == 0 && message.has_times) {
+        ((struct stat *)result)->st_mtim = message.times[0];
+        ((struct stat *)result)->st_ctim = message.times[1];
+    }
     return path && *path ? outcome : finish_descriptor_stat(outcome, at, result);
 }
 
@@ -271,7 +267,11 @@ DECLARE(int, statx, (int at, text path, int flags, unsigned mask, void *result))
 int read_extended_status(int at, text path, int flags, unsigned mask, void *result, struct file_id *staged_id) {
     FORWARD(int, INSPECT_AT);
     *staged_id = message.staged_id;
-    return NEXT(statx)(at, path, flags, mask, result);
+    int outcome = NEXT(statx)(at, path, flags, mask, result);
+    for (int index = 0; outcome == 0 && message.has_times && index < 2; index++)
+        *(index ? &((struct statx *)result)->stx_ctime : &((struct statx *)result)->stx_mtime) =
+            (struct statx_timestamp){.tv_sec = message.times[index].tv_sec, .tv_nsec = message.times[index].tv_nsec};
+    return outcome;
 }
 
 void find_working_copy(int descriptor, struct file_id *staged_id) {

@@ -212,6 +212,10 @@ impl Client {
         self.unsealed_offset += start as u64;
     }
 
+    pub fn iterate_process_ids(&self) -> impl Iterator<Item = u32> {
+        self.process_ids.iter().copied()
+    }
+
     pub fn add_process(&mut self, process_id: u32) {
         if self.process_ids.insert(process_id)
             && self.process_ids.len().is_multiple_of(PROCESS_PRUNING_COUNT)

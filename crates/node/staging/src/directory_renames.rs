@@ -36,7 +36,8 @@ impl Workspace {
         if is_replacing {
             self.remove_entry(target, true)?;
         }
-        self.move_tree(source, target)
+        self.move_tree(source, target)?;
+        self.log_directory_rename(source, target)
     }
 
     /// Gives each file below `name` a current working copy. A rename needs no permission there, so this

@@ -73,6 +73,9 @@ impl Workspace {
             }
             _ => self.assign_identity(&name)?,
         };
+        let is_staged_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir())
+            && self.is_staged_directory(path);
+        let times = if is_staged_directory { self.read_directory_times(&name)? } else { None };
         let device = if !identity.is_input {
             entry.map(|entry| entry.metadata.dev())
         } else if let Some(input) = self.find_input(&name)? {
@@ -82,7 +85,7 @@ impl Workspace {
             Some(directory.metadata().context("inspect", directory)?.dev())
         };
         let (device, inode) = (device.unwrap_or(0), identity.inode);
-        Ok(Reply::Identified { device, inode, reply: Box::new(reply) })
+        Ok(Reply::Identified { device, inode, times, reply: Box::new(reply) })
     }
 
     /// Returns the identity of `name`, which exists or is about to. A new file gets one.

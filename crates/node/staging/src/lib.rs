@@ -12,7 +12,9 @@
 
 mod background;
 mod client;
+mod directory_handles;
 mod directory_renames;
+mod directory_times;
 mod histories;
 mod identities;
 mod imports;

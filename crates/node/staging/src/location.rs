@@ -11,7 +11,7 @@ use std::{env, fs};
 use respare_output_client::open_files::{
     FILES_DIRECTORY, GENERATION_PREFIX, HIDDEN_DIRECTORY, convert_staged_name,
 };
-use respare_output_client::protocol::{PathCall, ProgramPath};
+use respare_output_client::protocol::{PathCall, ProgramPath, STAGED_DESCRIPTOR_FLAG};
 use respare_publisher::directory::read_marker;
 use respare_publisher::error::{IoContext, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
@@ -239,7 +239,7 @@ impl Workspace {
         self.launch_directory.as_deref().unwrap_or(Path::new("/"))
     }
 
-    fn is_staged_directory(&self, base: &[u8]) -> bool {
+    pub fn is_staged_directory(&self, base: &[u8]) -> bool {
         self.is_staging_path(OsStr::from_bytes(base).as_ref())
     }
 
@@ -268,18 +268,19 @@ impl Workspace {
             | PathCall::MissLibrary { .. } => false,
             _ => true,
         };
+        let follows_staged_link = matches!(call, PathCall::ChangeAttributes { flags, .. } if flags & STAGED_DESCRIPTOR_FLAG != 0);
+        let usage = ComponentUse { is_last: true, is_change, follows_staged_link };
         let source = match call {
             PathCall::Rename { source, .. } | PathCall::Link { source, .. } => {
-                let follows_last_link =
-                    matches!(call, PathCall::Link { .. }) && source.path.ends_with(b"/");
-                Some(self.locate_path(source, follows_last_link, is_change, may_use_files)?)
+                let follows_last_link = matches!(call, PathCall::Link { follows_source_link, .. } if *follows_source_link || source.path.ends_with(b"/"));
+                Some(self.locate_path(source, follows_last_link, usage, may_use_files)?)
             }
             _ => None,
         };
         let (path, follows_last_link) = call.get_path();
         let follows_last_link =
             follows_last_link || path.path.ends_with(b"/") && !is_entry_change(call);
-        let target = self.locate_path(path, follows_last_link, is_change, may_use_files)?;
+        let target = self.locate_path(path, follows_last_link, usage, may_use_files)?;
         let located = LocatedCall { source, target };
         check_suffixes(call, &located).map(|()| located)
     }
@@ -290,10 +291,11 @@ impl Workspace {
         &self,
         path: &ProgramPath,
         follows_last_link: bool,
-        is_change: bool,
+        usage: ComponentUse,
         may_use_files: bool,
     ) -> Result<ResolvedPath> {
-        let is_base_staged = self.is_staged_directory(&path.base);
+        let moved_base = self.find_moved_base(path);
+        let is_base_staged = moved_base.is_some() || self.is_staged_directory(&path.base);
         let [base, path] =
             [&path.base, &path.path].map(|bytes| Path::new(OsStr::from_bytes(bytes)));
         let (mut entry, mut location, mut has_followed_staged_link) = (None, None, false);
@@ -315,8 +317,9 @@ impl Workspace {
             }
             let usage = ComponentUse {
                 is_last,
-                is_change,
-                follows_staged_link: has_followed_staged_link
+                is_change: usage.is_change,
+                follows_staged_link: usage.follows_staged_link
+                    || has_followed_staged_link
                     || is_base_staged && program_path.is_relative()
                     || is_translated.get(),
             };
@@ -361,7 +364,8 @@ impl Workspace {
                 None => Err(refuse(libc::ENOENT)),
             }
         };
-        let base = self.translate_staging_path(base).unwrap_or_else(|| base.into());
+        let base =
+            moved_base.or_else(|| self.translate_staging_path(base)).unwrap_or_else(|| base.into());
         let mut resolved = resolve_path(base, path, &mut find_target)?;
         if let Some(known_path) = self.translate_staging_path(&resolved)
             // The paths from `respare_get_output_path` need no translation.
@@ -409,6 +413,14 @@ impl Workspace {
             Location::Staged { name, .. } if has_link => name,
             _ => name.clone(),
         })
+    }
+
+    /// Returns the name that the directory with the kernel's `path` has if it is staged.
+    pub fn find_directory_name(&self, path: &Path) -> Option<OutputName> {
+        match self.classify_by_directory(self.translate_staging_path(path).unwrap_or(path.into())) {
+            Location::Staged { name, .. } => Some(name),
+            Location::Unstaged(path, _) => OutputName::from_path(&path),
+        }
     }
 
     /// Returns the path that the program knows for a working copy or a directory listing.

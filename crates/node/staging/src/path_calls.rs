@@ -68,9 +68,8 @@ impl Workspace {
         if let Some(source) = source {
             let flags = if let PathCall::Rename { flags, .. } = call { Some(*flags) } else { None };
             let work = |this: &mut &mut Self| this.move_or_link(&source.location, &location, flags);
-            let reply = match source.location.get_name().filter(|_| source.entry.is_some()) {
+            let reply = match source.location.get_name() {
                 Some(name) => hold_name_lock(&mut *self, name, work)?,
-                None if source.location.get_name().is_some() => return Err(refuse(libc::ENOENT)),
                 None => work(&mut &mut *self)?,
             };
             location.get_name().map_or(Ok(()), |name| self.record_unsealed_copy(name))?;
@@ -190,6 +189,7 @@ impl Workspace {
             return self.reply_with_copy(name, entry, true, process_id);
         }
         let path = self.stage_directory(name)?;
+        self.remove_directory_times(name)?;
         self.restore_directory_mode(name).map(|()| reply_with_path(path))
     }
 
@@ -375,6 +375,7 @@ impl Workspace {
                 return Err(refuse(libc::ENOTEMPTY));
             }
             self.remove_directory_mode(name)?;
+            self.remove_directory_times(name)?;
         }
         Ok(())
     }
@@ -385,6 +386,7 @@ impl Workspace {
         // A directory that the program has removed and made again is about to be removed there.
         if input.canonicalize().is_ok_and(|canonical| canonical == input)
             && input.is_dir()
+            && self.directory_handles.find_new_name(&input).is_none()
             && self.read_whiteout(name)?.is_none()
         {
             return Ok(input);
@@ -457,11 +459,13 @@ impl Workspace {
         let may_replace = match (rename_flags, source, target) {
             (_, Location::Unstaged(..), Location::Unstaged(..)) => return Ok(Reply::Unchanged),
             (Some(0), ..) => true,
-            (Some(libc::RENAME_NOREPLACE), ..)
-            | (None, Location::Staged { .. }, Location::Staged { .. }) => false,
+            (Some(libc::RENAME_NOREPLACE), ..) | (None, _, Location::Staged { .. }) => false,
             (Some(_), ..) => return Err(refuse(libc::EINVAL)),
             (None, ..) => return Err(refuse(libc::EXDEV)),
         };
+        if let Some(name) = source.get_name() {
+            self.find_entry(name)?.ok_or(refuse(libc::ENOENT))?;
+        }
         let target_exists = match target {
             Location::Staged { name, .. } => self.find_entry(name)?.is_some(),
             Location::Unstaged(path, _) => path.symlink_metadata().is_ok(),
@@ -484,12 +488,35 @@ impl Workspace {
                     copy_file(&entry.path, &path).context("copy", &entry.path)?;
                 }
             }
+            (Location::Unstaged(source, _), Location::Staged { name: target, .. })
+                if rename_flags.is_none() =>
+            {
+                self.link_unstaged_file(source, target)?
+            }
             _ => {
                 self.check_move(source, target)?;
                 self.move_entry(source, target, may_replace)?
             }
         }
         Ok(Reply::Done)
+    }
+
+    /// `source` can be the link in `/proc` to a file from `O_TMPFILE`.
+    fn link_unstaged_file(&mut self, source: &Path, target: &OutputName) -> Result<()> {
+        let process_directory = PathBuf::from(format!("/proc/{}", self.journal_writer.process_id));
+        let source = &source
+            .strip_prefix("/proc/self")
+            .map_or(source.into(), |rest| process_directory.join(rest));
+        let metadata =
+            if source.starts_with("/proc") { source.metadata() } else { source.symlink_metadata() };
+        if !metadata.context("inspect", source)?.is_file()
+            || find_mount(source)? != self.find_parent_mount(target)?
+                && !fs::read_link(source).is_ok_and(|path| self.is_staging_path(&path))
+        {
+            return Err(refuse(libc::EXDEV));
+        }
+        let path = self.create_entry(target, false, NameEvent::Replace)?;
+        copy_file(source, &path).map(drop).context("copy", source)
     }
 
     /// Fails, before any change, if the program may not rename `source` to `target`.

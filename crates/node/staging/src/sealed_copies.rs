@@ -56,6 +56,7 @@ impl Workspace {
         if !self.is_sealed_copy(name, entry)? {
             return Ok(false);
         }
+        self.save_parent_times(name)?;
         self.run_with_lock(&self.get_marker_path(name, "detaching"), || {
             match self.find_staged(name)? {
                 Some(entry) if self.is_sealed_copy(name, &entry)? => rename_path(

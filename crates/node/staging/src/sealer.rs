@@ -131,6 +131,7 @@ impl Sealer {
     fn evict_file(&mut self, workspace: &Workspace, name: &OutputName) -> Result<()> {
         let copy = workspace.find_staged(name)?;
         copy.as_ref().map_or(Ok(()), |copy| workspace.remove_renamed_marker(copy))?;
+        copy.as_ref().map_or(Ok(()), |_| workspace.save_parent_times(name))?;
         match copy.map_or(Ok(()), |copy| remove_file_if_present(&copy.path)) {
             // The program has made the directory read-only.
             Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => Ok(()),

@@ -335,6 +335,12 @@ impl Server {
 
     /// Fails with [`OutputError::Frozen`] if `call` must wait for a round.
     fn serve_call(&mut self, call: &Call) -> Result<()> {
+        if let (Operation::Path(path_call), Some(timeline)) =
+            (&call.request.operation, &mut self.timeline)
+            && timeline.workspace.concerns_directory_handle(path_call)
+        {
+            timeline.workspace.follow_directory_renames(&self.clients)?;
+        }
         let rank = self.ranks_by_client_id.get(&call.request.client_id);
         let client = rank.and_then(|rank| self.clients.get_mut(rank));
         let Some((client, timeline)) = client.zip(self.timeline.as_mut()) else {

@@ -268,6 +268,7 @@ impl Timeline {
         match self.rounds.complete_exchange(contributions) {
             Action::Nothing | Action::Finish(Round::Start) => Ok(()),
             Action::Work(round, usages) => {
+                self.workspace.follow_directory_renames(clients)?;
                 for client in clients.values().filter(|_| round != Round::Reset) {
                     client.check_renamed_files(&self.workspace, &self.open_accesses)?;
                 }
@@ -284,6 +285,7 @@ impl Timeline {
                 self.start_exchange(confirmation, Vec::new(), clients)
             }
             Action::Finish(round) => {
+                self.workspace.release_directory_handles(clients)?;
                 self.has_superseded_predecessors = true;
                 self.changed_blocks = Some(ChangedBlocks::new());
                 if let Round::Seal(epoch) = round {

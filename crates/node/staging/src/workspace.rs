@@ -10,6 +10,8 @@
 //!     markers/KEY.origin       see `origins`, which has further markers
 //!     markers/KEY.sealed       see `sealed_copies`
 //!     markers/KEY.mode         the mode of a directory whose working copy has more permissions
+//!     markers/KEY.times        see `directory_times`
+//!     renames/                 see `directory_handles`
 //!     tickets                  see `histories`
 //!     writes, seal-time        see `journal`
 //!     segments/                see `segments`
@@ -48,6 +50,7 @@ use respare_types::Generation;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::directory_handles::DirectoryHandles;
 use crate::histories::Histories;
 use crate::imports::Imports;
 use crate::initialization::Initialization;
@@ -118,6 +121,7 @@ pub struct Workspace {
     pub unchanged_copies: Mutex<HashMap<OutputName, ChangeTime>>,
     /// The new names of renamed inputs that local processes hold open, by last path and inode number.
     pub renamed_inputs: Mutex<HashMap<(PathBuf, u64), OutputName>>,
+    pub directory_handles: DirectoryHandles,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
     /// `None` in a generation that has ended.
     pub imports: Option<Imports>,
@@ -146,6 +150,7 @@ impl Workspace {
             segment_states: HashMap::new(),
             unchanged_copies: Mutex::default(),
             renamed_inputs: Mutex::default(),
+            directory_handles: DirectoryHandles::default(),
             held_locks: Mutex::default(),
             imports: None,
         }
@@ -359,6 +364,7 @@ impl Workspace {
         if rustix::fs::access(&staged, rustix::fs::Access::WRITE_OK) == Err(Errno::ACCESS) {
             return Err(refuse(libc::EACCES));
         }
+        self.remove_directory_times(&parent)?;
         // A new working copy has the permission. The program may have given it to the original.
         let published = self.directory.get_published_path(&parent);
         if rustix::fs::access(&published, rustix::fs::Access::WRITE_OK)
@@ -390,6 +396,8 @@ impl Workspace {
             }
             Some(parent) => {
                 let parent_path = self.stage_ancestor(&parent, false)?;
+                self.save_parent_times(name)?;
+                self.save_directory_times(name, &entry.metadata)?;
                 let mode = self.record_directory_mode(name, &entry)?;
                 let prepare = |copy: &Path| prepare_directory(copy, &entry, mode);
                 let result =
@@ -467,6 +475,7 @@ impl Workspace {
         }
         hold_original(self, name, entry, |_| {
             self.stage_directory(&name.get_parent().unwrap_or_default())?;
+            self.save_parent_times(name)?;
             self.record_origin(name, entry)?;
             if !entry.metadata.is_symlink() {
                 return self.link_new_copy(name, entry, keeps_content);

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::{env, io};
 
 use rustix::fs::{Mode, OFlags};
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Error, Obstacle, check_result};
@@ -62,7 +61,6 @@ impl Confinement {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProcessAttributes {
-    /// The kernel's path. Staging translates one in an earlier generation's directory.
     #[serde(with = "serde_bytes")]
     working_directory: Vec<u8>,
     umask: u32,
@@ -86,11 +84,12 @@ impl ProcessAttributes {
     pub fn capture(confinement: &Confinement) -> Result<Self, Obstacle> {
         let status = ProcFile::read("/proc/self/status").context("read /proc/self/status")?;
         confinement.check_unchanged(&status)?;
-        let working_directory = match rustix::process::getcwd(Vec::new()) {
-            Err(Errno::NOENT) => {
+        // Staging knows the name of a directory that the job has renamed.
+        let working_directory = match env::current_dir() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return Err(Obstacle::transient("has removed its working directory"));
             }
-            result => result.context("read its working directory")?.into_bytes(),
+            result => result.context("read its working directory")?.into_os_string().into_vec(),
         };
         let limits = (0..RESOURCE_COUNT).map(read_limit).collect::<io::Result<_>>();
         let oom_score = ProcFile::read(OOM_SCORE_PATH).context("read its OOM score")?;

@@ -19,6 +19,8 @@ pub const OUTSIDE_FLAG_VARIABLE: &str = "RESPARE_STAGED_OUTSIDE_FLAG";
 /// The environment variable with the directories, separated by `:`, whose files the program may
 /// change without asking the agent.
 pub const UNPROTECTED_DIRECTORIES_VARIABLE: &str = "RESPARE_UNPROTECTED_DIRECTORIES";
+/// In the flags of [`PathCall::ChangeAttributes`]: the path is that of a descriptor of a staged name.
+pub const STAGED_DESCRIPTOR_FLAG: u32 = 1 << 30;
 pub const MAX_MESSAGE_BYTES: usize = 192 << 10;
 /// How the name of a temporary file starts while a restore writes it. The agent does not list it.
 pub const RESTORED_FILE_PREFIX: &str = ".respare-restored-";
@@ -134,6 +136,7 @@ pub enum PathCall {
     Link {
         source: ProgramPath,
         target: ProgramPath,
+        follows_source_link: bool,
     },
     /// `realpath` and `getcwd`. Answered with the canonical path that the program knows.
     Resolve {
@@ -211,7 +214,12 @@ pub struct ProgramPath {
     /// The absolute path of the directory in which a relative `path` starts.
     pub base: Vec<u8>,
     pub path: Vec<u8>,
+    /// The descriptor of `base`, or `None` if that is the working directory.
+    pub base_descriptor: Option<u32>,
 }
+
+/// The seconds and nanoseconds of the modification time, and those of the change time.
+pub type DirectoryTimes = [u64; 4];
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
@@ -230,5 +238,5 @@ pub enum Reply {
     /// descriptor read-only.
     ReadOnlyPath(Vec<u8>),
     /// `reply` has a path whose file must show these numbers. A `device` of 0 means the kernel's.
-    Identified { device: u64, inode: u64, reply: Box<Reply> },
+    Identified { device: u64, inode: u64, times: Option<DirectoryTimes>, reply: Box<Reply> },
 }

@@ -173,7 +173,11 @@ impl Workspace {
                 let pairs = first_arguments.into_iter().zip(arguments);
                 self.initialization.aliases.changed_arguments.extend(
                     pairs.filter(|(first, new)| first != new).map(|(first, new)| {
-                        [first, new].map(|path| ProgramPath { base: base.clone(), path })
+                        [first, new].map(|path| ProgramPath {
+                            base: base.clone(),
+                            path,
+                            base_descriptor: None,
+                        })
                     }),
                 );
             }

@@ -5,7 +5,8 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 
-use rustix::fs::{OFlags, RawDir, SeekFrom};
+use respare_output_client::open_files::STAGING_MARKER;
+use rustix::fs::{Mode, OFlags, RawDir, SeekFrom};
 use serde::{Deserialize, Serialize};
 
 use super::file::{SavedPath, is_linked, translate_generated_path};
@@ -13,10 +14,15 @@ use super::locks::{self, Lock};
 use super::{Description, OpenDescriptor};
 use crate::error::{Context, Obstacle};
 use crate::locations::{Location, Locations};
+use crate::ownership::open_directly;
+
+/// How the name of a directory starts that stands for a removed one.
+const REMOVED_PREFIX: &str = ".respare-removed-";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Directory {
-    path: SavedPath,
+    /// `None` for a staged directory that the job has removed.
+    path: Option<SavedPath>,
     is_node_local: bool,
 }
 
@@ -37,6 +43,17 @@ fn has_unread_entries(descriptor: &OpenDescriptor) -> io::Result<bool> {
     skip_entries(listing)
 }
 
+/// Gives `description` another directory that has no name.
+fn restore_removed_directory(description: &Description) -> io::Result<()> {
+    let process_id = rustix::process::getpid().as_raw_pid();
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
+    let path = std::env::temp_dir().join(format!("{REMOVED_PREFIX}{process_id}-{}", time.tv_nsec));
+    rustix::fs::mkdir(&path, Mode::RWXU)?;
+    let directory = open_directly(&path, description.get_flags() | OFlags::DIRECTORY);
+    rustix::fs::rmdir(&path)?;
+    description.install(directory?)
+}
+
 impl Directory {
     /// `group` has one inode.
     pub fn capture(
@@ -45,7 +62,25 @@ impl Directory {
         locations: &Locations,
     ) -> Result<Self, Obstacle> {
         let first = group[0];
-        if !is_linked(first) {
+        let is_staged = first.path.to_string_lossy().contains(STAGING_MARKER);
+        // The kernel's path of a listing outlasts a rename or a removal of its directory.
+        let path = match is_staged
+            .then(|| std::fs::canonicalize(format!("/proc/self/fd/{}/.", first.number)))
+        {
+            Some(Err(error))
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::NotFound | io::ErrorKind::NotADirectory
+                ) =>
+            {
+                None
+            }
+            Some(result) => Some(result.context("resolve an open directory")?),
+            None => Some(first.path.clone())
+                .filter(|path| !path.to_string_lossy().contains(REMOVED_PREFIX)),
+        };
+        let Some(path) = path else { return Ok(Self { path: None, is_node_local: false }) };
+        if !is_staged && !is_linked(first) {
             return Err(first.refuse("a directory that has been removed"));
         }
         locks::check_shared(first, locks)?;
@@ -58,23 +93,29 @@ impl Directory {
         let location = locations.classify_path(&first.path);
         let path = match location {
             Location::Generated => translate_generated_path(first)?,
-            _ => first.path.clone(),
+            _ => path,
         };
-        Ok(Self { path: SavedPath::new(&path), is_node_local: location == Location::NodeLocal })
+        Ok(Self {
+            path: Some(SavedPath::new(&path)),
+            is_node_local: location == Location::NodeLocal,
+        })
     }
 
     pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
+        let Some(path) = &self.path else {
+            return descriptions.iter().try_for_each(restore_removed_directory);
+        };
         let restore_description = |description: &Description| {
             if self.is_node_local {
-                std::fs::create_dir_all(self.path.as_path())?;
+                std::fs::create_dir_all(path.as_path())?;
             }
-            let directory = self.path.open_staged(description.get_flags() | OFlags::DIRECTORY)?;
+            let directory = path.open_staged(description.get_flags() | OFlags::DIRECTORY)?;
             if description.offset != 0 {
                 skip_entries(&directory)?;
             }
             description.install(directory)
         };
         let result = descriptions.iter().try_for_each(restore_description);
-        result.map_err(|error| self.path.add_to_error(error))
+        result.map_err(|error| path.add_to_error(error))
     }
 }

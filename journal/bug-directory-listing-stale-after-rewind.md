@@ -1,0 +1,25 @@
+# An open directory showed an old listing
+
+## Found by
+
+Tester of files.
+
+## Symptom
+
+`os.listdir(descriptor)` missed a file that was created after the `open`.
+
+## Cause
+
+The listing was updated only at an `open`.
+
+## Fix
+
+`fdopendir`, `rewinddir` and `seekdir` to 0 update it too (`preload/listings.c`).
+
+## Cost
+
+A tree walk with `openat` and `fdopendir` lists each directory twice; not measured.
+
+## Test
+
+Case `directory-listing-stale-after-rewind`.
