@@ -183,8 +183,12 @@ impl<'a> ChangeWriter<'a> {
             let is_flag = matches!(kind, ChangeKind::Remove { .. }) && old_file.len() == 0;
             return if is_flag { Ok(()) } else { self.reject_change(report_conflict(&path)) };
         }
-        let is_file =
-            matches!(kind, ChangeKind::Replace { .. } | ChangeKind::MakeSymbolicLink { .. });
+        let is_file = matches!(
+            kind,
+            ChangeKind::Replace { .. }
+                | ChangeKind::MakeSymbolicLink { .. }
+                | ChangeKind::LinkSpecialFile { .. }
+        );
         if is_file && has_directory && !self.remove_unlinked_tree(name)? {
             return self.reject_change(report_conflict(&path));
         }
@@ -198,6 +202,14 @@ impl<'a> ChangeWriter<'a> {
                 self.prepared_paths
                     .remove(name)
                     .map_or(Ok(()), |path| remove_file_if_present(&path))
+            }
+            ChangeKind::LinkSpecialFile { source } => {
+                self.change_directory(&parent)?;
+                self.lock.use_temporary_path(&path, None, |temporary| {
+                    fs::hard_link(source.as_path(), temporary).context("create", &path)?;
+                    rename_path(temporary, &path).and_then(|()| remove_file_if_present(temporary))
+                })?;
+                self.lock.remove_entry(&self.directory.get_tombstone_path(name))
             }
             ChangeKind::MakeSymbolicLink { target } => {
                 self.change_directory(&parent)?;

@@ -98,6 +98,8 @@ pub enum ChangeKind {
         #[serde(with = "serde_bytes")]
         target: Vec<u8>,
     },
+    /// Links the FIFO, socket or device `source`, an absolute path in a staging directory.
+    LinkSpecialFile { source: OutputName },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,17 +20,19 @@
 
 /* A mapping with more sites is mostly data, and is trapped as one range. */
 enum { MAX_MAPPING_SITE_COUNT = 1024 };
+/* All filters of a process may have 32,768 instructions, so later sites are trapped in growing ranges. */
+enum { MAX_SITE_FILTER_COUNT = 192 };
 enum { SITE_CAPACITY = 16384, MAPPING_CAPACITY = 4096, SYSCALL_LENGTH = 2 };
 
 static struct site sites[SITE_CAPACITY];
-static unsigned site_count, installed_site_count;
+static unsigned site_count, installed_site_count, site_filter_count;
 
 /* The executable mappings of the last two searches, in the order of their addresses. */
 static struct mapping_list {
     unsigned count;
     struct mapping {
         uint64_t start, end, offset, inode;
-        bool is_readable;
+        bool is_readable, is_writable;
     } items[MAPPING_CAPACITY];
 } mapping_lists[2];
 static unsigned search_count;
@@ -83,6 +85,7 @@ static void add_mapping(struct mapping_list *list, text line) {
     mapping.start = parse_number(&line, 16);
     mapping.end = parse_number(&line, 16);
     mapping.is_readable = line[0] == 'r';
+    mapping.is_writable = line[1] == 'w';
     if (line[2] != 'x' || line[3] != 'p') return;
     line += sizeof "r-xp";
     mapping.offset = parse_number(&line, 16);
@@ -130,6 +133,7 @@ static uint64_t match_bytes(uint64_t address, char value) {
 
 /* The filter sees the address that follows the instruction. */
 static void search_mapping(const struct mapping *mapping) {
+    if (mapping->is_writable) trap_generated_code(mapping->start, mapping->end - mapping->start);
     unsigned first_index = site_count;
     bool is_range = !mapping->is_readable;
     uint64_t previous_prefixes = 0;
@@ -163,6 +167,12 @@ static bool trap_new_sites(void) {
             search_mapping(mapping);
     }
     unsigned first_index = installed_site_count;
+    if (site_count > first_index && ++site_filter_count > MAX_SITE_FILTER_COUNT) {
+        for (const struct site *site = sites + first_index; site < sites + site_count; site++)
+            trap_generated_code(site->first - 1, site->last - site->first + 1);
+        site_count = first_index;
+        return true;
+    }
     installed_site_count = site_count;
     record_status(install_site_filters(sites + first_index, site_count - first_index, TRAP_READING_CALLS));
     return site_count > first_index;

@@ -13,6 +13,7 @@
 #include <linux/filter.h>
 #include <linux/fs.h>
 #include <linux/seccomp.h>
+#include <sched.h>
 #include <signal.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -67,12 +68,12 @@ static const uint32_t READING_CALLS[] = {
     SYS_open, SYS_openat, SYS_stat, SYS_lstat, SYS_newfstatat, SYS_statx, SYS_statfs,
     SYS_access, SYS_faccessat, FACCESSAT2_NUMBER, SYS_readlink, SYS_readlinkat,
     SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr,
-    SYS_chdir, SYS_execve, SYS_execveat,
-    SYS_getcwd, SYS_close, SYS_rt_sigaction,
+    SYS_chdir, SYS_execve, SYS_execveat, SYS_inotify_add_watch, SYS_name_to_handle_at, SYS_getcwd,
+    SYS_close, SYS_rt_sigaction,
     /* clang-format on */
 };
-/* The calls of the last line take no path. */
-enum { READING_CALL_COUNT = sizeof READING_CALLS / sizeof *READING_CALLS, PATH_CALL_COUNT = READING_CALL_COUNT - 3 };
+/* The calls of the last line concern no path. */
+enum { READING_CALL_COUNT = sizeof READING_CALLS / sizeof *READING_CALLS, PATH_CALL_COUNT = READING_CALL_COUNT - 2 };
 /* The upper 32 bits of the addresses at which the kernel loads a position-independent executable that
  * has a loader: from ELF_ET_DYN_BASE on, with up to 32 random bits of the page number. Its code runs
  * only after the handler is installed. The loader, libc and static executables lie elsewhere. */
@@ -179,11 +180,18 @@ static struct sock_filter *emit_executable_decision(struct sock_filter *end) {
 }
 
 /* Allows a call, unless inline code must not make it unseen. Go and LeakSanitizer block SIGSYS inline,
- * a read-only shared mapping can become writable, and executable memory can hold inline calls. */
-enum { READING_TEST_LENGTH = READING_CALL_COUNT + 12 };
+ * a read-only shared mapping can become writable, and executable memory can hold inline calls.
+ * The child of a `clone` that acts as `fork` writes without its parent's log. */
+enum { CLONE_TEST_LENGTH = 6, READING_TEST_LENGTH = CLONE_TEST_LENGTH + READING_CALL_COUNT + 12 };
 static struct sock_filter *emit_reading_test(struct sock_filter *end) {
+    BRANCH(BPF_JEQ, SYS_clone, 0, CLONE_TEST_LENGTH - 1);
+    LOAD(LOW_OFFSET(0));
+    BRANCH(BPF_JSET, CLONE_VM | CLONE_SETTLS, 2, 0);
+    LOAD(LOW_OFFSET(1));
+    BRANCH(BPF_JEQ, 0, READING_TEST_LENGTH - CLONE_TEST_LENGTH + 1, 0);
+    RETURN(SECCOMP_RET_ALLOW);
     for (int index = 0; index < READING_CALL_COUNT; index++)
-        BRANCH(BPF_JEQ, READING_CALLS[index], READING_TEST_LENGTH - index - 1, 0);
+        BRANCH(BPF_JEQ, READING_CALLS[index], READING_TEST_LENGTH - CLONE_TEST_LENGTH - index - 1, 0);
     BRANCH(BPF_JEQ, SYS_rt_sigprocmask, 0, 2);
     LOAD(LOW_OFFSET(0));
     BRANCH(BPF_JEQ, SIG_UNBLOCK, 8, 9);

@@ -54,9 +54,12 @@ void serve_trapped_call(const siginfo_t *information, ucontext_t *context);
 /* Calls `function(argument)` on a stack of its own, with all other signals blocked, and leaves them
  * blocked. Returns 0, or the negated error number. */
 long call_on_new_stack(void *argument, void (*function)(void *));
+/* The same, but restores the signal mask. Returns false, with errno set, if there is no memory. */
+bool call_with_large_stack(void *argument, void (*function)(void *));
 
 /* Defined in generated_code.c. The first needs no function of glibc. */
 void record_exempt_code(uint64_t start, uint64_t end);
+void trap_generated_code(uint64_t address, uint64_t size);
 /* Traps the code that a call of `mmap`, `mprotect`, `mremap` or the like has made executable. Returns `result`. */
 long check_memory_call(long number, const long arguments[6], long result);
 int enter_mprotect(void *address, size_t size, int protection);
@@ -76,6 +79,8 @@ void restore_site_filters(void);
 
 /* Defined in libc_entries.c. */
 void redirect_libc_entries(void);
+/* Whether the thread is in `posix_spawn`, whose child shares this variable and has a small stack. */
+extern __thread bool is_spawning __attribute__((tls_model("initial-exec")));
 /* Overwrites 5 bytes at `code` through `memory`, a descriptor of /proc/self/mem. */
 bool write_jump(int memory, const void *code, const void *target);
 #pragma GCC visibility pop

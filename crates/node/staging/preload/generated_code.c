@@ -83,7 +83,7 @@ static uint64_t trap_aligned_range(uint64_t address, uint64_t limit) {
     return end;
 }
 
-static void trap_generated_code(uint64_t address, uint64_t size) {
+void trap_generated_code(uint64_t address, uint64_t size) {
     if (is_lower_half()) return;
     for (uint64_t limit = address + size; address < limit;)
         address = find_range_end(&trapped_ranges, address) ?: find_range_end(&exempt_ranges, address)

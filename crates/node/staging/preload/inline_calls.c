@@ -102,6 +102,15 @@ long call_on_new_stack(void *argument, void (*function)(void *)) {
     return CALL_KERNEL(SYS_munmap, stack, STACK_SIZE);
 }
 
+bool call_with_large_stack(void *argument, void (*function)(void *)) {
+    uint64_t mask;
+    CALL_KERNEL(SYS_rt_sigprocmask, SIG_BLOCK, NULL, &mask, sizeof mask);
+    long status = call_on_new_stack(argument, function);
+    set_signal_mask(&mask);
+    if (status < 0) errno = -status;
+    return status == 0;
+}
+
 void serve_trapped_call(const siginfo_t *information, ucontext_t *context) {
     greg_t *registers = context->uc_mcontext.gregs;
     struct trap trap = {

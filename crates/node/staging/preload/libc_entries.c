@@ -6,9 +6,11 @@
 
 #ifdef __x86_64__
 
+#include <dirent.h>
 #include <errno.h>
 #include <gnu/lib-names.h>
 #include <pthread.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -21,7 +23,7 @@
     X(fchownat) X(utime) X(utimes) X(setxattr) X(lsetxattr) X(fsetxattr) X(removexattr)            \
     X(lremovexattr) X(fremovexattr) X(stat) X(lstat) X(access) X(readlink) X(chdir)                \
     X(readlinkat) X(statx) X(statfs) X(getxattr) X(lgetxattr) X(listxattr) X(llistxattr)                  \
-    X(execveat)
+    X(execveat) X(inotify_add_watch) X(name_to_handle_at)
 /* clang-format on */
 
 #define DEFINE_ENTRY(name, function, number)                                                       \
@@ -29,7 +31,24 @@
         return function(number, (long[]){first, second, third, fourth, fifth, sixth});             \
     }
 
-static long call_for_libc(long number, long *arguments) { return call_for(CALLER_LIBC, number, arguments); }
+__thread bool is_spawning;
+
+struct file_action {
+    long number, *arguments, result;
+};
+
+static void run_file_action(void *argument) {
+    struct file_action *action = argument;
+    action->result = call_for(CALLER_LIBC, action->number, action->arguments);
+}
+
+static long call_for_libc(long number, long *arguments) {
+    if (!is_spawning || staged_call_depth || (number != SYS_open && number != SYS_chdir))
+        return call_for(CALLER_LIBC, number, arguments);
+    struct file_action action = {number, arguments, -1};
+    call_with_large_stack(&action, run_file_action);
+    return action.result;
+}
 
 /* `open` is a cancellation point, and blocks on a FIFO. */
 static long call_cancellably(long number, long *arguments) {
@@ -83,6 +102,16 @@ static int enter_pkey_mprotect(void *address, size_t size, int protection, int k
     return CALL_FOR_LIBC(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, size, protection, key);
 }
 
+/* glibc's own opens the directory with a function that has no exported entry. */
+static int enter_scandirat(int at, text path, void *list, void *filter, void *compare) {
+    char own_path[PATH_MAX + 32];
+    if (at != AT_FDCWD && *path && *path != '/') {
+        snprintf(own_path, sizeof own_path, "/proc/self/fd/%d/%s", at, path);
+        path = own_path;
+    }
+    return scandir(path, list, filter, compare);
+}
+
 #define LIST_ENTRY(name) {#name, enter_##name},
 static const struct entry {
     text name;
@@ -90,7 +119,7 @@ static const struct entry {
 } ENTRIES[] = {FOR_EACH_CALL(LIST_ENTRY) LIST_ENTRY(open) LIST_ENTRY(openat)
                    LIST_ENTRY(__open_nocancel) LIST_ENTRY(fstatat) LIST_ENTRY(__xstat) LIST_ENTRY(__lxstat)
                        LIST_ENTRY(__fxstatat) LIST_ENTRY(__readlink_chk) LIST_ENTRY(faccessat) LIST_ENTRY(execve)
-                           LIST_ENTRY(mprotect) LIST_ENTRY(pkey_mprotect)};
+                           LIST_ENTRY(mprotect) LIST_ENTRY(pkey_mprotect) LIST_ENTRY(scandirat)};
 
 bool write_jump(int memory, const void *code, const void *target) {
     enum { JUMP_OPCODE = 0xe9, JUMP_LENGTH = 5 };

@@ -162,6 +162,9 @@ void check_new_libraries(void) {
 
 void respare_staging_check_libraries(void) { check_new_libraries(); }
 
+/* AddressSanitizer otherwise refuses to follow a preloaded library. This one replaces no allocator. */
+text __asan_default_options(void) { return "verify_asan_link_order=0"; }
+
 DECLARE(void *, dlopen, (text path, int flags));
 
 /* Loads `path` if it is a file that only the program sees. */

@@ -175,10 +175,49 @@ static bool is_environment_complete(char *const *variables) {
                        strlen(find_preload_list(agent_entries)) + sizeof PRELOAD_PREFIX + 2];      \
     variables = fill_environment(entries, preload_entry, variables)
 
+#ifdef __x86_64__
+enum { MAX_SCRIPT_LINE_BYTES = 256 };
+
+/* The first line of a script. */
+struct script_line {
+    char bytes[MAX_SCRIPT_LINE_BYTES + 1], *interpreter, *argument;
+};
+
+/* Returns whether `path` is an executable file that names its interpreter, and splits that line as Linux does. */
+static bool read_script_line(text path, struct script_line *line) {
+    *line = (struct script_line){0};
+    if (call_unstaged(SYS_faccessat, AT_FDCWD, path, X_OK) != 0) return false;
+    int file = call_unstaged(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+    if (file < 0) return false;
+    call_unstaged(SYS_pread64, file, line->bytes, MAX_SCRIPT_LINE_BYTES - 1, 0);
+    call_unstaged(SYS_close, file);
+    if (!starts_with(line->bytes, "#!")) return false;
+    char *end = strchrnul(line->bytes, '\n'), *interpreter = line->bytes + 2;
+    while (end[-1] == ' ' || end[-1] == '\t') end--;
+    *end = 0;
+    interpreter += strspn(interpreter, " \t");
+    end = interpreter + strcspn(interpreter, " \t");
+    line->argument = *end ? end + strspn(end, " \t") : NULL;
+    *end = 0;
+    line->interpreter = *interpreter ? interpreter : NULL;
+    return line->interpreter;
+}
+#endif
+
+/* Returns the path to give to glibc. `enter_execve` needs the one by which the program knows a script. */
+static text select_program_path(text path, text staged_path) {
+#ifdef __x86_64__
+    if (staged_path != path && read_script_line(staged_path, &(struct script_line){0})) return path;
+#endif
+    return (void)path, staged_path;
+}
+
 #define WRAP_EXEC(name, searches)                                                                  \
     DEFINE(int, name, (text path, char *const *words, char *const *variables)) {                   \
         struct message message;                                                                    \
-        if (!find_program(&message, &path, searches)) return -1;                                   \
+        text staged_path = path;                                                                   \
+        if (!find_program(&message, &staged_path, searches)) return -1;                            \
+        path = select_program_path(path, staged_path);                                             \
         COMPLETE_ENVIRONMENT(variables);                                                           \
         return NEXT(name)(path, words, variables);                                                 \
     }
@@ -210,6 +249,8 @@ static long start_program(text file, const long arguments[6]) {
 struct program_lookup {
     text path;
     bool is_found;
+    /* Has an interpreter if the program is a staged script. `path` is then that of the interpreter. */
+    struct script_line line;
     char staged_path[PATH_MAX];
 };
 
@@ -218,6 +259,11 @@ static void look_up_program(void *argument) {
     struct message message;
     text path = lookup->path;
     lookup->is_found = find_program(&message, &path, false);
+    /* The kernel would pass the path of the working copy to the interpreter. */
+    if (lookup->is_found && path != lookup->path && read_script_line(path, &lookup->line)) {
+        path = lookup->line.interpreter;
+        lookup->is_found = find_program(&message, &path, false);
+    }
     if (lookup->is_found && path != lookup->path) {
         lookup->is_found = strlen(path) < sizeof lookup->staged_path;
         if (lookup->is_found) lookup->path = strcpy(lookup->staged_path, path);
@@ -228,14 +274,18 @@ static void look_up_program(void *argument) {
 /* The child of `posix_spawn` has 32 KiB of stack, which is too small for the lookup or a large environment. */
 int enter_execve(text path, char *const *words, char *const *variables) {
     struct program_lookup lookup = {.path = path, .is_found = true};
-    if (!staged_call_depth) {
-        uint64_t mask;
-        CALL_KERNEL(SYS_rt_sigprocmask, SIG_BLOCK, NULL, &mask, sizeof mask);
-        long status = call_on_new_stack(&lookup, look_up_program);
-        CALL_KERNEL(SYS_rt_sigprocmask, SIG_SETMASK, &mask, NULL, sizeof mask);
-        if (status < 0) return errno = -status, -1;
-    }
+    if (!staged_call_depth && !call_with_large_stack(&lookup, look_up_program)) return -1;
     if (!lookup.is_found) return -1;
+    size_t word_count = lookup.line.interpreter ? count_entries(words) : 0;
+    char *script_words[word_count + 4], **end = script_words;
+    if (lookup.line.interpreter) {
+        *end++ = lookup.line.interpreter;
+        if (lookup.line.argument) *end++ = lookup.line.argument;
+        *end++ = (char *)path;
+        for (size_t index = 1; index < word_count; index++) *end++ = words[index];
+        *end = NULL;
+        words = script_words;
+    }
     long arguments[6] = {AT_FDCWD, (long)lookup.path, (long)words, (long)variables};
     if (is_environment_complete(variables)) return note_unlogged_writes(), start_program(lookup.path, arguments);
     COMPLETE_ENVIRONMENT(variables);
@@ -245,6 +295,9 @@ int enter_execve(text path, char *const *words, char *const *variables) {
 #endif
 
 long execute_program(int directory, text path, char *const *words, char *const *variables, int flags) {
+#ifdef __x86_64__
+    if (directory == AT_FDCWD && !flags && !staged_call_depth) return enter_execve(path, words, variables);
+#endif
     char own_path[PATH_MAX];
     text staged_path = path;
     if (path && *path != '/' && directory != AT_FDCWD) {
@@ -280,11 +333,28 @@ WRAP_EXEC_LIST(execl, wrap_execve, false)
 WRAP_EXEC_LIST(execle, wrap_execve, true)
 WRAP_EXEC_LIST(execlp, wrap_execvpe, false)
 
+#ifdef __x86_64__
+/* The child's calls reach the redirected entries of glibc, so each path is staged when it is used. */
+#define START_SPAWN(searches)                                                                      \
+    respare_staging_call_count++;                                                                  \
+    is_spawning = true;                                                                            \
+    __attribute__((cleanup(end_spawn))) char spawn_scope
+
+static void end_spawn(char *scope) {
+    (void)scope;
+    is_spawning = false;
+    respare_staging_call_count--;
+}
+#else
+#define START_SPAWN(searches)                                                                      \
+    DECLARE_MESSAGE(message);                                                                      \
+    if (!find_program(&message, &path, searches)) return errno
+#endif
+
 #define WRAP_SPAWN(name, searches)                                                                 \
     DEFINE(int, name, (pid_t *pid, text path, void *actions, void *attributes,                     \
                        char *const *words, char *const *variables)) {                              \
-        DECLARE_MESSAGE(message);                                                                  \
-        if (!find_program(&message, &path, searches)) return errno;                                \
+        START_SPAWN(searches);                                                                     \
         COMPLETE_ENVIRONMENT(variables);                                                           \
         return NEXT(name)(pid, path, actions, attributes, words, variables);                       \
     }
@@ -292,6 +362,7 @@ WRAP_EXEC_LIST(execlp, wrap_execvpe, false)
 WRAP_SPAWN(posix_spawn, false)
 WRAP_SPAWN(posix_spawnp, true)
 
+#ifndef __x86_64__
 /* The child opens the file with an internal call. If staging refuses it, the spawn fails. */
 DEFINE(int, posix_spawn_file_actions_addopen,
        (void *actions, int descriptor, text path, int flags, mode_t mode)) {
@@ -309,6 +380,7 @@ DEFINE(int, posix_spawn_file_actions_addchdir_np, (void *actions, text path)) {
         path = "";
     return NEXT(posix_spawn_file_actions_addchdir_np)(actions, path);
 }
+#endif
 #endif
 
 /* `system` and `popen` start their shell with an internal call, so `environ` must be complete. */

@@ -64,8 +64,6 @@ impl Workspace {
             let Some(entry) = self.find_entry(&child)? else { continue };
             if entry.metadata.is_dir() {
                 self.copy_up_tree(&child, opened_names)?;
-            } else if entry.is_special_file() {
-                return Err(refuse(libc::EXDEV));
             } else {
                 self.copy_up(&child, &entry, true)?;
                 if entry.layer != Layer::Staged && entry.metadata.is_file() {

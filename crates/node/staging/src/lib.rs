@@ -39,6 +39,7 @@ mod sealer;
 mod segments;
 mod server;
 mod service;
+mod special_files;
 mod spool_directory;
 mod step_files;
 mod temporary;

@@ -112,7 +112,13 @@ impl Workspace {
                 Ok(reply_with_path(root.join(name.as_path()).components().collect()))
             }
             (PathCall::RunStatic { .. }, _) => Err(refuse_static_program(name.as_path())),
-            (_, Some(entry)) if entry.is_special_file() => Ok(reply_with_path(entry.path)),
+            (_, Some(entry))
+                if entry.is_special_file()
+                    && !(entry.layer == Layer::Staged
+                        && matches!(call, PathCall::RemoveFile { .. })) =>
+            {
+                Ok(reply_with_path(entry.path))
+            }
             (PathCall::Open { flags, .. }, entry) => {
                 self.open_entry(name, entry, *flags as i32, is_repeatable, process_id)
             }
@@ -583,7 +589,7 @@ impl Workspace {
                     Location::Staged { name: target, .. } if entry.metadata.is_dir() => {
                         return self.move_directory(name, target);
                     }
-                    _ if entry.metadata.is_dir() || entry.is_special_file() => {
+                    _ if entry.metadata.is_dir() => {
                         return Err(refuse(libc::EXDEV));
                     }
                     _ => {}

@@ -172,6 +172,10 @@ impl Sealer {
             let is_outdated =
                 |entry: &Entry| Ok(may_be_unchanged && workspace.is_outdated_copy(name, entry)?);
             let kind = match workspace.find_staged(name)? {
+                Some(entry) if entry.is_special_file() => {
+                    self.versions.insert(name.clone(), Version::NoFile);
+                    Some(workspace.seal_special_file(&entry)?)
+                }
                 Some(entry) if entry.metadata.is_dir() || entry.metadata.is_symlink() => {
                     self.versions.insert(name.clone(), Version::NoFile);
                     Some(seal_directory_or_link(&entry)?)
@@ -512,7 +516,9 @@ pub fn seal_superseded_entry(
     entry: &Entry,
     inline_bytes: &mut u64,
 ) -> Result<ChangeKind> {
-    if !entry.metadata.is_file() {
+    if entry.is_special_file() {
+        return workspace.seal_special_file(entry);
+    } else if !entry.metadata.is_file() {
         return seal_directory_or_link(entry);
     }
     let (source, attributes) =

@@ -477,7 +477,9 @@ impl Workspace {
             self.stage_directory(&name.get_parent().unwrap_or_default())?;
             self.save_parent_times(name)?;
             self.record_origin(name, entry)?;
-            if !entry.metadata.is_symlink() {
+            if entry.is_special_file() {
+                return fs::hard_link(&entry.path, &path).context("link", &entry.path);
+            } else if !entry.metadata.is_symlink() {
                 return self.link_new_copy(name, entry, keeps_content);
             }
             self.create_marker(&path, read_marker(&entry.path)?.ok_or(refuse(libc::ENOENT))?)
