@@ -26,6 +26,7 @@ pub mod extended_attributes;
 pub mod faults;
 pub mod file_copy;
 pub mod file_system;
+mod hidden_inputs;
 pub mod identity;
 pub mod journal;
 mod last_message;
