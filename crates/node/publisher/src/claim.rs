@@ -80,7 +80,7 @@ pub fn claim_output_directory(path: &Path, job_id: JobId, allow_continuation: bo
     }
 }
 
-fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
+pub(crate) fn create_staging(directory: &OutputDirectory) -> Result<()> {
     create_private_directory(&directory.staging)?;
     // The logs in a separate output directory are results, and get the user's usual modes.
     let logs = &directory.state_root.join(STDOUT_DIRECTORY);
@@ -91,6 +91,11 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
     check_operations(&directory.staging, &directory.root)?;
     let flag = directory.get_outside_flag_path();
     File::options().create(true).append(true).open(&flag).context("create", &flag)?;
+    Ok(())
+}
+
+fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
+    create_staging(directory)?;
     let temporary = directory.staging.join(generate_unique_name("claim"));
     let content = format!("{} {:016x}\n", directory.job_id, rand::random::<u64>());
     fs::write(&temporary, content).context("write", &temporary)?;

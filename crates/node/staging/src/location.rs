@@ -280,7 +280,8 @@ impl Workspace {
         let (path, follows_last_link) = call.get_path();
         let follows_last_link =
             follows_last_link || path.path.ends_with(b"/") && !is_entry_change(call);
-        let target = self.locate_path(path, follows_last_link, usage, may_use_files)?;
+        let mut target = self.locate_path(path, follows_last_link, usage, may_use_files)?;
+        self.follow_hard_link(call, &mut target)?;
         let located = LocatedCall { source, target };
         check_suffixes(call, &located).map(|()| located)
     }
@@ -347,7 +348,7 @@ impl Workspace {
             if is_last {
                 self.complete_working_copy(name, u64::MAX)?;
             }
-            entry = self.find_entry(name)?;
+            entry = self.find_current_entry(name)?;
             let is_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir());
             if is_in_output_directory
                 && entry.as_ref().is_some_and(|entry| entry.layer == Layer::Input)

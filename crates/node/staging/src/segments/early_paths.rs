@@ -96,7 +96,11 @@ impl Workspace {
             self.record_output_change(name, segment.get_mode())?;
             self.prepare_segment(name, segment)?
         };
-        let path = ProgramPath { base: Vec::new(), path: new_path.into_os_string().into_vec() };
+        let path = ProgramPath {
+            base: Vec::new(),
+            base_descriptor: None,
+            path: new_path.into_os_string().into_vec(),
+        };
         Ok(Some(match call {
             PathCall::Open { .. } => PathCall::Open { path, flags },
             PathCall::Inspect { .. } => PathCall::Inspect { path, flags },
