@@ -12,7 +12,9 @@
 
 mod background;
 mod client;
+mod directory_handles;
 mod directory_renames;
+mod directory_times;
 mod hard_links;
 mod histories;
 mod identities;
@@ -39,6 +41,7 @@ mod sealer;
 mod segments;
 mod server;
 mod service;
+mod special_files;
 mod spool_directory;
 mod step_files;
 mod temporary;
