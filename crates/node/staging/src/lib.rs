@@ -13,7 +13,9 @@
 mod background;
 mod cache_entries;
 mod client;
+mod directory_handles;
 mod directory_renames;
+mod directory_times;
 mod hard_links;
 mod histories;
 mod identities;
@@ -40,6 +42,7 @@ mod sealer;
 mod segments;
 mod server;
 mod service;
+mod special_files;
 mod spool_directory;
 mod step_files;
 mod temporary;

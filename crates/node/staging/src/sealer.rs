@@ -131,6 +131,7 @@ impl Sealer {
     fn evict_file(&mut self, workspace: &Workspace, name: &OutputName) -> Result<()> {
         let copy = workspace.find_staged(name)?;
         copy.as_ref().map_or(Ok(()), |copy| workspace.remove_renamed_marker(copy))?;
+        copy.as_ref().map_or(Ok(()), |_| workspace.save_parent_times(name))?;
         match copy.map_or(Ok(()), |copy| remove_file_if_present(&copy.path)) {
             // The program has made the directory read-only.
             Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => Ok(()),
@@ -171,6 +172,10 @@ impl Sealer {
             let is_outdated =
                 |entry: &Entry| Ok(may_be_unchanged && workspace.is_outdated_copy(name, entry)?);
             let kind = match workspace.find_staged(name)? {
+                Some(entry) if entry.is_special_file() => {
+                    self.versions.insert(name.clone(), Version::NoFile);
+                    Some(workspace.seal_special_file(&entry)?)
+                }
                 Some(entry) if entry.metadata.is_dir() || entry.metadata.is_symlink() => {
                     self.versions.insert(name.clone(), Version::NoFile);
                     workspace.write_published_marker(name, epoch)?;
@@ -512,7 +517,9 @@ pub fn seal_superseded_entry(
     entry: &Entry,
     inline_bytes: &mut u64,
 ) -> Result<ChangeKind> {
-    if !entry.metadata.is_file() {
+    if entry.is_special_file() {
+        return workspace.seal_special_file(entry);
+    } else if !entry.metadata.is_file() {
         return seal_directory_or_link(entry);
     }
     let (source, attributes) =
