@@ -19,8 +19,10 @@ use crate::directory::{
 use crate::directory_attributes::apply_directory_attributes;
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_system::{check_operations, check_sharing};
+use crate::liveness::{AGENT_EXIT_TIMEOUT, has_live_agents};
 use crate::nfs;
 use crate::plans::PLANS_DIRECTORY;
+use crate::plans::list_plans;
 use crate::publisher::complete_publication;
 use crate::remote::remove_remote_stagings;
 
@@ -147,7 +149,10 @@ fn retire_staging(directory: &OutputDirectory, outcome: &Outcome) -> Result<()> 
     let kept_output = directory.get_hidden_path(format!("{UNPUBLISHED_DIRECTORY}-before-{job_id}"));
     rename_if_present(&retired.join(EARLIER_OUTPUT_NAME), &kept_output)?;
     let keeps_files = read_complete_outcome(path, job_id).is_none();
-    remove_remote_stagings(&retired, keeps_files)?;
+    // The links in a copy lead to the remote staging directories of the original.
+    if directory.find_original(&retired)?.is_none() {
+        remove_remote_stagings(&retired, keeps_files)?;
+    }
     directory.keep_input_tombstones(&retired)?;
     remove_tombstoned_directories(directory, &retired)?;
     apply_directory_attributes(directory, &retired)?;
@@ -168,13 +173,18 @@ fn retire_staging(directory: &OutputDirectory, outcome: &Outcome) -> Result<()> 
 }
 
 /// Completes the publication that the last job in `path`, an output directory or a job directory, has
-/// begun. That is safe while the job runs, too.
+/// begun, unless that job is alive: only its own publisher can end it with a conflict.
 pub fn complete_last_publication(path: &Path) -> Result<()> {
     nfs::detect_mount(path);
-    let claims = read_claims(path)?;
-    claims
-        .last()
-        .map_or(Ok(()), |claim| complete_publication(&OutputDirectory::new(path, claim.job_id)))
+    let Some(Claim { job_id, .. }) = read_claims(path)?.pop() else { return Ok(()) };
+    let directory = OutputDirectory::new(path, job_id);
+    if list_plans(&directory)?.is_empty() || has_live_agents(path, job_id, AGENT_EXIT_TIMEOUT)? {
+        return Ok(());
+    }
+    if !directory.list_remote_stagings()?.is_empty() {
+        directory.check_original()?;
+    }
+    complete_publication(&directory)
 }
 
 /// Returns whether [`mark_job_finished`] has work left to do for `job_id`.

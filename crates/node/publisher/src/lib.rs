@@ -31,6 +31,7 @@ pub mod identity;
 pub mod journal;
 mod last_message;
 mod late_publication;
+pub mod launch_record;
 pub mod liveness;
 mod long_markers;
 pub mod merger;

@@ -25,6 +25,8 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::file_system::is_shareable;
 use crate::nfs;
 
+/// The time that the agents of a command get to exit after it was killed.
+pub const AGENT_EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -110,6 +112,12 @@ fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<boo
         }
     }
     Ok(true)
+}
+
+/// Returns whether an agent of `job_id` shows that it is alive, and stays so for `exit_timeout`.
+pub fn has_live_agents(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
+    Ok(find_metadata(&get_lock_path(path, job_id))?.is_some()
+        && !is_job_dead(path, job_id, exit_timeout)?)
 }
 
 /// Ends the last job that has claimed `path`, if all of its agents are dead or die within

@@ -30,6 +30,7 @@ mod signals;
 mod spawn;
 mod watchdog;
 
+pub use direct_signals::FORWARDED_SIGNALS;
 pub use respare_staging::remove_undo_log;
 
 pub use config::{RankConfigurator, SupervisorConfig};

@@ -26,6 +26,8 @@ const STACK_BYTES: usize = 64 << 10;
 pub struct ChildCommand {
     /// Only its program, its arguments and its changes to the environment are used.
     pub command: Command,
+    /// The file that is executed in place of the program of `command`.
+    pub executable: Option<std::path::PathBuf>,
     /// `None` inherits the agent's, like `stdout` and `stderr`.
     pub stdin: Option<OwnedFd>,
     pub stdout: Option<OwnedFd>,
@@ -43,6 +45,7 @@ pub struct ChildCommand {
 /// What the child reads and writes in the agent's memory.
 struct ChildState<'a> {
     description: &'a ChildCommand,
+    executable: &'a CString,
     arguments: &'a [*const c_char],
     variables: &'a [*const c_char],
     parent_pid: Pid,
@@ -72,6 +75,7 @@ impl ChildCommand {
         Self {
             command,
             refusal: None,
+            executable: None,
             stdin,
             stdout,
             stderr,
@@ -101,10 +105,16 @@ impl ChildCommand {
         let words = [self.command.get_program()].into_iter().chain(self.command.get_args());
         let arguments =
             words.map(OsStr::as_bytes).map(CString::new).collect::<Result<Vec<_>, _>>()?;
+        let executable = self
+            .executable
+            .as_ref()
+            .map(|path| CString::new(path.as_os_str().as_bytes()))
+            .transpose()?;
         let variables = self.list_variables()?;
         let exits = signal(SignalKind::child())?;
         let mut state = ChildState {
             description: &self,
+            executable: executable.as_ref().unwrap_or(&arguments[0]),
             arguments: &list_pointers(&arguments),
             variables: &list_pointers(&variables),
             parent_pid: process::getpid(),
@@ -185,7 +195,11 @@ fn execute_program(state: &ChildState) -> io::Result<Infallible> {
             .iter()
             .for_each(|&number| _ = libc::sigaddset(&mut mask, number));
         libc::sigprocmask(libc::SIG_SETMASK, &mask, ptr::null_mut());
-        libc::execvpe(state.arguments[0], state.arguments.as_ptr(), state.variables.as_ptr());
+        libc::execvpe(
+            state.executable.as_ptr(),
+            state.arguments.as_ptr(),
+            state.variables.as_ptr(),
+        );
     }
     Err(io::Error::last_os_error())
 }

@@ -171,7 +171,7 @@ impl AgentArguments {
     }
 
     /// Returns the job and the addresses of its voters, once one of them answers.
-    fn wait_for_running_job(&self) -> anyhow::Result<(JobId, Vec<SocketAddr>)> {
+    pub(super) fn wait_for_running_job(&self) -> anyhow::Result<(JobId, Vec<SocketAddr>)> {
         let directory = &self.job.output_directory;
         let location = JobLocation::new(directory.clone(), self.secret_file.clone());
         let deadline = Instant::now() + self.job.unrecoverable_timeout;
