@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use respare_job_control::{Event, EventRecord, Job, JobCommand, JobResult, Role, Signal};
-use respare_publisher::directory::get_capture_path;
 use respare_types::Step;
 use respare_types::event::Outcome;
 use respare_types::ranks::SnapshotKind;
 
 use crate::compare::{Comparison, compare_outputs};
+use crate::outside_files::{WRITE_LOG_VARIABLE, WriteLog, finish_capture, start_capture};
 use crate::report::{Problem, Report};
 use crate::{MAX_REPETITION_COUNT, MAX_STDERR_LINE_COUNT, RunError, Settings};
 
@@ -20,8 +20,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Epochs per kill, so that a kill falls near its planned position in the run.
 const EPOCHS_PER_KILL: u32 = 3;
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
-/// The directory in a run's output with the files that it wrote outside the launch directory.
-const OUTSIDE_DIRECTORY_NAME: &str = "(outside)";
 
 /// Starts the runs. Each publishes to the same path, since a program can print its working directory.
 pub struct Runner<'a> {
@@ -60,6 +58,8 @@ impl<'a> Runner<'a> {
 
     pub fn verify_program(mut self) -> Result<Report, RunError> {
         let Settings { restore_count, filter, .. } = self.settings;
+        let write_log = WriteLog::create(self.directory)?;
+        self.command.environment.push((WRITE_LOG_VARIABLE.into(), write_log.path.clone().into()));
         let plain = self.run_without_kills("plain", None)?;
         let run_time = plain.result.measure_run_time();
         let kill_spacing = run_time / restore_count.saturating_add(1);
@@ -116,6 +116,14 @@ impl<'a> Runner<'a> {
         if comparison.compared_byte_count == 0 {
             report.add_problem(Problem::NoOutput);
         }
+        if !has_restored_work(&restored.result.events) {
+            report.add_problem(Problem::NoRestoredWork);
+        }
+        let unstaged_paths = write_log.list_changed_files(vec![self.directory.into()])?;
+        report.add_ignored_parts(
+            "Files that are never staged, so the runs have changed them and they are not compared",
+            unstaged_paths.iter().map(|path| path.display()),
+        );
         Ok(report)
     }
 
@@ -145,10 +153,7 @@ impl<'a> Runner<'a> {
         inject_faults(&mut job)?;
         let result = job.wait(Duration::MAX)?;
         let output_directory = self.directory.join(format!("{}-{kind}", self.run_count));
-        let captured = get_capture_path(&current_directory);
-        if captured.read_dir()?.next().is_some() {
-            fs::rename(captured, current_directory.join(OUTSIDE_DIRECTORY_NAME))?;
-        }
+        finish_capture(&current_directory)?;
         fs::rename(current_directory, &output_directory)?;
         fs::write(output_directory.with_extension("stderr"), &result.stderr)
             .with_context(|| format!("cannot write to {}", self.directory.display()))?;
@@ -156,11 +161,8 @@ impl<'a> Runner<'a> {
     }
 }
 
-/// Starts a job that publishes all of its files in `output_directory`, wherever the program writes
-/// them. So every run has the same inputs, and none changes the user's files.
 fn start_captured_job(command: JobCommand, output_directory: &Path) -> anyhow::Result<Job> {
-    fs::create_dir_all(get_capture_path(output_directory))
-        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    start_capture(output_directory)?;
     JobCommand { output_directory: Some(output_directory.into()), ..command }.start()
 }
 
@@ -177,6 +179,17 @@ fn list_restore_steps(events: &[EventRecord]) -> Vec<Step> {
         _ => None,
     });
     steps.collect()
+}
+
+/// Returns whether a restored epoch is later than the first, which precedes all work.
+fn has_restored_work(events: &[EventRecord]) -> bool {
+    let first_epoch = events.iter().find_map(|record| match record.event {
+        Event::EpochSaved { epoch, .. } => Some(epoch),
+        _ => None,
+    });
+    let mut events = events.iter().map(|record| &record.event);
+    events
+        .any(|event| matches!(event, Event::RecoveryStarted { epoch, .. } if *epoch > first_epoch))
 }
 
 /// Returns the reasons of the aborted epochs, unless one was saved.
@@ -205,7 +218,7 @@ fn check_status(result: &JobResult) -> Result<(), RunError> {
     }
 }
 
-/// Kills after the first epoch, and then whenever the saved work has grown by `spacing`.
+/// Kills whenever the saved work has grown by `spacing`, and with several kills after the first epoch too.
 struct KillSchedule {
     count: u32,
     spacing: Duration,
@@ -232,6 +245,7 @@ impl KillSchedule {
             for record in records {
                 match record.event {
                     Event::NodeFenced { .. } => (is_degraded, kill_time) = (true, None),
+                    Event::JobStarted if self.count == 1 => resume_time = Some(record.time),
                     Event::RedundancyRestored { .. } => is_degraded = false,
                     Event::RecoveryCompleted { .. } => {
                         (is_recovering, resume_time, stall_seconds_sum) =

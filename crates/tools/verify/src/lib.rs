@@ -8,6 +8,7 @@
 
 mod compare;
 pub mod kills;
+mod outside_files;
 mod report;
 mod run_error;
 pub mod stepping;

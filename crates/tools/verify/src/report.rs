@@ -18,6 +18,7 @@ pub(crate) enum Problem {
     UnstagedWrites,
     NoSavedEpoch,
     NoRestore,
+    NoRestoredWork,
     NoOutput,
 }
 
@@ -61,6 +62,10 @@ impl Problem {
             Self::NoRestore => {
                 "the program ended before any epoch was restored. Use a configuration that runs \
                  for at least a few seconds."
+            }
+            Self::NoRestoredWork => {
+                "only the first epoch was restored, which precedes all work. Use a configuration \
+                 that runs for at least a few seconds."
             }
             Self::NoOutput => {
                 "there is no output to compare. Make the program print or write its results, and \

@@ -15,6 +15,8 @@ const DATE: &str = r"(?x)
 const NUMBER: &str =
     r"(?:\d+[hm]\x20?)*[-+]?(?:\d{1,3}(?:,\d{3})+\.\d+|\d+(?:\.\d*)?|\.\d+)(?:[eEdD][-+]?\d+)?";
 /// Words that no result of a model has in its label.
+const CERTAIN_RESOURCE_WORDS: &str = r"(?i:\bcpu|wall.?(?:time|clock)|<wall>|\bpid\b|process.id|\b(?:user|system|run).?time|load.imbalance|memory.*(?:\b[kmg]i?b\b|bytes|usage|used))|\bWALL\b|\b(?:Vm|Mem)[A-Z]|\bRSS\b";
+/// Words that report resource usage more often than a result, such as "energy imbalance".
 const RESOURCE_WORDS: &str = r"(?i:\bcpu|elapsed|clock|wall.?time|<wall>|\bpid\b|process.id|memory|\b(?:user|system|run).?time|timing|profil|performance|imbalance)|\bWALL\b|\b(?:Vm|Mem)[A-Z]|\bRSS\b";
 /// Words that the label of a timing can have, and that of a result too.
 const TIME_WORDS: &str = r"(?i:time|date|wall|sec|minute|hour|took|duration|overhead|speed|load|/s\b|/day|host|\bdir|path|job|\b[mun]?s\b)";
@@ -28,6 +30,10 @@ fn compile_regex(pattern: &str) -> Regex {
 static FIELD: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("(?:{DATE})|{NUMBER}")));
 static WHOLE_DATE: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("^(?:{DATE})$")));
 static RESOURCE_WORD: LazyLock<Regex> = LazyLock::new(|| compile_regex(RESOURCE_WORDS));
+static CERTAIN_RESOURCE_WORD: LazyLock<Regex> =
+    LazyLock::new(|| compile_regex(CERTAIN_RESOURCE_WORDS));
+static SIZE_UNIT: LazyLock<Regex> =
+    LazyLock::new(|| compile_regex(r"^\s*(?i:[kmg]i?b(?:ytes)?\b)"));
 static TIME_WORD: LazyLock<Regex> = LazyLock::new(|| compile_regex(TIME_WORDS));
 static UNIT: LazyLock<Regex> = LazyLock::new(|| compile_regex(r"^\s*(?:%|[mun]?s\b|sec)"));
 
@@ -83,10 +89,19 @@ impl<'a> Line<'a> {
         self.has_label(index, &RESOURCE_WORD)
     }
 
+    pub fn is_certain_resource_field(&self, index: usize) -> bool {
+        self.has_label(index, &CERTAIN_RESOURCE_WORD)
+            || self.is_resource_field(index) && SIZE_UNIT.is_match(self.get_gap(index + 1))
+    }
+
     pub fn can_be_timing_field(&self, index: usize) -> bool {
         WHOLE_DATE.is_match(self.get_field(index))
             || self.is_resource_field(index)
-            || self.has_label(index, &TIME_WORD)
+            || self.has_time_label(index)
+    }
+
+    pub fn has_time_label(&self, index: usize) -> bool {
+        self.has_label(index, &TIME_WORD)
     }
 
     pub fn mentions_resources(&self) -> bool {
@@ -115,10 +130,11 @@ impl<'a> Line<'a> {
         })
     }
 
-    /// Returns whether field `index` is zero or a fraction with few significant digits.
+    /// Returns whether field `index` is zero or a fraction with few significant digits. Trailing zeros
+    /// count, since they show the resolution.
     pub fn is_coarse_fraction(&self, index: usize) -> bool {
         let field = self.get_field(index);
-        let digit_count = field.replace('.', "").trim_matches('0').len();
+        let digit_count = field.replace('.', "").trim_start_matches('0').len();
         digit_count == 0 || field.contains('.') && digit_count <= MAX_CHANCE_DIGIT_COUNT
     }
 }

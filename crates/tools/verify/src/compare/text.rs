@@ -161,7 +161,10 @@ impl<'a> Variation<'a> {
                 ranges.any(|other| other.start == range.start || other.end == range.end)
             })
         };
-        line.is_resource_field(field)
+        line.is_certain_resource_field(field)
+            || line.is_resource_field(field)
+                && line.is_coarse_fraction(field)
+                && line.has_time_label(field)
             || line.can_be_timing_field(field)
                 && self.labelled_fields.contains(&(line.pattern.as_str(), field))
             || self.is_in_table[index] && line.is_coarse_fraction(field) && is_in_varying_column()

@@ -1,12 +1,9 @@
 //! Starts the runs of the program, each under one supervisor in this process.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ffi::OsStr;
-use std::fs::{self, File};
-use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
 
 use respare_shard::BufferPool;
 use respare_supervisor::SupervisorConfig;
@@ -15,10 +12,8 @@ use respare_types::event::Outcome;
 use super::job::Job;
 use super::run::Run;
 use super::schedule::Schedule;
+use crate::outside_files::{WRITE_LOG_VARIABLE, WriteLog, finish_capture, start_capture};
 use crate::{MAX_STDERR_LINE_COUNT, RunError, Settings};
-
-/// The preloaded library appends the path of each write to this file.
-const WRITE_LOG_VARIABLE: &str = "RESPARE_WRITE_LOG";
 
 pub struct Runner<'a> {
     settings: &'a Settings,
@@ -26,27 +21,20 @@ pub struct Runner<'a> {
     config: SupervisorConfig,
     pool: BufferPool,
     run_count: u32,
-    write_log_path: PathBuf,
-    unprotected_directories: Vec<PathBuf>,
-    start_time: SystemTime,
+    write_log: WriteLog,
     stderr_lines: Arc<Mutex<VecDeque<String>>>,
 }
 
 impl<'a> Runner<'a> {
     /// The output directory of `config` becomes the parent of those of the runs.
     pub fn new(mut config: SupervisorConfig, settings: &'a Settings) -> anyhow::Result<Self> {
-        let write_log_path = config.ram_directory.join("unstaged-writes");
-        // File times come from a coarser clock than `SystemTime::now`.
-        let start_time = File::create(&write_log_path)?.metadata()?.modified()?;
-        let log_path = write_log_path.clone();
+        let write_log = WriteLog::create(&config.ram_directory)?;
+        let log_path = write_log.path.clone();
         let configure_rank = config.configure_rank.take();
         config.configure_rank = Some(Arc::new(move |rank, child| {
             configure_rank.iter().for_each(|configure| configure(rank, child));
             child.command.env(WRITE_LOG_VARIABLE, &log_path);
         }));
-        let unprotected_directories = config.unprotected_directories.clone();
-        // The report lists all unstaged writes, instead of ending at the first.
-        config.unprotected_directories.push("/".into());
         let stderr_lines = Arc::new(Mutex::new(VecDeque::new()));
         let (lines, report_progress) = (Arc::clone(&stderr_lines), settings.report_progress);
         config.stderr_sink = Arc::new(move |line| {
@@ -65,9 +53,7 @@ impl<'a> Runner<'a> {
             settings,
             pool: BufferPool::new(),
             run_count: 0,
-            write_log_path,
-            unprotected_directories,
-            start_time,
+            write_log,
             stderr_lines,
         })
     }
@@ -82,6 +68,7 @@ impl<'a> Runner<'a> {
         ));
         let output_directory =
             self.config.output_directory.join(format!("{}-{kind}", self.run_count));
+        start_capture(&output_directory)?;
         respare_publisher::claim_output_directory(&output_directory, self.config.job, false)?;
         let config =
             SupervisorConfig { output_directory: output_directory.clone(), ..self.config.clone() };
@@ -94,6 +81,7 @@ impl<'a> Runner<'a> {
             failure: None,
         };
         let result = job.run_schedule(schedule, &mut run);
+        finish_capture(&run.output_directory)?;
         let stderr_lines =
             std::mem::take(&mut *self.stderr_lines.lock().expect("no holder panics"));
         match result {
@@ -109,33 +97,11 @@ impl<'a> Runner<'a> {
         Ok(run)
     }
 
-    /// Returns the regular files that the runs have changed outside staging and left behind.
     pub fn list_unstaged_writes(&self) -> anyhow::Result<BTreeSet<PathBuf>> {
-        let log = fs::read(&self.write_log_path)?;
-        let logged_paths: BTreeSet<_> =
-            log.split(|&byte| byte == 0).map(OsStr::from_bytes).collect();
         let SupervisorConfig { output_directory, ram_directory, .. } = &self.config;
-        let mut ignored_directories =
-            vec![output_directory.clone(), ram_directory.clone(), "/proc".into(), "/sys".into()];
-        ignored_directories.extend(self.unprotected_directories.iter().flat_map(fs::canonicalize));
-        let temporary_directory = std::env::temp_dir().canonicalize().unwrap_or("/tmp".into());
-        // `/dev/stdout` resolves to the stdout of this process.
-        let paths = logged_paths.into_iter().map(Path::new).filter(|path| {
-            !["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"]
-                .iter()
-                .any(|prefix| path.starts_with(prefix))
-        });
-        let paths = paths.flat_map(Path::canonicalize).filter(|path| {
-            let is_changed = |file: fs::Metadata| {
-                // A restore can kill a rank between `mkstemp` and `unlink`, as for Fortran's scratch files.
-                let is_scratch = file.len() == 0 && path.starts_with(&temporary_directory);
-                file.is_file()
-                    && !is_scratch
-                    && file.modified().is_ok_and(|time| time >= self.start_time)
-            };
-            !ignored_directories.iter().any(|directory| path.starts_with(directory))
-                && fs::metadata(path).is_ok_and(is_changed)
-        });
-        Ok(paths.collect())
+        let mut ignored_directories = vec![output_directory.clone(), ram_directory.clone()];
+        ignored_directories
+            .extend(self.config.unprotected_directories.iter().flat_map(fs::canonicalize));
+        self.write_log.list_changed_files(ignored_directories)
     }
 }

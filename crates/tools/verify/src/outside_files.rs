@@ -1,0 +1,76 @@
+//! The files that the runs write outside the launch directory: staged ones are captured, and the
+//! others are logged.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::Context;
+use respare_publisher::directory::get_capture_path;
+
+/// The preloaded library appends the path of each unstaged write to this file.
+pub const WRITE_LOG_VARIABLE: &str = "RESPARE_WRITE_LOG";
+/// The directory in a run's output with the files that it wrote outside the launch directory.
+const OUTSIDE_DIRECTORY_NAME: &str = "(outside)";
+
+/// Lets a job publish all of its files in `output_directory`, wherever the program writes them. So every
+/// run has the same inputs, and none changes the user's files.
+pub fn start_capture(output_directory: &Path) -> anyhow::Result<()> {
+    fs::create_dir_all(get_capture_path(output_directory))
+        .with_context(|| format!("cannot create {}", output_directory.display()))
+}
+
+/// Moves the captured files to where the comparison finds them.
+pub fn finish_capture(output_directory: &Path) -> anyhow::Result<()> {
+    let captured = get_capture_path(output_directory);
+    if captured.read_dir()?.next().is_some() {
+        fs::rename(captured, output_directory.join(OUTSIDE_DIRECTORY_NAME))?;
+    }
+    Ok(())
+}
+
+pub struct WriteLog {
+    pub path: PathBuf,
+    start_time: SystemTime,
+}
+
+impl WriteLog {
+    pub fn create(directory: &Path) -> std::io::Result<Self> {
+        let path = directory.join("unstaged-writes");
+        // File times come from a coarser clock than `SystemTime::now`.
+        Ok(Self { start_time: File::create(&path)?.metadata()?.modified()?, path })
+    }
+
+    /// Returns the regular files that the runs have changed outside staging and left behind.
+    pub fn list_changed_files(
+        &self,
+        mut ignored_directories: Vec<PathBuf>,
+    ) -> anyhow::Result<BTreeSet<PathBuf>> {
+        let log = fs::read(&self.path)?;
+        let logged_paths: BTreeSet<_> =
+            log.split(|&byte| byte == 0).map(OsStr::from_bytes).collect();
+        ignored_directories.extend(["/proc".into(), "/sys".into()]);
+        let temporary_directory = std::env::temp_dir().canonicalize().unwrap_or("/tmp".into());
+        // `/dev/stdout` resolves to the stdout of this process.
+        let paths = logged_paths.into_iter().map(Path::new).filter(|path| {
+            !["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"]
+                .iter()
+                .any(|prefix| path.starts_with(prefix))
+        });
+        let paths = paths.flat_map(Path::canonicalize).filter(|path| {
+            let is_changed = |file: fs::Metadata| {
+                // A restore can kill a rank between `mkstemp` and `unlink`, as for Fortran's scratch files.
+                let is_scratch = file.len() == 0 && path.starts_with(&temporary_directory);
+                file.is_file()
+                    && !is_scratch
+                    && file.modified().is_ok_and(|time| time >= self.start_time)
+            };
+            !ignored_directories.iter().any(|directory| path.starts_with(directory))
+                && fs::metadata(path).is_ok_and(is_changed)
+        });
+        Ok(paths.collect())
+    }
+}
