@@ -8,8 +8,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use respare_publisher::claim::list_claiming_jobs;
-use respare_publisher::claim_output_directory;
+use respare_publisher::directory::OutputDirectory;
 use respare_publisher::liveness::JobLock;
+use respare_publisher::{OutputError, claim_output_directory};
 use respare_types::JobId;
 
 use crate::config::AgentConfig;
@@ -18,6 +19,7 @@ use crate::config::AgentConfig;
 pub(crate) struct Claimant {
     path: PathBuf,
     allow_continuation: bool,
+    launch_directory: Option<PathBuf>,
     /// The jobs that had claimed `path` when this process started.
     earlier_jobs: Vec<JobId>,
     /// They keep other commands from taking the jobs of this process for killed.
@@ -31,24 +33,44 @@ impl Claimant {
         Ok(Self {
             path,
             allow_continuation: config.allow_continuation,
+            launch_directory: config.launch_directory.clone(),
             earlier_jobs,
             locks: Arc::default(),
         })
     }
 
-    /// Returns the directory's token.
-    pub fn claim_directory(&self, job: JobId) -> Result<u64, String> {
+    /// Returns the directory's token. With `is_shared`, the other agents have claimed one directory.
+    pub fn claim_directory(&self, job: JobId, is_shared: bool) -> Result<u64, String> {
         self.check_other_jobs(job)?;
+        // Nobody would release the claim of another directory.
+        if is_shared && !self.list_jobs()?.contains(&job) {
+            return Err(format!(
+                "this node does not see the output directory that all nodes of the job share in {}",
+                self.path.display()
+            ));
+        }
         let lock = JobLock::acquire(&self.path, job).map_err(|error| error.to_string())?;
         self.locks.lock().expect("no claimant panics").insert(job, lock);
         let token = claim_output_directory(&self.path, job, self.allow_continuation);
         // This process can pause for a whole job after the first check.
         self.check_other_jobs(job)?;
+        let token = token.and_then(|token| self.check_launch(job).map(|()| token));
         token.map_err(|error| error.to_string())
     }
 
+    fn check_launch(&self, job: JobId) -> Result<(), OutputError> {
+        let directory = OutputDirectory::new(&self.path, job);
+        directory.record_launch()?;
+        directory.check_original()?;
+        self.launch_directory.iter().try_for_each(|path| directory.check_launch_directory(path))
+    }
+
+    fn list_jobs(&self) -> Result<Vec<JobId>, String> {
+        list_claiming_jobs(&self.path).map_err(|error| error.to_string())
+    }
+
     fn check_other_jobs(&self, job: JobId) -> Result<(), String> {
-        let jobs = list_claiming_jobs(&self.path).map_err(|error| error.to_string())?;
+        let jobs = self.list_jobs()?;
         let mut predecessors = jobs.into_iter().take_while(|&other| other != job);
         match predecessors.find(|other| !self.earlier_jobs.contains(other)) {
             Some(other) => Err(format!(

@@ -72,6 +72,8 @@ pub struct AgentConfig {
     /// By index of the local rank, the NUMA node to which `configure_rank` binds it. Can be empty.
     pub rank_numa_nodes: Vec<Option<u32>>,
     pub spare_provider: Option<Arc<dyn SpareProvider>>,
+    /// The signals that are meant for the ranks. SIGTERM has rules of its own.
+    pub forwarded_signals: &'static [i32],
     pub reporter: Arc<dyn Reporter>,
 }
 

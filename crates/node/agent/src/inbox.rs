@@ -21,6 +21,8 @@ pub(crate) enum Received {
     Admin(AdminRequest, oneshot::Sender<AdminResponse>),
     /// This process has received the signal with this number.
     Signal(i32),
+    /// The launcher has ended the job.
+    Interruption,
     /// The wait for the job's SIGTERM has ended, or without `may_drain`, the wait for the drain.
     TerminationTimeout {
         may_drain: bool,

@@ -36,7 +36,7 @@ use crate::inbox::{Inbox, Received};
 use crate::scrub::Scrubber;
 use crate::signals::{
     MAX_IDLE_TIME, StallDetector, USER_SIGNALS, create_job_signal, list_termination_signals,
-    watch_signals,
+    wait_for_interruption, watch_signals,
 };
 use crate::speed_probe::{SpeedProber, serve_exchange};
 use crate::waiting::WaitMonitor;
@@ -123,7 +123,13 @@ pub(crate) async fn run_incarnation(
             .serve(move |accepted| connection_inbox.deliver_input(Received::Connection(accepted))),
     );
     let signal_inbox = inbox.clone();
-    watch_signals(list_termination_signals().chain(USER_SIGNALS), move |number| {
+    let interruption_inbox = inbox.clone();
+    tokio::spawn(async move {
+        wait_for_interruption().await;
+        interruption_inbox.deliver_input(Received::Interruption)
+    });
+    let forwarded_signals = config.forwarded_signals.iter().copied();
+    watch_signals(list_termination_signals().chain(forwarded_signals), move |number| {
         signal_inbox.deliver_input(Received::Signal(number))
     })?;
 
@@ -269,7 +275,8 @@ impl EventLoop<'_> {
                 let _ = responder
                     .send(AdminResponse { state: state.cloned(), leader: self.node.get_leader() });
             }
-            Received::Signal(number) if USER_SIGNALS.contains(&number) => {
+            Received::Interruption => return Ok(Some(Exit::Interrupted(libc::SIGINT))),
+            Received::Signal(number) if self.is_signal_forwarded(number) => {
                 let max_delay = self.history.stall_detector.measure_max_delay();
                 self.history.signals.push(create_job_signal(number, true, max_delay))
             }
@@ -292,6 +299,12 @@ impl EventLoop<'_> {
             .into_iter()
             .for_each(|input| self.node.handle_input(self.started_at.elapsed(), input));
         Ok(None)
+    }
+
+    fn is_signal_forwarded(&self, number: i32) -> bool {
+        let has_started = self.history.job.is_some();
+        USER_SIGNALS.contains(&number)
+            || has_started && number != SIGTERM && self.config.forwarded_signals.contains(&number)
     }
 
     fn begin_termination(&mut self) {
@@ -454,8 +467,10 @@ impl EventLoop<'_> {
     fn claim_output(&self, job: JobId) {
         let (claimant, reporter) = (self.history.claimant.clone(), self.config.reporter.clone());
         let inbox = self.inbox.clone();
+        let is_shared = self.node.get_state().is_some_and(|state| state.output_token.is_some());
         run_in_background(move || {
-            let result = claimant.claim_directory(job).inspect(|_| reporter.report_claim(job));
+            let result =
+                claimant.claim_directory(job, is_shared).inspect(|_| reporter.report_claim(job));
             inbox.deliver_input(Received::Input(Input::OutputClaimed(result)));
         });
     }

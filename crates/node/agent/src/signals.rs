@@ -1,6 +1,6 @@
 //! The signals that are forwarded to the ranks, or that end a job or an agent in an orderly way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
 use respare_types::signal::{Burst, JobSignal};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 
 /// The signals that are only forwarded.
 pub const USER_SIGNALS: [i32; 2] = [SIGUSR1, SIGUSR2];
@@ -15,6 +16,17 @@ pub const USER_SIGNALS: [i32; 2] = [SIGUSR1, SIGUSR2];
 /// The longest time between two calls of [`StallDetector::record_activity`] in an idle event loop.
 pub const MAX_IDLE_TIME: Duration = Duration::from_millis(500);
 const MIN_STALL_TIME: Duration = Duration::from_secs(1);
+
+static INTERRUPTION: LazyLock<watch::Sender<bool>> = LazyLock::new(Default::default);
+
+/// Ends the agent of this process as SIGINT does where it is not forwarded.
+pub fn interrupt_agent() {
+    INTERRUPTION.send_replace(true);
+}
+
+pub(crate) async fn wait_for_interruption() {
+    let _ = INTERRUPTION.subscribe().wait_for(|&is_interrupted| is_interrupted).await;
+}
 
 /// Notices that this process has been paused, so that a signal can be older than it seems.
 pub struct StallDetector {
@@ -91,7 +103,7 @@ pub fn watch_signals(
     numbers: impl IntoIterator<Item = i32>,
     on_signal: impl Fn(i32) + Clone + Send + 'static,
 ) -> io::Result<()> {
-    for number in numbers {
+    for number in BTreeSet::from_iter(numbers) {
         let (mut signals, on_signal) = (signal(SignalKind::from_raw(number))?, on_signal.clone());
         tokio::spawn(async move {
             while signals.recv().await.is_some() {

@@ -10,6 +10,7 @@ use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
+use libc::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGURG, SIGUSR1, SIGUSR2, SIGXCPU};
 use respare_types::ranks::RankFailureKind;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
@@ -18,7 +19,8 @@ use crate::signals::{contains_signal, get_handled_mask, read_status};
 use crate::spawn::ChildCommand;
 
 /// A scheduler can send these to a rank before its agent has forwarded them.
-pub(crate) const FORWARDED_SIGNALS: [i32; 3] = [libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2];
+pub const FORWARDED_SIGNALS: [i32; 9] =
+    [SIGTERM, SIGUSR1, SIGUSR2, SIGHUP, SIGINT, SIGQUIT, SIGALRM, SIGXCPU, SIGURG];
 
 /// A process that waits for the end of its stdin.
 pub(crate) struct SignalProbe {
@@ -85,7 +87,7 @@ impl Worker {
         });
         for number in FORWARDED_SIGNALS.into_iter().filter(|&number| contains_signal(mask, number))
         {
-            if number == libc::SIGTERM {
+            if number == SIGTERM {
                 self.context.has_direct_termination.store(true, Ordering::Relaxed);
                 self.signals.has_direct_termination = true;
             }
@@ -124,13 +126,12 @@ impl Worker {
     /// which a rollback then sends.
     pub(crate) fn is_signal_premature(&self, index: usize, number: i32) -> bool {
         self.may_have_lost_handler(index, number)
-            || number == libc::SIGUSR1 && self.ranks[index].uses_api()
+            || number == SIGUSR1 && self.ranks[index].uses_api()
     }
 
     /// Returns whether the ranks have had a SIGTERM that may be meant for this node alone. No epoch
     /// may save its effect, until the agent has learned that and left.
     pub(crate) fn has_unconfirmed_termination(&self) -> bool {
-        self.signals.has_direct_termination
-            && !self.signals.logged_counts.contains_key(&libc::SIGTERM)
+        self.signals.has_direct_termination && !self.signals.logged_counts.contains_key(&SIGTERM)
     }
 }

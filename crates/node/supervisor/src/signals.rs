@@ -149,6 +149,9 @@ impl LocalRank {
             self.signals.computing_since.is_some_and(|time| time.elapsed() >= handler_timeout);
         let is_urgent = number == libc::SIGTERM && phase.is_first_generation;
         if !is_handled {
+            if phase.may_have_lost_handler(number) && !has_timed_out && !is_urgent {
+                return Attempt::AwaitingHandler;
+            }
             if self.uses_api() && number == libc::SIGUSR1 && !is_ignored {
                 // The program sees the stop flag instead.
                 return Attempt::Finished;
@@ -228,6 +231,13 @@ struct DeliveryPhase {
     is_in_epoch: bool,
     is_before_snapshot: bool,
     pending_timeout: Duration,
+    earlier_unhandled_mask: u64,
+}
+
+impl DeliveryPhase {
+    fn may_have_lost_handler(self, number: i32) -> bool {
+        !contains_signal(self.earlier_unhandled_mask, number)
+    }
 }
 
 impl Worker {
@@ -304,6 +314,7 @@ impl Worker {
                 is_in_epoch: self.is_in_epoch(),
                 is_before_snapshot: self.is_before_snapshot(index),
                 pending_timeout: self.context.config.failure_timeout,
+                earlier_unhandled_mask: self.get_earlier_unhandled_mask(&self.ranks[index]),
             };
             // It would be unknown whether the snapshot holds the effect of the signal.
             let is_held = self.is_taking_snapshot(index);

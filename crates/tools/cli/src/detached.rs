@@ -63,7 +63,7 @@ fn watch_parent_termination() {
     // SAFETY: zeros are a valid `sigset_t` and `siginfo_t`, and the pointers are to locals.
     unsafe {
         let mut signals = mem::zeroed();
-        for number in [libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2] {
+        for number in respare_supervisor::FORWARDED_SIGNALS {
             libc::sigaddset(&mut signals, number);
         }
         libc::sigprocmask(libc::SIG_BLOCK, &signals, ptr::null_mut());

@@ -1,13 +1,15 @@
 //! Chooses and finds the job directory `.respare/NAME` of a job without `--output-directory`.
 
-use std::fs;
-use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, DirBuilder, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use respare_publisher::directory::{HIDDEN_DIRECTORY, find_launch_directory, list_job_directories};
+use respare_publisher::error::IoTolerance;
+pub use respare_publisher::liveness::AGENT_EXIT_TIMEOUT;
 use respare_publisher::liveness::release_killed_job;
 use respare_publisher::{OutputError, check_output_directory, complete_last_publication};
 use rustix::process::geteuid;
@@ -16,9 +18,6 @@ use crate::options::JobOptions;
 
 /// Set for `--spare-command`.
 pub const OUTPUT_DIRECTORY_VARIABLE: &str = "RESPARE_OUTPUT_DIRECTORY";
-
-/// The time that the agents of a command get to exit after it was killed.
-pub const AGENT_EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl JobOptions {
     /// Completes what killed jobs had begun to publish in the current directory, or in the
@@ -68,7 +67,7 @@ impl JobOptions {
         // Agents with the same seeds use one job directory for successive jobs.
         self.allow_continuation = true;
         loop {
-            match fs::create_dir_all(&self.output_directory) {
+            match create_job_directory(&parent, &self.output_directory) {
                 // A job that ends has just removed the empty parent.
                 Err(error)
                     if error.kind() == ErrorKind::NotFound
@@ -84,6 +83,23 @@ impl JobOptions {
             }
         }
     }
+}
+
+/// Creates the private directory `path`, in a `parent` that every user of the launch directory can use.
+fn create_job_directory(parent: &Path, path: &Path) -> io::Result<()> {
+    let launch_directory = fs::metadata(".")?;
+    let is_new = fs::create_dir(parent).tolerate(ErrorKind::AlreadyExists)?.is_some();
+    if is_new && launch_directory.mode() & 0o022 != 0 {
+        // Without the group, only the permissions of other users carry over.
+        let has_group = chown(parent, None, Some(launch_directory.gid())).is_ok();
+        let mode = match launch_directory.mode() {
+            mode if has_group => mode,
+            mode => mode & !0o070 | (mode & 0o007) << 3,
+        };
+        // A file system without modes lets everyone in.
+        let _ = fs::set_permissions(parent, Permissions::from_mode(mode | 0o1700));
+    }
+    DirBuilder::new().mode(0o700).create(path).tolerate(ErrorKind::AlreadyExists).map(drop)
 }
 
 /// Returns the directory of the job that a command without `--output-directory` refers to: the one

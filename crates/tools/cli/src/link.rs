@@ -1,12 +1,13 @@
 //! The connection through which an agent that `respare run` did not start itself reports to it.
 //!
-//! The job does not depend on it: an agent waits only briefly for a launcher that does not answer.
+//! The job does not depend on it: an agent waits only briefly for a launcher that does not answer,
+//! and then writes to the [spool](crate::message_spool).
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, mpsc as blocking_mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc as blocking_mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -17,13 +18,14 @@ use respare_publisher::StdoutUpdate;
 use respare_types::JobId;
 use respare_types::event::{EventRecord, Outcome};
 use rustix::net::sockopt;
-use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 
-/// Beyond this backlog, an agent gives its launcher up.
+use crate::message_spool::{HEARTBEAT_INTERVAL, SpoolWriter};
+
+/// Beyond this backlog, an agent drops events. They are in the event log.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 /// After this much silence, the launcher's kernel probes whether the agent's host is alive.
 const KEEPALIVE_DELAY: Duration = Duration::from_secs(30);
@@ -111,9 +113,13 @@ impl LinkServer {
         self.interruption.closed().await;
     }
 
+    pub fn send_interruption(&self) {
+        self.interruption.send_replace(true);
+    }
+
     /// Tells the linked agents to exit, and waits up to `timeout` for that.
     pub async fn interrupt_agents(&self, timeout: Duration) {
-        self.interruption.send_replace(true);
+        self.send_interruption();
         let _ = tokio::time::timeout(timeout, self.wait_until_unlinked()).await;
         self.task.abort();
     }
@@ -154,8 +160,18 @@ struct Backlog {
     bytes: AtomicUsize,
     /// Whether the launcher has missed a timeout and not caught up since.
     is_late: AtomicBool,
-    /// Whether a message was dropped, after which the launcher cannot use later ones.
-    is_abandoned: AtomicBool,
+    /// Exists once the job has claimed its directory.
+    spool: OnceLock<Mutex<SpoolWriter>>,
+}
+
+impl Backlog {
+    /// Returns whether the spool has `message`. `None` is a heartbeat.
+    fn spool_message(&self, message: Option<&AgentMessage>) -> bool {
+        self.spool.get().is_some_and(|spool| {
+            let result = spool.lock().expect("no writer panics").append_record(message);
+            result.inspect_err(|error| tracing::warn!("{error:#}")).is_ok()
+        })
+    }
 }
 
 /// The agent's side. The connection closes when the process exits.
@@ -178,23 +194,47 @@ impl LauncherLink {
         Ok(Self { address, deliveries, backlog, timeout })
     }
 
-    /// Returns whether the launcher has the message. If not, it may still get it later.
+    /// From now on, what the launcher misses goes to the spool in `directory`.
+    pub fn open_spool(&self, directory: &Path) {
+        if self.backlog.spool.set(Mutex::new(SpoolWriter::new(directory))).is_ok() {
+            let backlog = self.backlog.clone();
+            std::thread::spawn(move || {
+                loop {
+                    std::thread::sleep(HEARTBEAT_INTERVAL);
+                    if backlog.is_late.load(Relaxed) {
+                        backlog.spool_message(None);
+                    }
+                }
+            });
+        }
+    }
+
+    /// Returns whether the launcher has the message. If not, it can get it later, and unless that is an
+    /// event, even after the loss of this node.
     pub fn send_message(&self, message: &AgentMessage) -> bool {
         let Backlog { bytes, is_late, .. } = &*self.backlog;
-        let acknowledgement = self.queue_message(message);
-        let is_delivered =
-            !is_late.load(Relaxed) && acknowledgement.recv_timeout(self.timeout).is_ok();
-        is_late.fetch_or(!is_delivered && bytes.load(Relaxed) > 0, Relaxed);
-        is_delivered
+        let is_queued = !is_late.load(Relaxed);
+        if is_queued {
+            if self.queue_message(message).recv_timeout(self.timeout).is_ok() {
+                return true;
+            }
+            is_late.fetch_or(bytes.load(Relaxed) > 0, Relaxed);
+        }
+        let is_spooled =
+            !matches!(message, AgentMessage::Event(_)) && self.backlog.spool_message(Some(message));
+        if !is_queued && !is_spooled {
+            self.queue_message(message);
+        }
+        false
     }
 
     /// Never blocks. Returns the channel of the acknowledgement.
     pub fn queue_message(&self, message: &AgentMessage) -> blocking_mpsc::Receiver<()> {
-        let Backlog { bytes, is_abandoned, .. } = &*self.backlog;
-        let frame = encode_frame(message).expect("a message fits in a frame");
-        let is_full = bytes.fetch_add(frame.len(), Relaxed) > MAX_BACKLOG_BYTES;
+        let bytes = &self.backlog.bytes;
         let (sender, acknowledgement) = blocking_mpsc::channel();
-        if !(is_abandoned.fetch_or(is_full, Relaxed) || is_full) {
+        if bytes.load(Relaxed) <= MAX_BACKLOG_BYTES {
+            let frame = encode_frame(message).expect("a message fits in a frame");
+            bytes.fetch_add(frame.len(), Relaxed);
             // This fails if the launcher is gone.
             let _ = self.deliveries.send((frame, sender));
         }
@@ -229,7 +269,7 @@ impl Carrier {
             loop {
                 match read_frame(&mut reader).await? {
                     LauncherMessage::Acknowledgement => _ = acknowledger.send(()),
-                    LauncherMessage::Interruption => kill_process(getpid(), Signal::INT)?,
+                    LauncherMessage::Interruption => respare_agent::signals::interrupt_agent(),
                 }
             }
         };

@@ -7,9 +7,11 @@ mod demo;
 mod detached;
 mod domains;
 mod events;
+mod executables;
 mod host;
 mod job_directory;
 mod link;
+mod message_spool;
 mod monitor;
 mod network;
 mod options;
@@ -75,6 +77,8 @@ enum InternalCommand {
     SrunStep { output_directory: std::path::PathBuf, arguments: Vec<std::ffi::OsString> },
     #[command(name = respare_process_manager::PMIX_SERVER_SUBCOMMAND)]
     PmixServer,
+    #[command(name = agent::RELEASE_SUBCOMMAND)]
+    ReleaseAllocation(agent::ReleaseArguments),
     #[command(name = respare_slurm::TASK_SUBCOMMAND)]
     SlurmTask(slurm_task::TaskArguments),
     #[command(name = respare_process_manager::LAUNCHER_PROXY_SUBCOMMAND)]
@@ -84,7 +88,9 @@ enum InternalCommand {
 fn main() -> ExitCode {
     let name = std::env::args_os().nth(1).unwrap_or_default();
     let name = name.to_string_lossy();
-    initialize_logging(["agent", run::LOCAL_AGENT_SUBCOMMAND].contains(&&*name));
+    initialize_logging(
+        ["agent", agent::RELEASE_SUBCOMMAND, run::LOCAL_AGENT_SUBCOMMAND].contains(&&*name),
+    );
     let result = match InternalCommand::has_subcommand(&name) {
         true => run_internal_command(InternalCommand::parse()),
         false => run_command(&Command::command().get_matches()),
@@ -155,6 +161,7 @@ fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
                 .and_then(|srun| detached::run_detached(srun).context("cannot run srun"))
         }
         PmixServer => respare_process_manager::run_pmix_server(),
+        ReleaseAllocation(arguments) => Ok(agent::release_allocation(arguments)),
         SlurmTask(arguments) => slurm_task::execute_agent(arguments),
         MpiProxy { namespace, ranks_per_node } => {
             respare_process_manager::run_launcher_proxy(&namespace, ranks_per_node)

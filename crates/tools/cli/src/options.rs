@@ -1,6 +1,6 @@
 //! The job options that `run` and `agent` share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
@@ -17,6 +17,7 @@ use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::executables::HeldProgram;
 use crate::rank_environment::RankEnvironment;
 use crate::spares::{SpareCommands, SpareOptions};
 use crate::stdin::{self, Spool};
@@ -166,6 +167,7 @@ pub struct NodeSettings {
 pub struct Program {
     pub path: PathBuf,
     digest: u64,
+    held_programs: Vec<HeldProgram>,
     /// `Fingerprint::host`.
     host_properties: BTreeMap<String, String>,
     pub mpi: MpiSettings,
@@ -188,6 +190,7 @@ impl Program {
                 *words += &format!(" {value}");
             }
         }
+        self.held_programs.extend(other.held_programs);
         self.snapshot = self.snapshot.or(other.snapshot);
         Ok(self.mpi.merge_program(other.mpi)?)
     }
@@ -222,6 +225,11 @@ impl JobOptions {
 
     /// Refuses options with which no job can run, and inspects the program.
     pub fn validate(&self) -> anyhow::Result<Program> {
+        self.check_options()?;
+        self.inspect_programs()
+    }
+
+    pub fn check_options(&self) -> anyhow::Result<()> {
         self.get_layout().validate()?;
         self.check_paths()?;
         ensure!(
@@ -234,6 +242,10 @@ impl JobOptions {
             "--failure-timeout is {:?}; it must be at least {MINIMUM_FAILURE_TIMEOUT:?}",
             self.failure_timeout
         );
+        Ok(())
+    }
+
+    pub fn inspect_programs(&self) -> anyhow::Result<Program> {
         let applications = parse_applications(&self.command, self.layout.ranks)?;
         let programs =
             applications.iter().map(|application| self.inspect_program(&application.program));
@@ -261,7 +273,16 @@ impl JobOptions {
         };
         host_properties.insert("architecture".into(), std::env::consts::ARCH.into());
         let digest = truncate_digest(blake3::hash(&binary));
-        Ok(Program { path: std::path::absolute(path)?, digest, host_properties, mpi, snapshot })
+        let (path, mut held_programs) = (std::path::absolute(path)?, Vec::new());
+        // A script would get another `$0`.
+        if binary.starts_with(b"\x7fELF") {
+            held_programs.push(HeldProgram::new(
+                name.into(),
+                path.clone(),
+                std::fs::File::open(&path)?,
+            )?);
+        }
+        Ok(Program { path, digest, held_programs, host_properties, mpi, snapshot })
     }
 
     /// Agents exchange and record these paths as text.
@@ -329,8 +350,18 @@ impl JobOptions {
     fn compute_options_digest(&self) -> anyhow::Result<u64> {
         let mut job = self.create_job_config(0);
         job.layout.spare_count = 0;
-        let bytes =
-            postcard::to_stdvec(&(job, self.snapshot, self.step_timeout, &self.command[1..]))?;
+        let launch_directory = std::env::current_dir()?;
+        let unprotected_directories = self.list_unprotected_directories()?;
+        // Each host can have its own path for the launch directory, and its own temporary directory.
+        let unprotected_names = unprotected_directories.iter().filter_map(|path| {
+            let outside_path = Some(&**path).filter(|path| !path.starts_with(std::env::temp_dir()));
+            path.strip_prefix(&launch_directory).ok().or(outside_path)
+        });
+        let bytes = postcard::to_stdvec(&(
+            (job, self.snapshot, self.step_timeout, &self.command[1..]),
+            (&self.mpi_launcher, self.no_stage_relative_paths),
+            BTreeSet::from_iter(unprotected_names.map(|path| path.components().as_path())),
+        ))?;
         Ok(truncate_digest(blake3::hash(&bytes)))
     }
 
@@ -374,10 +405,12 @@ impl JobOptions {
             resources: node.resources,
             configure_rank: Some(Arc::new(move |rank, child| {
                 configure_stdin(rank, child);
+                node.program.held_programs.iter().for_each(|program| program.configure_rank(child));
                 environment.configure_rank(rank, &mut child.command);
             })),
             rank_numa_nodes: Vec::new(),
             spare_provider: None,
+            forwarded_signals: &respare_agent::signals::USER_SIGNALS,
             reporter,
         })
     }

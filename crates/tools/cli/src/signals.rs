@@ -56,7 +56,7 @@ pub async fn relay_request(
 
 /// These signals are meant for the ranks, but Slurm can send them to every process of a step.
 pub fn ignore_forwarded_signals() {
-    [libc::SIGUSR1, libc::SIGUSR2, libc::SIGTERM].into_iter().for_each(ignore_signal);
+    respare_supervisor::FORWARDED_SIGNALS.into_iter().for_each(ignore_signal);
 }
 
 pub fn ignore_signal(number: i32) {

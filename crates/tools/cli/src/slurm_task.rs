@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Command, ExitCode};
+use std::process::ExitCode;
 
 use anyhow::Context;
 
@@ -13,6 +13,9 @@ use anyhow::Context;
 pub struct TaskArguments {
     #[arg(long)]
     stdin_file: Option<PathBuf>,
+    /// A new symbolic link, whose target becomes the process id.
+    #[arg(long)]
+    pid_link: Option<PathBuf>,
     /// A variable that `srun` must not see, as `NAME=VALUE`.
     #[arg(long)]
     variable: Vec<String>,
@@ -20,12 +23,16 @@ pub struct TaskArguments {
 }
 
 pub fn execute_agent(arguments: TaskArguments) -> anyhow::Result<ExitCode> {
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = crate::executables::create_own_command()?;
     command.args(arguments.agent_arguments);
     command.envs(arguments.variable.iter().filter_map(|variable| variable.split_once('=')));
     if let Some(path) = arguments.stdin_file {
         let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
         command.stdin(file);
+    }
+    if let Some(path) = arguments.pid_link {
+        std::os::unix::fs::symlink(std::process::id().to_string(), &path)
+            .with_context(|| format!("cannot create {}", path.display()))?;
     }
     Err(command.exec()).context("cannot start the agent")
 }

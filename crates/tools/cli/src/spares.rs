@@ -89,7 +89,7 @@ impl SpareCommands {
         let mut command = Command::new("/bin/sh");
         // In a group of its own, the command survives a signal to this node.
         command.args(["-c", script]).process_group(0).stdin(Stdio::null()).stdout(io::stderr());
-        command.env(JOB_VARIABLE, job.to_string());
+        command.env(JOB_VARIABLE, job.to_string()).env_remove(crate::run::LAUNCH_VARIABLE);
         command.env(crate::job_directory::OUTPUT_DIRECTORY_VARIABLE, &self.output_directory);
         command.envs(request.map(|request| ("RESPARE_SPARE_REQUEST", request.to_string())));
         for name in respare_slurm::list_step_variables() {

@@ -3,12 +3,12 @@
 use std::ffi::OsString;
 use std::io;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, ensure};
 use respare_types::Layout;
 
-use crate::command::{expand_node_list, query_job};
+use crate::command::{describe_batch_job, expand_node_list, query_job};
 use crate::list_step_variables;
 
 /// Slurm numbers the batch script and the shell of `salloc` from here on.
@@ -89,6 +89,14 @@ impl Allocation {
         }))
     }
 
+    /// Returns the allocation if this process is part of the script of a job with one node, and can
+    /// start a step. In a container it may lack Slurm's commands.
+    pub fn find_single_batch_node() -> Option<Self> {
+        let allocation = Self::from_environment(1).ok()??;
+        describe_batch_job(read_job_id()?).ok()??;
+        start_probe(&allocation.node_names).ok()?.wait().ok()?.success().then_some(allocation)
+    }
+
     pub fn get_node_count(&self) -> u32 {
         self.node_names.len() as u32
     }
@@ -96,11 +104,6 @@ impl Allocation {
     /// Leaves out the nodes on which no task starts, and returns their names. Slurm lists a crashed
     /// node until `SlurmdTimeout` has passed, and ends a step that it cannot launch on every node.
     pub fn exclude_failed_nodes(&mut self) -> io::Result<Vec<String>> {
-        let start_probe = |names: &[String]| {
-            let mut command = create_step(names, "respare-probe");
-            command.arg("true").stdin(Stdio::null()).stdout(Stdio::null());
-            command.stderr(Stdio::null()).spawn()
-        };
         let mut failed_names = Vec::new();
         if start_probe(&self.node_names)?.wait()?.success() {
             return Ok(failed_names);
@@ -149,11 +152,11 @@ impl Allocation {
     }
 
     /// Returns the `srun` commands that run this executable with `agent_arguments` once on every
-    /// node. Each agent reads `stdin_file` if it is given, and otherwise the stdin of its `srun`.
+    /// node. `task_option` is a name and a value for [`TASK_SUBCOMMAND`].
     pub fn create_agent_steps(
         &self,
         agent_arguments: &[OsString],
-        stdin_file: Option<&Path>,
+        task_option: Option<(&str, &Path)>,
         is_step_per_node: bool,
     ) -> anyhow::Result<Vec<Command>> {
         let executable = std::env::current_exe()?;
@@ -163,8 +166,8 @@ impl Allocation {
             for name in TASK_SIZE_VARIABLES {
                 command.args(std::env::var(name).map(|value| format!("--variable={name}={value}")));
             }
-            if let Some(path) = stdin_file {
-                command.arg("--stdin-file").arg(path);
+            if let Some((name, path)) = task_option {
+                command.arg(name).arg(path);
             }
             command.arg("--").args(agent_arguments);
             command
@@ -172,6 +175,12 @@ impl Allocation {
         let step_size = if is_step_per_node { 1 } else { self.node_names.len() };
         Ok(self.node_names.chunks(step_size).map(create_agent_step).collect())
     }
+}
+
+/// Starts an `srun` that succeeds if a task starts on each of `node_names`.
+pub(crate) fn start_probe(node_names: &[String]) -> io::Result<Child> {
+    let mut command = create_step(node_names, "respare-probe");
+    command.arg("true").stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
 }
 
 /// Returns `srun` with the options for one task on each of `node_names`.

@@ -9,6 +9,7 @@ pub mod failure_options;
 pub mod host_list;
 pub mod launcher;
 pub mod lifetime;
+pub mod orphans;
 pub mod rendezvous;
 mod shared_file;
 mod step;

@@ -1,8 +1,8 @@
-//! The end of a Slurm job: its time limit, its cancellation and the loss of its batch host.
+//! The end of a Slurm job: its time limit and its cancellation.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use respare_agent::admin::{AdminRequest, send_request};
@@ -13,12 +13,10 @@ use respare_types::event::{Outcome, Role};
 use respare_types::signal::JobSignal;
 
 use crate::SlurmStep;
-use crate::command::{
-    describe_batch_job, expand_node_list, find_field, query_job, run_slurm_command,
-};
+use crate::command::query_job;
 use crate::shared_file::{get_slurm_directory, propose_value, read_value};
 
-/// The default margin is a tenth of the time left at the start, and at most this.
+/// The default margin is a tenth of the time limit, and at most this.
 const MAX_DEFAULT_MARGIN: Duration = Duration::from_secs(30 * 60);
 /// An operator can shorten the time limit. 1,024 agents send two queries a second.
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(10 * 60);
@@ -44,7 +42,7 @@ impl TimeLimitWatcher {
         wait_for_margin(self.slurm_job_id, self.margin);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let mut request = AdminRequest::Status;
-        let stop_request = create_stop_request(self.signal);
+        let stop_request = create_stop_request(self.signal, self.leaves_if_spare);
         loop {
             let response = runtime.block_on(send_request(&self.secret, self.address, request));
             let state = response.ok().and_then(|response| response.state);
@@ -73,9 +71,13 @@ impl TimeLimitWatcher {
     }
 }
 
-/// Returns the request that is made at the margin. The ranks get `signal` once, whoever makes it.
-pub fn create_stop_request(signal: Option<i32>) -> AdminRequest {
-    let signal = signal.map(|number| JobSignal::create_shared(number, true));
+/// Returns the request that is made at the margin. The ranks get `signal` once for the Slurm job that
+/// has started them, and once for all jobs of spares, whose limits can come much earlier.
+pub fn create_stop_request(signal: Option<i32>, is_spare_job: bool) -> AdminRequest {
+    // The time of a request only tells it from other requests.
+    let received_at = Duration::from_secs(is_spare_job.into());
+    let signal =
+        signal.map(|number| JobSignal { received_at, ..JobSignal::create_shared(number, true) });
     signal.map_or(AdminRequest::Stop, AdminRequest::Signal)
 }
 
@@ -84,8 +86,8 @@ pub fn create_stop_request(signal: Option<i32>) -> AdminRequest {
 pub fn wait_for_margin(slurm_job_id: u32, mut margin: Option<Duration>) {
     loop {
         let delay = match query_remaining_time(slurm_job_id) {
-            Ok(Some(remaining)) => {
-                let margin = margin.get_or_insert((remaining / 10).min(MAX_DEFAULT_MARGIN));
+            Ok(Some((remaining, limit))) => {
+                let margin = margin.get_or_insert((limit / 10).min(MAX_DEFAULT_MARGIN));
                 remaining.saturating_sub(*margin)
             }
             Ok(None) => MAX_QUERY_INTERVAL,
@@ -101,14 +103,19 @@ pub fn wait_for_margin(slurm_job_id: u32, mut margin: Option<Duration>) {
     }
 }
 
-/// Returns `None` for a job without a time limit.
-fn query_remaining_time(slurm_job_id: u32) -> anyhow::Result<Option<Duration>> {
-    let fields = query_job(slurm_job_id, "%T %e")?.context("squeue does not list the job")?;
+/// Returns the remaining time and the time limit, or `None` for a job without a limit.
+fn query_remaining_time(slurm_job_id: u32) -> anyhow::Result<Option<(Duration, Duration)>> {
+    let fields = query_job(slurm_job_id, "%T %S %e")?.context("squeue does not list the job")?;
     // The end time of a suspended job is stale.
-    let end_time =
-        fields.strip_prefix("RUNNING ").with_context(|| format!("the job is {fields}"))?;
-    let end_time = end_time.parse().ok().map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
-    Ok(end_time.map(|time| time.duration_since(SystemTime::now()).unwrap_or_default()))
+    let times = fields.strip_prefix("RUNNING ").with_context(|| format!("the job is {fields}"))?;
+    Ok(parse_remaining_time(times, UNIX_EPOCH.elapsed()?))
+}
+
+/// `times` are a job's start and end in Unix seconds.
+fn parse_remaining_time(times: &str, now: Duration) -> Option<(Duration, Duration)> {
+    let (start, end) = times.split_once(' ')?;
+    let [start, end] = [start.parse().ok()?, end.parse().ok()?].map(Duration::from_secs);
+    Some((end.saturating_sub(now), end.saturating_sub(start)))
 }
 
 fn get_owner_path(output_directory: &Path, job: JobId) -> PathBuf {
@@ -122,7 +129,7 @@ pub fn record_owner(output_directory: &Path, job: JobId, step: &SlurmStep) -> an
 }
 
 /// Returns the id and the restart count of the Slurm job that started `job`.
-fn read_owner(output_directory: &Path, job: JobId) -> Option<(u32, u32)> {
+pub(crate) fn read_owner(output_directory: &Path, job: JobId) -> Option<(u32, u32)> {
     let content = read_value(&get_owner_path(output_directory, job)).ok()?;
     let (job_id, restart_count) = content.trim().split_once(' ')?;
     job_id.parse().ok().zip(restart_count.parse().ok())
@@ -150,27 +157,24 @@ pub fn release_abandoned_output(output_directory: &Path, step: &SlurmStep) -> an
     Ok(())
 }
 
-/// Cancels the Slurm job that started `job`, if it has lost its batch host. Slurm would keep its
-/// nodes until the time limit, waiting for the script to exit.
-pub fn release_orphaned_allocation(
-    output_directory: &Path,
-    job: JobId,
-    print_diagnostic: fn(&str),
-) -> anyhow::Result<()> {
-    let Some((owner, _)) = read_owner(output_directory, job) else { return Ok(()) };
-    let Some(description) = describe_batch_job(owner)? else { return Ok(()) };
-    let batch_host =
-        find_field(&description, "BatchHost").context("scontrol shows no BatchHost")?;
-    let nodes = find_field(&description, "NodeList").context("scontrol shows no NodeList")?;
-    if !expand_node_list(nodes)?.iter().any(|node| node == batch_host) {
-        print_diagnostic(&format!(
-            "cancelling Slurm job {owner}, which lost its batch host {batch_host}"
-        ));
-        // One task of an array has the array's id, which selects all of its tasks.
-        let task =
-            find_field(&description, "ArrayJobId").zip(find_field(&description, "ArrayTaskId"));
-        let id = task.map_or(owner.to_string(), |(array, index)| format!("{array}_{index}"));
-        run_slurm_command("scancel", &[&id])?;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_limit_includes_the_time_before_the_command() {
+        let expected = [100, 3600].map(Duration::from_secs).into();
+        assert_eq!(parse_remaining_time("1000 4600", Duration::from_secs(4500)), Some(expected));
+        assert_eq!(parse_remaining_time("1000 NONE", Duration::from_secs(4500)), None);
     }
-    Ok(())
+
+    #[test]
+    fn stop_signal_of_a_spare_job_does_not_replace_that_of_the_main_job() {
+        let requests =
+            [false, true].map(|is_spare_job| create_stop_request(Some(10), is_spare_job));
+        let [AdminRequest::Signal(main), AdminRequest::Signal(spare)] = requests else {
+            panic!("{requests:?}")
+        };
+        assert!(main.is_logged_in([&main]) && !main.is_logged_in([&spare]));
+    }
 }

@@ -2,50 +2,59 @@
 
 mod arguments;
 mod discovery;
+mod ending;
+mod joining;
 mod network_choice;
 mod reporter;
 
 use std::path::Path;
 use std::process::ExitCode;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use respare_agent::{AgentExit, addresses};
+use respare_agent::addresses;
 use respare_net::Secret;
-use respare_publisher::read_complete_outcome;
 use respare_slurm::{SlurmStep, launcher, lifetime};
 use respare_types::Rank;
-use respare_types::event::Outcome;
 use rustix::thread::CpuSet;
 
 use crate::binding::{adopt_allocated_cpus, find_numa_node, plan_binding};
 use crate::events::EventWriter;
 use crate::host::{HostLoad, divide_host, get_host_name};
-use crate::link::{AgentMessage, LauncherLink};
+use crate::link::LauncherLink;
 use crate::options::NodeSettings;
 use crate::stdin::{Scope, Spool};
 pub use arguments::{AgentArguments, NodeOptions};
 use discovery::{Endpoint, check_failure_options, print_warning};
+pub use ending::{RELEASE_SUBCOMMAND, ReleaseArguments, release_allocation};
 use reporter::{DirectReporter, warn_on_error};
 
 pub const SRUN_SUBCOMMAND: &str = "srun-step";
 
 pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
-    let mut program = arguments.job.validate()?;
+    arguments.job.check_options()?;
+    // A joining agent looks for the program as its job has done.
+    let program = (!arguments.join).then(|| arguments.job.inspect_programs()).transpose()?;
     let step = SlurmStep::from_environment(arguments.node.step_per_node)?;
     // The other agents of a step wait for its first one.
     if !arguments.join && step.as_ref().is_none_or(SlurmStep::is_first_task) {
         arguments.job.complete_killed_publications()?;
     }
     arguments.choose_output_directory(step.as_ref())?;
+    let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
+    let failure_domain = arguments.node.domain.find_label(&host_name)?;
+    let adoption = if arguments.join { arguments.adopt_launch() } else { Ok(None) };
+    if arguments.report_obsolete_request() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    let launch = adoption?;
     let options = &arguments.job;
+    let mut program = program.map_or_else(|| options.inspect_programs(), Ok)?;
     let layout = options.get_layout();
     program.mpi.interface =
         arguments.node.listen.interface.as_deref().map(|name| name.trim().into());
-    let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
-    let failure_domain = arguments.node.domain.find_label(&host_name)?;
     let owns_cpus = step.as_ref().map(|step| adopt_allocated_cpus(step.cpu_count)).transpose()?;
     let load = HostLoad { rank_count: layout.ranks_per_node, member_count: 1, spare_count: 0 };
     let resources = divide_host(options, &load)?;
@@ -56,8 +65,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     }
 
     let endpoint = arguments.discover_job(step.as_ref());
-    if arguments.join && crate::spares::has_requesting_job_ended(&options.output_directory) {
-        crate::console::print_diagnostic("the job that requested this spare has ended");
+    if arguments.report_obsolete_request() {
         return Ok(ExitCode::SUCCESS);
     }
     let Endpoint { secret, seeds, listener, address, bootstrap_step, launcher: launcher_address } =
@@ -77,7 +85,8 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     // Agents on loopback share their host.
     let owns_cpus = owns_cpus.unwrap_or(!address.ip().is_loopback());
     let rank_cpus = plan_binding(arguments.node.bind, layout.ranks_per_node as usize, owns_cpus)?;
-    if let Some(step) = step.filter(|_| arguments.node.stop_margin != Some(Duration::ZERO)) {
+    if let Some(step) = step.as_ref().filter(|_| arguments.node.stop_margin != Some(Duration::ZERO))
+    {
         let watcher = lifetime::TimeLimitWatcher {
             slurm_job_id: step.job_id,
             margin: arguments.node.stop_margin,
@@ -101,6 +110,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     };
     let reporter = Arc::new(DirectReporter {
         link: launcher_address.map(start_link).transpose()?,
+        own_ip: address.ip(),
         stdin: (!arguments.join).then(|| stdin.clone()),
         events: Mutex::new(EventWriter::open(options.events.as_deref())?),
         host_name,
@@ -141,68 +151,19 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     config.configure_rank = Some(Arc::new(move |rank, child| {
         configure_stdin.iter().for_each(|configure| configure(rank, child));
         configure_rank(rank, &rank_cpus, child);
+        launch
+            .iter()
+            .for_each(|launch| joining::set_slurm_job_variables(launch, &mut child.command));
     }));
     let spare_commands = options.create_spare_commands()?;
     config.spare_provider = spare_commands.clone().map(|commands| commands as _);
+    if step.is_some() {
+        config.forwarded_signals = &respare_supervisor::FORWARDED_SIGNALS;
+    }
     let cleanup = crate::run::Cleanup::spawn(ram_directory)?;
     let exit = respare_agent::run_agent(&config, &listener)?;
-    drop(cleanup);
-    let link = reporter.link.as_ref();
-    let is_reported = link.is_some_and(|link| link.send_message(&AgentMessage::Exit(exit.clone())));
-    // A launcher that has started this agent prints the result, and has the job's exit status.
-    let is_silent = is_reported && !arguments.join;
-    Ok(match exit {
-        AgentExit::JobEnded(_) | AgentExit::GaveUp(_) if is_silent => ExitCode::SUCCESS,
-        AgentExit::JobEnded(outcome) => {
-            if reporter.job.get().is_some() && reporter.has_reported_end.load(Ordering::Relaxed) {
-                crate::console::report_unpublished_output(&options.output_directory, &outcome);
-            }
-            let exit_code = crate::console::report_outcome(&outcome);
-            let is_leader = reporter.has_reported_end.load(Ordering::Relaxed);
-            // Every open request has a requester among the members, and the leader may lack the command.
-            if let Some((commands, &job)) = spare_commands.zip(reporter.job.get())
-                && (is_leader || commands.has_requested())
-            {
-                commands.withdraw_requests(job, options.failure_timeout * 2);
-            }
-            if let Some(&job) = reporter.job.get().filter(|_| is_leader) {
-                warn_on_error(lifetime::release_orphaned_allocation(
-                    &options.output_directory,
-                    job,
-                    crate::console::print_diagnostic,
-                ));
-            }
-            exit_code
-        }
-        AgentExit::GaveUp(_)
-            if let Some(outcome) = reporter
-                .job
-                .get()
-                .and_then(|&job| read_complete_outcome(&options.output_directory, job)) =>
-        {
-            crate::console::print_diagnostic("the job has ended without this node");
-            crate::console::report_outcome(&outcome)
-        }
-        AgentExit::GaveUp(outcome) => {
-            // Without a coordinator the agent writes to no shared file, the event log included.
-            reporter.print_unpublished_path();
-            crate::console::report_outcome(&outcome)
-        }
-        AgentExit::Faulty(fault) => crate::console::report_outcome(&Outcome::Misconfigured(
-            format!("this node has left the job: {fault}"),
-        )),
-        AgentExit::Drained => {
-            crate::console::print_diagnostic("this node is drained");
-            ExitCode::SUCCESS
-        }
-        AgentExit::Interrupted(signal) => {
-            reporter.report_interruption(signal);
-            if !is_silent {
-                reporter.print_unpublished_path();
-            }
-            crate::console::get_signal_exit_code(signal)
-        }
-    })
+    drop((cleanup, listener));
+    ending::end_agent(&arguments, &reporter, spare_commands.as_deref(), exit)
 }
 
 /// Returns the shell command that runs `srun` through this executable.

@@ -2,6 +2,7 @@
 
 use crate::events::{EventWriter, create_job_record};
 use crate::link::{AgentMessage, LauncherLink, write_address};
+use crate::message_spool::get_spool_directory;
 use crate::stdin::Spool;
 use anyhow::Context;
 use respare_agent::Reporter;
@@ -10,6 +11,7 @@ use respare_slurm::{SlurmStep, lifetime};
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::{JobId, NodeId};
 use std::io::Write;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
@@ -18,6 +20,7 @@ use std::sync::{Mutex, OnceLock};
 /// job's launcher takes them.
 pub struct DirectReporter {
     pub link: Option<LauncherLink>,
+    pub own_ip: IpAddr,
     pub events: Mutex<EventWriter>,
     pub host_name: String,
     pub command: Vec<std::ffi::OsString>,
@@ -34,7 +37,7 @@ pub struct DirectReporter {
 }
 
 impl DirectReporter {
-    fn send_to_launcher(&self, message: &AgentMessage) -> bool {
+    pub fn send_to_launcher(&self, message: &AgentMessage) -> bool {
         self.link.as_ref().is_some_and(|link| link.send_message(message))
     }
 
@@ -99,15 +102,20 @@ impl Reporter for DirectReporter {
     }
 
     fn report_claim(&self, job: JobId) {
+        let directory = &self.output_directory;
+        self.link.iter().for_each(|link| link.open_spool(&get_spool_directory(directory, job)));
         if self.job.set(job).is_ok() && !self.send_to_launcher(&AgentMessage::Claimed(job)) {
             self.report_event(create_job_record(job, &self.command));
         }
-        let directory = &self.output_directory;
         if let Some(step) = &self.bootstrap_step {
             warn_on_error(lifetime::record_owner(directory, job, step));
-            self.link
-                .iter()
-                .for_each(|link| warn_on_error(write_address(directory, job, link.address)));
+            if let Some(mut address) = self.link.as_ref().map(|link| link.address) {
+                // The launcher is then on this host, and listens on every interface.
+                if address.ip().is_loopback() {
+                    address.set_ip(self.own_ip);
+                }
+                warn_on_error(write_address(directory, job, address));
+            }
         }
         if let Some(stdin) = &self.stdin {
             warn_on_error(stdin.save_for_joining_agents(directory).context("cannot save stdin"));

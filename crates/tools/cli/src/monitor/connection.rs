@@ -2,24 +2,31 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use futures::FutureExt;
 use futures::future::select_ok;
 use respare_agent::addresses::read_addresses;
 use respare_agent::admin::{AdminRequest, send_request};
 use respare_net::{ConnectError, Secret};
 use respare_protocol::JobState;
-use respare_types::Peer;
+use respare_publisher::claim::list_claiming_jobs;
+use respare_publisher::directory::OutputDirectory;
+use respare_publisher::has_job_ended;
+use respare_publisher::liveness::has_live_agents;
+use respare_types::{JobId, Peer};
 
 use crate::network::resolve_address;
 use crate::secret::read_secret;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a command waits for a job that has answered before.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Identifies a running job.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct JobLocation {
     /// The job's output directory, which records its addresses [default: that of the job which runs
     /// in the current directory].
@@ -37,6 +44,8 @@ pub struct JobLocation {
 pub struct JobView {
     pub state: JobState,
     pub leader: Option<Peer>,
+    /// The directory of the job, unless it was found through `--seeds`.
+    directory: Option<PathBuf>,
 }
 
 impl JobLocation {
@@ -52,8 +61,48 @@ impl JobLocation {
         })
     }
 
+    /// Sends `request` to the job of `view`, whose agents may be silent for a while. Returns `None` if
+    /// that job has ended.
+    pub fn follow_job(
+        &self,
+        view: &JobView,
+        request: AdminRequest,
+    ) -> anyhow::Result<Option<JobView>> {
+        let (job, deadline) = (view.state.job, Instant::now() + SILENCE_TIMEOUT);
+        let output_directory = view.directory.clone().or(self.output_directory.clone());
+        let location = Self { output_directory, ..self.clone() };
+        loop {
+            let error = match location.send_job_request(Some(job), request) {
+                Ok(view) => return Ok(Some(view)),
+                Err(error) => error,
+            };
+            let has_ended = match &view.directory {
+                Some(path) => {
+                    has_job_ended(path, job) || !has_live_agents(path, job, Duration::ZERO)?
+                }
+                None => error.downcast_ref().is_some_and(ConnectError::is_peer_gone),
+            };
+            if has_ended {
+                return Ok(None);
+            }
+            if Instant::now() >= deadline {
+                return Err(error);
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+
     /// Sends `request` to all known agents, and returns the first answer of a member of the job.
     pub fn send_request(&self, request: AdminRequest) -> anyhow::Result<JobView> {
+        self.send_job_request(None, request)
+    }
+
+    /// Without `job`, the request is for the job that has claimed the directory last.
+    fn send_job_request(
+        &self,
+        mut job: Option<JobId>,
+        request: AdminRequest,
+    ) -> anyhow::Result<JobView> {
         let directory = &match &self.output_directory {
             Some(path) => path.clone(),
             None if !self.seeds.is_empty() && self.secret_file.is_some() => PathBuf::new(),
@@ -75,11 +124,16 @@ impl JobLocation {
                 .map(|seed| resolve_address("--seeds", seed, None))
                 .collect::<Result<_, _>>()?,
         };
+        let job_directory = self.seeds.is_empty().then_some(directory);
+        if job.is_none() && job_directory.is_some() {
+            job = list_claiming_jobs(directory)?.pop();
+            job.map_or(Ok(()), |job| OutputDirectory::new(directory, job).check_original())?;
+        }
         let secret_file =
             self.secret_file.clone().unwrap_or_else(|| crate::secret::get_secret_path(directory));
         let secret =
             Secret::from_bytes(&read_secret(&secret_file).context("give the job's --secret-file")?);
-        let ask_agent = async |address| {
+        let fetch_view = async |address, request| {
             let response =
                 tokio::time::timeout(REQUEST_TIMEOUT, send_request(&secret, address, request))
                     .await;
@@ -88,7 +142,24 @@ impl JobLocation {
                 .with_context(|| format!("{address}"))?;
             let state =
                 response.state.with_context(|| format!("{address} has not joined a job"))?;
-            anyhow::Ok(JobView { state, leader: response.leader })
+            anyhow::Ok(JobView {
+                state,
+                leader: response.leader,
+                directory: job_directory.cloned(),
+            })
+        };
+        let ask_agent = async |address| {
+            // A later job can have the same addresses and secret.
+            let view = fetch_view(address, AdminRequest::Status).await?;
+            ensure!(
+                job.is_none_or(|job| job == view.state.job),
+                "{address} belongs to another job"
+            );
+            if request == AdminRequest::Status {
+                Ok(view)
+            } else {
+                fetch_view(address, request).await
+            }
         };
         let answers =
             select_ok(addresses.into_iter().map(|address| ask_agent(address).boxed_local()));
@@ -97,9 +168,7 @@ impl JobLocation {
             Some(ConnectError::WrongSecret) => {
                 anyhow!("{} is not the secret of the job on {error}", secret_file.display())
             }
-            _ => {
-                anyhow!("no agent answers ({error:#}); if the job has ended, use `respare report`")
-            }
+            _ => error.context("no agent answers (if the job has ended, use `respare report`)"),
         })?;
         Ok(view)
     }

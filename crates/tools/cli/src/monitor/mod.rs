@@ -67,8 +67,9 @@ fn fetch_status(location: &JobLocation) -> anyhow::Result<Status> {
 }
 
 pub fn print_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
-    let mut status = fetch_status(&arguments.location)?;
+    let mut view = arguments.location.send_request(AdminRequest::Status)?;
     loop {
+        let status = Status::from_view(&view);
         let text = match arguments.json {
             true => serde_json::to_string(&status)?,
             false if arguments.watch && std::io::stdout().is_terminal() => {
@@ -81,13 +82,13 @@ pub fn print_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
             return Ok(exit_code);
         }
         std::thread::sleep(WATCH_INTERVAL);
-        status = match fetch_status(&arguments.location) {
-            Ok(status) => status,
-            Err(error) => {
-                crate::console::print_diagnostic(&error.to_string());
-                return Ok(ExitCode::SUCCESS);
-            }
+        let Some(next_view) = arguments.location.follow_job(&view, AdminRequest::Status)? else {
+            crate::console::print_diagnostic(
+                "the job has ended; `respare report` shows its events",
+            );
+            return Ok(ExitCode::SUCCESS);
         };
+        view = next_view;
     }
 }
 
@@ -138,8 +139,10 @@ pub fn request_stop(
         AdminRequest::Signal(JobSignal { received_at, ..JobSignal::create_shared(number, true) })
     });
     // An agent's answer precedes the request, and the job can end right after it.
-    if !request.is_logged(&location.send_request(request)?.state) {
-        let _ = repeat_request(location, request, |view| request.is_logged(&view.state));
+    let mut next_view = Some(location.send_request(request)?);
+    while let Some(view) = next_view.filter(|view| !request.is_logged(&view.state)) {
+        std::thread::sleep(REQUEST_POLL_INTERVAL);
+        next_view = location.follow_job(&view, request)?;
     }
     crate::console::print_result(&match signal {
         Some(number) => format!("The ranks are sent {}.", format_signal(*number)),

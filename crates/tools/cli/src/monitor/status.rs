@@ -60,7 +60,7 @@ pub struct NodeStatus {
 }
 
 impl Status {
-    pub fn from_view(JobView { state, leader }: &JobView) -> Self {
+    pub fn from_view(JobView { state, leader, .. }: &JobView) -> Self {
         let layout = state.config.layout;
         let stripes = state.stripes.iter().enumerate().map(|(index, stripe)| StripeStatus {
             stripe: index,

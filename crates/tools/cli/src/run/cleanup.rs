@@ -2,16 +2,19 @@
 //! of its nodes and to remove its directory in RAM.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, ExitCode, Stdio};
+use std::process::{Child, ExitCode, Stdio};
 use std::time::Duration;
 
 use respare_agent::signals::list_termination_signals;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 pub const CLEANUP_SUBCOMMAND: &str = "cleanup";
+/// The agents of `respare run` and their descendants have its RAM directory in this variable.
+pub const LAUNCH_VARIABLE: &str = "RESPARE_LAUNCH";
 /// The file that shows a directory to be the RAM directory of a launch.
 const MARKER_NAME: &str = "removed-by-respare";
 /// Dying ranks can still create files while the directory is being removed.
@@ -24,7 +27,7 @@ pub struct Cleanup(Child);
 impl Cleanup {
     pub fn spawn(ram_directory: tempfile::TempDir) -> io::Result<Self> {
         std::fs::File::create_new(ram_directory.path().join(MARKER_NAME))?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = crate::executables::create_own_command()?;
         command.arg(CLEANUP_SUBCOMMAND).arg(ram_directory.path()).process_group(0);
         let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
         let _ = ram_directory.keep();
@@ -51,6 +54,17 @@ impl Drop for Cleanup {
     }
 }
 
+/// Kills the processes of the launch, also those that have left their group, and counts them.
+fn kill_descendants(ram_directory: &Path) -> usize {
+    let processes = procfs::process::all_processes().into_iter().flatten().flatten();
+    let descendants = processes.filter(|process| {
+        let variables = process.environ().unwrap_or_default();
+        variables.get(OsStr::new(LAUNCH_VARIABLE)).is_some_and(|value| value == ram_directory)
+    });
+    let pids = descendants.filter_map(|process| Pid::from_raw(process.pid));
+    pids.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).count()
+}
+
 /// Follows the records on stdin until it closes, then cleans up.
 pub fn clean_up_after_launcher(ram_directory: &Path) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(
@@ -67,9 +81,16 @@ pub fn clean_up_after_launcher(ram_directory: &Path) -> anyhow::Result<ExitCode>
             ended => groups.remove(&-ended),
         };
     }
+    let was_launcher_killed = !groups.is_empty();
     for group in groups.into_iter().filter_map(Pid::from_raw) {
         // The group may have died with its parent already.
         let _ = kill_process_group(group, Signal::KILL);
+    }
+    for _ in 0..REMOVAL_ATTEMPT_COUNT {
+        if !was_launcher_killed || kill_descendants(ram_directory) == 0 {
+            break;
+        }
+        std::thread::sleep(REMOVAL_RETRY_DELAY);
     }
     for _ in 0..REMOVAL_ATTEMPT_COUNT {
         respare_process_manager::remove_orphaned_segments(ram_directory);

@@ -5,7 +5,6 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
-use std::process::Command;
 
 use anyhow::Context;
 use respare_net::frame::{read_frame, write_frame};
@@ -13,13 +12,13 @@ use respare_net::{Secret, bind_listener};
 use respare_publisher::StdoutUpdate;
 use respare_types::event::{Event, Outcome};
 use respare_types::{JobId, NodeId};
-use rustix::process::{self, Pid, Signal, WaitOptions};
+use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 use tokio::io::BufReader;
 use tokio::net::UnixStream;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::arguments::RunArguments;
-use super::cleanup::Cleanup;
+use super::cleanup::{Cleanup, LAUNCH_VARIABLE};
 use super::local_agent::{Assignment, LOCAL_AGENT_SUBCOMMAND};
 use super::observer::{JobObserver, JobResult, Observation};
 use crate::agent::NodeOptions;
@@ -33,6 +32,8 @@ use crate::stdin::{Scope, Spool};
 const SEED_COUNT: u32 = 3;
 /// The live nodes through which a replacement finds the job.
 const KNOWN_ADDRESS_COUNT: usize = 8;
+
+const EXIT_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(5);
 
 struct LocalAgent {
     node: NodeId,
@@ -105,9 +106,31 @@ impl<'a> Launcher<'a> {
     /// Runs the job. Returns when no process of it is left.
     pub async fn run_cluster(mut self) -> anyhow::Result<JobResult> {
         let interruption = self.supervise_agents().await;
+        if matches!(interruption, Ok(Some(_))) && self.observer.job.is_some() {
+            self.interrupt_local_agents().await;
+        }
         self.observer.links.interrupt_agents(self.arguments.job.failure_timeout).await;
         self.kill_processes()?;
         self.observer.conclude_job(interruption).await
+    }
+
+    /// Lets the agents save the stdout that only they have.
+    async fn interrupt_local_agents(&mut self) {
+        let agents = self.agents.iter().filter(|(_, agent)| !agent.is_stopped);
+        let pids = Vec::from_iter(agents.map(|(&pid, _)| pid));
+        self.observer.links.send_interruption();
+        // Each agent has the signal before it can take the exit of another for a failure.
+        for signal in [Signal::STOP, Signal::INT, Signal::CONT] {
+            pids.iter().for_each(|&pid| _ = process::kill_process(pid, signal));
+        }
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let is_running = |&pid| matches!(process::waitid(WaitId::Pid(pid), options), Ok(None));
+        let exits = tokio::time::timeout(self.observer.get_exit_timeout(), async {
+            while pids.iter().any(is_running) {
+                tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+            }
+        });
+        let _ = exits.await;
     }
 
     /// Returns once the job has ended, with the signal that interrupted it, if any.
@@ -180,8 +203,9 @@ impl<'a> Launcher<'a> {
             let address = listener.local_addr()?;
             let (socket, agent_socket) = std::os::unix::net::UnixStream::pair()?;
             socket.set_nonblocking(true)?;
-            let mut command = Command::new(std::env::current_exe()?);
+            let mut command = crate::executables::create_own_command()?;
             command.arg(LOCAL_AGENT_SUBCOMMAND).process_group(0);
+            command.env(LAUNCH_VARIABLE, &self.settings.ram_directory);
             let child = command
                 .stdin(OwnedFd::from(listener))
                 .stdout(OwnedFd::from(agent_socket))
@@ -249,7 +273,11 @@ impl<'a> Launcher<'a> {
                     // Only a seed can bootstrap the job. Another process may have taken its port.
                     let is_seed = is_starting && self.settings.seeds.contains(&agent.address);
                     let listener = is_seed.then(|| bind_listener(agent.address).ok()).flatten();
-                    self.start_agent(listener, known_addresses, agent.failure_domain).await?;
+                    match self.start_agent(listener, known_addresses, agent.failure_domain).await {
+                        // The running job only has one spare less.
+                        Err(error) if !is_starting => tracing::warn!("{error:#}"),
+                        result => result?,
+                    }
                 }
             }
         }

@@ -4,6 +4,7 @@ mod arguments;
 mod cleanup;
 mod launcher;
 mod local_agent;
+mod local_step;
 mod observer;
 mod signal_relay;
 mod slurm_launcher;
@@ -20,8 +21,9 @@ use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
 
 use crate::events::EventWriter;
+use crate::message_spool::get_spool_directory;
 pub use arguments::RunArguments;
-pub use cleanup::{CLEANUP_SUBCOMMAND, Cleanup, clean_up_after_launcher};
+pub use cleanup::{CLEANUP_SUBCOMMAND, Cleanup, LAUNCH_VARIABLE, clean_up_after_launcher};
 use launcher::Launcher;
 pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
 use observer::{Ending, JobResult};
@@ -42,6 +44,12 @@ pub fn run_job(
         None => arguments.check_local_options(matches)?,
     }
     let program = arguments.job.validate()?;
+    if allocation.is_none()
+        && !arguments.local
+        && let Some(allocation) = Allocation::find_single_batch_node()
+    {
+        return local_step::run_in_step(&arguments.job, &allocation);
+    }
     arguments.job.complete_killed_publications()?;
     arguments.job.choose_output_directory(&generate_unique_name("run"))?;
     let options = &arguments.job;
@@ -99,6 +107,8 @@ pub fn run_job(
             result => result.unwrap_or_else(|error| tracing::warn!("{error}")),
         }
         respare_supervisor::remove_undo_log(job);
+        // The logs have the same stdout, and what remains does no harm.
+        let _ = std::fs::remove_dir_all(get_spool_directory(&options.output_directory, job));
         // The launcher has already ended the commands that were still running.
         spare_commands.inspect(|commands| commands.withdraw_requests(job, Duration::ZERO));
     }

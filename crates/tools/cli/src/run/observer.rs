@@ -2,12 +2,13 @@
 
 use std::collections::HashSet;
 use std::net::TcpListener;
+use std::rc::Rc;
 use std::time::Duration;
 
 use respare_agent::AgentExit;
 use respare_job_control::Cluster;
 use respare_net::Secret;
-use respare_publisher::StdoutUpdate;
+use respare_publisher::{StdoutUpdate, read_complete_outcome};
 use respare_types::JobId;
 use respare_types::event::{Event, EventRecord, Outcome};
 use tokio::sync::mpsc;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use super::signal_relay::{JobContact, SignalRelay};
 use crate::events::{EventWriter, create_job_record};
 use crate::link::{AgentMessage, LinkServer};
+use crate::message_spool::{SpoolReader, get_spool_directory};
 use crate::options::JobOptions;
 
 pub enum Ending {
@@ -51,6 +53,8 @@ pub struct JobObserver<'a> {
     message_sender: Option<mpsc::UnboundedSender<AgentMessage>>,
     messages: mpsc::UnboundedReceiver<AgentMessage>,
     pub links: LinkServer,
+    /// Exists once the job has claimed its directory.
+    pub spool: Option<Rc<SpoolReader>>,
     pub signal_relay: SignalRelay,
     written_sequences: HashSet<u64>,
     pub job: Option<JobId>,
@@ -83,6 +87,7 @@ impl<'a> JobObserver<'a> {
             events,
             stdout,
             links: LinkServer::start(listener, secret.clone(), &message_sender)?,
+            spool: None,
             signal_relay: SignalRelay::start(options.failure_timeout)?,
             secret,
             message_sender: Some(message_sender),
@@ -138,6 +143,9 @@ impl<'a> JobObserver<'a> {
             AgentMessage::Stdout(update) => drop(self.stdout.send(update)),
             AgentMessage::Claimed(job) if self.job.replace(job).is_none() => {
                 self.events.write_event(&create_job_record(job, &self.options.command));
+                let directory = get_spool_directory(&self.options.output_directory, job);
+                let sender = self.message_sender.as_ref().map(mpsc::UnboundedSender::downgrade);
+                self.spool = sender.map(|sender| Rc::new(SpoolReader::start(directory, sender)));
                 return Ok(Observation::Claimed(job));
             }
             AgentMessage::FinalOutcome(outcome) => self.final_outcome = Some(outcome),
@@ -185,11 +193,21 @@ impl<'a> JobObserver<'a> {
         mut self,
         interruption: anyhow::Result<Option<i32>>,
     ) -> anyhow::Result<JobResult> {
+        let had_outcome = self.outcome.is_some();
+        if let Some(spool) = self.spool.take() {
+            spool.read_messages().await;
+        }
         self.message_sender = None;
         while let Some(message) = self.messages.recv().await {
             self.handle_message(message)?;
         }
-        let ending = match (self.outcome.take(), interruption?) {
+        // The nodes can be lost after they have recorded the outcome, and before they report it.
+        let read_outcome = || read_complete_outcome(&self.options.output_directory, self.job?);
+        let ending = match (self.outcome.take().or_else(read_outcome), interruption?) {
+            // The last agents can take the interruption of the others for their loss.
+            (Some(Outcome::Unrecoverable(_)), Some(signal)) if !had_outcome => {
+                Ending::Interrupted(signal)
+            }
             (Some(outcome), _) => Ending::Finished(outcome),
             (None, Some(signal)) => Ending::Interrupted(signal),
             (None, None) => Ending::Finished(

@@ -73,7 +73,7 @@ impl SignalRelay {
         margin: Option<Duration>,
         signal: Option<i32>,
     ) {
-        let relay = self.create_relay(lifetime::create_stop_request(signal));
+        let relay = self.create_relay(lifetime::create_stop_request(signal, false));
         let runtime = tokio::runtime::Handle::current();
         std::thread::spawn(move || {
             lifetime::wait_for_margin(slurm_job_id, margin);

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use respare_net::{Secret, bind_listener};
 use respare_publisher::StdoutUpdate;
 use respare_publisher::directory::generate_unique_name;
@@ -22,10 +22,11 @@ use super::arguments::RunArguments;
 use super::observer::{JobObserver, JobResult, Observation};
 use crate::console::print_diagnostic;
 use crate::events::EventWriter;
+use crate::message_spool::SpoolReader;
 use crate::options::JobOptions;
 use crate::stdin::Spool;
 
-const SRUN_ERROR: &str = "cannot run srun; add Slurm's commands to PATH";
+pub(super) const SRUN_ERROR: &str = "cannot run srun; add Slurm's commands to PATH";
 /// The time in which `srun` ends by itself after its last task.
 const SRUN_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// `srun` would wait for a dead node until Slurm sets it DOWN.
@@ -131,7 +132,7 @@ pub async fn run_in_allocation(
     ));
     // Any other stdin is a pipe that stays open, so the job ends if rank 0 reads it.
     let (stdin_reader, _stdin_writer) = std::io::pipe()?;
-    let stdin_file = has_stdin_file.then_some(&*stdin_path);
+    let stdin_file = has_stdin_file.then_some(("--stdin-file", &*stdin_path));
     let mut steps = Vec::new();
     for mut command in
         allocation.create_agent_steps(&agent, stdin_file, arguments.node.step_per_node)?
@@ -153,9 +154,15 @@ async fn follow_steps(
 ) -> anyhow::Result<Option<i32>> {
     let mut exits = std::pin::pin!(join_all(steps.iter_mut().map(Child::wait)));
     let mut has_steps = true;
-    // Spares of another Slurm job can outlive the steps.
-    while has_steps || observer.links.has_links() {
+    loop {
+        // Spares of another Slurm job can outlive the steps. `srun` can wait for a dead node, when all
+        // agents that are alive have given up.
+        let is_alone = !observer.links.has_links() && (!has_steps || observer.has_outcome());
+        // Without the coordinator's outcome, it may be this host that is cut off.
+        let spool = observer.spool.clone().filter(|_| observer.outcome.is_none());
+        let silence = OptionFuture::from(spool.as_deref().map(SpoolReader::wait_until_silent));
         tokio::select! {
+            _ = silence, if is_alone => break,
             statuses = &mut exits, if has_steps => {
                 has_steps = false;
                 observer.has_agent_failed = statuses.iter().flatten().any(|status| !status.success());
@@ -163,8 +170,6 @@ async fn follow_steps(
             observation = observer.observe_job() => match observation? {
                 Observation::Interrupted(number) => return Ok(Some(number)),
                 Observation::ExitTimeout => break,
-                // `srun` can wait for a dead node, when all agents that are alive have given up.
-                _ if observer.has_outcome() && !observer.links.has_links() => break,
                 _ => {}
             }
         }

@@ -1,0 +1,137 @@
+//! What `respare agent` does after it has left its job, and its exit status.
+
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Context;
+use respare_agent::AgentExit;
+use respare_agent::admin::AdminRequest;
+use respare_agent::diagnostics::flush_diagnostics;
+use respare_protocol::state::Phase;
+use respare_publisher::read_complete_outcome;
+use respare_slurm::orphans;
+use respare_types::JobId;
+use respare_types::event::Outcome;
+use respare_types::signal::SIGTERM;
+
+use super::AgentArguments;
+use super::reporter::{DirectReporter, warn_on_error};
+use crate::console::{
+    get_signal_exit_code, print_diagnostic, report_outcome, report_unpublished_output,
+};
+use crate::link::AgentMessage;
+use crate::monitor::JobLocation;
+use crate::spares::SpareCommands;
+
+pub const RELEASE_SUBCOMMAND: &str = "release-allocation";
+const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct ReleaseArguments {
+    job: u64,
+    exit_status: u8,
+    output_directory: PathBuf,
+}
+
+pub fn release_allocation(arguments: ReleaseArguments) -> ExitCode {
+    let ReleaseArguments { job, exit_status, output_directory } = arguments;
+    warn_on_error(orphans::watch_batch_host(&output_directory, JobId(job), print_diagnostic));
+    exit_status.into()
+}
+
+pub(super) fn end_agent(
+    arguments: &AgentArguments,
+    reporter: &DirectReporter,
+    spare_commands: Option<&SpareCommands>,
+    exit: AgentExit,
+) -> anyhow::Result<ExitCode> {
+    let (directory, job) = (&arguments.job.output_directory, reporter.job.get().copied());
+    let is_reported = reporter.send_to_launcher(&AgentMessage::Exit(exit.clone()));
+    // A launcher that has started this agent prints the result, and has the job's exit status.
+    let is_silent = is_reported && !arguments.join;
+    let is_leader = reporter.has_reported_end.load(Ordering::Relaxed);
+    let missed_outcome = job.and_then(|job| match exit {
+        AgentExit::GaveUp(_) => read_complete_outcome(directory, job),
+        AgentExit::Interrupted(SIGTERM) if !is_silent => wait_for_terminated_job(arguments, job),
+        _ => None,
+    });
+    let outcome = match (exit, missed_outcome) {
+        (AgentExit::JobEnded(_) | AgentExit::GaveUp(_), _) if is_silent => {
+            return Ok(ExitCode::SUCCESS);
+        }
+        (_, Some(outcome)) => {
+            print_diagnostic("the job has ended without this node");
+            outcome
+        }
+        (AgentExit::JobEnded(outcome), _) => {
+            if job.is_some() && is_leader {
+                report_unpublished_output(directory, &outcome);
+            }
+            // Every open request has a requester among the members, and the leader may lack the command.
+            if let Some((commands, job)) = spare_commands.zip(job)
+                && (is_leader || commands.has_requested())
+            {
+                commands.withdraw_requests(job, arguments.job.failure_timeout * 2);
+            }
+            outcome
+        }
+        (AgentExit::GaveUp(outcome), _) => {
+            // Without a coordinator the agent writes neither output nor the event log.
+            reporter.print_unpublished_path();
+            outcome
+        }
+        (AgentExit::Faulty(fault), _) => {
+            let message = format!("this node has left the job: {fault}");
+            return Ok(report_outcome(&Outcome::Misconfigured(message)));
+        }
+        (AgentExit::Drained, _) => {
+            print_diagnostic("this node is drained");
+            return Ok(ExitCode::SUCCESS);
+        }
+        (AgentExit::Interrupted(signal), _) => {
+            reporter.report_interruption(signal);
+            if !is_silent {
+                reporter.print_unpublished_path();
+            }
+            return Ok(get_signal_exit_code(signal));
+        }
+    };
+    let exit_code = report_outcome(&outcome);
+    let Some(job) = job.filter(|_| !is_reported) else { return Ok(exit_code) };
+    if reporter
+        .bootstrap_step
+        .as_ref()
+        .is_some_and(|step| orphans::elect_watcher(directory, job, step))
+    {
+        // The wait can take minutes, and a new program frees the agent's memory and connections.
+        flush_diagnostics();
+        let mut command = crate::executables::create_own_command()?;
+        command.args([RELEASE_SUBCOMMAND, "--", &job.0.to_string()]);
+        command.arg(outcome.get_exit_status().to_string()).arg(directory);
+        warn_on_error(Err(command.exec()).context("cannot watch the batch host"));
+    } else if is_leader {
+        warn_on_error(orphans::release_allocation(directory, job, print_diagnostic).map(drop));
+    }
+    Ok(exit_code)
+}
+
+/// Returns the outcome of `job` if this agent's SIGTERM was the whole job's.
+fn wait_for_terminated_job(arguments: &AgentArguments, job: JobId) -> Option<Outcome> {
+    let directory = &arguments.job.output_directory;
+    let location = JobLocation::new(directory.clone(), arguments.secret_file.clone());
+    let mut next_view = location.send_request(AdminRequest::Status).ok();
+    while let Some(view) = next_view {
+        if !view.state.has_signal_number(SIGTERM) {
+            return None;
+        }
+        if let Phase::Ended(outcome) = view.state.phase {
+            return Some(outcome);
+        }
+        std::thread::sleep(OUTCOME_POLL_INTERVAL);
+        next_view = location.follow_job(&view, AdminRequest::Status).ok().flatten();
+    }
+    read_complete_outcome(directory, job)
+}

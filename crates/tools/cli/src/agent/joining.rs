@@ -1,0 +1,90 @@
+//! Gives an agent with `--join` the launch directory and the environment of its job, so that a rank
+//! finds the same inputs and settings on every node.
+
+use std::ffi::OsStr;
+use std::path::{Path, absolute};
+use std::process::Command;
+
+use anyhow::Context;
+use respare_publisher::directory::OutputDirectory;
+use respare_publisher::launch_record::LaunchRecord;
+
+use super::AgentArguments;
+
+/// The variables that describe a host, a session or a scheduler's job. A `*` ends a prefix.
+const HOST_VARIABLES: &str = "RESPARE_* HOST HOSTNAME TMPDIR TMP TEMP DISPLAY KRB5CCNAME SSH_* XDG_* \
+    DBUS_* SLURM* SRUN_* SBATCH_* PBS_* LSB_* FLUX_* PALS_* SLINGSHOT_* PMI_* PMIX_* UCX_NET_DEVICES \
+    CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK";
+
+/// The host variables that describe the Slurm job of the ranks. The agent keeps those of its own job.
+const SLURM_JOB_VARIABLES: &str = "SLURM_JOB* SLURM_ARRAY_* SLURM_SUBMIT_* SLURM_RESTART_COUNT \
+    SLURM_NODELIST SLURM_CPUS_PER_TASK SLURM_MEM_PER_*";
+
+fn is_job_variable(name: &OsStr) -> bool {
+    !matches_any(name, HOST_VARIABLES)
+}
+
+/// Makes the rank that `command` starts part of the Slurm job in which `launch` was recorded.
+pub(super) fn set_slurm_job_variables(launch: &LaunchRecord, command: &mut Command) {
+    let is_selected = |name: &OsStr| matches_any(name, SLURM_JOB_VARIABLES);
+    for (name, _) in std::env::vars_os().filter(|(name, _)| is_selected(name)) {
+        command.env_remove(name);
+    }
+    command.envs(launch.variables.iter().filter(|(name, _)| is_selected(name)).cloned());
+}
+
+fn matches_any(name: &OsStr, patterns: &str) -> bool {
+    patterns.split_whitespace().any(|pattern| match pattern.strip_suffix('*') {
+        Some(prefix) => name.as_encoded_bytes().starts_with(prefix.as_bytes()),
+        None => name == pattern,
+    })
+}
+
+impl AgentArguments {
+    /// Returns whether a job that has since ended has requested this agent, and prints that.
+    pub(super) fn report_obsolete_request(&self) -> bool {
+        let is_obsolete =
+            self.join && crate::spares::has_requesting_job_ended(&self.job.output_directory);
+        if is_obsolete {
+            crate::console::print_diagnostic("the job that requested this spare has ended");
+        }
+        is_obsolete
+    }
+
+    /// Waits for the job, and adopts its launch. Call it before any thread uses the environment.
+    pub(super) fn adopt_launch(&mut self) -> anyhow::Result<Option<LaunchRecord>> {
+        let (job, _) = self.wait_for_running_job()?;
+        let staging = OutputDirectory::new(&self.job.output_directory, job).staging;
+        let Some(record) = LaunchRecord::read(&staging)? else { return Ok(None) };
+        let launch_directory = Path::new(&record.launch_directory.path);
+        // Where the directory is mounted elsewhere, the claim checks the current one.
+        if launch_directory.exists() {
+            self.change_directory(launch_directory).with_context(|| {
+                format!("cannot enter the job's launch directory {}", launch_directory.display())
+            })?;
+        }
+        for (name, _) in std::env::vars_os().filter(|(name, _)| is_job_variable(name)) {
+            // SAFETY: the only other thread writes diagnostics.
+            unsafe { std::env::remove_var(name) };
+        }
+        for (name, value) in record.variables.iter().filter(|(name, _)| is_job_variable(name)) {
+            // SAFETY: as above.
+            unsafe { std::env::set_var(name, value) };
+        }
+        Ok(Some(record))
+    }
+
+    /// The paths that belong to this agent keep their meaning.
+    fn change_directory(&mut self, launch_directory: &Path) -> std::io::Result<()> {
+        let job = &mut self.job;
+        let paths = [&mut job.output_directory, &mut job.ram_directory].into_iter();
+        for path in paths.chain(&mut job.events).chain(&mut self.secret_file) {
+            *path = absolute(&path)?;
+        }
+        let program = Path::new(&job.command[0]);
+        if program.components().count() > 1 && !launch_directory.join(program).exists() {
+            job.command[0] = absolute(program)?.into();
+        }
+        std::env::set_current_dir(launch_directory)
+    }
+}

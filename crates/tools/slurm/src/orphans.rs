@@ -1,0 +1,81 @@
+//! Cancels a Slurm job that has lost its batch host. Slurm would keep its nodes until the time limit,
+//! waiting for the script to exit.
+
+use std::path::Path;
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use respare_publisher::has_job_ended;
+use respare_publisher::liveness::has_live_agents;
+use respare_types::JobId;
+
+use crate::SlurmStep;
+use crate::allocation::start_probe;
+use crate::command::{describe_batch_job, expand_node_list, find_field, run_slurm_command};
+use crate::lifetime::read_owner;
+use crate::shared_file::{get_slurm_directory, propose_value};
+
+const QUERY_INTERVAL: Duration = Duration::from_secs(3);
+const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns whether this agent of `step` is the one that calls [`watch_batch_host`]. One is elected
+/// among those that give up, and one after the end of `job`.
+pub fn elect_watcher(output_directory: &Path, job: JobId, step: &SlurmStep) -> bool {
+    let state = if has_job_ended(output_directory, job) { "ended" } else { "unfinished" };
+    let path = get_slurm_directory(output_directory).join(format!("watcher-{job}-{state}"));
+    read_owner(output_directory, job).is_some()
+        && propose_value(&path, &step.node_name).is_ok_and(|name| name == step.node_name)
+}
+
+/// Waits until the batch host starts a task, or Slurm has removed it and the allocation is released.
+/// Slurm notices a crash only after `SlurmdTimeout`.
+pub fn watch_batch_host(
+    output_directory: &Path,
+    job: JobId,
+    print_diagnostic: fn(&str),
+) -> anyhow::Result<()> {
+    let mut running_probe: Option<Child> = None;
+    while let Some(batch_host) = release_allocation(output_directory, job, print_diagnostic)? {
+        let mut probe = running_probe.map_or_else(|| start_probe(&[batch_host]), Ok)?;
+        let deadline = Instant::now() + QUERY_INTERVAL;
+        while Instant::now() < deadline {
+            std::thread::sleep(PROBE_POLL_INTERVAL);
+            if probe.try_wait()?.is_some_and(|status| status.success()) {
+                return Ok(());
+            }
+        }
+        running_probe = probe.try_wait()?.is_none().then_some(probe);
+    }
+    Ok(())
+}
+
+/// Cancels the Slurm job that started `job`, if Slurm has removed its batch host and `job` no longer
+/// runs. Returns the batch host if that can still happen.
+pub fn release_allocation(
+    output_directory: &Path,
+    job: JobId,
+    print_diagnostic: fn(&str),
+) -> anyhow::Result<Option<String>> {
+    let Some((owner, _)) = read_owner(output_directory, job) else { return Ok(None) };
+    let Some(description) = describe_batch_job(owner)? else { return Ok(None) };
+    let get_field =
+        |name| find_field(&description, name).with_context(|| format!("scontrol shows no {name}"));
+    if get_field("JobState")? != "RUNNING" {
+        return Ok(None);
+    }
+    let batch_host = get_field("BatchHost")?.to_owned();
+    if expand_node_list(get_field("NodeList")?)?.contains(&batch_host)
+        || !has_job_ended(output_directory, job)
+            && has_live_agents(output_directory, job, Duration::ZERO)?
+    {
+        return Ok(Some(batch_host));
+    }
+    print_diagnostic(&format!(
+        "cancelling Slurm job {owner}, which lost its batch host {batch_host}"
+    ));
+    // One task of an array has the array's id, which selects all of its tasks.
+    let task = get_field("ArrayJobId").ok().zip(get_field("ArrayTaskId").ok());
+    let id = task.map_or(owner.to_string(), |(array, index)| format!("{array}_{index}"));
+    run_slurm_command("scancel", &[&id]).map(|_| None)
+}
