@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use respare_output_client::open_files::FILES_DIRECTORY;
+use respare_output_client::open_files::{FILES_DIRECTORY, SEGMENTS_DIRECTORY};
 use respare_types::event::Outcome;
 use respare_types::{JobId, Rank};
 
@@ -82,7 +82,7 @@ pub fn claim_output_directory(path: &Path, job_id: JobId, allow_continuation: bo
     }
 }
 
-fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
+pub(crate) fn create_staging(directory: &OutputDirectory) -> Result<()> {
     create_private_directory(&directory.staging)?;
     // The logs in a separate output directory are results, and get the user's usual modes.
     let logs = &directory.state_root.join(STDOUT_DIRECTORY);
@@ -93,6 +93,11 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
     check_operations(&directory.staging, &directory.root)?;
     let flag = directory.get_outside_flag_path();
     File::options().create(true).append(true).open(&flag).context("create", &flag)?;
+    Ok(())
+}
+
+fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
+    create_staging(directory)?;
     let temporary = directory.staging.join(generate_unique_name("claim"));
     let content = format!("{} {:016x}\n", directory.job_id, rand::random::<u64>());
     fs::write(&temporary, content).context("write", &temporary)?;
@@ -272,9 +277,9 @@ fn remove_tombstoned_directories(directory: &OutputDirectory, retired: &Path) ->
 /// Moves the staged logs and the files of the last generation out of `retired`.
 fn keep_unpublished_output(directory: &OutputDirectory, retired: &Path) -> Result<()> {
     let mut sources = list_directory(&retired.join(UNPUBLISHED_DIRECTORY))?;
-    sources.extend(
-        list_generations(retired)?.into_iter().max().map(|(_, last)| last.join(FILES_DIRECTORY)),
-    );
+    if let Some((_, last)) = list_generations(retired)?.into_iter().max() {
+        sources.extend([FILES_DIRECTORY, SEGMENTS_DIRECTORY].map(|name| last.join(name)));
+    }
     let unpublished = directory.get_unpublished_path();
     sources.iter().try_for_each(|source| {
         create_private_directory(&unpublished)?;

@@ -8,6 +8,7 @@
 #![cfg(target_arch = "x86_64")]
 
 pub mod abi;
+mod abort;
 mod arrival;
 pub mod attribute;
 pub mod call;
@@ -36,6 +37,7 @@ mod lifecycle;
 mod lookup;
 pub mod negotiation;
 pub mod operation;
+mod packing;
 mod point_to_point;
 pub mod predefined;
 mod probe;
