@@ -42,7 +42,7 @@ impl HeldProgram {
     /// Lets `child` execute the held file, if it runs this program and that has been replaced.
     pub fn configure_rank(&self, child: &mut ChildCommand) {
         if child.command.get_program() == self.name
-            && !std::fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() == self.inode)
+            && std::fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() != self.inode)
         {
             child.executable = Some(self.descriptor_path.clone());
         }

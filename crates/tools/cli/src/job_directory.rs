@@ -7,10 +7,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use respare_publisher::directory::{HIDDEN_DIRECTORY, find_launch_directory, list_job_directories};
+use respare_publisher::claim::list_claiming_jobs;
+use respare_publisher::directory::{
+    HIDDEN_DIRECTORY, find_launch_directory, get_capture_path, list_job_directories,
+};
 use respare_publisher::error::IoTolerance;
 pub use respare_publisher::liveness::AGENT_EXIT_TIMEOUT;
-use respare_publisher::liveness::release_killed_job;
+use respare_publisher::liveness::{has_live_agents, release_killed_job};
 use respare_publisher::{OutputError, check_output_directory, complete_last_publication};
 use rustix::process::geteuid;
 
@@ -23,6 +26,14 @@ impl JobOptions {
     /// Completes what killed jobs had begun to publish in the current directory, or in the
     /// `--output-directory`.
     pub fn complete_killed_publications(&self) -> anyhow::Result<()> {
+        // A run of `verify` changes none of the user's files.
+        if self
+            .requested_output_directory
+            .as_ref()
+            .is_some_and(|path| get_capture_path(path).exists())
+        {
+            return Ok(());
+        }
         let launch_directory =
             std::env::current_dir().context("cannot find the current directory")?;
         let mut paths = list_job_directories(&launch_directory)?;
@@ -131,6 +142,20 @@ pub fn find_job_directory(is_running: impl Fn(&Path) -> bool) -> anyhow::Result<
             )
         }
     }
+}
+
+/// Returns `path`, a result of [`find_job_directory`], unless the search has found only a killed job.
+pub fn refuse_killed_job(path: PathBuf) -> anyhow::Result<PathBuf> {
+    if std::env::var_os(OUTPUT_DIRECTORY_VARIABLE).is_none()
+        && let Some(job) = list_claiming_jobs(&path)?.pop()
+    {
+        ensure!(
+            has_live_agents(&path, job, Duration::ZERO)?,
+            "no agent runs in {}",
+            path.display()
+        );
+    }
+    Ok(path)
 }
 
 /// Removes `path` if it is a job directory. Call it only if that holds no output of which there is no

@@ -1,14 +1,14 @@
 //! Runs the user's commands that request nodes from a scheduler, and withdraws the requests.
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::fs::{File, TryLockError};
+use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use respare_agent::SpareProvider;
 use respare_types::JobId;
@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::values::parse_duration;
 
 const JOB_VARIABLE: &str = "RESPARE_JOB_ID";
+/// The time in which the command of a lost node dies with it.
+const COMMAND_EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns whether a spare command has led to this process, and the job that ran it has ended. A
 /// scheduler can start a request on the nodes that the ending job frees, before its withdrawal.
@@ -71,7 +73,7 @@ impl SpareCommands {
     /// that time, an agent that a command runs in the foreground ends by itself.
     pub fn withdraw_requests(&self, job: JobId, grace_period: Duration) {
         if let Some(script) = &self.options.spare_cancel_command
-            && let Err(error) = self.run_script(script, job, None)
+            && let Err(error) = self.run_script(script, job, None, Stdio::null())
         {
             tracing::warn!("--spare-cancel-command failed: {error}");
         }
@@ -85,10 +87,16 @@ impl SpareCommands {
         }
     }
 
-    fn run_script(&self, script: &str, job: JobId, request: Option<u32>) -> io::Result<()> {
+    fn run_script(
+        &self,
+        script: &str,
+        job: JobId,
+        request: Option<u32>,
+        stdin: Stdio,
+    ) -> io::Result<()> {
         let mut command = Command::new("/bin/sh");
         // In a group of its own, the command survives a signal to this node.
-        command.args(["-c", script]).process_group(0).stdin(Stdio::null()).stdout(io::stderr());
+        command.args(["-c", script]).process_group(0).stdin(stdin).stdout(io::stderr());
         command.env(JOB_VARIABLE, job.to_string()).env_remove(crate::run::LAUNCH_VARIABLE);
         command.env(crate::job_directory::OUTPUT_DIRECTORY_VARIABLE, &self.output_directory);
         command.envs(request.map(|request| ("RESPARE_SPARE_REQUEST", request.to_string())));
@@ -106,6 +114,21 @@ impl SpareCommands {
     }
 }
 
+/// Returns the empty file `marker` with a lock, which the command inherits as its stdin. Returns `None`
+/// if the command of an earlier requester still runs, or has ended while that requester was alive.
+fn acquire_request(marker: &Path) -> io::Result<Option<File>> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(marker)?;
+    let deadline = Instant::now() + COMMAND_EXIT_TIMEOUT;
+    // Without locks, the job may get one spare too many.
+    while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
+        if Instant::now() >= deadline {
+            return Ok(None);
+        }
+        std::thread::sleep(COMMAND_EXIT_TIMEOUT / 20);
+    }
+    Ok((file.metadata()?.len() == 0).then_some(file))
+}
+
 impl SpareProvider for SpareCommands {
     fn get_timeout(&self) -> Duration {
         self.options.spare_timeout
@@ -115,13 +138,12 @@ impl SpareProvider for SpareCommands {
         self.has_requested.store(true, Ordering::Relaxed);
         // The coordinator passes the requests of a lost node on, whether or not it had made them.
         let marker = self.output_directory.join(format!(".respare/spare-request-{job}-{request}"));
-        match File::create_new(&marker) {
-            Ok(_) => {}
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
-            Err(error) => return Err(format!("cannot create {}: {error}", marker.display())),
-        }
+        let describe_error = |error| format!("cannot use {}: {error}", marker.display());
+        let Some(file) = acquire_request(&marker).map_err(describe_error)? else { return Ok(()) };
+        let stdin = file.try_clone().map_err(describe_error)?;
         let script = self.options.spare_command.as_ref().expect("`new` requires it");
-        let result = self.run_script(script, job, Some(request));
+        let result = self.run_script(script, job, Some(request), stdin.into());
+        file.set_len(1).map_err(describe_error)?;
         result.map_err(|error| format!("--spare-command failed: {error}"))
     }
 }

@@ -166,7 +166,8 @@ fn save_stdin(directory: &Path) -> std::io::Result<Option<PathBuf>> {
 
 /// Returns `respare run` with the job options that the user gave, except `--ranks` and `REPLACED_OPTIONS`.
 fn list_run_arguments(matches: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
-    let mut words = vec![std::env::current_exe()?.into_os_string(), "run".into()];
+    let mut words = vec![std::env::current_exe()?.into_os_string()];
+    words.extend(["run", "--local", "--stop-margin=0s"].map(OsString::from));
     for option in JobOptions::augment_args(clap::Command::new("run")).get_arguments() {
         let id = option.get_id().as_str();
         let is_forwarded = matches.value_source(id) == Some(ValueSource::CommandLine)

@@ -67,7 +67,9 @@ impl AgentArguments {
     fn wait_for_job_directory(&self) -> anyhow::Result<PathBuf> {
         let deadline = Instant::now() + self.job.unrecoverable_timeout;
         loop {
-            match JobLocation::find_running_job(self.secret_file.as_deref()) {
+            match JobLocation::find_running_job(self.secret_file.as_deref())
+                .and_then(crate::job_directory::refuse_killed_job)
+            {
                 Err(_) if Instant::now() < deadline => std::thread::sleep(JOIN_POLL_INTERVAL),
                 result => {
                     return result

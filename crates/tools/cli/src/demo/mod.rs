@@ -131,6 +131,7 @@ impl Demo {
             signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
         }
         let command = JobCommand::new(respare, ocean)
+            .with_flag("--local")
             .with_option("--ranks", WORKER_COUNT)
             .with_option("--parity", PARITY_COUNT)
             .with_option("--spares", SPARE_COUNT)

@@ -53,7 +53,8 @@ impl RunArguments {
                 id.replace('_', "-")
             );
         }
-        let has_stop_option = self.node.stop_margin.is_some() || self.node.stop_signal.is_some();
+        let has_stop_option = self.node.stop_margin.is_some_and(|margin| !margin.is_zero())
+            || self.node.stop_signal.is_some();
         ensure!(
             !has_stop_option || respare_slurm::read_job_id().is_some(),
             "--stop-margin and --stop-signal need a Slurm job, whose time limit they refer to"

@@ -88,8 +88,10 @@ impl<'a> Launcher<'a> {
             (Secret::from_bytes(&settings.secret), bind_listener(settings.address)?);
         let observer = JobObserver::start(&arguments.job, events, stdout, secret, listener)?;
         let NodeOptions { stop_margin, stop_signal, .. } = arguments.node;
+        // A container can have the variables of a Slurm job without its commands.
+        let has_default_margin = || stop_signal.is_some() || which::which("squeue").is_ok();
         if let Some(slurm_job_id) = respare_slurm::read_job_id()
-            && stop_margin.map_or(stop_signal.is_some(), |margin| !margin.is_zero())
+            && stop_margin.map_or_else(has_default_margin, |margin| !margin.is_zero())
         {
             observer.signal_relay.watch_time_limit(slurm_job_id, stop_margin, stop_signal);
         }

@@ -97,6 +97,25 @@ fn job_outlives_a_batch_host_that_falls_silent() -> Result<()> {
 }
 
 #[test]
+fn stop_signal_term_lets_the_program_write_its_files() -> Result<()> {
+    let cluster = SlurmCluster::start(6, "CPUs=2")?;
+    // The margin has begun at the start, but the query of the limit waits for the ranks' handlers.
+    cluster.run_shell(
+        r#"mkdir delayed && printf '%s\n' '#!/bin/sh' \
+           "case \"\$*\" in *%e*) until [ -e $PWD/ready ]; do sleep 0.1; done; esac" \
+           "exec $(command -v squeue) \"\$@\"" > delayed/squeue && chmod 755 delayed/squeue"#,
+    )?;
+    let script =
+        "PATH=$PWD/delayed:$PATH $RUN --stop-margin 1h --stop-signal TERM -- ./model handlers";
+    let job = submit_script(&cluster, "--nodes=6 --time=10", script)?;
+    wait_for_text(&cluster, &job, "all ranks have 0 signals", 1)?;
+    cluster.run_shell("touch ready")?;
+    cluster.wait_for_job(&job)?;
+    assert_eq!(cluster.run_shell("cat counts-0 counts-3")?, "0 0 10 0 1");
+    Ok(())
+}
+
+#[test]
 fn job_has_the_status_of_its_program_and_gets_signals() -> Result<()> {
     let cluster = SlurmCluster::start(6, "CPUs=2")?;
     let run_script = |sbatch_options, script| {
