@@ -46,6 +46,8 @@ fn describe_process(pid: u32) -> String {
 fn list_hidden_directories(output_directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(output_directory.join(".respare")).into_iter().flatten().flatten();
     let directories = entries.map(|entry| entry.path()).filter(|path| path.is_dir());
+    // The records of inputs are for the next job.
+    let directories = directories.filter(|path| !path.ends_with("inputs"));
     // The job directory of agents stays, with the ranks' logs.
     let expand_job_directory = |path: PathBuf| match path.join(".respare").is_dir() {
         true => list_hidden_directories(&path),
