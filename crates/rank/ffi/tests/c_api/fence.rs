@@ -121,7 +121,7 @@ fn check_reused_port(family: Family, snapshot: &str, has_pidfd: bool) -> Result<
     session.signal_process(old_process.pid, Signal::CONT)?;
     poll_until(TIMEOUT, || Ok((!session.contains_process(old_process.pid)).then_some(())))?
         .context("the old rank has not exited")?;
-    assert!(workspace.get_path("not-connected").exists());
+    assert_eq!(Process::new(old_process.pid as i32)?.stat()?.comm, "not-connected");
 
     job.signal_node(old_process.node, Signal::KILL)?;
     fs::write(workspace.get_path("finish"), [])?;

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
@@ -36,7 +37,8 @@ static void send_after_pause(void) {
     int message = 1, is_complete = 0;
     kill(getppid(), SIGSTOP);
     raise(SIGSTOP);
-    close(creat(get_path(connect_to_target() ? "connected" : "not-connected"), 0600));
+    /* Creating a file would need the stopped agent. */
+    prctl(PR_SET_NAME, connect_to_target() ? "connected" : "not-connected");
     alarm(2); /* MPI may connect in blocking mode. */
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     MPI_Isend(&message, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, &requests[0]);
