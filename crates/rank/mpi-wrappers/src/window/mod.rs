@@ -7,6 +7,7 @@
 
 pub(crate) mod active;
 pub(crate) mod hints;
+mod padded_pairs;
 pub(crate) mod passive;
 pub(crate) mod restore;
 mod shared_memory;

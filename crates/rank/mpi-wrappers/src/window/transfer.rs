@@ -1,6 +1,6 @@
 //! Puts, gets and atomic operations, and their completion.
 
-use super::{Memory, Window, find_window, passive};
+use super::{Memory, Window, find_window, padded_pairs, passive};
 use crate::abi::{Kind, Status, get_null_process};
 use crate::call::{Call, Parameter, RealCall};
 use crate::function::{Function, Outcome};
@@ -40,12 +40,21 @@ pub(crate) fn start(call: Call) -> Outcome {
         real_call.words[index] = 0;
         real_call.words[index + 1] = offset.wrapping_add(memory.real_offset + segment.offset);
     }
-    let Some(result) = call.find_argument(Parameter::NewHandle(Kind::Request)) else {
-        return real_call.run();
+    let result = call.find_argument(Parameter::NewHandle(Kind::Request));
+    let start_operation = |real_call: &mut RealCall| match result {
+        None => real_call.run(),
+        // The operation needs no call by its target, so it can complete here.
+        Some(_) => {
+            let (mut real_request, mut status) =
+                (real_call.create(Kind::Request)?, Status::default());
+            call_real!(Wait, &mut real_request, &mut status)
+        }
     };
-    // The operation needs no call by its target, so it can complete here.
-    let mut real_request = real_call.create(Kind::Request)?;
-    call_real!(Wait, &mut real_request, &mut Status::default())?;
+    match window.memory {
+        Memory::Shared(_) => start_operation(&mut real_call)?,
+        _ => padded_pairs::start_in_parts(call, real_call, start_operation)?,
+    }
+    let Some(result) = result else { return Ok(()) };
     let request = request::insert_complete(&mut state, Status::create_empty());
     // SAFETY: `result` receives a handle of this kind.
     unsafe { result.write_handle(Kind::Request, 0, request) };
