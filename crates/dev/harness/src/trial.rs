@@ -45,8 +45,6 @@ fn describe_process(pid: u32) -> String {
 /// Returns the directories in `.respare`, which hold staged or unpublished output.
 fn list_hidden_directories(output_directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(output_directory.join(".respare")).into_iter().flatten().flatten();
-    // The records of the inputs stay for `--continue`.
-    let entries = entries.filter(|entry| entry.file_name() != "inputs");
     let directories = entries.map(|entry| entry.path()).filter(|path| path.is_dir());
     // The job directory of agents stays, with the ranks' logs.
     let expand_job_directory = |path: PathBuf| match path.join(".respare").is_dir() {
