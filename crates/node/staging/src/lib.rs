@@ -7,12 +7,15 @@
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | A repeated initialization sees its first files | `initialization` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `published_entries`, `origins` |
-//! | Images save temporary files | `temporary`, `undo_log`, `script_processes` |
+//! | Images save temporary files | `temporary`, `undo_log`, `cache_entries`, `script_processes` |
 //! | A saved epoch is published | `background` |
 
 mod background;
+mod cache_entries;
 mod client;
+mod directory_handles;
 mod directory_renames;
+mod directory_times;
 mod hard_links;
 mod histories;
 mod identities;
@@ -39,6 +42,7 @@ mod sealer;
 mod segments;
 mod server;
 mod service;
+mod special_files;
 mod spool_directory;
 mod step_files;
 mod temporary;

@@ -15,12 +15,12 @@ use std::time::Duration;
 use respare_output_client::open_files::parse_path;
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL};
 use respare_output_client::protocol::{Operation, PathCall, Reply};
-use respare_publisher::StdoutSink;
 use respare_publisher::claim::save_unpublished_log;
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::error::{OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
 use respare_publisher::stdout_publisher::get_chunks;
+use respare_publisher::{StdoutSink, format_tail};
 use respare_types::event::Outcome;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Rank};
@@ -123,8 +123,8 @@ impl Server {
             // Commands come second: one that precedes a request is then sure to be seen before it.
             for command in commands.try_iter() {
                 if let Command::Stop { keeps_logs } = command {
-                    if keeps_logs && let Err(error) = self.write_unpublished_logs() {
-                        tracing::warn!("{error}");
+                    if keeps_logs {
+                        self.write_unpublished_logs();
                     }
                     return;
                 }
@@ -155,7 +155,11 @@ impl Server {
         let Some((error, timeline)) = result.err().zip(self.timeline.as_ref()) else { return };
         self.has_round_failed = true;
         let (generation, message) = (timeline.generation, error.to_string());
-        (self.on_event)(OutputEvent::RoundFailed { generation, message });
+        (self.on_event)(OutputEvent::RoundFailed {
+            generation,
+            message,
+            is_transient: error.may_be_transient(),
+        });
     }
 
     fn wait_for_input(&mut self) -> Result<()> {
@@ -215,9 +219,15 @@ impl Server {
             }
             (Command::AddClient { client_id, mut client }, _) => {
                 let generation = client.get_generation();
-                let undo_log =
+                let mut undo_log =
                     UndoLog::new(&self.unstaged_directories, self.directory.job_id, generation);
+                undo_log.resumed_epoch =
+                    self.timeline.as_ref().and_then(|it| it.resumed_epoch).unwrap_or_default();
                 undo_log.undo_earlier_generations()?;
+                client
+                    .page
+                    .uses_temporary_files
+                    .store(!undo_log.list_kept_paths().is_empty(), Release);
                 client.unstaged_files.temporary_paths.undo_log = Some(undo_log);
                 self.ranks_by_client_id.retain(|_, rank| *rank != client.rank);
                 self.ranks_by_client_id.insert(client_id, client.rank);
@@ -233,6 +243,9 @@ impl Server {
             }
             (Command::AddSpoolDirectory(path), _) => self.unstaged_directories.add_spool(path),
             (Command::ReportPanic, _) => (self.on_event)(OutputEvent::Panicked),
+            (Command::FinishSealing(Err(error)), Some(_)) if error.may_be_transient() => {
+                self.report_round_failure(Err(error))
+            }
             (Command::FinishSealing(result), _) => (self.on_event)(result?),
             (Command::Seal { epoch, is_final }, Some(timeline)) => {
                 timeline.request_seal(epoch, is_final, &mut self.clients)?;
@@ -335,6 +348,12 @@ impl Server {
 
     /// Fails with [`OutputError::Frozen`] if `call` must wait for a round.
     fn serve_call(&mut self, call: &Call) -> Result<()> {
+        if let (Operation::Path(path_call), Some(timeline)) =
+            (&call.request.operation, &mut self.timeline)
+            && timeline.workspace.concerns_directory_handle(path_call)
+        {
+            timeline.workspace.follow_directory_renames(&self.clients)?;
+        }
         let rank = self.ranks_by_client_id.get(&call.request.client_id);
         let client = rank.and_then(|rank| self.clients.get_mut(rank));
         let Some((client, timeline)) = client.zip(self.timeline.as_mut()) else {
@@ -381,11 +400,22 @@ impl Server {
             }
             Operation::ListTemporaryPaths { previous_path } => {
                 let paths = &mut client.unstaged_files.temporary_paths;
+                paths.record_held_cache_files(call.process_id)?;
                 Reply::Path(paths.encode_paths_after(OsStr::from_bytes(previous_path).as_ref()))
             }
             Operation::ListCreatedPaths { start_index } => Reply::Path(
                 client.unstaged_files.temporary_paths.encode_created_paths(*start_index),
             ),
+            Operation::ListKeptPaths { start_index } => {
+                Reply::Path(client.unstaged_files.temporary_paths.encode_kept_paths(*start_index))
+            }
+            Operation::FindScratchFile { path } => {
+                let undo_log = client.unstaged_files.temporary_paths.undo_log.as_ref();
+                match undo_log.is_some_and(|log| log.has_entry(OsStr::from_bytes(path).as_ref())) {
+                    true => Reply::Path(path.clone()),
+                    false => Reply::Done,
+                }
+            }
             Operation::FindBackgroundWriter => {
                 let name = client.find_background_writer(call.process_id);
                 name.map_or(Reply::Done, |name| Reply::Path(name.into()))
@@ -470,6 +500,7 @@ impl Server {
                     timeline.step_files.check_call(path_call, &located, label)?;
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
+                temporary_paths.cut_epoch = Epoch(client.page.cut_epoch.load(Acquire));
                 temporary_paths.record_call(path_call, &located, &self.unstaged_directories)?;
                 workspace.record_unstaged_creation(path_call, &located);
                 client.note_path_call(call.process_id, path_call, &located);
@@ -502,8 +533,8 @@ impl Server {
     }
 
     /// Keeps the stdout that was not published, since it holds the program's error message.
-    fn write_unpublished_logs(&mut self) -> Result<()> {
-        let Some(timeline) = &self.timeline else { return Ok(()) };
+    fn write_unpublished_logs(&mut self) {
+        let Some(timeline) = &self.timeline else { return };
         let published_epoch = self.background.get_published().map_or(Epoch(0), |(epoch, _)| epoch);
         let batches = timeline.record.iter().flat_map(|record| &record.batches);
         let batches = batches.filter(|batch| batch.epoch > published_epoch);
@@ -516,8 +547,12 @@ impl Server {
                 continue;
             }
             let name = format!("rank-{rank}.generation-{}.log", timeline.generation);
-            save_unpublished_log(&self.directory, &name, &bytes)?;
+            if let Err(error) = save_unpublished_log(&self.directory, &name, &bytes) {
+                tracing::warn!(
+                    "{error}; the last stdout of rank {rank} is:\n{}",
+                    format_tail(&bytes)
+                );
+            }
         }
-        Ok(())
     }
 }
