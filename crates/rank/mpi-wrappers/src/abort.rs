@@ -6,7 +6,8 @@ use std::mem::transmute;
 
 use respare_image::{call_lower, call_upper, find_lower_symbol};
 
-use crate::call::{self, Call};
+use crate::call::{Call, RealCall};
+use crate::collective::run_blocking_call;
 use crate::function::Outcome;
 use crate::state::lock_state;
 
@@ -19,12 +20,14 @@ extern "C" fn exit_upper_half(status: c_int, _: usize) {
 
 pub fn abort_job(call: Call) -> Outcome {
     type OnExit = unsafe extern "C" fn(ExitHandler, usize) -> c_int;
-    let _state = lock_state();
+    let mut state = lock_state();
     let symbol = find_lower_symbol(c"on_exit").expect("glibc has `on_exit`");
     // SAFETY: `on_exit` has this type.
     unsafe {
         let on_exit = transmute::<*mut c_void, OnExit>(symbol.as_ptr());
         call_lower(|| on_exit(exit_upper_half, 0));
     }
-    call::forward(call)
+    let real_call = RealCall::translate(&state, call);
+    // An exit handler can wait for a thread that calls MPI.
+    run_blocking_call(&mut state, || real_call.run())
 }

@@ -166,7 +166,10 @@ fn retire(state: &mut State, handle: Handle) {
     state.negotiator.sequences.retire(sequence);
     state.remove_properties(Kind::Communicator, handle);
     state.retired_communicators.push_back(handle);
-    destroy_retired(state, MAX_RETIRED_COUNT);
+    // A drain needs the message balance of each communicator, and a restore all of its members.
+    if !state.control.is_cut_agreed {
+        destroy_retired(state, MAX_RETIRED_COUNT);
+    }
 }
 
 /// Destroys all but the newest `kept_count` retired communicators.

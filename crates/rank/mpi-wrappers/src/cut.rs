@@ -43,6 +43,8 @@ pub(crate) struct Control {
     /// Keeps other threads out of MPI from `quiesce` to `resume`.
     quiescence: Option<StateGuard>,
     obstacle: Option<Obstacle>,
+    /// Whether the ranks have agreed on the communicators of a cut that has not ended.
+    pub is_cut_agreed: bool,
 }
 
 impl Control {
@@ -185,6 +187,7 @@ fn prepare_cut(state: &mut State, plan: CutPlan) {
     if !plan.keeps_retired {
         communicator::destroy_retired(state, 0);
     }
+    state.control.is_cut_agreed = true;
     if plan.needs_drain {
         drain::drain(state);
     }
@@ -321,6 +324,7 @@ impl MpiLayer for Layer {
             crate::properties::apply_all(&state);
         }
         drain::resume_traffic(&mut state);
+        state.control.is_cut_agreed = false;
         // This guard is the outer one, and must be dropped last.
         let quiescence = state.control.quiescence.take();
         drop(state);
