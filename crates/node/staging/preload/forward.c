@@ -452,7 +452,8 @@ static enum forward_result resolve_call(struct message *message, const char **pa
     /* With regions, the agent checks which step wrote a temporary file. */
     int is_candidate = put_path(message, directory, *path, is_change, kind == CALL_OPEN && has_regions);
     if (is_candidate <= 0) return is_candidate ? fail_for_length() : FORWARD_PROCEED;
-    if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES || kind == CALL_REPORT_FULL_DISK)
+    if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES || kind == CALL_REPORT_FULL_DISK ||
+        kind == CALL_LOCK)
         put_integer(message, flags);
     return call_agent(message, path);
 }

@@ -30,6 +30,8 @@ enum call_kind {
     CALL_MISS_LIBRARY,
     CALL_CLOSE_WRITER,
     CALL_REPORT_FULL_DISK,
+    CALL_LOCK,
+    CALL_REFRESH_COPY,
 };
 
 /* Marks a protected input. It has no effect on reads, and children and images keep it. */
@@ -178,7 +180,11 @@ long read_working_directory(char *result, size_t size);
  * the call obeys O_APPEND. */
 void report_write(int descriptor, uint64_t start, uint64_t end, bool can_append);
 
+/* Defined in reads.c. Sets whether reads through `descriptor` first look for an edit of its original. */
+void watch_reads(int descriptor, bool is_watched);
+
 /* Defined in writes.c. */
+void replace_stream_function(void *function, void *replacement);
 uint64_t get_write_log_address(void);
 void note_unlogged_writes(void);
 void disable_write_log(void);

@@ -62,13 +62,13 @@ static bool is_static_executable(text path) {
     if (starts_with(name, "ld-") || starts_with(name, "ld.so") || is_ldconfig(path)) return false;
     int file = call_unstaged(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
     Elf64_Ehdr header;
-    bool is_static = file >= 0 && pread(file, &header, sizeof header, 0) == sizeof header &&
+    bool is_static = file >= 0 && call_unstaged(SYS_pread64, file, &header, sizeof header, 0) == sizeof header &&
                      memcmp(header.e_ident, ELFMAG, SELFMAG) == 0;
     bool is_native = is_static && header.e_ident[EI_CLASS] == ELFCLASS64;
     for (unsigned index = 0; is_native && is_static && index < header.e_phnum; index++) {
         Elf64_Phdr segment;
         off_t offset = header.e_phoff + index * sizeof segment;
-        is_static = pread(file, &segment, sizeof segment, offset) == sizeof segment &&
+        is_static = call_unstaged(SYS_pread64, file, &segment, sizeof segment, offset) == sizeof segment &&
                     segment.p_type != PT_INTERP;
     }
     if (file >= 0) syscall(SYS_close, file);

@@ -23,6 +23,7 @@
     type result = call;                                                                            \
     keep_identity(descriptor, path != original_path, message.staged_id);                           \
     if (message.is_input) protect_input(descriptor, path);                                         \
+    watch_reads(descriptor, path != original_path && !((flags) & (O_TRUNC | O_EXCL)));             \
     return result
 
 #define WRAP_OPEN(name, parameters, arguments, directory)                                          \

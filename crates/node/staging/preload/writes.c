@@ -239,16 +239,14 @@ static ssize_t write_stream(FILE *stream, const void *bytes, ssize_t size) {
     return LOG_WRITE(stream->_fileno, -1, size, next_stream_write(stream, bytes, size));
 }
 
-/* Streams write through an internal call, which is an entry of a read-only table of glibc. If this
- * fails, their writes are noticed like any other that is not logged. */
-static void log_stream_writes(void) {
+/* Streams make their calls through a read-only table of glibc. If this fails, their writes are noticed
+ * like any other that is not logged. */
+void replace_stream_function(void *function, void *replacement) {
     enum { TABLE_LENGTH = 21 };
-    stream_function **table = dlsym(RTLD_NEXT, "_IO_file_jumps"), *replacement = write_stream;
-    next_stream_write = dlsym(RTLD_NEXT, "_IO_file_write");
+    void **table = dlsym(RTLD_NEXT, "_IO_file_jumps");
     int memory = open_own_memory();
-    for (int index = 0; table && next_stream_write && index < TABLE_LENGTH; index++)
-        if (table[index] == next_stream_write)
-            syscall(SYS_pwrite64, memory, &replacement, sizeof replacement, &table[index]);
+    for (int index = 0; table && function && index < TABLE_LENGTH; index++)
+        if (table[index] == function) syscall(SYS_pwrite64, memory, &replacement, sizeof replacement, &table[index]);
     syscall(SYS_close, memory);
 }
 
@@ -261,7 +259,8 @@ __attribute__((constructor)) static void start_logging(void) {
     next_mmap = dlsym(RTLD_NEXT, "mmap");
     /* A signal handler may be the first to write, and must not call dlsym. */
     (void)NEXT(write);
-    log_stream_writes();
+    next_stream_write = dlsym(RTLD_NEXT, "_IO_file_write");
+    replace_stream_function(next_stream_write, write_stream);
     /* A child inherits descriptors. */
     pthread_atfork(note_unlogged_writes, NULL, NULL);
     announce_write_log(false);

@@ -176,7 +176,7 @@ impl Workspace {
         let bytes = kernel_path.as_os_str().as_bytes();
         let path =
             Path::new(OsStr::from_bytes(bytes.strip_suffix(DELETED_SUFFIX).unwrap_or(bytes)));
-        let Some(name) = self.find_directory_name(path).as_ref().and_then(rename) else {
+        let Some(name) = self.find_kernel_path_name(path).as_ref().and_then(rename) else {
             return Ok(());
         };
         let handle = File::options().read(true).custom_flags(libc::O_PATH).open(link).ok();

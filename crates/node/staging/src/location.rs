@@ -416,8 +416,8 @@ impl Workspace {
         })
     }
 
-    /// Returns the name that the directory with the kernel's `path` has if it is staged.
-    pub fn find_directory_name(&self, path: &Path) -> Option<OutputName> {
+    /// Returns the name that the entry with the kernel's `path` has if it is staged.
+    pub fn find_kernel_path_name(&self, path: &Path) -> Option<OutputName> {
         match self.classify_by_directory(self.translate_staging_path(path).unwrap_or(path.into())) {
             Location::Staged { name, .. } => Some(name),
             Location::Unstaged(path, _) => OutputName::from_path(&path),

@@ -278,6 +278,21 @@ impl Workspace {
         }
     }
 
+    /// Gives the open, unchanged working copy of `name` what another process has written to its original.
+    pub fn refresh_open_copy(&self, name: &OutputName, may_use_files: bool) -> Result<()> {
+        let Some(Edit { origin, original: Some(original) }) = self.find_edit(name)? else {
+            return Ok(());
+        };
+        match self
+            .find_staged(name)?
+            .filter(|copy| origin.is_same_file(&original) && origin.matches(copy))
+        {
+            Some(_) if !may_use_files => Err(OutputError::Frozen),
+            Some(copy) => self.refresh_entry(name, Some(&copy), true).map(drop),
+            None => Ok(()),
+        }
+    }
+
     /// Makes what another process has done to `name` visible, where the program would see `entry`.
     /// Returns whether that has changed anything. `is_read` says that the call may read the content.
     pub fn refresh_entry(

@@ -133,6 +133,12 @@ impl Server {
             }
             let result = self.advance_timeline();
             self.report_failure(result);
+            if let Some(Timeline { workspace, .. }) = &mut self.timeline
+                && workspace.file_locks.get_timeout() == Some(Duration::ZERO)
+                && let Err(error) = workspace.update_file_locks(&self.clients)
+            {
+                tracing::debug!("{error}");
+            }
             self.serve_calls();
         }
     }
@@ -165,7 +171,14 @@ impl Server {
         let descriptors = descriptors.chain(self.listener.get_descriptors());
         let mut entries: Vec<_> =
             descriptors.map(|descriptor| PollFd::new(descriptor, PollFlags::IN)).collect();
-        let timeout = self.lock_retry_delay.and_then(|delay| Timespec::try_from(delay).ok());
+        let lock_timeout =
+            self.timeline.as_ref().and_then(|timeline| timeline.workspace.file_locks.get_timeout());
+        let timeout = self
+            .lock_retry_delay
+            .into_iter()
+            .chain(lock_timeout)
+            .min()
+            .and_then(|delay| Timespec::try_from(delay).ok());
         let result =
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut entries, timeout.as_ref()));
         result.map_err(|error| OutputError::Other(format!("cannot wait for output: {error}")))?;
@@ -341,6 +354,14 @@ impl Server {
         {
             timeline.workspace.follow_directory_renames(&self.clients)?;
         }
+        if let (Operation::Path(PathCall::Lock { path, operation }), Some(timeline)) =
+            (&call.request.operation, &mut self.timeline)
+        {
+            timeline.workspace.journal_writer.process_id = call.process_id;
+            timeline.workspace.serve_lock_call(path, *operation as i32, &self.clients)?;
+            call.reply(&Reply::Unchanged, &[]);
+            return Ok(());
+        }
         let rank = self.ranks_by_client_id.get(&call.request.client_id);
         let client = rank.and_then(|rank| self.clients.get_mut(rank));
         let Some((client, timeline)) = client.zip(self.timeline.as_mut()) else {
@@ -422,6 +443,7 @@ impl Server {
             }
             // It does not wait: the rank is past its cut, so the file counts as open in this round.
             Operation::Path(PathCall::CloseWriter { path }) => {
+                workspace.file_locks.note_close(OsStr::from_bytes(&path.path).as_ref());
                 if is_current && !must_wait {
                     workspace.record_close(OsStr::from_bytes(&path.path).as_ref())?;
                 }
@@ -432,6 +454,14 @@ impl Server {
                 let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
                 let cause = io::Error::from_raw_os_error(*errno as i32);
                 return Err(OutputError::Io { action: "write", path, cause });
+            }
+            Operation::Path(PathCall::RefreshCopy { path }) => {
+                let name = parse_path(&path.path, None, false)
+                    .and_then(|file| OutputName::from_path(&file.name));
+                if let Some(name) = name.filter(|_| is_current && !is_reinitializing) {
+                    workspace.refresh_open_copy(&name, !must_wait)?;
+                }
+                Reply::Unchanged
             }
             Operation::ReportWrite(report) => {
                 if is_current && !must_wait {
@@ -449,6 +479,9 @@ impl Server {
                 // The working copies of a repeated initialization need not match the published files.
                 let may_refresh = is_current && !is_reinitializing;
                 if may_refresh && workspace.refresh_entries(path_call, &located)? {
+                    located = workspace.locate_call(path_call, true)?;
+                }
+                if is_current && workspace.check_other_jobs(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
                 }
                 if workspace.prepare_initial_call(path_call, &located)? {

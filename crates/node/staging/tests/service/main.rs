@@ -6,6 +6,7 @@ mod name_reuse;
 mod order;
 mod other_writers;
 mod overlay;
+mod resolution;
 mod write_log;
 
 use std::fs;
