@@ -112,6 +112,11 @@ impl Client {
         }
     }
 
+    pub fn is_rank_or_descendant(&self, process_id: u32) -> bool {
+        self.rank_process_id == Some(process_id)
+            || list_lineage(process_id).iter().any(|&(id, _)| Some(id) == self.rank_process_id)
+    }
+
     /// Returns the name of a writer that runs beside the rank.
     pub fn find_background_writer(&mut self, rank_process_id: u32) -> Option<String> {
         // An orphan has an ancestor of the agent for its parent.

@@ -20,6 +20,9 @@ use crate::undo_log::UndoLog;
 /// How many removed paths stay listed, apart from those that the undo log would bring back.
 const MAX_ABSENT_COUNT: usize = 256;
 
+/// The most content that the undo log keeps for a rank's changes before it saves images. A script that
+/// removes an earlier job's large files must get their space.
+const MAX_EARLY_UNDO_BYTES: u64 = 4 << 20;
 /// No resumed epoch follows it.
 const LAST_EPOCH: Epoch = Epoch(u64::MAX);
 
@@ -49,6 +52,7 @@ pub struct TemporaryPaths {
     pub undo_log: Option<UndoLog>,
     changes: BTreeMap<PathBuf, Change>,
     call_count: u64,
+    early_undo_bytes: u64,
     /// The size of `changes` after the last pruning.
     pruned_count: usize,
 }
@@ -127,7 +131,12 @@ impl TemporaryPaths {
             self.undo_log.as_ref().filter(|_| self.is_imaged || self.may_use_images)
             && !change.has_undo_entry
         {
-            change.has_undo_entry = undo_log.add_entry(path)?;
+            let entry = is_before_images.then(|| path.symlink_metadata().ok()).flatten();
+            let length = entry.filter(|entry| entry.is_file()).map_or(0, |entry| entry.len());
+            if self.early_undo_bytes + length <= MAX_EARLY_UNDO_BYTES {
+                self.early_undo_bytes += length;
+                change.has_undo_entry = undo_log.add_entry(path)?;
+            }
         }
         // A repeated wrapper script needs the original.
         self.record_cache_change(path, if is_before_images { LAST_EPOCH } else { self.cut_epoch })

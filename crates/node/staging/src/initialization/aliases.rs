@@ -2,7 +2,8 @@
 //!
 //! The epoch's files, and a rank that an image restores, have the first names. A new name from `$$`,
 //! `mktemp` or the clock therefore stands for its predecessor until the generation ends. It is a
-//! marker `generation-G/aliases/KEY` with the first file name, and no listing shows it.
+//! marker `generation-G/aliases/KEY` with the first file name. The marker `KEY.new` of the first name
+//! has the new one, which listings show to all but a restored rank.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
@@ -17,11 +18,12 @@ use respare_publisher::name::OutputName;
 use respare_types::Rank;
 use serde::{Deserialize, Serialize};
 
-use super::View;
+use super::{Initialization, View};
 use crate::location::{LocatedCall, Location};
-use crate::workspace::Workspace;
+use crate::workspace::{Entry, Workspace};
 
 const ALIASES_DIRECTORY: &str = "aliases";
+const NEW_NAME_SUFFIX: &str = ".new";
 
 /// The names that the first initialization of one rank has chosen.
 #[derive(Default, Serialize, Deserialize)]
@@ -42,6 +44,13 @@ pub struct Aliases {
     changed_arguments: Vec<[ProgramPath; 2]>,
     /// The markers by their file names, once no worker adds any.
     targets: HashMap<OsString, PathBuf>,
+}
+
+impl Aliases {
+    /// Returns whether the reset has found any alias.
+    pub fn is_loaded(&self) -> bool {
+        !self.targets.is_empty()
+    }
 }
 
 /// Returns the name of the file in the initial record that holds a worker's [`ChosenNames`].
@@ -83,12 +92,32 @@ impl Workspace {
             Location::Staged { name, .. } => Some(name.compute_key()),
             Location::Unstaged(path, _) => OutputName::from_path(path).map(|it| it.compute_key()),
         };
-        match key {
-            Some(key) if self.initialization.is_repeating => {
-                read_marker(&self.root.join(ALIASES_DIRECTORY).join(key))
+        key.map_or(Ok(None), |key| self.read_alias_marker(key))
+    }
+
+    fn read_alias_marker(&self, file_name: String) -> Result<Option<PathBuf>> {
+        match self.initialization.is_repeating {
+            true => read_marker(&self.root.join(ALIASES_DIRECTORY).join(file_name)),
+            false => {
+                Ok(self.initialization.aliases.targets.get(&OsString::from(file_name)).cloned())
             }
-            key => Ok(key.and_then(|key| targets.get(&OsString::from(key)).cloned())),
         }
+    }
+
+    /// Gives the `entries` of a listing the names that the caller knows. Returns whether any has changed.
+    pub fn apply_new_names(&self, entries: &mut [(OutputName, Entry)]) -> Result<bool> {
+        let Initialization { is_repeating, aliases, knows_first_names, .. } = &self.initialization;
+        let mut has_changed = false;
+        if *is_repeating || aliases.is_loaded() && !knows_first_names {
+            for (name, _) in entries {
+                let file_name = self.read_alias_marker(name.compute_key() + NEW_NAME_SUFFIX)?;
+                let path = file_name.map(|file_name| name.as_path().with_file_name(file_name));
+                if let Some(new_name) = path.as_deref().and_then(OutputName::from_path) {
+                    (*name, has_changed) = (new_name, true);
+                }
+            }
+        }
+        Ok(has_changed)
     }
 
     /// Call it in the round of the reset.
@@ -116,7 +145,10 @@ impl Workspace {
     }
 
     fn create_alias(&self, name: &OutputName, first_name: &OutputName) -> Result<()> {
-        let path = self.root.join(ALIASES_DIRECTORY).join(name.compute_key());
+        let directory = self.root.join(ALIASES_DIRECTORY);
+        let path = directory.join(first_name.compute_key() + NEW_NAME_SUFFIX);
+        self.create_marker(&path, name.as_path().file_name().unwrap_or_default())?;
+        let path = directory.join(name.compute_key());
         self.create_marker(&path, first_name.as_path().file_name().unwrap_or_default())
     }
 

@@ -10,14 +10,16 @@
 //! | `recording` | Collects the lookups of the first initialization. |
 //! | `record` | Stores them, and the originals that the job changes. |
 //! | `aliases` | Leads a name that is chosen anew, as with `$$` or `mktemp`, to the first one. |
+//! | `outdated_copies` | Shows the published files once a rank learns that it resumes. |
 //! | `reset` | Returns the directories to their state at the resumed epoch. |
 
 mod aliases;
+mod outdated_copies;
 mod record;
 mod recording;
 mod reset;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Acquire;
 use std::sync::{Mutex, MutexGuard};
 
@@ -25,9 +27,9 @@ use respare_output_client::page::INITIALIZATION_LABEL;
 use respare_output_client::protocol::PathCall;
 use respare_publisher::error::Result;
 use respare_publisher::name::OutputName;
-use respare_publisher::record::Change;
-use respare_types::Rank;
+use respare_publisher::record::{Change, ChangeKind};
 use respare_types::ranks::GenerationPlan;
+use respare_types::{Epoch, Rank};
 
 use self::aliases::Aliases;
 use self::record::{InitialRecord, InitialState};
@@ -58,11 +60,20 @@ pub struct Initialization {
     pub is_repeating: bool,
     recording: Mutex<Recording>,
     aliases: Aliases,
+    /// Whether the caller is a restored rank or its descendant, and so knows the first names.
+    knows_first_names: bool,
+    /// The outside names that this worker has last sealed as removed, with that epoch.
+    removed_names: BTreeMap<OutputName, Epoch>,
 }
 
 impl Initialization {
     /// Chooses the view for a call of a client's process, or without one for the agent's own lookups.
     pub fn select_view(&mut self, caller: Option<(&Client, u32)>) {
+        self.knows_first_names = self.aliases.is_loaded()
+            && caller.is_some_and(|(client, process_id)| {
+                client.unstaged_files.temporary_paths.is_imaged
+                    && client.is_rank_or_descendant(process_id)
+            });
         let client = caller.and_then(|(client, process_id)| {
             let is_imaged = client.unstaged_files.temporary_paths.is_imaged;
             (!is_imaged || client.rank_process_id != Some(process_id)).then_some(client)
@@ -209,8 +220,24 @@ impl Workspace {
     }
 
     /// Keeps the originals that `changes`, which are not published yet, are the first to overwrite.
-    pub fn preserve_initial_entries(&self, changes: &[Change]) -> Result<()> {
+    pub fn preserve_initial_entries(
+        &mut self,
+        changes: &[Change],
+        epoch: Epoch,
+        published_epoch: Epoch,
+    ) -> Result<()> {
         let Some(record) = &self.initialization.record else { return Ok(()) };
+        let removed_names = &mut self.initialization.removed_names;
+        for (name, _) in removed_names.iter().filter(|&(_, &epoch)| epoch <= published_epoch) {
+            record.forget_outside_name(name)?;
+        }
+        removed_names.retain(|_, epoch| *epoch > published_epoch);
+        for Change { name, kind, .. } in changes.iter().filter(|change| change.name.is_outside()) {
+            match kind {
+                ChangeKind::Remove { .. } => removed_names.insert(name.clone(), epoch),
+                _ => removed_names.remove(name),
+            };
+        }
         let mut has_preserved = false;
         for Change { name, .. } in changes {
             has_preserved |= record.preserve_entry(name, || self.find_lower(name))?;

@@ -40,6 +40,8 @@ const COPY_SUFFIX: &str = ".copy";
 const ORIGINAL_SUFFIX: &str = ".original";
 const CHANGED_SUFFIX: &str = ".changed";
 const FLAG_VALUE: &str = "true";
+/// Of the flag `changed`, if the job has created the name and no recorded lookup needs its state.
+const ADDED_VALUE: &str = "added";
 /// A file up to this size is copied as a precaution.
 const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
 
@@ -249,9 +251,18 @@ impl InitialRecord {
         let state =
             if is_large { InitialState::Unobserved } else { InitialState::from_entry(entry) };
         self.create_directory()?;
-        self.write_state(name, state)?;
-        for name in name.get_parent().iter().chain([name]) {
-            self.create_marker(name, CHANGED_SUFFIX, FLAG_VALUE)?;
+        let is_added = self.create_marker(name, "", &state.format())? && entry.is_none();
+        self.create_marker(name, CHANGED_SUFFIX, if is_added { ADDED_VALUE } else { FLAG_VALUE })?;
+        self.create_marker(&name.get_parent().unwrap_or_default(), CHANGED_SUFFIX, FLAG_VALUE)
+            .map(drop)
+    }
+
+    /// Call it once the removal of the outside `name` is published.
+    pub fn forget_outside_name(&self, name: &OutputName) -> Result<()> {
+        let flag = self.get_path(name, CHANGED_SUFFIX);
+        if read_marker(&flag)?.is_some_and(|value| value == Path::new(ADDED_VALUE)) {
+            remove_file_if_present(&self.get_path(name, ""))?;
+            remove_file_if_present(&flag)?;
         }
         Ok(())
     }
