@@ -538,7 +538,9 @@ impl Server {
                 workspace.record_unstaged_creation(path_call, &located);
                 client.note_path_call(call.process_id, path_call, &located);
                 identified_target = IdentifiedTarget::find(path_call, &located);
-                match client.unstaged_files.serve_call(path_call, &located, label)? {
+                let published = workspace.bypass_outdated_copy(path_call, &located)?;
+                let reply = published.map(|entry| reply_with_path(entry.path));
+                match reply.or(client.unstaged_files.serve_call(path_call, &located, label)?) {
                     Some(reply) => reply,
                     None => workspace
                         .serve_path_call(path_call, located, is_repeatable, call.process_id)

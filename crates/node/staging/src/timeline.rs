@@ -314,7 +314,7 @@ impl Timeline {
         self.sealer.evict_files(&self.workspace, &usages, self.published_epoch)?;
         self.changes = self.sealer.seal_names(&self.workspace, &usages, epoch)?;
         if !self.pending_seals.get(&epoch).is_some_and(|seal| seal.is_final) {
-            self.workspace.preserve_initial_entries(&self.changes)?;
+            self.workspace.preserve_initial_entries(&self.changes, epoch, self.published_epoch)?;
         }
         Ok(())
     }
