@@ -36,6 +36,7 @@ pub(crate) struct Components<'a> {
     early_commands: Vec<RankCommand<Arc<Shard>>>,
     early_connections: Vec<Accepted>,
     reserved_for: Option<(Epoch, Role)>,
+    is_cut_off: bool,
 }
 
 impl<'a> Components<'a> {
@@ -75,6 +76,7 @@ impl<'a> Components<'a> {
             early_commands: Vec::new(),
             early_connections,
             reserved_for,
+            is_cut_off: false,
         })
     }
 
@@ -105,6 +107,15 @@ impl<'a> Components<'a> {
             self.spawn_supervisor(state);
         }
         self.early_commands.push(command);
+    }
+
+    /// Pauses the ranks while their successors may be running.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        if let Some(supervisor) = &self.supervisor
+            && std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off
+        {
+            supervisor.set_ranks_paused(is_cut_off);
+        }
     }
 
     pub fn get_supervisor(&self) -> Option<&Supervisor> {
@@ -145,6 +156,7 @@ impl<'a> Components<'a> {
         let key = Some((saved.epoch, member.role));
         let is_idle = state.open.is_none()
             && state.recovery.is_none()
+            && !state.has_handover()
             && state.stripes.iter().all(|stripe| stripe.repair.is_none());
         if !matches!(member.role, Role::Spare | Role::Parity)
             || self.reserved_for == key

@@ -354,6 +354,7 @@ impl EventLoop<'_> {
         self.report_direct_termination();
         let actions = self.node.poll_actions(self.started_at.elapsed());
         self.observe_state();
+        self.components.set_cut_off(self.node.is_cut_off());
         for action in actions {
             match action {
                 Action::Send { peer, message } => {

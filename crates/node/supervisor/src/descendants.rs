@@ -23,6 +23,11 @@ pub(crate) fn compute_tag(socket_name: &str, identity: RankIdentity) -> Rlimit {
 
 /// Kills every process of the agent's process group that has the tag of one of `identities`.
 pub(crate) fn kill_descendants(socket_name: &str, identities: Vec<RankIdentity>) {
+    signal_descendants(socket_name, identities, Signal::KILL);
+}
+
+/// Like `kill_descendants`, with any `signal`.
+pub(crate) fn signal_descendants(socket_name: &str, identities: Vec<RankIdentity>, signal: Signal) {
     let tags =
         identities.into_iter().flat_map(|identity| compute_tag(socket_name, identity).current);
     let tags: HashSet<u64> = tags.collect();
@@ -31,7 +36,7 @@ pub(crate) fn kill_descendants(socket_name: &str, identities: Vec<RankIdentity>)
         let previous_count = killed_pids.len();
         for pid in list_process_group() {
             if read_tag(pid).is_some_and(|tag| tags.contains(&tag)) {
-                let _ = kill_process(pid, Signal::KILL);
+                let _ = kill_process(pid, signal);
                 killed_pids.insert(pid);
             }
         }

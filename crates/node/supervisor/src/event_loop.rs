@@ -18,12 +18,13 @@ use respare_shard::{AllocationError, BufferPool, Part, ReadError, SlotLoan};
 use respare_staging::{OutputEvent, OutputService};
 use respare_types::ranks::{GenerationPlan, RankCommand, RankEvent, RankFailure};
 use respare_types::{Epoch, Generation, Rank};
+use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::connection::NewConnection;
-use crate::descendants::kill_descendants;
+use crate::descendants::{kill_descendants, signal_descendants};
 use crate::epoch::CutVote;
 use crate::generation::Worker;
 use crate::images::LaunchRuns;
@@ -42,6 +43,7 @@ pub(crate) enum Input {
         succeeded: bool,
     },
     Tick,
+    SetPaused(bool),
     /// The agent has received the signal with this number.
     AgentSignal(i32),
     Output(OutputEvent),
@@ -152,6 +154,7 @@ struct EventLoop {
     early_connections: VecDeque<Accepted>,
     /// Killed processes. They keep what they were lent until they are gone.
     dying_processes: Vec<RankProcess>,
+    is_paused: bool,
 }
 
 pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiver<Input>) {
@@ -163,6 +166,7 @@ pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiv
         commands: VecDeque::new(),
         early_connections: VecDeque::new(),
         dying_processes: Vec::new(),
+        is_paused: false,
     };
     loop {
         let input = tokio::select! {
@@ -208,7 +212,15 @@ impl EventLoop {
             }
             (Input::Output(event), Some(worker)) => worker.handle_output_event(event),
             (Input::AgentSignal(number), Some(worker)) => worker.record_agent_signal(number),
-            (Input::Tick, Some(worker)) => worker.check_ranks(),
+            (Input::Tick, Some(worker)) if !self.is_paused => worker.check_ranks(),
+            (Input::SetPaused(is_paused), worker) => {
+                self.is_paused = is_paused;
+                let ranks = worker.iter().flat_map(|worker| &worker.ranks);
+                let identities =
+                    ranks.flat_map(|rank| &rank.process).map(|process| process.identity);
+                let signal = if is_paused { Signal::STOP } else { Signal::CONT };
+                signal_descendants(&self.context.socket_name, identities.collect(), signal);
+            }
             (Input::Greeted(greeting, connection), Some(worker)) => {
                 worker.handle_greeting(greeting, connection);
             }

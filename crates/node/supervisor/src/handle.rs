@@ -96,6 +96,11 @@ impl Supervisor {
         self.has_direct_termination.load(Ordering::Relaxed)
     }
 
+    /// Stops or continues the ranks and their descendants. Their timeouts pause too.
+    pub fn set_ranks_paused(&self, is_paused: bool) {
+        self.inputs.send(Input::SetPaused(is_paused));
+    }
+
     /// Takes a connection for `Service::Rank` or `Service::Worker`.
     pub fn accept(&self, accepted: Accepted) {
         self.inputs.send(Input::Accepted(accepted));

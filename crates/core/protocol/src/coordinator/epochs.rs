@@ -104,6 +104,10 @@ impl Coordinator {
         if state.stop_requested && !state.saved.is_some_and(|saved| saved.stop_requested) {
             return Some(EpochPurpose::Stop);
         }
+        // A cut would cancel it.
+        if state.has_handover() {
+            return None;
+        }
         let drained = state.members.values().find(|member| {
             member.is_draining
                 && member.role == Role::Worker

@@ -302,6 +302,12 @@ impl<S: Clone> Node<S> {
             || self.get_membership().is_some_and(|member| member.get_live_leader(now).is_some())
     }
 
+    /// Returns whether the job may have replaced this node without its knowledge.
+    pub fn is_cut_off(&self) -> bool {
+        let Context { config, clock, .. } = &self.context;
+        self.get_membership().is_some_and(|member| member.is_cut_off(config.peer, clock.now))
+    }
+
     pub fn is_leader(&self) -> bool {
         self.get_membership().is_some_and(Membership::is_leader)
     }

@@ -94,6 +94,12 @@ impl<S: Clone> Membership<S> {
         self.leader.filter(|leader| is_recent && !self.prober.is_gone(leader.peer.incarnation))
     }
 
+    /// Returns whether a leader may have fenced this node without its knowledge.
+    pub(super) fn is_cut_off(&self, own: Peer, now: Duration) -> bool {
+        let is_deposed = self.get_leader() == Some(own) && !self.is_leader();
+        is_deposed || now - self.leader_heard_at >= self.replica.state.config.failure_timeout
+    }
+
     fn get_leadership(&mut self) -> Option<&mut Leadership> {
         self.voter.as_mut()?.leadership.as_mut()
     }

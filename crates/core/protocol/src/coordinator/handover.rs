@@ -1,0 +1,40 @@
+//! Decisions that start and complete the handover of a draining node.
+
+use respare_types::event::Role;
+
+use super::recovery::get_transfer_deadline;
+use super::{Coordinator, View};
+use crate::entry::{Entry, FenceReason, Removal, VoterChange};
+use crate::state::Stripe;
+
+impl Coordinator {
+    /// One node is handed over at a time. A worker's handover starts with the commit of its epoch.
+    pub(super) fn decide_handover(&mut self, View { state, now, .. }: View) -> Option<Entry> {
+        let Some((node, handover)) = state.stripes.iter().find_map(Stripe::get_handover) else {
+            let (&node, _) = state.members.iter().find(|&(&node, member)| {
+                member.is_draining && member.role != Role::Worker && state.can_drain(node)
+            })?;
+            return self.detector.get_suspects().is_empty().then_some(Entry::StartHandover(node));
+        };
+        let get_result = |holder| {
+            let (id, result) = self.get_report(holder)?.repair.as_ref()?;
+            (*id == handover.id).then_some(result)
+        };
+        let mut participants = state.get_stripe_of(node)?.get_holders().chain([handover.spare]);
+        let has_failed = participants.any(|holder| get_result(holder).is_some_and(Result::is_err));
+        if let Some(&Ok(duration)) = get_result(handover.spare) {
+            if !state.voters.contains(&node) || state.voters.contains(&handover.spare) {
+                return Some(Entry::ChangeVoters(VoterChange::CompleteHandover(node, duration)));
+            }
+            if state.learners.is_empty() {
+                return Some(Entry::ChangeVoters(VoterChange::AddLearner(handover.spare)));
+            }
+        }
+        // A repair has the retries that a handover lacks.
+        let shard_bytes = state.saved?.statistics.max_node_state_bytes;
+        let is_late = self.handover_timer.get_elapsed(handover.id, now)
+            >= get_transfer_deadline(state, shard_bytes);
+        let removals = vec![Removal { incarnation: node, reason: FenceReason::Drained }];
+        (has_failed || is_late).then_some(Entry::Fence { removals, silent_spares: Vec::new() })
+    }
+}
