@@ -16,6 +16,7 @@ mod lower;
 mod output_paths;
 mod process;
 mod register_area;
+mod runtime_stack;
 mod scheduling;
 mod signal_frame;
 mod signals;
