@@ -34,7 +34,8 @@ impl Worker {
                 !matches!(self.ranks[index].restore, RestoreProgress::Finished)
             });
         let kind = match failure.kind {
-            _ if !is_resuming || failure.ending.is_none() => return failure,
+            _ if !is_resuming => return failure,
+            RankFailureKind::Crashed if failure.ending.is_none() => RankFailureKind::Crashed,
             RankFailureKind::Crashed | RankFailureKind::Errored => RankFailureKind::NotResumed,
             kind => kind,
         };

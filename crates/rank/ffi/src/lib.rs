@@ -46,6 +46,7 @@ pub extern "C" fn respare_init() -> c_int {
             messages::install_hooks().map_err(describe)?;
             session.set_message_count_hook(messages::list_message_counts);
             session.set_progress_hook(world::make_progress);
+            session.observe_mpi_calls();
         }
         *lifecycle = Lifecycle::Active(Box::new(session));
         Ok(0)

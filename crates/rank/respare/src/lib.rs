@@ -12,6 +12,7 @@
 mod agent_link;
 mod error;
 mod image_rank;
+mod mpi_waits;
 mod output;
 mod process;
 mod protected;

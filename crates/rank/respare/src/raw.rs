@@ -11,6 +11,7 @@ pub use respare_types::Rank;
 pub use respare_types::ranks::MessageCount;
 
 use crate::image_rank::ImageRank;
+pub use crate::mpi_waits::report_mpi_call;
 pub use crate::output::OutputMode;
 use crate::output::UnprotectedOutput;
 use crate::protected::ProtectedRank;
@@ -116,6 +117,13 @@ impl Session {
     /// Sets the function that returns the messages sent and received so far, at a cut of regions.
     pub fn set_message_count_hook(&mut self, hook: fn() -> Vec<MessageCount>) {
         self.list_message_counts = hook;
+    }
+
+    /// Lets the agent of a rank with regions see [`report_mpi_call`] on the calling thread.
+    pub fn observe_mpi_calls(&self) {
+        if let Some(protected) = &self.protected {
+            crate::mpi_waits::observe_thread(&protected.link.control);
+        }
     }
 
     /// Sets, once, a function that runs periodically while a rank with regions waits for its agent.

@@ -87,6 +87,10 @@ impl Coordinator {
         if state.program_failure.is_some() || !self.is_saved_epoch_published(state) {
             return None;
         }
+        // A cut would cancel the handover.
+        if state.has_handover() {
+            return None;
+        }
         // A worker can miss an epoch that is aborted at once, and only another one releases its ranks.
         if self.get_ranks_reports(state).flatten().any(|ranks| ranks.is_first_call_held) {
             return Some(EpochPurpose::Periodic);
@@ -103,10 +107,6 @@ impl Coordinator {
         }
         if state.stop_requested && !state.saved.is_some_and(|saved| saved.stop_requested) {
             return Some(EpochPurpose::Stop);
-        }
-        // A cut would cancel it.
-        if state.has_handover() {
-            return None;
         }
         let drained = state.members.values().find(|member| {
             member.is_draining

@@ -4,7 +4,7 @@ use respare_types::event::Role;
 
 use super::recovery::get_transfer_deadline;
 use super::{Coordinator, View};
-use crate::entry::{Entry, FenceReason, Removal, VoterChange};
+use crate::entry::{Entry, EpochPurpose, FenceReason, Removal, VoterChange};
 use crate::state::Stripe;
 
 impl Coordinator {
@@ -14,7 +14,9 @@ impl Coordinator {
             let (&node, _) = state.members.iter().find(|&(&node, member)| {
                 member.is_draining && member.role != Role::Worker && state.can_drain(node)
             })?;
-            return self.detector.get_suspects().is_empty().then_some(Entry::StartHandover(node));
+            let is_ending = state.open.is_some_and(|open| open.purpose == EpochPurpose::Final);
+            return (!is_ending && self.detector.get_suspects().is_empty())
+                .then_some(Entry::StartHandover(node));
         };
         let get_result = |holder| {
             let (id, result) = self.get_report(holder)?.repair.as_ref()?;

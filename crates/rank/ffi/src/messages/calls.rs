@@ -19,14 +19,27 @@ pub(super) enum Operation {
     Receive,
     PostReceive,
     CreateReceive,
-    Exchange { is_blocking: bool },
-    Match { flag: Option<usize> },
-    ReceiveMatched { is_blocking: bool },
-    Start { is_array: bool },
+    Exchange {
+        is_blocking: bool,
+    },
+    Match {
+        flag: Option<usize>,
+    },
+    ReceiveMatched {
+        is_blocking: bool,
+    },
+    Start {
+        is_array: bool,
+    },
     FreeRequest,
-    CompleteAll { is_array: bool, flag: Option<usize> },
+    CompleteAll {
+        is_array: bool,
+        flag: Option<usize>,
+    },
     CompleteAny,
     CompleteSome,
+    /// Blocks, but transfers no point-to-point message.
+    Synchronize,
 }
 
 /// The constants in which the ABIs of Open MPI and of the MPICH family differ.
@@ -111,7 +124,7 @@ pub(super) unsafe fn intercept_call(
     call.arguments[..=last].copy_from_slice(arguments);
     let result = match IS_IN_CALL.replace(true) {
         true => return call.forward().err().unwrap_or(0),
-        false => call.record(operation),
+        false => rank_library::raw::report_mpi_call(|| call.record(operation)),
     };
     IS_IN_CALL.set(false);
     result.err().unwrap_or(0)

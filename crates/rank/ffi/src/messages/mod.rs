@@ -80,6 +80,27 @@ pub(crate) fn install_hooks() -> io::Result<()> {
         [Waitany] (count requests index status) => CompleteAny,
         [Testany] (count requests index flag status) => CompleteAny,
         [Waitsome Testsome] (count requests completed_count indexes statuses) => CompleteSome,
+        [Probe] (source tag communicator status) => Synchronize,
+        [Barrier] (communicator) => Synchronize,
+        [Bcast] (buffer count datatype root communicator) => Synchronize,
+        [Allreduce Scan Exscan Reduce_scatter Reduce_scatter_block]
+            (buffer result count datatype operation communicator) => Synchronize,
+        [Reduce] (buffer result count datatype operation root communicator) => Synchronize,
+        [Allgather Alltoall Neighbor_allgather Neighbor_alltoall]
+            (buffer count datatype result result_count result_type communicator) => Synchronize,
+        [Gather Scatter] (buffer count datatype result result_count result_type root communicator)
+            => Synchronize,
+        [Allgatherv Neighbor_allgatherv]
+            (buffer count datatype result counts offsets result_type communicator) => Synchronize,
+        [Gatherv] (buffer count datatype result counts offsets result_type root communicator)
+            => Synchronize,
+        [Scatterv] (buffer counts offsets datatype result count result_type root communicator)
+            => Synchronize,
+        [Alltoallv Alltoallw Neighbor_alltoallv Neighbor_alltoallw] (
+            buffer counts offsets datatype result result_counts result_offsets result_type
+            communicator
+        ) => Synchronize,
+        [Win_fence] (assertion window) => Synchronize,
     };
     for import in imports::list_mpi_imports() {
         // Open MPI's components complete their requests by internal calls.
