@@ -129,7 +129,11 @@ impl Worker {
             && self.plan.resume.is_some()
             && !matches!(rank.restore, RestoreProgress::Offered { .. });
         let next_call = rank.get_control().map(|control| control.get_next_call());
-        let progress_count = rank.get_control().map_or(0, |control| control.get_progress_count());
+        // With regions, only a checkpoint call ends a step.
+        let progress_count = rank
+            .get_control()
+            .filter(|_| rank.uses_images)
+            .map_or(0, |control| control.get_progress_count());
         let position = Some((rank.stage, next_call.unwrap_or(0) + progress_count));
         let activity = &mut rank.activity;
         next_call.inspect(|&next_call| activity.sample_call(next_call));
