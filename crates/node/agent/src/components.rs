@@ -156,7 +156,6 @@ impl<'a> Components<'a> {
         let key = Some((saved.epoch, member.role));
         let is_idle = state.open.is_none()
             && state.recovery.is_none()
-            && !state.has_handover()
             && state.stripes.iter().all(|stripe| stripe.repair.is_none());
         if !matches!(member.role, Role::Spare | Role::Parity)
             || self.reserved_for == key

@@ -87,10 +87,6 @@ impl Coordinator {
         if state.program_failure.is_some() || !self.is_saved_epoch_published(state) {
             return None;
         }
-        // A cut would cancel the handover.
-        if state.has_handover() {
-            return None;
-        }
         // A worker can miss an epoch that is aborted at once, and only another one releases its ranks.
         if self.get_ranks_reports(state).flatten().any(|ranks| ranks.is_first_call_held) {
             return Some(EpochPurpose::Periodic);

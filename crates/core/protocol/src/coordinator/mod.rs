@@ -6,7 +6,6 @@
 mod detector;
 mod epochs;
 mod faults;
-mod handover;
 mod overload;
 mod recovery;
 mod signals;
@@ -20,8 +19,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use respare_types::Incarnation;
 use respare_types::event::Role;
-use respare_types::{Incarnation, TransferId};
 
 use crate::JobState;
 use crate::consensus::Consensus;
@@ -87,7 +86,6 @@ pub(crate) struct Coordinator {
     /// The time for which the start has waited for a quorum of the seeds.
     seed_timer: ChangeTimer<()>,
     epoch_timers: EpochTimers,
-    handover_timer: ChangeTimer<TransferId>,
     recovery_timers: RecoveryTimers,
     request_timers: RequestTimers,
     speed_monitor: SpeedMonitor,
@@ -144,7 +142,6 @@ impl Coordinator {
             Self::decide_recovery_completion,
             Self::decide_speculation,
             Self::decide_voters,
-            Self::decide_handover,
             Self::decide_redundancy,
             Self::decide_admission,
             Self::decide_startup,

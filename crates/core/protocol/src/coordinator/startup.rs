@@ -9,7 +9,7 @@ use super::{Coordinator, View};
 use crate::entry::{Entry, VoterChange};
 use crate::placement::{get_max_domain_size, place_nodes};
 use crate::seeds::{BOOTSTRAP_SEED_COUNT, SeedSet};
-use crate::state::{Phase, Stripe};
+use crate::state::Phase;
 
 impl Coordinator {
     pub(super) fn decide_admission(&mut self, View { state, now, .. }: View) -> Option<Entry> {
@@ -52,18 +52,7 @@ impl Coordinator {
         let mut raft_members = state.voters.iter().chain(&state.learners);
         // After a revoked placement the group shrinks to the leader, which the next one puts in stripe 0.
         let is_obsolete = |&&voter: &&Incarnation| {
-            let Some(member) = state.members.get(&voter) else { return true };
-            let handover = state.stripes.first().and_then(Stripe::get_handover);
-            match state.phase {
-                Phase::Forming => voter != leader,
-                // A handover that was cancelled leaves its spare behind. A leader that is removed
-                // restarts, so it must hold no shard.
-                Phase::Running => {
-                    member.stripe.is_none_or(|stripe| stripe != 0 && voter != leader)
-                        && handover.is_none_or(|(_, handover)| handover.spare != voter)
-                }
-                _ => false,
-            }
+            !state.members.contains_key(&voter) || state.phase == Phase::Forming && voter != leader
         };
         let change = match raft_members.find(is_obsolete) {
             Some(&obsolete) => VoterChange::Remove(obsolete),

@@ -2,7 +2,6 @@
 
 mod apply;
 mod epochs;
-mod handover;
 mod membership;
 mod signals;
 mod speculation;
@@ -286,7 +285,7 @@ impl JobState {
     pub(crate) fn has_full_redundancy(&self, stripe: usize) -> bool {
         let voter_count = self.config.layout.get_voter_count() as usize;
         self.stripes[stripe].count_lost_shards(|_| false) == 0
-            && (stripe != 0 || self.get_voter_peers().count() >= voter_count)
+            && (stripe != 0 || self.get_voter_peers().count() == voter_count)
     }
 
     /// Returns whether `stripe` can be decoded without the nodes for which `is_lost` holds.
