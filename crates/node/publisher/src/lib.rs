@@ -31,6 +31,7 @@ pub mod identity;
 pub mod journal;
 mod last_message;
 mod late_publication;
+pub mod launch_record;
 pub mod liveness;
 mod long_markers;
 pub mod merger;
@@ -61,7 +62,7 @@ pub use claim::{
     read_complete_outcome,
 };
 pub use error::OutputError;
-pub use last_message::format_last_messages;
+pub use last_message::{format_last_messages, format_tail};
 pub use merger::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
 pub use spool::{SpoolReader, SpoolWriter, create_spooled_pipe};
 pub use stdout_publisher::StdoutSink;

@@ -26,6 +26,8 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::file_system::is_shareable;
 use crate::nfs;
 
+/// The time that the agents of a command get to exit after it was killed.
+pub const AGENT_EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(15);
 const KILLED_REASON: &str = "it was killed";
@@ -81,6 +83,17 @@ impl JobLock {
     }
 }
 
+/// Returns, without waiting, whether an agent of `job_id` holds its lock or has just sent a heartbeat.
+pub fn is_job_running(path: &Path, job_id: JobId) -> bool {
+    open_for_reading(&get_lock_path(path, job_id)).is_ok_and(|file| {
+        let is_recent = |time: SystemTime| time.elapsed().unwrap_or_default() < HEARTBEAT_TIMEOUT;
+        match run_lock_command(&file, libc::F_OFD_GETLK, libc::F_WRLCK) {
+            Ok(kind) if matches!(is_shareable(path), Ok(false)) => kind != libc::F_UNLCK,
+            _ => file.metadata().and_then(|metadata| metadata.modified()).is_ok_and(is_recent),
+        }
+    })
+}
+
 /// Returns whether all agents of `job_id` are dead, or die within `exit_timeout`.
 fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
     let lock_path = get_lock_path(path, job_id);
@@ -112,6 +125,12 @@ fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<boo
         }
     }
     Ok(true)
+}
+
+/// Returns whether an agent of `job_id` shows that it is alive, and stays so for `exit_timeout`.
+pub fn has_live_agents(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
+    Ok(find_metadata(&get_lock_path(path, job_id))?.is_some()
+        && !is_job_dead(path, job_id, exit_timeout)?)
 }
 
 /// Ends the last job that has claimed `path`, if all of its agents are dead or die within

@@ -11,7 +11,7 @@ use std::{env, fs};
 use respare_output_client::open_files::{
     FILES_DIRECTORY, GENERATION_PREFIX, HIDDEN_DIRECTORY, convert_staged_name,
 };
-use respare_output_client::protocol::{PathCall, ProgramPath};
+use respare_output_client::protocol::{PathCall, ProgramPath, STAGED_DESCRIPTOR_FLAG};
 use respare_publisher::directory::read_marker;
 use respare_publisher::error::{IoContext, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
@@ -28,7 +28,11 @@ const TEMPORARY_DIRECTORIES: [&str; 2] = ["/tmp", "/var/tmp"];
 const CACHE_DIRECTORIES: [&str; 2] = [".cache", ".nv"];
 const PYTHON_CACHE_DIRECTORY: &str = "__pycache__";
 /// How the names start that MPI libraries and their launchers create in a temporary directory.
-const MPI_SESSION_PREFIXES: [&str; 6] = ["ompi.", "openmpi-", "pmix", "prte", "spmix_", "mpich_"];
+const MPI_SESSION_PREFIXES: [&str; 5] =
+    ["openmpi-sessions-", "pmix_dstor_", "spmix_appdir_", "mpich_shar_tmp", "mpich_shm_"];
+/// The same for the names that go on with a host, a user id or a process id, and so have a digit.
+const NUMBERED_SESSION_PREFIXES: [&str; 6] =
+    ["ompi.", "pmix.", "pmix-", "prte.", "prted.", "prterun."];
 /// The start of the name of a directory with listings of the launch directory.
 pub const VIEW_PREFIX: &str = "view-";
 /// The same for the output directory.
@@ -82,7 +86,7 @@ pub struct UnstagedDirectories {
     memory: Vec<PathBuf>,
     /// They are among `memory`.
     pub huge_page_mounts: Vec<PathBuf>,
-    caches: Vec<PathBuf>,
+    pub caches: Vec<PathBuf>,
     /// See `spool_directory.rs`.
     spools: Mutex<BTreeSet<PathBuf>>,
 }
@@ -150,9 +154,12 @@ impl UnstagedDirectories {
 
     fn is_mpi_session(&self, path: &Path) -> bool {
         self.temporary.iter().any(|directory| {
-            let name =
-                path.strip_prefix(directory).map_or(&[][..], |name| name.as_os_str().as_bytes());
-            MPI_SESSION_PREFIXES.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+            let name = path.strip_prefix(directory).ok().and_then(|rest| rest.iter().next());
+            let name = name.unwrap_or_default().as_bytes();
+            let has_prefix = |prefix: &&str| name.starts_with(prefix.as_bytes());
+            MPI_SESSION_PREFIXES.iter().any(has_prefix)
+                || NUMBERED_SESSION_PREFIXES.iter().any(has_prefix)
+                    && name.iter().any(u8::is_ascii_digit)
         })
     }
 
@@ -239,7 +246,7 @@ impl Workspace {
         self.launch_directory.as_deref().unwrap_or(Path::new("/"))
     }
 
-    fn is_staged_directory(&self, base: &[u8]) -> bool {
+    pub fn is_staged_directory(&self, base: &[u8]) -> bool {
         self.is_staging_path(OsStr::from_bytes(base).as_ref())
     }
 
@@ -268,18 +275,19 @@ impl Workspace {
             | PathCall::MissLibrary { .. } => false,
             _ => true,
         };
+        let follows_staged_link = matches!(call, PathCall::ChangeAttributes { flags, .. } if flags & STAGED_DESCRIPTOR_FLAG != 0);
+        let usage = ComponentUse { is_last: true, is_change, follows_staged_link };
         let source = match call {
             PathCall::Rename { source, .. } | PathCall::Link { source, .. } => {
-                let follows_last_link =
-                    matches!(call, PathCall::Link { .. }) && source.path.ends_with(b"/");
-                Some(self.locate_path(source, follows_last_link, is_change, may_use_files)?)
+                let follows_last_link = matches!(call, PathCall::Link { follows_source_link, .. } if *follows_source_link || source.path.ends_with(b"/"));
+                Some(self.locate_path(source, follows_last_link, usage, may_use_files)?)
             }
             _ => None,
         };
         let (path, follows_last_link) = call.get_path();
         let follows_last_link =
             follows_last_link || path.path.ends_with(b"/") && !is_entry_change(call);
-        let mut target = self.locate_path(path, follows_last_link, is_change, may_use_files)?;
+        let mut target = self.locate_path(path, follows_last_link, usage, may_use_files)?;
         self.follow_hard_link(call, &mut target)?;
         let located = LocatedCall { source, target };
         check_suffixes(call, &located).map(|()| located)
@@ -291,10 +299,11 @@ impl Workspace {
         &self,
         path: &ProgramPath,
         follows_last_link: bool,
-        is_change: bool,
+        usage: ComponentUse,
         may_use_files: bool,
     ) -> Result<ResolvedPath> {
-        let is_base_staged = self.is_staged_directory(&path.base);
+        let moved_base = self.find_moved_base(path);
+        let is_base_staged = moved_base.is_some() || self.is_staged_directory(&path.base);
         let [base, path] =
             [&path.base, &path.path].map(|bytes| Path::new(OsStr::from_bytes(bytes)));
         let (mut entry, mut location, mut has_followed_staged_link) = (None, None, false);
@@ -316,8 +325,9 @@ impl Workspace {
             }
             let usage = ComponentUse {
                 is_last,
-                is_change,
-                follows_staged_link: has_followed_staged_link
+                is_change: usage.is_change,
+                follows_staged_link: usage.follows_staged_link
+                    || has_followed_staged_link
                     || is_base_staged && program_path.is_relative()
                     || is_translated.get(),
             };
@@ -362,7 +372,8 @@ impl Workspace {
                 None => Err(refuse(libc::ENOENT)),
             }
         };
-        let base = self.translate_staging_path(base).unwrap_or_else(|| base.into());
+        let base =
+            moved_base.or_else(|| self.translate_staging_path(base)).unwrap_or_else(|| base.into());
         let mut resolved = resolve_path(base, path, &mut find_target)?;
         if let Some(known_path) = self.translate_staging_path(&resolved)
             // The paths from `respare_get_output_path` need no translation.
@@ -410,6 +421,14 @@ impl Workspace {
             Location::Staged { name, .. } if has_link => name,
             _ => name.clone(),
         })
+    }
+
+    /// Returns the name that the entry with the kernel's `path` has if it is staged.
+    pub fn find_kernel_path_name(&self, path: &Path) -> Option<OutputName> {
+        match self.classify_by_directory(self.translate_staging_path(path).unwrap_or(path.into())) {
+            Location::Staged { name, .. } => Some(name),
+            Location::Unstaged(path, _) => OutputName::from_path(&path),
+        }
     }
 
     /// Returns the path that the program knows for a working copy or a directory listing.

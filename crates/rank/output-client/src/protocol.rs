@@ -19,6 +19,8 @@ pub const OUTSIDE_FLAG_VARIABLE: &str = "RESPARE_STAGED_OUTSIDE_FLAG";
 /// The environment variable with the directories, separated by `:`, whose files the program may
 /// change without asking the agent.
 pub const UNPROTECTED_DIRECTORIES_VARIABLE: &str = "RESPARE_UNPROTECTED_DIRECTORIES";
+/// In the flags of [`PathCall::ChangeAttributes`]: the path is that of a descriptor of a staged name.
+pub const STAGED_DESCRIPTOR_FLAG: u32 = 1 << 30;
 pub const MAX_MESSAGE_BYTES: usize = 192 << 10;
 /// How the name of a temporary file starts while a restore writes it. The agent does not list it.
 pub const RESTORED_FILE_PREFIX: &str = ".respare-restored-";
@@ -78,6 +80,11 @@ pub enum Operation {
     FindBackgroundWriter,
     /// The rank saves regions, so no restore rolls back its temporary files.
     AnnounceRegions,
+    /// Answered with `path` if a rank of this generation has changed that temporary file, or else with
+    /// [`Reply::Done`].
+    FindScratchFile { path: Vec<u8> },
+    /// Like [`Self::ListCreatedPaths`], for the files in caches that a restore must leave as they are.
+    ListKeptPaths { start_index: usize },
     /// `path` is what `/proc` shows for an open working copy with `inode` on NFS. Answered with what it
     /// would show if this host had made the renames and removals of all hosts.
     FindHeldPath { path: Vec<u8>, inode: u64 },
@@ -134,6 +141,7 @@ pub enum PathCall {
     Link {
         source: ProgramPath,
         target: ProgramPath,
+        follows_source_link: bool,
     },
     /// `realpath` and `getcwd`. Answered with the canonical path that the program knows.
     Resolve {
@@ -173,6 +181,15 @@ pub enum PathCall {
         path: ProgramPath,
         errno: u32,
     },
+    /// A process has applied the `operation` of `flock` to a working copy or a listing.
+    Lock {
+        path: ProgramPath,
+        operation: u32,
+    },
+    /// A process is about to read the working copy `path`, which it has opened earlier.
+    RefreshCopy {
+        path: ProgramPath,
+    },
 }
 
 impl PathCall {
@@ -191,6 +208,8 @@ impl PathCall {
             | Self::ChangeExtendedAttribute { path }
             | Self::CloseReader { path }
             | Self::CloseWriter { path }
+            | Self::Lock { path, .. }
+            | Self::RefreshCopy { path }
             | Self::ReportFullDisk { path, .. }
             | Self::ChangeInput { path }
             | Self::MissLibrary { path }
@@ -211,7 +230,12 @@ pub struct ProgramPath {
     /// The absolute path of the directory in which a relative `path` starts.
     pub base: Vec<u8>,
     pub path: Vec<u8>,
+    /// The descriptor of `base`, or `None` if that is the working directory.
+    pub base_descriptor: Option<u32>,
 }
+
+/// The seconds and nanoseconds of the modification time, and those of the change time.
+pub type DirectoryTimes = [u64; 4];
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
@@ -230,5 +254,5 @@ pub enum Reply {
     /// descriptor read-only.
     ReadOnlyPath(Vec<u8>),
     /// `reply` has a path whose file must show these numbers. A `device` of 0 means the kernel's.
-    Identified { device: u64, inode: u64, reply: Box<Reply> },
+    Identified { device: u64, inode: u64, times: Option<DirectoryTimes>, reply: Box<Reply> },
 }

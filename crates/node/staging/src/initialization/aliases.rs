@@ -161,7 +161,7 @@ impl Workspace {
         let arguments = read_argument_values(process_id);
         match self.initialization.view {
             _ if arguments.is_empty() => {}
-            View::Current => {}
+            View::Current | View::Resuming => {}
             View::Recording(rank) => {
                 let mut recording = self.initialization.lock_recording();
                 recording.chosen_names.entry(rank).or_default().arguments = arguments;
@@ -173,7 +173,11 @@ impl Workspace {
                 let pairs = first_arguments.into_iter().zip(arguments);
                 self.initialization.aliases.changed_arguments.extend(
                     pairs.filter(|(first, new)| first != new).map(|(first, new)| {
-                        [first, new].map(|path| ProgramPath { base: base.clone(), path })
+                        [first, new].map(|path| ProgramPath {
+                            base: base.clone(),
+                            path,
+                            base_descriptor: None,
+                        })
                     }),
                 );
             }

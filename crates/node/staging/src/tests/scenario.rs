@@ -179,6 +179,7 @@ impl Scenario {
             self.workspace.get_output_path(&name, mode, Some(Rank(0)), self.call).unwrap()
         };
         let locate = |name: &str| ProgramPath {
+            base_descriptor: None,
             base: self.root.path().as_os_str().as_bytes().into(),
             path: name.into(),
         };
