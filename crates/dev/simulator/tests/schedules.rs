@@ -87,7 +87,7 @@ fn an_epoch_is_saved_although_uncoupled_ranks_are_far_apart() {
 
 #[test]
 fn a_job_at_its_tolerance_limit_outlasts_an_unreliable_network() {
-    let summary = run_schedules(95_328_896..95_328_897, Focus::Everything);
+    let summary = run_schedules(95_328_896..95_331_896, Focus::Everything);
     check_scenario(summary, Mark::DelaysAtToleranceLimit);
 }
 
