@@ -284,6 +284,8 @@ impl EventLoop<'_> {
                 let max_delay = self.history.stall_detector.measure_max_delay();
                 self.history.signals.push(create_job_signal(number, true, max_delay))
             }
+            // Under `mpiexec`, the process group of a rank does not include its launcher.
+            Received::Signal(SIGTERM) if respare_supervisor::is_termination_from_rank() => {}
             // Slurm sends it twice at a time limit, and again at the end of a grace time.
             Received::Signal(SIGTERM) if self.is_running() || self.history.is_terminating => {
                 self.begin_termination()

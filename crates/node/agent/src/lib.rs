@@ -59,6 +59,7 @@ pub fn run_agent(config: &AgentConfig, listener: &TcpListener) -> io::Result<Age
 
 fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<AgentExit> {
     let mut history = History::new(config)?;
+    respare_supervisor::record_termination_senders()?;
     loop {
         // Dropping the runtime closes every connection of the incarnation.
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

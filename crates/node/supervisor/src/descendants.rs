@@ -58,6 +58,14 @@ fn list_process_group() -> impl Iterator<Item = Pid> {
         .filter(move |pid| unsafe { libc::getpgid(pid.as_raw_pid()) } == group.as_raw_pid())
 }
 
+/// Returns whether `pid` is in the agent's process group and has a tag. It is async-signal-safe.
+pub(crate) fn is_rank_descendant(pid: Pid) -> bool {
+    // SAFETY: the call takes and returns integers.
+    let group = unsafe { libc::getpgid(pid.as_raw_pid()) };
+    group == getpgrp().as_raw_pid()
+        && read_tag(pid).is_some_and(|tag| Some(tag) != read_tag(rustix::process::getpid()))
+}
+
 fn read_tag(pid: Pid) -> Option<u64> {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
     // SAFETY: the call sets no limit, and writes only `limit`.

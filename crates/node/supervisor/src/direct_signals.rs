@@ -132,6 +132,8 @@ impl Worker {
     /// Returns whether the ranks have had a SIGTERM that may be meant for this node alone. No epoch
     /// may save its effect, until the agent has learned that and left.
     pub(crate) fn has_unconfirmed_termination(&self) -> bool {
-        self.signals.has_direct_termination && !self.signals.logged_counts.contains_key(&SIGTERM)
+        self.signals.has_direct_termination
+            && !crate::is_termination_from_rank()
+            && !self.signals.logged_counts.contains_key(&SIGTERM)
     }
 }

@@ -91,9 +91,9 @@ impl Supervisor {
         self.inputs.send(Input::AgentSignal(number));
     }
 
-    /// Returns whether the ranks have received a SIGTERM that the supervisor has not sent.
+    /// Returns whether the ranks have received a SIGTERM from outside the job.
     pub fn has_direct_termination(&self) -> bool {
-        self.has_direct_termination.load(Ordering::Relaxed)
+        self.has_direct_termination.load(Ordering::Relaxed) && !crate::is_termination_from_rank()
     }
 
     /// Takes a connection for `Service::Rank` or `Service::Worker`.

@@ -28,10 +28,12 @@ mod restart_files;
 mod restore;
 mod signals;
 mod spawn;
+mod termination_sender;
 mod watchdog;
 
 pub use direct_signals::FORWARDED_SIGNALS;
 pub use respare_staging::remove_undo_log;
+pub use termination_sender::{is_termination_from_rank, record_termination_senders};
 
 pub use config::{RankConfigurator, SupervisorConfig};
 pub use handle::Supervisor;

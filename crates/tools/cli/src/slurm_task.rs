@@ -24,7 +24,8 @@ pub struct TaskArguments {
 
 pub fn execute_agent(arguments: TaskArguments) -> anyhow::Result<ExitCode> {
     let mut command = crate::executables::create_own_command()?;
-    command.args(arguments.agent_arguments);
+    command
+        .args(arguments.agent_arguments.iter().map(|word| respare_slurm::unescape_argument(word)));
     command.envs(arguments.variable.iter().filter_map(|variable| variable.split_once('=')));
     if let Some(path) = arguments.stdin_file {
         let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;

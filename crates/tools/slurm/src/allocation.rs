@@ -1,7 +1,8 @@
 //! The Slurm allocation in which `respare run` starts its agents.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -169,12 +170,23 @@ impl Allocation {
             if let Some((name, path)) = task_option {
                 command.arg(name).arg(path);
             }
-            command.arg("--").args(agent_arguments);
+            command.arg("--").args(agent_arguments.iter().map(|word| escape_argument(word)));
             command
         };
         let step_size = if is_step_per_node { 1 } else { self.node_names.len() };
         Ok(self.node_names.chunks(step_size).map(create_agent_step).collect())
     }
+}
+
+/// Doubles a leading colon, because `srun` takes the word `:` for the start of another component.
+fn escape_argument(word: &OsStr) -> OsString {
+    let prefix = if word.as_bytes().starts_with(b":") { ":" } else { "" };
+    OsString::from_iter([prefix.as_ref(), word])
+}
+
+/// Returns the agent's argument for a `word` that [`TASK_SUBCOMMAND`] has received.
+pub fn unescape_argument(word: &OsStr) -> &OsStr {
+    word.as_bytes().strip_prefix(b":").map_or(word, OsStr::from_bytes)
 }
 
 /// Starts an `srun` that succeeds if a task starts on each of `node_names`.

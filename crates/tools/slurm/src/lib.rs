@@ -15,6 +15,6 @@ mod shared_file;
 mod step;
 mod task_variables;
 
-pub use allocation::{Allocation, TASK_SUBCOMMAND, read_job_id};
+pub use allocation::{Allocation, TASK_SUBCOMMAND, read_job_id, unescape_argument};
 pub use step::{SlurmStep, find_leaf_switch, list_step_variables, read_srun_ip};
 pub use task_variables::list_task_variables;

@@ -1,0 +1,27 @@
+//! Tells a SIGTERM that the job's own processes send, as `kill 0` in a wrapper does, from a shutdown.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::process::Pid;
+
+use crate::descendants::is_rank_descendant;
+
+static IS_FROM_RANK: AtomicBool = AtomicBool::new(false);
+
+/// Call it before any other handler of SIGTERM is registered.
+pub fn record_termination_senders() -> io::Result<()> {
+    // SAFETY: the handler only makes system calls and stores an atomic. Every SIGTERM has a `si_pid`.
+    let result = unsafe {
+        signal_hook_registry::register_sigaction(libc::SIGTERM, |information| {
+            let sender = Pid::from_raw(information.si_pid().max(0));
+            IS_FROM_RANK.store(sender.is_some_and(is_rank_descendant), Ordering::SeqCst);
+        })
+    };
+    result.map(drop)
+}
+
+/// Returns whether a local rank, or a descendant of one, has sent this process its last SIGTERM.
+pub fn is_termination_from_rank() -> bool {
+    IS_FROM_RANK.load(Ordering::SeqCst)
+}
