@@ -185,6 +185,10 @@ pub fn generate_unique_name(prefix: &str) -> String {
 /// Returns the metadata of `path` itself, or `None` if there is no such entry.
 pub fn find_metadata(path: &Path) -> Result<Option<Metadata>> {
     let result = nfs::use_current_entry(path, || fs::symlink_metadata(path));
+    // An ancestor is a symbolic link that leads nowhere.
+    if result.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::ELOOP)) {
+        return Ok(None);
+    }
     let result = result.tolerate(ErrorKind::NotADirectory);
     let result = result.tolerate(ErrorKind::NotFound).context("inspect", path)?;
     Ok(result.flatten())

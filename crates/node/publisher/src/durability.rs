@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use crate::directory::{OutputDirectory, sync_path};
-use crate::error::Result;
+use crate::error::{OutputError, Result};
 use crate::nfs;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::remote::{MountId, find_mount};
@@ -85,11 +85,9 @@ impl Durability {
 
 pub fn sync_path_if_present(path: &Path) -> Result<()> {
     match sync_path(path) {
-        Err(error)
-            if matches!(
-                error.get_io_kind(),
-                Some(ErrorKind::NotFound | ErrorKind::NotADirectory)
-            ) =>
+        Err(OutputError::Io { cause, .. })
+            if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+                || cause.raw_os_error() == Some(libc::ELOOP) =>
         {
             Ok(())
         }
