@@ -126,7 +126,9 @@ impl Worker {
             (rank.next_buffer, rank.launch) = (old_rank.next_buffer, old_rank.launch);
             let Some(process) = old_rank.process else { continue };
             let session = process.session.as_ref();
-            let is_capable = session.is_some_and(|session| session.can_roll_back_in_place);
+            // A wrapper would keep its descriptors and working directory in the lost generation.
+            let is_capable = session.is_some_and(|session| session.can_roll_back_in_place)
+                && process.get_rank_pid() == process.pid;
             let manager = process.process_manager.as_ref();
             let is_without_mpi = manager.is_none_or(|manager| manager.borrow().is_unused());
             if can_keep_processes && is_running && is_capable && is_without_mpi {
