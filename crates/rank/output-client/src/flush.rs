@@ -23,6 +23,8 @@ struct CppStream {
 /// module flushes the unit of other compilers.
 pub struct StdoutFlusher {
     cpp_streams: Vec<CppStream>,
+    python: Option<PythonRuntime>,
+    flushes_all_c_streams: bool,
 }
 
 impl StdoutFlusher {
@@ -37,15 +39,28 @@ impl StdoutFlusher {
             // SAFETY: the method takes and returns the address of the stream.
             Some(CppStream { address, flush: unsafe { find_function(flush) }? })
         });
-        Self { cpp_streams: streams.collect() }
+        Self { cpp_streams: streams.collect(), python: None, flushes_all_c_streams: false }
+    }
+
+    /// Also flushes Python's streams and all C streams, of which any can lead to stdout. That is for
+    /// regions, whose cuts flush these buffers at steps that differ between runs.
+    pub(crate) fn find_all_streams() -> Self {
+        Self {
+            python: PythonRuntime::find_functions(),
+            flushes_all_c_streams: true,
+            ..Self::find_streams()
+        }
     }
 
     /// Makes no system call if the buffers are empty.
     #[inline]
     pub fn flush_stdout(&self) -> io::Result<()> {
-        // SAFETY: glibc never frees `stdout`, even after `fclose`.
+        self.python.as_ref().inspect(|python| python.flush_streams());
+        // SAFETY: a null stream means all streams. glibc never frees `stdout`, even after `fclose`.
         unsafe {
-            if __fpending(stdout) != 0 {
+            if self.flushes_all_c_streams {
+                libc::fflush(ptr::null_mut());
+            } else if __fpending(stdout) != 0 {
                 libc::fflush(stdout);
             }
         }
@@ -67,27 +82,54 @@ pub fn flush_all_streams() {
     let flush_units =
         unsafe { find_function::<extern "C" fn(*const c_int)>(c"_gfortran_flush_i4") };
     flush_units.inspect(|flush_units| flush_units(ptr::null()));
-    flush_python_streams();
+    PythonRuntime::find_functions().inspect(PythonRuntime::flush_streams);
     // SAFETY: a null stream means all streams.
     unsafe { libc::fflush(ptr::null_mut()) };
 }
 
-fn flush_python_streams() -> Option<()> {
-    // SAFETY: these are the signatures in Python's C API.
-    let (is_initialized, acquire_lock, run_code, release_lock) = unsafe {
-        (
-            find_function::<extern "C" fn() -> c_int>(c"Py_IsInitialized")?,
-            find_function::<extern "C" fn() -> c_int>(c"PyGILState_Ensure")?,
-            find_function::<extern "C" fn(*const c_char, *mut c_void) -> c_int>(
-                c"PyRun_SimpleStringFlags",
-            )?,
-            find_function::<extern "C" fn(c_int)>(c"PyGILState_Release")?,
-        )
-    };
-    (is_initialized() != 0).then(|| {
-        let lock = acquire_lock();
-        let code = c"__import__('sys').stdout.flush(), __import__('sys').stderr.flush()";
-        run_code(code.as_ptr(), ptr::null_mut());
-        release_lock(lock);
-    })
+/// Functions of Python's C API.
+struct PythonRuntime {
+    is_initialized: extern "C" fn() -> c_int,
+    acquire_lock: extern "C" fn() -> c_int,
+    release_lock: extern "C" fn(c_int),
+    get_sys_attribute: extern "C" fn(*const c_char) -> *mut c_void,
+    call_method:
+        unsafe extern "C" fn(*mut c_void, *const c_char, *const c_char, ...) -> *mut c_void,
+    release_object: extern "C" fn(*mut c_void),
+    clear_error: extern "C" fn(),
+}
+
+impl PythonRuntime {
+    fn find_functions() -> Option<Self> {
+        // SAFETY: the fields have the signatures of these functions.
+        unsafe {
+            Some(Self {
+                is_initialized: find_function(c"Py_IsInitialized")?,
+                acquire_lock: find_function(c"PyGILState_Ensure")?,
+                release_lock: find_function(c"PyGILState_Release")?,
+                get_sys_attribute: find_function(c"PySys_GetObject")?,
+                call_method: find_function(c"PyObject_CallMethod")?,
+                release_object: find_function(c"Py_DecRef")?,
+                clear_error: find_function(c"PyErr_Clear")?,
+            })
+        }
+    }
+
+    /// A stream can be absent or closed. After a failed write it keeps its bytes, so that the
+    /// program's own next flush gets the error.
+    fn flush_streams(&self) {
+        if (self.is_initialized)() == 0 {
+            return;
+        }
+        let lock = (self.acquire_lock)();
+        for name in [c"stdout", c"stderr"] {
+            let stream = (self.get_sys_attribute)(name.as_ptr());
+            // SAFETY: a null format means no argument. Both functions accept a null object.
+            (self.release_object)(unsafe {
+                (self.call_method)(stream, c"flush".as_ptr(), ptr::null())
+            });
+            (self.clear_error)();
+        }
+        (self.release_lock)(lock);
+    }
 }

@@ -66,9 +66,8 @@ fn run_generations<S: State>(
             Err(error) => process.roll_back_after(error)?,
         }
         assert!(process.get_restored_step().is_some(), "a fresh start relaunches the process");
-        if env::current_dir().ok().as_ref() != Some(&working_directory) {
-            env::set_current_dir(&working_directory)?;
-        }
+        // Even under the same name, the directory can be a working copy of the lost generation.
+        env::set_current_dir(&working_directory)?;
     }
 }
 

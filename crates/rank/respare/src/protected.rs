@@ -4,10 +4,10 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 
-use respare_output_client::regions::RegionsOutput;
+use respare_output_client::regions::{RegionsOutput, encode_changed_names, find_rollback_obstacle};
 use respare_rank_ipc::{
-    AgentAddress, CallArrival, MappingCache, MonotonicTime, RankMessage, RegionTable, ResumeState,
-    SnapshotSource, SupervisorMessage,
+    AgentAddress, CallArrival, Greeting, MappingCache, MonotonicTime, RankMessage, RegionTable,
+    ResumeState, SnapshotSource, SupervisorMessage,
 };
 use respare_types::ranks::MessageCount;
 use respare_types::{Generation, Step};
@@ -19,6 +19,23 @@ use crate::{Error, Result};
 /// Completes "cannot ..." for the errors of [`RegionsOutput`].
 const STAGE_OUTPUT: &str = "stage the program's output";
 const MAP_BUFFER: &str = "map a snapshot buffer";
+/// The region for [`encode_changed_names`]. No name of the C API contains a null byte.
+const NAMES_REGION: &str = "\0held files";
+
+/// Describes `regions`, and `changed_names` unless that is empty.
+fn create_live_state<'a>(
+    mut regions: Vec<RegionView<'a>>,
+    changed_names: &'a mut [u8],
+) -> LiveState<'a> {
+    add_names_region(&mut regions, changed_names);
+    LiveState::new(regions)
+}
+
+fn add_names_region<'a>(regions: &mut Vec<RegionView<'a>>, changed_names: &'a mut [u8]) {
+    if !changed_names.is_empty() {
+        regions.push(RegionView::from_slice(NAMES_REGION, changed_names));
+    }
+}
 
 /// A saved snapshot whose region table has been verified.
 struct SavedSnapshot {
@@ -65,13 +82,31 @@ impl ProtectedRank {
         let (mappings, has_touched_regions, timeline) = Default::default();
         let mut rank =
             Self { link, flush_hook: None, output, mappings, has_touched_regions, timeline };
-        rank.start_next_generation()?;
+        let (generation, resume) = link.wait_for_generation()?;
+        rank.start_generation(generation, resume)?;
         Ok(Some(rank))
     }
 
-    /// Waits for a generation after the current one.
+    /// Waits for a generation after the current one, and enters it or lets the agent relaunch the rank.
     pub fn start_next_generation(&mut self) -> Result<()> {
         let (generation, resume) = self.link.wait_for_generation()?;
+        if let Some(cause) =
+            find_rollback_obstacle().map_err(Error::wrap_io("inspect the process"))?
+        {
+            // Before `GenerationStarted`, the agent answers a failure with a new process.
+            AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::Crashed {
+                identity,
+                cause,
+            });
+        }
+        self.start_generation(generation, resume)
+    }
+
+    fn start_generation(
+        &mut self,
+        generation: Generation,
+        resume: Option<ResumeState>,
+    ) -> Result<()> {
         self.flush_output();
         if resume.is_some() {
             self.output.begin_generation(generation).map_err(Error::wrap_io(STAGE_OUTPUT))?;
@@ -152,7 +187,10 @@ impl ProtectedRank {
         while self.wait_for_saved_snapshot()?.is_some()
             && let Some(SavedSnapshot { source, file, table }) = &self.timeline.saved
         {
-            let ordered_regions = match_regions(table, regions)?;
+            self.output.restored_names = vec![0; table.get_size(NAMES_REGION).unwrap_or(0)];
+            let mut regions = regions.to_vec();
+            add_names_region(&mut regions, &mut self.output.restored_names);
+            let ordered_regions = match_regions(table, &regions)?;
             let snapshot =
                 self.mappings.map_snapshot(source, file).map_err(Error::wrap_io(MAP_BUFFER))?;
             self.timeline.has_restored_regions =
@@ -184,7 +222,8 @@ impl ProtectedRank {
     fn finish_initialization(&mut self, step: u64) -> Result<()> {
         let Some(resume) = self.timeline.resume else { return Ok(()) };
         let saved = self.wait_for_saved_snapshot()?.expect("the rank resumes");
-        let has_regions = !saved.table.entries.is_empty();
+        let has_names = saved.table.get_size(NAMES_REGION).is_some();
+        let has_regions = saved.table.entries.len() > usize::from(has_names);
         let entries = saved.source.restart_directory.as_ref().map(std::fs::read_dir).transpose();
         // A program that has read its restart files may have removed their directory.
         let has_files = entries.map_or(true, |entries| entries.into_iter().flatten().count() > 0);
@@ -197,6 +236,9 @@ impl ProtectedRank {
         } else if step != resume.step.0 {
             format!("the first checkpoint call has step {step}; it must have the restored step")
         } else {
+            if has_names && !self.timeline.has_restored_regions {
+                self.restore(&[])?;
+            }
             self.timeline.saved = None;
             self.timeline.is_stop_requested = resume.is_stop_requested;
             return Ok(());
@@ -219,7 +261,8 @@ impl ProtectedRank {
             return Err(Error::Rollback);
         }
         self.flush_output();
-        let state = LiveState::new(regions);
+        let mut changed_names = encode_changed_names();
+        let state = create_live_state(regions, &mut changed_names);
         self.link.send(&RankMessage::ArrivedAtLimit(CallArrival {
             call: self.timeline.next_call - 1,
             step: Step(step),
@@ -244,7 +287,8 @@ impl ProtectedRank {
         self.timeline.restart_write_directory = None;
         self.flush_output();
         self.output.resume_stdout().map_err(Error::wrap_io(STAGE_OUTPUT))?;
-        let state = LiveState::new(regions);
+        let mut changed_names = encode_changed_names();
+        let state = create_live_state(regions, &mut changed_names);
         self.link.send(&RankMessage::RestartFilesWritten { is_valid, size: state.get_size() })?;
         self.serve_requests(&state)
     }

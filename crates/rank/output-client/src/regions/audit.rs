@@ -11,7 +11,7 @@ use rustix::fs::FileType;
 use rustix::io::Errno;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 
-use super::append_file::lock_descriptors;
+use super::held_files;
 use crate::open_files::{Descriptor, list_descriptors, list_open_files, parse_path};
 use crate::{OutputClient, stdin};
 
@@ -31,7 +31,7 @@ fn get_program_path(path: &Path) -> PathBuf {
     parse_path(path.as_os_str().as_bytes(), None, false).map_or(path.into(), |file| file.name)
 }
 
-fn has_child_process() -> bool {
+pub(super) fn has_child_process() -> bool {
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     !matches!(waitid(WaitId::All, options), Err(Errno::CHILD))
 }
@@ -56,7 +56,7 @@ impl Audit {
     /// Returns the state and its remedy, which complete "rank N ...".
     pub fn find_obstacle(&self, client: &OutputClient) -> io::Result<Option<String>> {
         let obstacle = match self.find_process_state()? {
-            None => self.find_file_state(client)?,
+            None => self.find_file_state(client)?.or_else(held_files::find_unrestorable_state),
             obstacle => obstacle,
         };
         Ok(obstacle.map(|(state, remedy)| {
@@ -101,7 +101,7 @@ impl Audit {
             let is_staged = parse_path(path, None, false).is_some();
             let is_stateless = match file_type {
                 FileType::RegularFile if descriptor.is_writable => {
-                    is_staged && lock_descriptors().contains(&descriptor.number)
+                    is_staged && held_files::contains_descriptor(descriptor.number)
                 }
                 FileType::RegularFile => {
                     offset == 0 && (is_stdin || self.is_rust_api && !is_staged)

@@ -6,7 +6,11 @@
 
 mod append_file;
 mod audit;
+mod held_files;
+mod rollback;
 
+use std::fs::File;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::{env, io};
 
@@ -14,6 +18,8 @@ use respare_types::{Epoch, Generation};
 
 pub use self::append_file::AppendFile;
 use self::audit::Audit;
+pub use self::held_files::encode_changed_names;
+pub use self::rollback::find_rollback_obstacle;
 use crate::protocol::LAUNCH_DIRECTORY_VARIABLE;
 use crate::symbols::{find_function, find_symbol};
 use crate::{OutputClient, OutputMode, StdoutFlusher};
@@ -28,6 +34,10 @@ pub struct RegionsOutput {
     pub progress_hook: Option<fn()>,
     /// `None` before the first checkpoint call of a generation.
     audit: Option<Audit>,
+    /// What [`encode_changed_names`] has returned at the cut that this generation resumes.
+    pub restored_names: Vec<u8>,
+    /// A redirected stdout, while descriptor 1 leads to `/dev/null`.
+    suspended_stdout: Option<OwnedFd>,
 }
 
 impl RegionsOutput {
@@ -44,17 +54,22 @@ impl RegionsOutput {
             )?;
         }
         client.announce_regions()?;
-        append_file::adopt_redirected_streams()?;
+        held_files::set_append_flag_on_streams()?;
         // Ranks that roll back in place do not create again what they created up to here.
         if is_rust_api {
             client.note_resume_query();
         }
         Ok(Self {
             client,
-            flusher: StdoutFlusher::find_streams(),
+            flusher: match is_rust_api {
+                true => StdoutFlusher::find_streams(),
+                false => StdoutFlusher::find_all_streams(),
+            },
             is_rust_api,
             progress_hook: None,
             audit: None,
+            restored_names: Vec::new(),
+            suspended_stdout: None,
         })
     }
 
@@ -81,10 +96,14 @@ impl RegionsOutput {
     #[cold]
     fn finish_initialization(&mut self) -> io::Result<()> {
         self.audit = Some(Audit::record_initial_state(self.is_rust_api)?);
+        held_files::adopt_redirected_streams(self.client.get_generation())?;
         if !self.client.is_reinitializing() {
             return Ok(());
         }
-        append_file::reopen_in_generation(self.client.get_generation())?;
+        held_files::reopen_in_generation(
+            self.client.get_generation(),
+            &std::mem::take(&mut self.restored_names),
+        )?;
         self.client.report_reinitialization_finished()?;
         self.client.note_open_files()?;
         self.client.wait_for_round(false, self.progress_hook)
@@ -94,12 +113,17 @@ impl RegionsOutput {
     /// prints while it writes restart files depends on where the epochs fall.
     pub fn discard_stdout(&mut self) -> io::Result<()> {
         self.flusher.flush_stdout()?;
+        if held_files::contains_descriptor(libc::STDOUT_FILENO) {
+            self.suspended_stdout = Some(io::stdout().as_fd().try_clone_to_owned()?);
+            rustix::stdio::dup2_stdout(File::options().write(true).open("/dev/null")?)?;
+        }
         self.client.discard_stdout()
     }
 
     /// Ends [`Self::discard_stdout`].
     pub fn resume_stdout(&mut self) -> io::Result<()> {
         self.flusher.flush_stdout()?;
+        self.suspended_stdout.take().map(rustix::stdio::dup2_stdout).transpose()?;
         self.client.resume_stdout()
     }
 
@@ -110,6 +134,7 @@ impl RegionsOutput {
         if let Some(obstacle) = audit.find_obstacle(&self.client)? {
             return self.client.report_unprotected(&obstacle);
         }
+        held_files::set_append_flag_on_streams()?;
         // SAFETY: the library that stages files defines the function with this signature.
         let check = unsafe { find_function::<extern "C" fn()>(c"respare_staging_check_libraries") };
         check.inspect(|check| check());

@@ -1,0 +1,24 @@
+//! Decides whether a process can enter the next generation, or must be relaunched.
+
+use std::{fs, io, process};
+
+use super::audit::has_child_process;
+use super::held_files;
+use crate::open_files::{STAGING_MARKER, list_descriptors};
+
+/// Returns what would carry the lost generation into the next one. It completes "rank N ...".
+///
+/// Any thread counts, since even one that outlives all steps can have lost work in its queue.
+pub fn find_rollback_obstacle() -> io::Result<Option<&'static str>> {
+    if fs::read_dir("/proc/self/task")?.count() > 1 {
+        return Ok(Some("has another thread"));
+    }
+    if has_child_process() {
+        return Ok(Some("has a child process"));
+    }
+    let has_staged_descriptor = list_descriptors(process::id())?.iter().any(|descriptor| {
+        descriptor.path.to_string_lossy().contains(STAGING_MARKER)
+            && !held_files::contains_descriptor(descriptor.number)
+    });
+    Ok(has_staged_descriptor.then_some("holds a file or directory of the lost generation"))
+}
