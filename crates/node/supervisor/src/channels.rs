@@ -1,16 +1,32 @@
 //! Opens the channels of the built-in communicator. Ranks neither listen nor know the job's secret.
 
+use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use respare_net::{Accepted, Service};
 use respare_rank_ipc::SupervisorMessage;
 use respare_types::Rank;
 use respare_types::ranks::RankFailureKind;
+use rustix::net::sockopt;
 
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::rank::Stage;
+
+/// A channel is probed after this many idle failure timeouts, and broken after as many probes.
+const KEEPALIVE_FACTOR: u32 = 5;
+
+/// Sets the time for which the peer's kernel may be silent. The communicator applies it to
+/// unacknowledged data too, for which the kernel sends no keepalive probe.
+fn enable_keepalive(socket: &OwnedFd, failure_timeout: Duration) -> io::Result<()> {
+    let interval = failure_timeout.clamp(Duration::from_secs(1), Duration::from_secs(3600));
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_FACTOR * interval)?;
+    sockopt::set_tcp_keepintvl(socket, interval)?;
+    sockopt::set_tcp_keepcnt(socket, KEEPALIVE_FACTOR)?;
+    Ok(sockopt::set_socket_keepalive(socket, true)?)
+}
 
 impl Worker {
     pub(crate) fn open_channel(&mut self, index: usize, destination: Rank) {
@@ -76,9 +92,16 @@ impl Worker {
     }
 
     fn deliver_channel(&mut self, index: usize, peer: Rank, socket: OwnedFd) {
-        let message =
-            SupervisorMessage::Channel { peer, is_local: self.find_index(peer).is_some() };
-        let rank = &mut self.ranks[index];
+        let is_local = self.find_index(peer).is_some();
+        let (message, rank) =
+            (SupervisorMessage::Channel { peer, is_local }, &mut self.ranks[index]);
+        if !is_local
+            && let Err(error) = enable_keepalive(&socket, self.context.config.failure_timeout)
+        {
+            return rank.activity.record_broken_channel(format!(
+                "the channel to rank {peer} cannot be configured: {error}"
+            ));
+        }
         match rank.stage {
             Stage::Launching | Stage::RollingBack => rank.pending_channels.push((message, socket)),
             _ => rank.send(&message, Some(socket)),

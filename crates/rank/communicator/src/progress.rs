@@ -18,6 +18,7 @@ use crate::message::{Envelope, Incoming, Outgoing, WireTag};
 use crate::peer::{Peer, PeerTable};
 use crate::provider::ChannelProvider;
 use crate::spin::{IdleAction, IdlePeriod, SpinPolicy};
+use crate::transport::liveness::LIVENESS_CHECK_INTERVAL;
 use crate::transport::{SCRATCH_BYTES, Transport};
 
 /// After this time a receiver opens the channel itself, to learn whether the sender has finalized.
@@ -42,6 +43,7 @@ pub(crate) struct Engine {
     network: Option<Network>,
     spin_policy: SpinPolicy,
     scratch: Vec<u8>,
+    liveness_checked_at: Instant,
 }
 
 /// The operations of one exchange.
@@ -67,6 +69,7 @@ impl Engine {
             network: None,
             spin_policy: SpinPolicy::default(),
             scratch: vec![0; SCRATCH_BYTES],
+            liveness_checked_at: Instant::now(),
         }
     }
 
@@ -104,7 +107,7 @@ impl Engine {
             let has_progressed = match action {
                 IdleAction::PollAwaitedPeers => self.poll_awaited_peers(batch)?,
                 IdleAction::PollAllPeers => {
-                    self.collect_events(Some(Duration::ZERO))?;
+                    self.collect_events(Duration::ZERO)?;
                     self.poll_all_peers(batch)?
                 }
                 IdleAction::Sleep => self.sleep_until_event(batch)?,
@@ -272,8 +275,22 @@ impl Engine {
             return Ok(has_progressed);
         }
         self.check_interruption()?;
-        self.collect_events(timeout)?;
+        self.check_liveness()?;
+        self.collect_events(timeout.unwrap_or(LIVENESS_CHECK_INTERVAL))?;
         self.poll_awaited_peers(batch)
+    }
+
+    fn check_liveness(&mut self) -> Result {
+        if self.liveness_checked_at.elapsed() < LIVENESS_CHECK_INTERVAL {
+            return Ok(());
+        }
+        self.liveness_checked_at = Instant::now();
+        for channel in self.table.peers.iter_mut().flat_map(|peer| &mut peer.channels) {
+            if let Transport::Tcp(transport) = &mut channel.transport {
+                transport.check_liveness().map_err(describe_system_error("inspect a channel"))?;
+            }
+        }
+        Ok(())
     }
 
     /// Requests the channels that receives have lacked for too long. Returns the time until the
@@ -300,8 +317,8 @@ impl Engine {
         Ok(timeout)
     }
 
-    fn collect_events(&mut self, timeout: Option<Duration>) -> Result {
-        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+    fn collect_events(&mut self, timeout: Duration) -> Result {
+        let timeout = Timespec::try_from(timeout).ok();
         let mut buffer = [MaybeUninit::uninit(); 64];
         let epoll_fd = &get_network(&mut self.network).epoll_fd;
         let (events, _) = match epoll::wait(epoll_fd, &mut buffer, timeout.as_ref()) {

@@ -1,5 +1,6 @@
 //! The two transports behind one interface. No operation blocks.
 
+pub(crate) mod liveness;
 mod outcome;
 mod ring;
 mod shared_memory;

@@ -1,13 +1,14 @@
 //! Checksummed fragments on a TCP stream.
 
 use std::io::{self, IoSlice};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 
 use bytemuck::{Pod, Zeroable};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
 use twox_hash::XxHash3_64;
 
+use super::liveness::is_peer_unresponsive;
 use super::outcome::{Result, TransportError, WriteStatus};
 use crate::inbox::Delivery;
 use crate::message::Envelope;
@@ -48,6 +49,7 @@ struct PayloadCursor {
 pub(crate) struct TcpTransport {
     stream: TcpStream,
     pub is_readable: bool,
+    has_timed_out: bool,
     /// The header of the fragment that is being written.
     outgoing_header: Option<Header>,
     /// The offset of that fragment in its message.
@@ -65,6 +67,7 @@ impl TcpTransport {
         Ok(Self {
             stream,
             is_readable: true,
+            has_timed_out: false,
             outgoing_header: None,
             outgoing_offset: 0,
             written_bytes: 0,
@@ -72,6 +75,16 @@ impl TcpTransport {
             incoming_header_bytes: 0,
             incoming_payload: None,
         })
+    }
+
+    /// Makes later reads and writes fail if the connection loses all packets.
+    pub fn check_liveness(&mut self) -> io::Result<()> {
+        if !self.has_timed_out && is_peer_unresponsive(&self.stream)? {
+            self.has_timed_out = true;
+            // It fails only if the kernel has ended the connection already.
+            let _ = self.stream.shutdown(Shutdown::Both);
+        }
+        Ok(())
     }
 
     pub fn write_fragment(&mut self, envelope: &Envelope, message: &[u8]) -> Result<WriteStatus> {
@@ -115,6 +128,7 @@ impl TcpTransport {
                 self.is_readable = false;
                 return Ok(false);
             }
+            Ok((0, _)) if self.has_timed_out => return Err(Errno::TIMEDOUT.into()),
             Ok((0, _)) => return Err(TransportError::describe_end_of_stream()),
             result => result?.0,
         };
