@@ -15,6 +15,8 @@ pub enum PartLabel {
     RestartFile {
         rank: Rank,
         name: String,
+        /// The type and the permissions, as in `st_mode`. A directory is an empty part.
+        mode: u32,
     },
     /// The record of the node's sealed output.
     Output,
@@ -28,7 +30,7 @@ impl fmt::Display for PartLabel {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Snapshot(rank) => write!(formatter, "the snapshot of rank {rank}"),
-            Self::RestartFile { rank, name } => {
+            Self::RestartFile { rank, name, .. } => {
                 write!(formatter, "the restart file {name:?} of rank {rank}")
             }
             Self::Output => formatter.write_str("the output record"),

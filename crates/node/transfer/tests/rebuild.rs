@@ -82,7 +82,11 @@ fn every_kind_of_storage_is_encoded() {
     let create_file = |name: &str, length| {
         let mut file = tempfile::tempfile().unwrap();
         file.write_all(&create_random_bytes(length)).unwrap();
-        Part::from_file(PartLabel::RestartFile { rank: Rank(0), name: name.into() }, file).unwrap()
+        Part::from_file(
+            PartLabel::RestartFile { rank: Rank(0), name: name.into(), mode: 0o100644 },
+            file,
+        )
+        .unwrap()
     };
     let parts = vec![
         Part::from_live_memory(PartLabel::Snapshot(Rank(0)), live, checksums),

@@ -141,8 +141,7 @@ impl Worker {
         }
         match restart_files::take_files(rank, directory) {
             Ok(files) => self.spawn_blocking_task(move || {
-                let parts = files.into_iter().map(|(label, file)| Part::from_file(label, file));
-                TaskResult::RestartFilesChecksummed(epoch, rank, parts.collect())
+                TaskResult::RestartFilesChecksummed(epoch, rank, files.into_parts())
             }),
             Err(description) => self.fail_at_cut(index, description),
         }

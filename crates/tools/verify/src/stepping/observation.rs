@@ -51,7 +51,7 @@ impl Observation {
                         offset += size;
                     }
                 }
-                PartLabel::RestartFile { rank, name } => {
+                PartLabel::RestartFile { rank, name, .. } => {
                     let digest = compute_checksum(&postcard::to_stdvec(manifest)?);
                     digests.insert(
                         StateItem { rank, kind: "restart file", name },
