@@ -110,7 +110,10 @@ pub unsafe extern "C" fn respare_fortran_protect(
     };
     let name = name.trim_ascii_end();
     let problem = match usize::try_from(element_count) {
-        Err(_) => "is an assumed-size array; pass a section with an upper bound",
+        Err(_) => {
+            "is an assumed-size array, or an empty one like a(5:3), which gfortran describes alike; \
+             pass a section whose upper bound is at least its lower bound minus 1"
+        }
         Ok(2..) if !is_contiguous => "is not contiguous; protect the whole array",
         Ok(element_count) => {
             let name = [name, &[0]].concat();
@@ -119,7 +122,11 @@ pub unsafe extern "C" fn respare_fortran_protect(
             return unsafe { crate::respare_protect(name.as_ptr().cast(), array.address, size) };
         }
     };
-    catch_errors("respare_protect", || {
+    with_session("respare_protect", |session| {
+        // An image ignores registrations. An unprotected run reports only what is surely wrong.
+        if !session.saves_regions() && (element_count < 0 || !session.is_unprotected()) {
+            return Ok(0);
+        }
         Err(Error::Usage(format!("region {:?} {problem}", String::from_utf8_lossy(name))))
     })
 }
