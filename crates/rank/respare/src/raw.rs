@@ -56,6 +56,14 @@ pub fn is_launched_for_regions() -> bool {
     env::var_os(environment::SOCKET).is_some() && env::var_os(environment::SNAPSHOT).is_none()
 }
 
+/// Ends the job with exit status 2 and `cause`, which completes "rank N ...".
+pub fn refuse_program(cause: &str) -> ! {
+    AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::Unsupported {
+        identity,
+        cause,
+    })
+}
+
 /// Ends the job if a wrapper script has replaced one of these values. MPI may have read it already.
 fn check_reduction_order_variables() {
     for (name, expected) in environment::REDUCTION_ORDER_VARIABLES {
@@ -65,10 +73,7 @@ fn check_reduction_order_variables() {
                  respare's value {expected}",
                 actual.display()
             );
-            AgentAddress::exit_with_failure(&cause, |identity, cause| Greeting::Unsupported {
-                identity,
-                cause,
-            });
+            refuse_program(&cause);
         }
     }
 }

@@ -6,10 +6,10 @@ use std::mem::transmute;
 use std::sync::OnceLock;
 
 use super::imports::Import;
-use super::ledger::{Transfer, lock_ledger};
+use super::ledger::{Transfer, WindowAccess, lock_ledger};
 
-/// The parameter count of `MPI_Sendrecv`.
-const MAX_ARGUMENT_COUNT: usize = 12;
+/// The parameter count of `MPI_Rget_accumulate`.
+const MAX_ARGUMENT_COUNT: usize = 13;
 
 /// What a function does. `flag` is the index of the argument that says whether it has done that.
 #[derive(Clone, Copy)]
@@ -19,14 +19,40 @@ pub(super) enum Operation {
     Receive,
     PostReceive,
     CreateReceive,
-    Exchange { is_blocking: bool },
-    Match { flag: Option<usize> },
-    ReceiveMatched { is_blocking: bool },
-    Start { is_array: bool },
+    Exchange {
+        is_blocking: bool,
+    },
+    Match {
+        flag: Option<usize>,
+    },
+    ReceiveMatched {
+        is_blocking: bool,
+    },
+    Start {
+        is_array: bool,
+    },
     FreeRequest,
-    CompleteAll { is_array: bool, flag: Option<usize> },
+    CompleteAll {
+        is_array: bool,
+        flag: Option<usize>,
+    },
     CompleteAny,
     CompleteSome,
+    CreateUncountedRequest {
+        is_persistent: bool,
+    },
+    CreateCommunicator,
+    FreeCommunicator,
+    /// `target` and `window` are indexes of arguments.
+    AccessWindow {
+        target: usize,
+        window: usize,
+        is_fetch: bool,
+    },
+    CompleteAccesses {
+        has_target: bool,
+        is_local: bool,
+    },
 }
 
 /// The constants in which the ABIs of Open MPI and of the MPICH family differ.
@@ -54,11 +80,13 @@ const MPICH_ABI: Abi = Abi {
 };
 
 type Query = unsafe extern "C" fn(usize, &mut c_int) -> c_int;
+type StatusQuery = unsafe extern "C" fn(usize, &mut c_int, usize) -> c_int;
 
 pub(super) struct Library {
     abi: Abi,
     get_rank: Query,
     test_cancelled: Query,
+    get_request_status: StatusQuery,
 }
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
@@ -76,7 +104,15 @@ impl Library {
                 None => import.find_symbol("MPIR_Dup_fn").map(|_| MPICH_ABI)?,
             };
             let get_rank = find_query("PMPI_Comm_rank")?;
-            Some(Self { abi, get_rank, test_cancelled: find_query("PMPI_Test_cancelled")? })
+            let address = import.find_symbol("PMPI_Request_get_status")?;
+            // SAFETY: the function takes a handle, and pointers to a flag and a status.
+            let get_request_status = unsafe { transmute::<usize, StatusQuery>(address) };
+            Some(Self {
+                abi,
+                get_rank,
+                get_request_status,
+                test_cancelled: find_query("PMPI_Test_cancelled")?,
+            })
         };
         find_library().map(|library| LIBRARY.get_or_init(|| library)).is_some()
     }
@@ -122,11 +158,12 @@ impl Call {
         #[rustfmt::skip]
         type Function = unsafe extern "C" fn(
             usize, usize, usize, usize, usize, usize, usize, usize, usize, usize, usize, usize,
+            usize,
         ) -> c_int;
-        let [a, b, c, d, e, f, g, h, i, j, k, l] = self.arguments;
+        let [a, b, c, d, e, f, g, h, i, j, k, l, m] = self.arguments;
         // SAFETY: see `Call`. A C function ignores arguments after its own.
         match unsafe {
-            transmute::<usize, Function>(self.target)(a, b, c, d, e, f, g, h, i, j, k, l)
+            transmute::<usize, Function>(self.target)(a, b, c, d, e, f, g, h, i, j, k, l, m)
         } {
             0 => Ok(()),
             error_code => Err(error_code),
@@ -146,6 +183,18 @@ impl Call {
         }
     }
 
+    /// Returns a handle that is passed by value.
+    fn get_handle(&self, argument: usize) -> usize {
+        match self.library.abi.has_pointer_handles {
+            true => self.arguments[argument],
+            false => self.arguments[argument] as c_int as usize,
+        }
+    }
+
+    fn get_communicator_id(&self, communicator: usize) -> u64 {
+        lock_ledger().get_communicator_id(self.get_handle(communicator))
+    }
+
     fn list_requests(&self, is_array: bool) -> impl Iterator<Item = usize> {
         let count = if is_array { self.arguments[0] as c_int } else { 1 };
         (0..count.max(0) as usize).map(move |index| self.read_handle(is_array.into(), index))
@@ -161,15 +210,27 @@ impl Call {
     /// Returns `None` for `MPI_PROC_NULL`, as does [`Self::describe_receive`].
     fn describe_send(&self, communicator: usize) -> Option<Transfer> {
         let destination = (self.arguments[3] as c_int).try_into().ok()?;
-        Some(Transfer::Send { source: self.get_own_rank(communicator), destination })
+        Some(Transfer::Send {
+            source: self.get_own_rank(communicator),
+            destination,
+            tag: self.arguments[4] as u32,
+            communicator_id: self.get_communicator_id(communicator),
+        })
     }
 
     fn describe_receive(&self, source: usize, communicator: usize) -> Option<Transfer> {
+        // `MPI_ANY_TAG` is negative.
+        let tag = (self.arguments[source + 1] as c_int).try_into().ok();
         let source = match self.arguments[source] as c_int {
             source if source == self.library.abi.any_source => None,
             source => Some(source.try_into().ok()?),
         };
-        Some(Transfer::Receive { source, destination: self.get_own_rank(communicator) })
+        Some(Transfer::Receive {
+            source,
+            destination: self.get_own_rank(communicator),
+            tag,
+            communicator_id: self.get_communicator_id(communicator),
+        })
     }
 
     fn provide_statuses(&mut self, count: usize) {
@@ -183,25 +244,45 @@ impl Call {
         self.arguments[self.last] + index * self.library.abi.status_bytes
     }
 
-    /// Takes the source of a wildcard receive from the status with `index`.
-    fn resolve_source(&self, transfer: Transfer, index: usize) -> Transfer {
-        let Transfer::Receive { source: None, destination } = transfer else { return transfer };
-        let address = self.get_status(index) + self.library.abi.source_offset;
-        // SAFETY: MPI has filled this status.
-        let source = unsafe { (address as *const c_int).read() };
-        Transfer::Receive { source: source.try_into().ok(), destination }
+    /// Takes the source and the tag of a wildcard receive from the status at the address `status`.
+    fn resolve_wildcards(&self, mut transfer: Transfer, status: usize) -> Transfer {
+        if let Transfer::Receive { source, tag, .. } = &mut transfer {
+            let fields = (status + self.library.abi.source_offset) as *const c_int;
+            // SAFETY: MPI has filled this status. In both ABIs the tag follows the source.
+            let read_field = |index| unsafe { fields.add(index).read() }.try_into().ok();
+            (*source, *tag) = (source.or_else(|| read_field(0)), tag.or_else(|| read_field(1)));
+        }
+        transfer
     }
 
-    fn is_cancelled(&self, index: usize) -> bool {
-        let mut flag = 0;
+    /// Counts the receive of a request that has completed with the status at the address `status`.
+    fn count_completion(&self, transfer: Transfer, status: usize) {
+        let Transfer::Receive { .. } = transfer else { return };
+        let mut is_cancelled = 0;
         // SAFETY: MPI has filled this status.
-        unsafe { (self.library.test_cancelled)(self.get_status(index), &mut flag) };
-        flag != 0
+        unsafe { (self.library.test_cancelled)(status, &mut is_cancelled) };
+        if is_cancelled == 0 {
+            lock_ledger().count_transfer(self.resolve_wildcards(transfer, status));
+        }
+    }
+
+    /// A receive that is freed before it completes stays in flight, as nothing shows when it ends.
+    fn release_request(&self, handle: usize) {
+        let request = lock_ledger().requests.remove(&handle);
+        let Some(request) = request.filter(|request| request.is_active) else { return };
+        let (mut is_complete, mut status) = (0, [0_u64; 3]);
+        let status = status.as_mut_ptr() as usize;
+        // SAFETY: the request is not freed yet, and `status` is large enough for both ABIs.
+        let result = unsafe { (self.library.get_request_status)(handle, &mut is_complete, status) };
+        if result == 0 && is_complete != 0 {
+            self.count_completion(request.transfer, status);
+        }
     }
 
     fn count_transfer(&self, transfer: Option<Transfer>) {
-        transfer
-            .inspect(|&transfer| lock_ledger().count_transfer(self.resolve_source(transfer, 0)));
+        transfer.inspect(|&transfer| {
+            lock_ledger().count_transfer(self.resolve_wildcards(transfer, self.get_status(0)))
+        });
     }
 
     fn add_request(&self, transfer: Option<Transfer>, is_persistent: bool) {
@@ -228,7 +309,8 @@ impl Call {
             ReceiveMatched { .. } => {
                 matched_message = lock_ledger().matched_messages.remove(&self.read_handle(3, 0));
             }
-            FreeRequest => drop(lock_ledger().requests.remove(&self.read_handle(0, 0))),
+            FreeRequest => self.release_request(self.read_handle(0, 0)),
+            FreeCommunicator => drop(lock_ledger().communicators.remove(&self.read_handle(0, 0))),
             _ => {}
         }
         self.forward()?;
@@ -246,12 +328,34 @@ impl Call {
             Match { flag } if self.is_flag_set(flag) => {
                 if let Some(transfer) = self.describe_receive(0, 2) {
                     let handle = self.read_handle(self.last - 1, 0);
-                    lock_ledger().matched_messages.insert(handle, self.resolve_source(transfer, 0));
+                    lock_ledger()
+                        .matched_messages
+                        .insert(handle, self.resolve_wildcards(transfer, self.get_status(0)));
                 }
             }
             ReceiveMatched { is_blocking } => self.record_receive(matched_message, is_blocking),
             Start { is_array } => {
                 self.list_requests(is_array).for_each(|handle| lock_ledger().start_request(handle));
+            }
+            CreateUncountedRequest { is_persistent } => {
+                self.add_request(Some(Transfer::Uncounted), is_persistent)
+            }
+            CreateCommunicator => {
+                lock_ledger().add_communicator(self.get_handle(0), self.read_handle(self.last, 0))
+            }
+            AccessWindow { target, window, is_fetch } => {
+                // `MPI_PROC_NULL` is negative.
+                if let Ok(target) = (self.arguments[target] as c_int).try_into() {
+                    let access = WindowAccess { window: self.get_handle(window), target, is_fetch };
+                    lock_ledger().window_accesses.insert(access);
+                }
+            }
+            CompleteAccesses { has_target, is_local } => {
+                lock_ledger().window_accesses.retain(|access| {
+                    access.window != self.get_handle(self.last)
+                        || has_target && access.target != self.arguments[0] as u32
+                        || is_local && !access.is_fetch
+                });
             }
             _ => {}
         }
@@ -289,12 +393,8 @@ impl Call {
         };
         for (position, index) in completed_indexes.into_iter().enumerate() {
             if let Some(&Some((handle, request))) = receives.get(index as usize) {
-                let is_cancelled = self.is_cancelled(position);
-                let mut ledger = lock_ledger();
-                ledger.finish_request(handle, request);
-                if !is_cancelled {
-                    ledger.count_transfer(self.resolve_source(request.transfer, position));
-                }
+                lock_ledger().finish_request(handle, request);
+                self.count_completion(request.transfer, self.get_status(position));
             }
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! Counts the point-to-point messages of a program whose snapshot is its regions, so that the
-//! coordinator refuses a cut that a message crosses. See journal/messages-under-regions.md.
+//! coordinator refuses a cut that a message crosses. The rank itself refuses one that a collective or
+//! one-sided operation crosses. See journal/messages-under-regions.md.
 
 mod calls;
 mod imports;
@@ -80,6 +81,107 @@ pub(crate) fn install_hooks() -> io::Result<()> {
         [Waitany] (count requests index status) => CompleteAny,
         [Testany] (count requests index flag status) => CompleteAny,
         [Waitsome Testsome] (count requests completed_count indexes statuses) => CompleteSome,
+        [Ibarrier] (communicator request) => CreateUncountedRequest { is_persistent: false },
+        [Barrier_init] (communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Ibcast] (buffer count datatype root communicator request)
+            => CreateUncountedRequest { is_persistent: false },
+        [Bcast_init] (buffer count datatype root communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Iallreduce Iscan Iexscan Ireduce_scatter Ireduce_scatter_block]
+            (output input count datatype operation communicator request)
+            => CreateUncountedRequest { is_persistent: false },
+        [Allreduce_init Scan_init Exscan_init Reduce_scatter_init Reduce_scatter_block_init]
+            (output input count datatype operation communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Ireduce] (output input count datatype operation root communicator request)
+            => CreateUncountedRequest { is_persistent: false },
+        [Reduce_init] (output input count datatype operation root communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Iallgather Ialltoall Ineighbor_allgather Ineighbor_alltoall]
+            (output count datatype input input_count input_type communicator request)
+            => CreateUncountedRequest { is_persistent: false },
+        [Allgather_init Alltoall_init Neighbor_allgather_init Neighbor_alltoall_init]
+            (output count datatype input input_count input_type communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Igather Iscatter]
+            (output count datatype input input_count input_type root communicator request)
+            => CreateUncountedRequest { is_persistent: false },
+        [Gather_init Scatter_init]
+            (output count datatype input input_count input_type root communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Iallgatherv Ineighbor_allgatherv]
+            (output count datatype input counts offsets input_type communicator request)
+            => CreateUncountedRequest { is_persistent: false },
+        [Allgatherv_init Neighbor_allgatherv_init]
+            (output count datatype input counts offsets input_type communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Igatherv] (output count datatype input counts offsets input_type root communicator request)
+            => CreateUncountedRequest { is_persistent: false },
+        [Gatherv_init]
+            (output count datatype input counts offsets input_type root communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Iscatterv]
+            (output counts offsets datatype input count input_type root communicator request)
+            => CreateUncountedRequest { is_persistent: false },
+        [Scatterv_init]
+            (output counts offsets datatype input count input_type root communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Ialltoallv Ialltoallw Ineighbor_alltoallv Ineighbor_alltoallw] (
+            output counts offsets types input input_counts input_offsets input_types
+            communicator request
+        ) => CreateUncountedRequest { is_persistent: false },
+        [Alltoallv_init Alltoallw_init Neighbor_alltoallv_init Neighbor_alltoallw_init] (
+            output counts offsets types input input_counts input_offsets input_types
+            communicator info request
+        ) => CreateUncountedRequest { is_persistent: true },
+        [Psend_init Precv_init]
+            (buffer partitions count datatype peer tag communicator info request)
+            => CreateUncountedRequest { is_persistent: true },
+        [Put] (buffer count datatype peer offset peer_count peer_type window)
+            => AccessWindow { target: 3, window: 7, is_fetch: false },
+        [Rput] (buffer count datatype peer offset peer_count peer_type window request)
+            => AccessWindow { target: 3, window: 7, is_fetch: false },
+        [Get] (buffer count datatype peer offset peer_count peer_type window)
+            => AccessWindow { target: 3, window: 7, is_fetch: true },
+        [Rget] (buffer count datatype peer offset peer_count peer_type window request)
+            => CreateUncountedRequest { is_persistent: false },
+        [Accumulate] (buffer count datatype peer offset peer_count peer_type operation window)
+            => AccessWindow { target: 3, window: 8, is_fetch: false },
+        [Raccumulate]
+            (buffer count datatype peer offset peer_count peer_type operation window request)
+            => AccessWindow { target: 3, window: 8, is_fetch: false },
+        [Get_accumulate] (
+            buffer count datatype input input_count input_type peer offset peer_count
+            peer_type operation window
+        ) => AccessWindow { target: 6, window: 11, is_fetch: true },
+        [Rget_accumulate] (
+            buffer count datatype input input_count input_type peer offset peer_count
+            peer_type operation window request
+        ) => CreateUncountedRequest { is_persistent: false },
+        [Fetch_and_op] (buffer input datatype peer offset operation window)
+            => AccessWindow { target: 3, window: 6, is_fetch: true },
+        [Compare_and_swap] (buffer expected input datatype peer offset window)
+            => AccessWindow { target: 4, window: 6, is_fetch: true },
+        [Win_fence] (assertion window) => CompleteAccesses { has_target: false, is_local: false },
+        [Win_complete Win_unlock_all Win_flush_all] (window)
+            => CompleteAccesses { has_target: false, is_local: false },
+        [Win_unlock Win_flush] (peer window)
+            => CompleteAccesses { has_target: true, is_local: false },
+        [Win_flush_local] (peer window) => CompleteAccesses { has_target: true, is_local: true },
+        [Win_flush_local_all] (window) => CompleteAccesses { has_target: false, is_local: true },
+        [Comm_dup] (parent result) => CreateCommunicator,
+        [Comm_dup_with_info Comm_create Cart_sub Intercomm_merge] (parent option result)
+            => CreateCommunicator,
+        [Comm_split] (parent color key result) => CreateCommunicator,
+        [Comm_split_type] (parent kind key info result) => CreateCommunicator,
+        [Cart_create Graph_create] (parent count sizes layout reorder result) => CreateCommunicator,
+        [Dist_graph_create] (parent count sources degrees destinations weights info reorder result)
+            => CreateCommunicator,
+        [Dist_graph_create_adjacent]
+            (parent source_count sources source_weights count peers weights info reorder result)
+            => CreateCommunicator,
+        [Comm_free Comm_disconnect] (communicator) => FreeCommunicator,
     };
     for import in imports::list_mpi_imports() {
         // Open MPI's components complete their requests by internal calls.
