@@ -129,6 +129,9 @@ pub enum Cut {
         mode: CheckpointMode,
         /// Whether ranks wait for the log's decision even in background mode.
         wait: bool,
+        /// Whether the epoch serves a stop request. If the workers agree on the cut, the program's
+        /// stop flag is set in `call`, even if the epoch is then refused or cut in an MPI call.
+        requests_stop: bool,
     },
     /// After every rank has exited. The shard holds only the record of the output.
     Final,
@@ -227,7 +230,8 @@ pub struct SnapshotSummary {
 pub struct MessageCount {
     pub source: Rank,
     pub destination: Rank,
-    /// The count sent in this generation (positive, at `source`) or received (negative).
+    /// The count sent in this generation (positive, at `source`) or received (negative). MPI
+    /// messages have a weight for their tag and communicator, and the sum wraps.
     pub balance: i64,
 }
 

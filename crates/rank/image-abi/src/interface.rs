@@ -97,9 +97,6 @@ pub trait LowerHalf: Sync {
     /// Returns whether the job resumes from an image. Needs no thread pointer of the lower half.
     fn is_resuming(&self) -> bool;
 
-    /// Returns whether the program should stop. Needs no thread pointer of the lower half.
-    fn is_stop_requested(&self) -> bool;
-
     /// Returns the address of a symbol of the MPI library, or 0.
     fn find_symbol(&self, name: &CStr) -> usize;
 

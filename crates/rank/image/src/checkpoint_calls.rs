@@ -28,6 +28,8 @@ static IS_INITIALIZED: AtomicBool = AtomicBool::new(false);
 static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
 /// The number of checkpoint calls in this generation.
 static NEXT_CALL: AtomicU64 = AtomicU64::new(0);
+/// The call of this generation that sets `IS_STOP_REQUESTED` on all ranks.
+static STOP_CALL: AtomicU64 = AtomicU64::new(u64::MAX);
 
 /// Returns whether the program links or has loaded the C API.
 #[inline]
@@ -39,11 +41,18 @@ pub(crate) fn is_initialized() -> bool {
     IS_INITIALIZED.load(Relaxed)
 }
 
-pub(crate) fn record_cut(is_restored: bool, is_stop_requested: bool) {
-    IS_STOP_REQUESTED.fetch_or(is_stop_requested, Relaxed);
-    if is_restored {
-        NEXT_CALL.store(0, Relaxed);
+/// Copies the agent's stop request into the memory that an image saves.
+#[inline]
+pub(crate) fn read_stop_request() {
+    if let Some(call) = get_control_block().get_stop_call() {
+        STOP_CALL.fetch_min(call, Relaxed);
     }
+}
+
+/// Starts to count the calls of a new generation.
+pub(crate) fn record_restore() {
+    let call_count = NEXT_CALL.swap(0, Relaxed);
+    STOP_CALL.store(STOP_CALL.load(Relaxed).saturating_sub(call_count), Relaxed);
 }
 
 extern "C" fn record_library() {
@@ -90,8 +99,12 @@ extern "C" fn checkpoint(step: u64) {
     while let Some(arrived_at) = wait_for_cut(step) {
         cut::find_mpi_layer().inspect(|layer| layer.quiesce());
         if !cut::take_cut(step, arrived_at) {
-            return;
+            break;
         }
+    }
+    read_stop_request();
+    if NEXT_CALL.load(Relaxed) > STOP_CALL.load(Relaxed) {
+        IS_STOP_REQUESTED.store(true, Relaxed);
     }
 }
 

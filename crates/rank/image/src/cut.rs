@@ -207,6 +207,7 @@ pub(crate) fn take_cut(step: u64, held_since: MonotonicTime) -> bool {
 fn save_and_resume(step: u64, held_since: MonotonicTime) -> bool {
     let saved_errno = errno::errno();
     let _work = enter_runtime_work();
+    checkpoint_calls::read_stop_request();
     crate::tile_registers::verify_restore();
     let staging_obstacle = crate::staging::check_cut().map(|obstacle| (obstacle, false));
     let staging_obstacle =
@@ -253,7 +254,6 @@ fn save_and_resume(step: u64, held_since: MonotonicTime) -> bool {
         check_restored_registers(tiles.ok().flatten().and_then(|tiles| tiles.load_and_compare()));
     }
     interpose::resume(is_restored);
-    checkpoint_calls::record_cut(is_restored, get_lower_half().is_stop_requested());
     layer.inspect(|layer| {
         let _wait = enter_runtime_wait();
         layer.resume(is_restored)
@@ -267,6 +267,7 @@ fn adopt_new_process(actions: &SignalActions) {
     actions.install();
     process::record_rank_process();
     environment::update_after_restore(get_lower_half());
+    checkpoint_calls::record_restore();
     IS_COMPUTING.store(false, Relaxed);
     if let Some(step) = STDOUT_STEP.load(Relaxed).checked_sub(1) {
         enter_step(step);

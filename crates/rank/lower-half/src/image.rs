@@ -50,12 +50,12 @@ pub(crate) struct Imager {
 
 impl Imager {
     /// Takes this rank's part in a cut. Returns whether the program should stop.
-    pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) -> bool {
+    pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) {
         let (memory, trailer) = match self.capture_process(output, process) {
             Ok(image) => image,
             Err(refusal) => {
                 self.link.send(&refusal);
-                return false;
+                return;
             }
         };
         let page_bytes = memory.iterate_pieces().map(<[u8]>::len).sum();
@@ -64,11 +64,11 @@ impl Imager {
         let (step, held_since) = (Step(process.step), process.held_since);
         self.link.send(&RankMessage::CutPrepared { step, size, held_since });
         let iterate_pieces = || memory.iterate_pieces().chain([&trailer[..]]);
-        let is_stop_requested = loop {
+        loop {
             let request = self.wait_for_request();
             let started_at = MonotonicTime::now();
             match request {
-                (SupervisorMessage::Continue { is_stop_requested }, _) => break is_stop_requested,
+                (SupervisorMessage::Continue { .. }, _) => break,
                 (
                     SupervisorMessage::CopySnapshot {
                         epoch,
@@ -87,7 +87,7 @@ impl Imager {
                     let finished_at = MonotonicTime::now();
                     self.link.send(&RankMessage::SnapshotCopied { table, started_at, finished_at });
                     if !must_wait {
-                        break false;
+                        break;
                     }
                 }
                 (SupervisorMessage::DescribeSnapshot { epoch }, _) => {
@@ -106,9 +106,8 @@ impl Imager {
                 }
                 (message, _) => unreachable!("{message:?} is no answer in a cut"),
             }
-        };
+        }
         require_success(STAGE_OUTPUT, output.wait_for_files());
-        is_stop_requested
     }
 
     /// Takes the part in a cut of a rank that saves no image.

@@ -3,8 +3,6 @@
 use std::ffi::{CStr, CString, c_int};
 use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
@@ -46,7 +44,6 @@ struct Runtime {
     initial_cpus: CpuSet,
     id_changes: OnceLock<IdChanges>,
     is_resuming: bool,
-    is_stop_requested: AtomicBool,
 }
 
 /// Joins the agent, and returns to the upper half.
@@ -91,7 +88,6 @@ pub unsafe fn start_runtime(handshake_address: usize) -> ! {
         initial_cpus: handshake.initial_cpus,
         id_changes: OnceLock::new(),
         is_resuming: resume.is_some(),
-        is_stop_requested: resume.is_some_and(|resume| resume.is_stop_requested).into(),
     }));
     handshake.lower_half = Some(INTERFACE.get_or_init(|| runtime));
     // SAFETY: the upper half restores its thread pointer, and this stack stays mapped.
@@ -143,10 +139,6 @@ impl LowerHalf for Runtime {
 
     fn is_resuming(&self) -> bool {
         self.is_resuming
-    }
-
-    fn is_stop_requested(&self) -> bool {
-        self.is_stop_requested.load(Relaxed)
     }
 
     fn find_symbol(&self, name: &CStr) -> usize {
@@ -220,8 +212,7 @@ impl LowerHalf for Runtime {
     }
 
     fn save_image(&self, process: SuspendedProcess) {
-        let must_stop = lock_state(&self.imager).save_image(&mut lock_state(&self.output), process);
-        self.is_stop_requested.fetch_or(must_stop, Relaxed);
+        lock_state(&self.imager).save_image(&mut lock_state(&self.output), process);
     }
 
     fn skip_image(&self) {

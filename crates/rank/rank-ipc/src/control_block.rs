@@ -48,6 +48,8 @@ pub struct ControlBlock {
     /// Set while all ranks of the job wait for the log's decision on an epoch. None needs the progress
     /// of MPI then, and a call into MPI would abort the rank after the death of a peer.
     pub is_progress_paused: AtomicBool,
+    /// Images: one more than the checkpoint call that sets the program's stop flag, or 0.
+    stop_call_count: AtomicU64,
 }
 
 impl ControlBlock {
@@ -129,6 +131,16 @@ impl ControlBlock {
 
     pub fn has_stop_flag(&self) -> bool {
         self.has_stop_flag.load(Acquire) || self.get_next_call() > 0
+    }
+
+    /// Only the first request counts, since another rank may have acted on it.
+    pub fn request_stop_at(&self, call: u64) {
+        let _ = self.stop_call_count.compare_exchange(0, call + 1, SeqCst, SeqCst);
+    }
+
+    #[inline]
+    pub fn get_stop_call(&self) -> Option<u64> {
+        self.stop_call_count.load(SeqCst).checked_sub(1)
     }
 
     pub fn record_exit(&self) {

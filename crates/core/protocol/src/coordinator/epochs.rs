@@ -187,7 +187,12 @@ impl Coordinator {
         }
         let automatic = if all_fit { CheckpointMode::Background } else { CheckpointMode::Blocking };
         let mode = state.config.checkpoint_mode.unwrap_or(automatic);
-        Some(Cut::AtCall { call: latest_call, mode, wait: open.purpose != EpochPurpose::Periodic })
+        Some(Cut::AtCall {
+            call: latest_call,
+            mode,
+            wait: open.purpose != EpochPurpose::Periodic,
+            requests_stop: open.purpose == EpochPurpose::Stop,
+        })
     }
 
     /// Returns the acknowledgements by stripe, once every shard holder has sent one.
@@ -283,7 +288,8 @@ impl Coordinator {
         for worker in state.get_workers() {
             let counts = self.get_report(worker)?.message_counts.as_ref();
             for count in &counts.filter(|(reported_epoch, _)| *reported_epoch == epoch)?.1 {
-                *balances.entry((count.source, count.destination)).or_insert(0) += count.balance;
+                let balance = balances.entry((count.source, count.destination)).or_insert(0);
+                *balance = count.balance.wrapping_add(*balance);
             }
         }
         let ((source, destination), _) = balances.into_iter().find(|&(_, balance)| balance != 0)?;

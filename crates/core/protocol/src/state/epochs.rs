@@ -120,7 +120,7 @@ mod tests {
             let (epoch, purpose, transfer) = (Epoch(1), EpochPurpose::Periodic, TransferId(1));
             runs_beside_program(&OpenEpoch { epoch, purpose, transfer, cut: Some(cut) })
         };
-        let create_cut = |mode, wait| Cut::AtCall { call: 1, mode, wait };
+        let create_cut = |mode, wait| Cut::AtCall { call: 1, mode, wait, requests_stop: false };
         assert!(is_computing(create_cut(CheckpointMode::Background, false)));
         assert!(!is_computing(create_cut(CheckpointMode::Background, true)));
         assert!(!is_computing(create_cut(CheckpointMode::Blocking, false)));

@@ -94,7 +94,7 @@ impl Worker {
     }
 
     pub(crate) fn take_snapshot(&mut self, epoch: Epoch, cut: Cut) {
-        let Cut::AtCall { call, mode, wait } = cut else {
+        let Cut::AtCall { call, mode, wait, requests_stop } = cut else {
             self.checkpoints.open = Some(OpenEpoch::new(epoch, Phase::Sealing, 0));
             return self.context.output.borrow().seal(epoch, true);
         };
@@ -122,6 +122,7 @@ impl Worker {
         self.prepare_buffers_for_next_epoch();
         if self.has_collective_cuts() {
             self.get_open_epoch().phase = Phase::Agreeing { is_abandoned: false };
+            self.get_open_epoch().requests_stop = requests_stop;
             let vote = match self.has_checkpoint_calls() {
                 true => CutVote::AtCheckpointCall,
                 false => CutVote::AtAnyMpiCall,
@@ -167,6 +168,10 @@ impl Worker {
             Phase::Agreeing { is_abandoned: true } => open.phase = Phase::Draining,
             Phase::Agreeing { is_abandoned: false } => open.phase = Phase::Snapshotting,
             _ => return,
+        }
+        if open.requests_stop {
+            let controls = self.ranks.iter().filter_map(LocalRank::get_control);
+            controls.for_each(|control| control.request_stop_at(open.call));
         }
         if vote == CutVote::AtAnyMpiCall {
             self.request_cuts();
@@ -237,6 +242,7 @@ impl Worker {
         self.ranks[index].set_limit(limit);
         self.ranks[index].set_progress_paused(false);
         if let CutProgress::AwaitingBuffer | CutProgress::Waiting = progress {
+            let is_stop_requested = is_stop_requested || self.get_open_epoch().requests_stop;
             self.ranks[index].send(&SupervisorMessage::Continue { is_stop_requested }, None);
         }
     }

@@ -98,6 +98,8 @@ struct OpenEpoch {
     mode: CheckpointMode,
     /// Whether ranks wait for the log's decision.
     must_wait: bool,
+    /// Whether the workers' agreement on the cut sets the program's stop flag in `call`.
+    requests_stop: bool,
     /// The first rank at the cut, and its step.
     first_step: Option<(usize, Step)>,
     first_copy_at: Option<MonotonicTime>,
@@ -118,6 +120,7 @@ impl OpenEpoch {
             warned_age: Duration::ZERO,
             mode: CheckpointMode::Background,
             must_wait: false,
+            requests_stop: false,
             first_step: None,
             first_copy_at: None,
             message_counts: Vec::new(),

@@ -192,7 +192,8 @@ impl Cluster {
 
     /// Opens an epoch whose cut is `delay_calls` after the earliest one.
     pub fn request_snapshots(&mut self, mode: CheckpointMode, wait: bool, delay_calls: u64) {
-        let cut = Cut::AtCall { call: self.hold_ranks() + delay_calls, mode, wait };
+        let cut =
+            Cut::AtCall { call: self.hold_ranks() + delay_calls, mode, wait, requests_stop: false };
         self.broadcast(RankCommand::TakeSnapshot { epoch: self.epoch, cut });
     }
 

@@ -46,7 +46,12 @@ fn checkpoint_is_due_on_all_ranks_or_none() {
     assert_eq!(reason, "rank 1 declared its restart files invalid");
     cluster.discard_epoch();
     // Not due: only one node receives the cut.
-    let cut = Cut::AtCall { call: cluster.hold_ranks(), mode: Background, wait: false };
+    let cut = Cut::AtCall {
+        call: cluster.hold_ranks(),
+        mode: Background,
+        wait: false,
+        requests_stop: false,
+    };
     cluster.nodes[0].supervisor.send(RankCommand::TakeSnapshot { epoch: cluster.epoch, cut });
     cluster.discard_epoch();
     // Due: the abort arrives long before the slower ranks reach the cut.

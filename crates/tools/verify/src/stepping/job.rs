@@ -104,7 +104,8 @@ impl Job {
         } else {
             CheckpointMode::Blocking
         };
-        let cut = Cut::AtCall { call: call - self.first_call, mode, wait: true };
+        let cut =
+            Cut::AtCall { call: call - self.first_call, mode, wait: true, requests_stop: false };
         self.supervisor.send(RankCommand::TakeSnapshot { epoch: self.epoch, cut });
         Ok(())
     }
