@@ -8,7 +8,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use respare_rank_ipc::environment::{MPI_DEFAULT_PREFIX, REDUCTION_ORDER_VARIABLES};
+use respare_rank_ipc::environment::{
+    MPI_DEFAULT_PREFIX, MPICH_THRESHOLD, REDUCTION_ORDER_VARIABLES, USER_MPICH_THRESHOLD,
+};
 use respare_types::Rank;
 
 use crate::context::GenerationContext;
@@ -60,6 +62,7 @@ pub(crate) fn configure_libraries(context: &GenerationContext, rank: Rank, comma
     ] {
         command.env(name, &context.directory);
     }
+    command.envs(std::env::var_os(MPICH_THRESHOLD).map(|value| (USER_MPICH_THRESHOLD, value)));
     command.envs(REDUCTION_ORDER_VARIABLES.iter().copied());
     // Intel's tuner times the algorithms in turn.
     command.env_remove("I_MPI_TUNING_MODE");

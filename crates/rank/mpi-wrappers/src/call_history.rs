@@ -9,6 +9,7 @@ use std::ffi::{CStr, c_void};
 use std::mem::transmute;
 
 use respare_image::{call_lower, fail_unsupported, find_lower_symbol};
+use respare_rank_ipc::environment::{MPICH_THRESHOLD, USER_MPICH_THRESHOLD};
 
 use crate::abi::{self, Handle, Kind, RealHandle};
 use crate::call::Call;
@@ -18,8 +19,7 @@ use crate::state::{State, lock_state};
 use crate::{call_real, communicator, datatype, require_real};
 
 const THRESHOLD_NAME: &CStr = c"MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD";
-/// The number of calls that do not use shared memory.
-const EARLY_CALL_COUNT: u8 = 4;
+const DEFAULT_THRESHOLD: i32 = 5;
 /// A reduction of elements of at least this many bytes is not counted.
 const REDUCTION_CELL_SIZE: i64 = 8192;
 
@@ -27,9 +27,9 @@ const REDUCTION_CELL_SIZE: i64 = 8192;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Counters {
     /// Of `MPI_Allreduce`, if all members share a node.
-    allreduce_count: u8,
+    allreduce_count: u32,
     /// Of all other collectives, on the members that share this rank's node.
-    node_count: u8,
+    node_count: u32,
     is_on_one_node: bool,
 }
 
@@ -45,6 +45,15 @@ pub(crate) struct CallHistory {
     threshold_handle: usize,
     /// For each world rank, the largest world rank on its node.
     node_ids: Vec<i32>,
+    /// The number of calls that do not use shared memory.
+    early_call_count: u32,
+}
+
+/// Returns the threshold of a plain run. A wrapper's or the program's value replaces the pinned one.
+fn read_user_threshold() -> i32 {
+    let read_variable = |name| std::env::var(name).ok()?.trim().parse().ok();
+    let own_threshold = read_variable(MPICH_THRESHOLD).filter(|&value| value != i32::MIN);
+    own_threshold.or_else(|| read_variable(USER_MPICH_THRESHOLD)).unwrap_or(DEFAULT_THRESHOLD)
 }
 
 /// Calls a function of the tool interface, and returns whether it exists and has succeeded.
@@ -89,6 +98,7 @@ pub(crate) fn connect_history(state: &mut State) {
     let (history, control) = (&mut state.call_history, &state.control);
     history.threshold_handle = find_threshold_handle().unwrap_or(0);
     if history.threshold_handle != 0 && history.node_ids.is_empty() {
+        history.early_call_count = read_user_threshold().max(1) as u32 - 1;
         history.node_ids = gather_node_ids(control.communicator, control.rank, control.rank_count);
     }
 }
@@ -109,13 +119,13 @@ impl CallHistory {
 
     /// Returns how many broadcasts a scan makes within the node of `world_rank`. It makes none
     /// unless there are several nodes, each with consecutive members.
-    fn count_scan_broadcasts(&self, members: &[i32], world_rank: i32) -> u8 {
+    fn count_scan_broadcasts(&self, members: &[i32], world_rank: i32) -> u32 {
         let mut nodes = self.list_nodes(members);
         let is_first_node = nodes[0] == self.node_ids[world_rank as usize];
         nodes.sort_unstable();
         match nodes.len() == 1 || nodes.windows(2).any(|pair| pair[0] == pair[1]) {
             true => 0,
-            false => 2 - u8::from(is_first_node),
+            false => 2 - u32::from(is_first_node),
         }
     }
 
@@ -195,7 +205,7 @@ fn compute_update(state: &State, call: Call, handle: Handle) -> Option<Update> {
         (Intercomm_merge, true) => (false, if counters.is_on_one_node { 1 } else { 3 }),
         _ => return None,
     };
-    counters.node_count += u8::from(has_reduction) + other_count;
+    counters.node_count += u32::from(has_reduction) + other_count;
     Some(Update { counters, is_early_reduction: has_reduction })
 }
 
@@ -213,7 +223,8 @@ pub(crate) fn begin_call(state: &State, call: Call, handle: Handle) -> Option<Up
         }
         Counters { node_count, .. } => node_count,
     };
-    let update = (count < EARLY_CALL_COUNT).then(|| compute_update(state, call, handle))??;
+    let update = (count < state.call_history.early_call_count)
+        .then(|| compute_update(state, call, handle))??;
     // Under `MPI_THREAD_MULTIPLE` the library never reads the threshold.
     if update.is_early_reduction {
         state.call_history.write_threshold(i32::MAX);
@@ -233,11 +244,12 @@ pub(crate) fn finish_call(state: &mut State, handle: Handle, update: Update, is_
 }
 
 /// Counts the reductions and barriers that MPICH runs on `parent` as it creates a file or a window.
-pub(crate) fn count_internal_calls(parent: Handle, allreduce_count: u8, barrier_count: u8) {
+pub(crate) fn count_internal_calls(parent: Handle, allreduce_count: u32, barrier_count: u32) {
     let mut state = lock_state();
     let Ok(handle) = communicator::resolve(&state, parent) else { return };
+    let early_call_count = state.call_history.early_call_count;
     let counters = &mut state.communicators[handle].counters;
-    let add = |count: &mut u8, amount: u8| *count = EARLY_CALL_COUNT.min(*count + amount);
+    let add = |count: &mut u32, amount: u32| *count = early_call_count.min(*count + amount);
     match counters.is_on_one_node {
         true => add(&mut counters.allreduce_count, allreduce_count),
         false => add(&mut counters.node_count, 2 * allreduce_count),

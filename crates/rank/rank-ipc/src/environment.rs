@@ -21,6 +21,10 @@ pub const MPI_DEFAULT_PREFIX: &str = "RESPARE_MPI_DEFAULT_";
 /// The inodes of the pipes from which the agent reads the rank's stdout and stderr.
 pub const STDOUT_INODE: &str = "RESPARE_STDOUT_INODE";
 pub const STDERR_INODE: &str = "RESPARE_STDERR_INODE";
+/// The number of the first collective of a communicator for which MPICH uses shared memory.
+pub const MPICH_THRESHOLD: &str = "MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD";
+/// The user's value of [`MPICH_THRESHOLD`], which the MPI wrappers of an image reproduce.
+pub const USER_MPICH_THRESHOLD: &str = "RESPARE_USER_MPICH_THRESHOLD";
 
 /// A restore starts a new MPI library, so the order of a reduction must not depend on earlier calls,
 /// on timing or on the host. The user cannot change these values. See journal/reduction-order.md.
@@ -28,7 +32,7 @@ pub const REDUCTION_ORDER_VARIABLES: &[(&str, &str)] = &[
     // The MPICH family switches to shared memory at a communicator's fifth collective. It compares
     // this value with an `int` counter, which can wrap. Under images, the MPI wrappers raise it for
     // the first calls.
-    ("MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD", "-2147483648"),
+    (MPICH_THRESHOLD, "-2147483648"),
     // Beyond this many KiB, the algorithm depends on which communicators were used first.
     ("MPIR_CVAR_COLL_SHM_LIMIT_PER_NODE", "2097151"),
     ("MPIR_CVAR_ENABLE_INTRANODE_TOPOLOGY_AWARE_TREES", "0"),

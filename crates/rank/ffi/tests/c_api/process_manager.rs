@@ -166,7 +166,8 @@ fn user_cannot_override_the_reduction_order() -> Result<()> {
     use_regions(command).with_variable(NAME, "5").run(TIMEOUT)?.check_success()?;
     let result = wrapped.clone().with_arguments(["image"]).run(TIMEOUT)?;
     result.check_success()?;
-    let expected = Mpi::Mpich5.create_mpiexec(4).arg(&program).arg("image").output()?.stdout;
+    let expected =
+        Mpi::Mpich5.create_mpiexec(4).env(NAME, "7").arg(&program).arg("image").output()?.stdout;
     assert_eq!(str::from_utf8(&result.stdout)?, str::from_utf8(&expected)?);
     check_failure(&use_regions(wrapped).run(TIMEOUT)?, 2, &format!("has {NAME}=7"))
 }

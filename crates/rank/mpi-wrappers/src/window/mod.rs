@@ -192,7 +192,7 @@ fn insert_window(call: Call, flavor: Flavor, base: usize, size: i64, unit: i64) 
         return Err(Error::new(if size < 0 { select(51, 49) } else { select(52, 26) }));
     };
     let communicator = create_private_communicator(call.get_handle(Kind::Communicator))?;
-    let barrier_count = u8::from(flavor != Flavor::Created);
+    let barrier_count = u32::from(flavor != Flavor::Created);
     call_history::count_internal_calls(call.get_handle(Kind::Communicator), 1, barrier_count);
     let (mut rank, mut rank_count) = (0, 0);
     call_virtual!(Comm_rank, communicator, &mut rank)?;
