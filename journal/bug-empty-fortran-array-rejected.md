@@ -1,0 +1,21 @@
+# An empty Fortran array was taken for an assumed-size one
+
+## Found by
+tester of open leads
+
+## Symptom
+`respare_protect` of `a(5:3)` returned -1.
+
+## Cause
+gfortran gives both the extent -1.
+
+## Fix
+Images and unprotected runs accept it. Under regions the descriptors are equal, and accepting would silently drop an assumed-size array, so the error names both cases. One interface per array rank would separate them, but would reject assumed-rank arguments that compile today.
+
+Left: With --snapshot regions and gfortran, an empty array whose last upper bound is its lower bound minus 2 is still rejected.
+
+## Cost
+None.
+
+## Test
+The case `empty-fortran-array-rejected`.
