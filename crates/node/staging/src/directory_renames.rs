@@ -36,7 +36,8 @@ impl Workspace {
         if is_replacing {
             self.remove_entry(target, true)?;
         }
-        self.move_tree(source, target)
+        self.move_tree(source, target)?;
+        self.log_directory_rename(source, target)
     }
 
     /// Gives each file below `name` a current working copy. A rename needs no permission there, so this
@@ -63,8 +64,6 @@ impl Workspace {
             let Some(entry) = self.find_entry(&child)? else { continue };
             if entry.metadata.is_dir() {
                 self.copy_up_tree(&child, opened_names)?;
-            } else if entry.is_special_file() {
-                return Err(refuse(libc::EXDEV));
             } else {
                 self.copy_up(&child, &entry, true)?;
                 if entry.layer != Layer::Staged && entry.metadata.is_file() {
@@ -93,6 +92,7 @@ impl Workspace {
             let [child, moved] =
                 [child, moved].map(|name| Location::Staged { name, is_in_output_directory: false });
             self.move_entry(&child, &moved, false)?;
+            moved.get_name().map_or(Ok(()), |name| self.record_unsealed_copy(name))?;
         }
         fs::set_permissions(&path, Permissions::from_mode(mode)).context("create", &path)?;
         self.remove_entry(source, true)
