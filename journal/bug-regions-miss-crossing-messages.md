@@ -12,10 +12,12 @@ A late and an early message between two ranks canceled; collectives and windows 
 ## Fix
 A message counts with a 64-bit weight from its tag and communicator, so the counts stay one per pair however many tags a program uses. A communicator's id derives from its parent's and its creation index, without communication. A rank refuses a cut with an active collective or partitioned request, or an unsynchronized one-sided operation.
 
-Left: Crossings stay undetected with a static or late-loaded MPI, for an open exposure epoch, and between equal tags on communicators from MPI_Comm_idup, MPI_Comm_create_group or MPI_Intercomm_create.
+That alone failed: the sender of an early message waited in the cut's barrier for its receiver, so the counts were never compared. A rank now leaves the barrier after a timeout. Its epoch is checked and then aborted, and the timeout grows. Skipping the barrier for programs without windows was rejected, since regions can lie in any shared memory.
+
+Left: Where ranks must wait at a cut (blocking mode, a redirected stdout), an early message prevents epochs instead of ending the job. Crossings stay undetected with a static or late-loaded MPI, for an open exposure epoch, and between equal tags on communicators from MPI_Comm_idup, MPI_Comm_create_group or MPI_Intercomm_create.
 
 ## Cost
-A hash and a map lookup per message under regions; not measured.
+A hash and a map lookup per message under regions, and one aborted epoch per generation if a cut takes more than 5 s; not measured.
 
 ## Test
 The case `regions-miss-crossing-messages`. `regions-distinguish-communicators` covers communicators, and operations that must be accepted.

@@ -223,6 +223,8 @@ pub struct SnapshotSummary {
     /// The run time that the previous background save took from the program beyond its stall,
     /// measured from its rate of work; `None` if there was none in this generation.
     pub previous_slowdown: Option<Duration>,
+    /// Whether a rank has continued early, and may have changed regions that were not copied yet.
+    pub has_left_barrier: bool,
 }
 
 /// What one local rank knows at the cut about the messages from `source` to `destination`.

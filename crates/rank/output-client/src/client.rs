@@ -125,22 +125,27 @@ impl OutputClient {
 
     /// After a cut, waits until the files that the rank holds open are sealed, if it holds any.
     pub fn wait_for_files(&mut self) -> io::Result<()> {
-        self.wait_for_round(false, None)
+        self.wait_for_round(None, None).map(drop)
     }
 
-    /// Like [`Self::wait_for_files`], and calls `make_progress` meanwhile. With `is_barrier` it always
-    /// waits, so that all ranks have taken their snapshots or the epoch is aborted.
+    /// Like [`Self::wait_for_files`], and calls `make_progress` meanwhile. A rank without open files
+    /// waits for at most `barrier_timeout`, if that is given, until all ranks have taken their snapshots
+    /// or the epoch is aborted. Returns `false` after that timeout.
     pub(crate) fn wait_for_round(
         &mut self,
-        is_barrier: bool,
+        barrier_timeout: Option<Duration>,
         make_progress: Option<fn()>,
-    ) -> io::Result<()> {
-        if !(std::mem::take(&mut self.must_wait) || is_barrier) {
-            return Ok(());
-        }
+    ) -> io::Result<bool> {
+        let timeout = match (std::mem::take(&mut self.must_wait), barrier_timeout) {
+            (true, _) => Duration::MAX,
+            (false, Some(timeout)) => timeout,
+            (false, None) => return Ok(true),
+        };
         let socket = self.agent.send(Operation::WaitForFiles)?;
-        make_progress.inspect(|&hook| make_progress_until_readable(&socket, hook));
-        receive_reply(&socket).map(drop)
+        if make_progress.is_some_and(|hook| !make_progress_until_readable(&socket, timeout, hook)) {
+            return Ok(false);
+        }
+        receive_reply(&socket).map(|_| true)
     }
 
     /// Ends the job with exit status 2 and `cause`, which completes "rank N ...". Returns that error.
@@ -342,13 +347,23 @@ impl OutputClient {
     }
 }
 
-/// Calls `make_progress` periodically until `socket` has a message or has failed.
-pub fn make_progress_until_readable(socket: impl AsFd, make_progress: impl Fn()) {
+/// Calls `make_progress` periodically until `socket` has a message or has failed. Returns `false`
+/// after `timeout`.
+pub fn make_progress_until_readable(
+    socket: impl AsFd,
+    timeout: Duration,
+    make_progress: impl Fn(),
+) -> bool {
+    let started_at = Instant::now();
     while let Ok(0) | Err(Errno::INTR) =
         poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&PROGRESS_INTERVAL))
     {
+        if started_at.elapsed() > timeout {
+            return false;
+        }
         make_progress();
     }
+    true
 }
 
 /// Returns whether stdout is a terminal, a socket or a pipe other than `agent_pipe`, as in

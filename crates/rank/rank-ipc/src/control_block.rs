@@ -50,6 +50,8 @@ pub struct ControlBlock {
     pub is_progress_paused: AtomicBool,
     /// Images: one more than the checkpoint call that sets the program's stop flag, or 0.
     stop_call_count: AtomicU64,
+    /// Regions: whether the rank has left its latest cut before all ranks had copied their regions.
+    pub has_left_barrier: AtomicBool,
 }
 
 impl ControlBlock {

@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::Duration;
 
 use respare_communicator::{Channel, ChannelProvider, ChannelSocket};
 use respare_rank_ipc::{
@@ -89,11 +90,15 @@ impl AgentLink {
 
     fn read_blocking(&self, mailbox: &mut Mailbox) -> Result<()> {
         if let Some(&make_progress) = self.progress_hook.get() {
-            respare_output_client::make_progress_until_readable(&self.socket, || {
-                if !self.control.is_progress_paused.load(Relaxed) {
-                    make_progress()
-                }
-            });
+            respare_output_client::make_progress_until_readable(
+                &self.socket,
+                Duration::MAX,
+                || {
+                    if !self.control.is_progress_paused.load(Relaxed) {
+                        make_progress()
+                    }
+                },
+            );
         }
         self.read_message(mailbox, RecvFlags::empty())
             .map_err(Error::wrap_io("read from the agent"))

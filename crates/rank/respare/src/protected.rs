@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
 
 use respare_output_client::regions::{RegionsOutput, encode_changed_names, find_rollback_obstacle};
 use respare_rank_ipc::{
@@ -263,6 +264,7 @@ impl ProtectedRank {
         self.flush_output();
         let mut changed_names = encode_changed_names();
         let state = create_live_state(regions, &mut changed_names);
+        self.link.control.has_left_barrier.store(false, SeqCst);
         self.link.send(&RankMessage::ArrivedAtLimit(CallArrival {
             call: self.timeline.next_call - 1,
             step: Step(step),
@@ -299,7 +301,7 @@ impl ProtectedRank {
             match self.link.wait_for_reply()? {
                 (SupervisorMessage::Continue { is_stop_requested }, _) => {
                     self.timeline.is_stop_requested |= is_stop_requested;
-                    return self.output.wait_for_files().map_err(Error::wrap_io(STAGE_OUTPUT));
+                    return self.leave_cut();
                 }
                 (SupervisorMessage::WriteRestartFiles { directory }, _) => {
                     self.timeline.restart_write_directory = Some(directory);
@@ -328,7 +330,7 @@ impl ProtectedRank {
                     let message = RankMessage::SnapshotCopied { table, started_at, finished_at };
                     self.link.send(&message)?;
                     if !must_wait {
-                        return self.output.wait_for_files().map_err(Error::wrap_io(STAGE_OUTPUT));
+                        return self.leave_cut();
                     }
                 }
                 (SupervisorMessage::DescribeSnapshot { epoch }, _) => {
@@ -339,6 +341,12 @@ impl ProtectedRank {
                 (message, _) => unreachable!("{message:?} is no answer in a checkpoint call"),
             }
         }
+    }
+
+    fn leave_cut(&mut self) -> Result<()> {
+        let has_waited = self.output.wait_for_files().map_err(Error::wrap_io(STAGE_OUTPUT))?;
+        self.link.control.has_left_barrier.store(!has_waited, SeqCst);
+        Ok(())
     }
 
     /// Tells the supervisor that this rank makes no more checkpoint calls.

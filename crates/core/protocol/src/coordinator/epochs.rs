@@ -237,6 +237,10 @@ impl Coordinator {
             self.queries.message_counts = Some(epoch);
             return self.describe_crossing_message(state, epoch, step).map(Entry::End);
         }
+        if snapshots.iter().any(|snapshot| snapshot.has_left_barrier) {
+            let reason = "a rank timed out waiting for the others at the cut".to_owned();
+            return Some(Entry::AbortEpoch { epoch, cause: AbortCause::Refused, reason });
+        }
 
         let mut stripe_digests = Vec::new();
         for acknowledgements in stripes {

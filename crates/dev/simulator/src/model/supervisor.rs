@@ -285,6 +285,7 @@ fn describe_snapshot(
     };
     let summary = SnapshotSummary {
         previous_slowdown: None,
+        has_left_barrier: false,
         step: Step(step),
         manifest_digest: shard.manifest.checksum,
         state_bytes: length,

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use respare_coding::SegmentTable;
 use respare_rank_ipc::{LiveSnapshot, MonotonicTime, SupervisorMessage};
@@ -296,6 +297,8 @@ impl Worker {
             .iter()
             .map(|cut| cut.stall + now.duration_since(cut.held_since.unwrap_or(now)));
         let ranks = self.ranks.iter().take(open.ranks.len());
+        let mut controls = ranks.clone().filter_map(|rank| rank.process.as_ref()?.get_control());
+        let has_left_barrier = controls.any(|control| control.has_left_barrier.load(SeqCst));
         let part_lengths = open.iterate_state_parts().map(|part| part.get_manifest().length);
         let stall = stalls.max().unwrap_or_default() + output_stall;
         let summary = SnapshotSummary {
@@ -309,6 +312,7 @@ impl Worker {
             stall,
             age: now.duration_since(first_copy_at),
             previous_slowdown: self.checkpoints.slowdown.record_stall(stall),
+            has_left_barrier,
         };
         let message_counts = std::mem::take(&mut open.message_counts);
         open.phase = Phase::Ready(Arc::clone(&shard));

@@ -12,6 +12,7 @@ mod rollback;
 use std::fs::File;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{env, io};
 
 use respare_types::{Epoch, Generation};
@@ -24,12 +25,19 @@ use crate::protocol::LAUNCH_DIRECTORY_VARIABLE;
 use crate::symbols::{find_function, find_symbol};
 use crate::{OutputClient, OutputMode, StdoutFlusher};
 
+/// Another rank may wait for a message that this one sends after the cut. The barrier then has to
+/// end, so that the coordinator can compare the ranks' message counts.
+const INITIAL_BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each timeout multiplies the next, so that ranks which are merely late save an epoch.
+const BARRIER_TIMEOUT_FACTOR: u32 = 16;
+
 /// A checkpoint call runs [`Self::enter_step`], and at a cut also [`Self::mark_cut`] and
 /// [`Self::wait_for_files`].
 pub struct RegionsOutput {
     client: OutputClient,
     flusher: StdoutFlusher,
     is_rust_api: bool,
+    barrier_timeout: Option<Duration>,
     /// Lets MPI send what it has queued, while the rank waits for others.
     pub progress_hook: Option<fn()>,
     /// `None` before the first checkpoint call of a generation.
@@ -66,6 +74,7 @@ impl RegionsOutput {
                 false => StdoutFlusher::find_all_streams(),
             },
             is_rust_api,
+            barrier_timeout: (!is_rust_api).then_some(INITIAL_BARRIER_TIMEOUT),
             progress_hook: None,
             audit: None,
             restored_names: Vec::new(),
@@ -106,7 +115,7 @@ impl RegionsOutput {
         )?;
         self.client.report_reinitialization_finished()?;
         self.client.note_open_files()?;
-        self.client.wait_for_round(false, self.progress_hook)
+        self.client.wait_for_round(None, self.progress_hook).map(drop)
     }
 
     /// Discards stdout until [`Self::resume_stdout`] or [`Self::enter_step`]. What a program
@@ -143,8 +152,15 @@ impl RegionsOutput {
 
     /// See [`OutputClient::wait_for_files`]. A rank of the C API always waits, since its next step can
     /// write to another rank's regions through an MPI window or shared memory.
-    pub fn wait_for_files(&mut self) -> io::Result<()> {
-        self.client.wait_for_round(!self.is_rust_api, self.progress_hook)
+    ///
+    /// It returns `false` if the rank has left that barrier early, so that the epoch must not be saved.
+    pub fn wait_for_files(&mut self) -> io::Result<bool> {
+        let has_waited = self.client.wait_for_round(self.barrier_timeout, self.progress_hook)?;
+        if !has_waited {
+            self.barrier_timeout =
+                self.barrier_timeout.map(|timeout| BARRIER_TIMEOUT_FACTOR * timeout);
+        }
+        Ok(has_waited)
     }
 
     /// See [`OutputClient::get_output_path`].
