@@ -41,7 +41,7 @@ pub struct Timeline {
     pub has_superseded_predecessors: bool,
     /// The last record; `None` until that of the resumed epoch is published.
     pub record: Option<OutputRecord>,
-    resumed_epoch: Option<Epoch>,
+    pub resumed_epoch: Option<Epoch>,
     /// The last epoch that this node has published.
     published_epoch: Epoch,
     /// The number of workers in a round: 1 without a shared file system.
@@ -270,6 +270,8 @@ impl Timeline {
             Action::Nothing | Action::Finish(Round::Start) => Ok(()),
             Action::Work(round, usages) => {
                 self.workspace.follow_directory_renames(clients)?;
+                self.workspace.remove_creation_markers()?;
+                self.workspace.update_file_locks(clients)?;
                 for client in clients.values().filter(|_| round != Round::Reset) {
                     client.check_renamed_files(&self.workspace, &self.open_accesses)?;
                 }
