@@ -6,17 +6,30 @@
 
 mod append_file;
 mod audit;
+mod held_files;
+mod rollback;
 
+use std::fs::File;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{env, io};
 
 use respare_types::{Epoch, Generation};
 
 pub use self::append_file::AppendFile;
 use self::audit::Audit;
+pub use self::held_files::encode_changed_names;
+pub use self::rollback::find_rollback_obstacle;
 use crate::protocol::LAUNCH_DIRECTORY_VARIABLE;
 use crate::symbols::{find_function, find_symbol};
 use crate::{OutputClient, OutputMode, StdoutFlusher};
+
+/// Another rank may wait for a message that this one sends after the cut. The barrier then has to
+/// end, so that the coordinator can compare the ranks' message counts.
+const INITIAL_BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each timeout multiplies the next, so that ranks which are merely late save an epoch.
+const BARRIER_TIMEOUT_FACTOR: u32 = 16;
 
 /// A checkpoint call runs [`Self::enter_step`], and at a cut also [`Self::mark_cut`] and
 /// [`Self::wait_for_files`].
@@ -24,10 +37,15 @@ pub struct RegionsOutput {
     client: OutputClient,
     flusher: StdoutFlusher,
     is_rust_api: bool,
+    barrier_timeout: Option<Duration>,
     /// Lets MPI send what it has queued, while the rank waits for others.
     pub progress_hook: Option<fn()>,
     /// `None` before the first checkpoint call of a generation.
     audit: Option<Audit>,
+    /// What [`encode_changed_names`] has returned at the cut that this generation resumes.
+    pub restored_names: Vec<u8>,
+    /// A redirected stdout, while descriptor 1 leads to `/dev/null`.
+    suspended_stdout: Option<OwnedFd>,
 }
 
 impl RegionsOutput {
@@ -44,17 +62,23 @@ impl RegionsOutput {
             )?;
         }
         client.announce_regions()?;
-        append_file::adopt_redirected_streams()?;
+        held_files::set_append_flag_on_streams()?;
         // Ranks that roll back in place do not create again what they created up to here.
         if is_rust_api {
             client.note_resume_query();
         }
         Ok(Self {
             client,
-            flusher: StdoutFlusher::find_streams(),
+            flusher: match is_rust_api {
+                true => StdoutFlusher::find_streams(),
+                false => StdoutFlusher::find_all_streams(),
+            },
             is_rust_api,
+            barrier_timeout: (!is_rust_api).then_some(INITIAL_BARRIER_TIMEOUT),
             progress_hook: None,
             audit: None,
+            restored_names: Vec::new(),
+            suspended_stdout: None,
         })
     }
 
@@ -81,25 +105,34 @@ impl RegionsOutput {
     #[cold]
     fn finish_initialization(&mut self) -> io::Result<()> {
         self.audit = Some(Audit::record_initial_state(self.is_rust_api)?);
+        held_files::adopt_redirected_streams(self.client.get_generation())?;
         if !self.client.is_reinitializing() {
             return Ok(());
         }
-        append_file::reopen_in_generation(self.client.get_generation())?;
+        held_files::reopen_in_generation(
+            self.client.get_generation(),
+            &std::mem::take(&mut self.restored_names),
+        )?;
         self.client.report_reinitialization_finished()?;
         self.client.note_open_files()?;
-        self.client.wait_for_round(false, self.progress_hook)
+        self.client.wait_for_round(None, self.progress_hook).map(drop)
     }
 
     /// Discards stdout until [`Self::resume_stdout`] or [`Self::enter_step`]. What a program
     /// prints while it writes restart files depends on where the epochs fall.
     pub fn discard_stdout(&mut self) -> io::Result<()> {
         self.flusher.flush_stdout()?;
+        if held_files::contains_descriptor(libc::STDOUT_FILENO) {
+            self.suspended_stdout = Some(io::stdout().as_fd().try_clone_to_owned()?);
+            rustix::stdio::dup2_stdout(File::options().write(true).open("/dev/null")?)?;
+        }
         self.client.discard_stdout()
     }
 
     /// Ends [`Self::discard_stdout`].
     pub fn resume_stdout(&mut self) -> io::Result<()> {
         self.flusher.flush_stdout()?;
+        self.suspended_stdout.take().map(rustix::stdio::dup2_stdout).transpose()?;
         self.client.resume_stdout()
     }
 
@@ -110,6 +143,7 @@ impl RegionsOutput {
         if let Some(obstacle) = audit.find_obstacle(&self.client)? {
             return self.client.report_unprotected(&obstacle);
         }
+        held_files::set_append_flag_on_streams()?;
         // SAFETY: the library that stages files defines the function with this signature.
         let check = unsafe { find_function::<extern "C" fn()>(c"respare_staging_check_libraries") };
         check.inspect(|check| check());
@@ -118,8 +152,15 @@ impl RegionsOutput {
 
     /// See [`OutputClient::wait_for_files`]. A rank of the C API always waits, since its next step can
     /// write to another rank's regions through an MPI window or shared memory.
-    pub fn wait_for_files(&mut self) -> io::Result<()> {
-        self.client.wait_for_round(!self.is_rust_api, self.progress_hook)
+    ///
+    /// It returns `false` if the rank has left that barrier early, so that the epoch must not be saved.
+    pub fn wait_for_files(&mut self) -> io::Result<bool> {
+        let has_waited = self.client.wait_for_round(self.barrier_timeout, self.progress_hook)?;
+        if !has_waited {
+            self.barrier_timeout =
+                self.barrier_timeout.map(|timeout| BARRIER_TIMEOUT_FACTOR * timeout);
+        }
+        Ok(has_waited)
     }
 
     /// See [`OutputClient::get_output_path`].
