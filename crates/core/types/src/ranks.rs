@@ -129,6 +129,9 @@ pub enum Cut {
         mode: CheckpointMode,
         /// Whether ranks wait for the log's decision even in background mode.
         wait: bool,
+        /// Whether the epoch serves a stop request. If the workers agree on the cut, the program's
+        /// stop flag is set in `call`, even if the epoch is then refused or cut in an MPI call.
+        requests_stop: bool,
     },
     /// After every rank has exited. The shard holds only the record of the output.
     Final,
@@ -220,6 +223,8 @@ pub struct SnapshotSummary {
     /// The run time that the previous background save took from the program beyond its stall,
     /// measured from its rate of work; `None` if there was none in this generation.
     pub previous_slowdown: Option<Duration>,
+    /// Whether a rank has continued early, and may have changed regions that were not copied yet.
+    pub has_left_barrier: bool,
 }
 
 /// What one local rank knows at the cut about the messages from `source` to `destination`.
@@ -227,7 +232,8 @@ pub struct SnapshotSummary {
 pub struct MessageCount {
     pub source: Rank,
     pub destination: Rank,
-    /// The count sent in this generation (positive, at `source`) or received (negative).
+    /// The count sent in this generation (positive, at `source`) or received (negative). MPI
+    /// messages have a weight for their tag and communicator, and the sum wraps.
     pub balance: i64,
 }
 
