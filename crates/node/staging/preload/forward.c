@@ -190,7 +190,7 @@ static bool may_be_staged_outside(const char *path) {
 
 /* Returns whether the agent must see a call on `path`, an absolute path in a buffer of PATH_MAX
  * bytes that this function overwrites. It follows links itself, which saves a round trip. */
-static bool needs_agent(char *path, bool is_change, bool checks_temporary_files) {
+static bool needs_agent(char *path, bool is_change, bool is_open, bool checks_temporary_files) {
     enum { MAX_LINK_COUNT = 40 };
     char resolved[PATH_MAX];
     resolved[0] = 0;
@@ -232,7 +232,8 @@ static bool needs_agent(char *path, bool is_change, bool checks_temporary_files)
                           : is_inside(resolved, "/dev");
     if (is_ignored) return false;
     /* The agent must know which of these files the job has created; see src/imports.rs. */
-    if (is_unprotected(resolved)) return is_change;
+    if (is_unprotected(resolved))
+        return is_change && !(is_open && call_unstaged(SYS_faccessat, AT_FDCWD, resolved, F_OK) == 0);
     return is_checked || (!is_inside(resolved, "/dev") && may_be_staged_outside(resolved));
 }
 
@@ -245,7 +246,7 @@ void read_descriptor_path(int descriptor, char *path) {
 
 /* Appends a ProgramPath. Returns 1 if the agent must see it, 0 if not, and -1 if it does not fit. */
 static int put_path(struct message *message, int directory, const char *path, bool is_change,
-                    bool checks_temporary_files) {
+                    bool is_open, bool checks_temporary_files) {
     char base[PATH_MAX];
     base[0] = 0;
     if (path[0] != '/' && directory == AT_FDCWD) {
@@ -265,7 +266,7 @@ static int put_path(struct message *message, int directory, const char *path, bo
     base[length] = '/';
     strcpy(base + length + 1, path);
     int saved_errno = errno;
-    bool is_needed = needs_agent(base, is_change, checks_temporary_files);
+    bool is_needed = needs_agent(base, is_change, is_open, checks_temporary_files);
     errno = saved_errno;
     return is_needed;
 }
@@ -450,7 +451,8 @@ static enum forward_result resolve_call(struct message *message, const char **pa
                      kind == CALL_REMOVE_DIRECTORY || kind == CALL_MAKE_SYMBOLIC_LINK ||
                      (kind == CALL_OPEN && flags & (O_ACCMODE | O_CREAT | O_TRUNC));
     /* With regions, the agent checks which step wrote a temporary file. */
-    int is_candidate = put_path(message, directory, *path, is_change, kind == CALL_OPEN && has_regions);
+    int is_candidate = put_path(message, directory, *path, is_change, kind == CALL_OPEN,
+                                kind == CALL_OPEN && has_regions);
     if (is_candidate <= 0) return is_candidate ? fail_for_length() : FORWARD_PROCEED;
     if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES || kind == CALL_REPORT_FULL_DISK ||
         kind == CALL_LOCK)
@@ -575,10 +577,10 @@ void check_short_write(int descriptor) {
 static int put_pair_path(struct message *message, int directory, const char *path) {
     int own_directory;
     const char *rest = split_own_link(path, &own_directory);
-    if (rest && *rest) return put_path(message, own_directory, rest, true, false);
+    if (rest && *rest) return put_path(message, own_directory, rest, true, false, false);
     char expanded[may_have_process_link(path) ? PATH_MAX : 1];
     if (sizeof expanded == PATH_MAX && expand_process_link(path, false, expanded)) path = expanded;
-    return put_path(message, directory, path, true, false);
+    return put_path(message, directory, path, true, false, false);
 }
 
 /* A link is a copy, so a `descriptor` from O_TMPFILE must continue with that. */
