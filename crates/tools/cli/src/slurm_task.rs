@@ -13,9 +13,6 @@ use anyhow::Context;
 pub struct TaskArguments {
     #[arg(long)]
     stdin_file: Option<PathBuf>,
-    /// A new symbolic link, whose target becomes the process id.
-    #[arg(long)]
-    pid_link: Option<PathBuf>,
     /// A variable that `srun` must not see, as `NAME=VALUE`.
     #[arg(long)]
     variable: Vec<String>,
@@ -30,10 +27,6 @@ pub fn execute_agent(arguments: TaskArguments) -> anyhow::Result<ExitCode> {
     if let Some(path) = arguments.stdin_file {
         let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
         command.stdin(file);
-    }
-    if let Some(path) = arguments.pid_link {
-        std::os::unix::fs::symlink(std::process::id().to_string(), &path)
-            .with_context(|| format!("cannot create {}", path.display()))?;
     }
     Err(command.exec()).context("cannot start the agent")
 }

@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, ensure};
 use respare_types::Layout;
 
-use crate::command::{describe_batch_job, expand_node_list, query_job};
+use crate::command::{expand_node_list, query_job};
 use crate::list_step_variables;
 
 /// Slurm numbers the batch script and the shell of `salloc` from here on.
@@ -90,14 +90,6 @@ impl Allocation {
         }))
     }
 
-    /// Returns the allocation if this process is part of the script of a job with one node, and can
-    /// start a step. In a container it may lack Slurm's commands.
-    pub fn find_single_batch_node() -> Option<Self> {
-        let allocation = Self::from_environment(1).ok()??;
-        describe_batch_job(read_job_id()?).ok()??;
-        start_probe(&allocation.node_names).ok()?.wait().ok()?.success().then_some(allocation)
-    }
-
     pub fn get_node_count(&self) -> u32 {
         self.node_names.len() as u32
     }
@@ -153,11 +145,11 @@ impl Allocation {
     }
 
     /// Returns the `srun` commands that run this executable with `agent_arguments` once on every
-    /// node. `task_option` is a name and a value for [`TASK_SUBCOMMAND`].
+    /// node. Each agent reads `stdin_file` if it is given, and otherwise the stdin of its `srun`.
     pub fn create_agent_steps(
         &self,
         agent_arguments: &[OsString],
-        task_option: Option<(&str, &Path)>,
+        stdin_file: Option<&Path>,
         is_step_per_node: bool,
     ) -> anyhow::Result<Vec<Command>> {
         let executable = std::env::current_exe()?;
@@ -167,8 +159,8 @@ impl Allocation {
             for name in TASK_SIZE_VARIABLES {
                 command.args(std::env::var(name).map(|value| format!("--variable={name}={value}")));
             }
-            if let Some((name, path)) = task_option {
-                command.arg(name).arg(path);
+            if let Some(path) = stdin_file {
+                command.arg("--stdin-file").arg(path);
             }
             command.arg("--").args(agent_arguments.iter().map(|word| escape_argument(word)));
             command

@@ -4,7 +4,6 @@ mod arguments;
 mod cleanup;
 mod launcher;
 mod local_agent;
-mod local_step;
 mod observer;
 mod signal_relay;
 mod slurm_launcher;
@@ -44,12 +43,6 @@ pub fn run_job(
         None => arguments.check_local_options(matches)?,
     }
     let program = arguments.job.validate()?;
-    if allocation.is_none()
-        && !arguments.local
-        && let Some(allocation) = Allocation::find_single_batch_node()
-    {
-        return local_step::run_in_step(&arguments.job, &allocation);
-    }
     arguments.job.complete_killed_publications()?;
     arguments.job.choose_output_directory(&generate_unique_name("run"))?;
     let options = &arguments.job;

@@ -26,7 +26,7 @@ use crate::message_spool::SpoolReader;
 use crate::options::JobOptions;
 use crate::stdin::Spool;
 
-pub(super) const SRUN_ERROR: &str = "cannot run srun; add Slurm's commands to PATH";
+const SRUN_ERROR: &str = "cannot run srun; add Slurm's commands to PATH";
 /// The time in which `srun` ends by itself after its last task.
 const SRUN_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// `srun` would wait for a dead node until Slurm sets it DOWN.
@@ -132,7 +132,7 @@ pub async fn run_in_allocation(
     ));
     // Any other stdin is a pipe that stays open, so the job ends if rank 0 reads it.
     let (stdin_reader, _stdin_writer) = std::io::pipe()?;
-    let stdin_file = has_stdin_file.then_some(("--stdin-file", &*stdin_path));
+    let stdin_file = has_stdin_file.then_some(&*stdin_path);
     let mut steps = Vec::new();
     for mut command in
         allocation.create_agent_steps(&agent, stdin_file, arguments.node.step_per_node)?
