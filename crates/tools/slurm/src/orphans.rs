@@ -15,6 +15,7 @@ use crate::allocation::start_probe;
 use crate::command::{describe_batch_job, expand_node_list, find_field, run_slurm_command};
 use crate::lifetime::read_owner;
 use crate::shared_file::{get_slurm_directory, propose_value};
+use crate::step::read_node_name;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(3);
 const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -29,7 +30,8 @@ pub fn elect_watcher(output_directory: &Path, job: JobId, step: &SlurmStep) -> b
 }
 
 /// Waits until the batch host starts a task, or Slurm has removed it and the allocation is released.
-/// Slurm notices a crash only after `SlurmdTimeout`.
+/// Slurm notices a crash only after `SlurmdTimeout`. If it refuses a step on this node too, a failed
+/// probe does not indicate a crash, and the wait ends.
 pub fn watch_batch_host(
     output_directory: &Path,
     job: JobId,
@@ -46,8 +48,16 @@ pub fn watch_batch_host(
             }
         }
         running_probe = probe.try_wait()?.is_none().then_some(probe);
+        if running_probe.is_none() && !can_start_local_task()? {
+            return release_allocation(output_directory, job, print_diagnostic).map(drop);
+        }
     }
     Ok(())
+}
+
+/// Returns whether Slurm starts a step on this node. A site's `MaxStepCount` can prevent that.
+fn can_start_local_task() -> anyhow::Result<bool> {
+    Ok(start_probe(&[read_node_name()?])?.wait()?.success())
 }
 
 /// Cancels the Slurm job that started `job`, if Slurm has removed its batch host and `job` no longer

@@ -46,6 +46,10 @@ fn read_number(name: &str) -> anyhow::Result<u32> {
     text.parse().with_context(|| format!("{name} is {text:?}; expected a number"))
 }
 
+pub(crate) fn read_node_name() -> anyhow::Result<String> {
+    std::env::var("SLURMD_NODENAME").context("srun has not set SLURMD_NODENAME")
+}
+
 impl SlurmStep {
     /// Returns a file name that is equal for the agents of one job, and for no others.
     pub fn format_id(&self) -> String {
@@ -66,8 +70,7 @@ impl SlurmStep {
             task_index: read_number("SLURM_PROCID")?,
             task_count: read_number("SLURM_STEP_NUM_TASKS")?,
             is_one_per_node,
-            node_name: std::env::var("SLURMD_NODENAME")
-                .context("srun has not set SLURMD_NODENAME")?,
+            node_name: read_node_name()?,
             cpu_count: read_number("SLURM_CPUS_ON_NODE")? as usize,
         }))
     }
