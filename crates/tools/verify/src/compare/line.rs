@@ -130,11 +130,19 @@ impl<'a> Line<'a> {
         })
     }
 
-    /// Returns whether field `index` is zero or a fraction with few significant digits. Trailing zeros
-    /// count, since they show the resolution.
+    /// Trailing zeros count, since they show the resolution.
+    fn count_significant_digits(&self, index: usize) -> usize {
+        self.get_field(index).replace('.', "").trim_start_matches('0').len()
+    }
+
+    /// Returns whether field `index` is so short that runs can agree on it by chance.
+    pub fn has_few_digits(&self, index: usize) -> bool {
+        self.count_significant_digits(index) <= MAX_CHANCE_DIGIT_COUNT
+    }
+
+    /// Returns whether field `index` is zero or a fraction with few significant digits.
     pub fn is_coarse_fraction(&self, index: usize) -> bool {
-        let field = self.get_field(index);
-        let digit_count = field.replace('.', "").trim_start_matches('0').len();
-        digit_count == 0 || field.contains('.') && digit_count <= MAX_CHANCE_DIGIT_COUNT
+        self.count_significant_digits(index) == 0
+            || self.get_field(index).contains('.') && self.has_few_digits(index)
     }
 }

@@ -163,7 +163,7 @@ impl<'a> Variation<'a> {
         };
         line.is_certain_resource_field(field)
             || line.is_resource_field(field)
-                && line.is_coarse_fraction(field)
+                && line.has_few_digits(field)
                 && line.has_time_label(field)
             || line.can_be_timing_field(field)
                 && self.labelled_fields.contains(&(line.pattern.as_str(), field))
