@@ -14,13 +14,15 @@ Cuts exempted the script's children, whatever they wrote.
 
 ## Fix
 
-The agent records which processes of a script change staged or temporary paths. A cut is refused while one
-runs, and a restore waits for the repeated ones. Left: one that prevents every epoch for 10 s ends the job
-with status 2, and a repeated one that makes its first change only after the restore is not awaited.
+The agent records which processes of a script change staged or temporary paths. Cuts and restores wait for
+them for up to 5 s. An unbounded wait was tried first: it ended jobs with a monitor with status 2, which the
+case `wrapper-monitor-allows-epochs` now covers.
+
+Left: a writer that runs longer, or that makes its first change only after a restore, can lose or repeat writes.
 
 ## Cost
 
-No epoch while such a process runs.
+A monitor delays the first epoch of a job, and each restore, by 5 s.
 
 ## Test
 

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::iter::successors;
 use std::os::unix::ffi::OsStringExt;
 use std::sync::atomic::Ordering::Release;
+use std::time::{Duration, Instant};
 
 use procfs::process::{Process, Stat};
 use respare_coding::compute_checksum;
@@ -21,12 +22,18 @@ type ProcessKey = (u32, u64);
 /// Exited processes are dropped from the writers when there are this many.
 const PRUNING_COUNT: usize = 1024;
 
+/// Writers that delay cuts or a restore for this long are taken for monitors, which never end. It is
+/// shorter than the time after which refused cuts end a job.
+const MAX_WRITER_DELAY: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub struct ScriptProcesses {
     /// The first process with each executable and arguments, by their checksum.
     first_process_ids: HashMap<u64, u32>,
     /// Those that have changed a path which a restore rolls back, and their ancestors.
     writers: HashSet<ProcessKey>,
+    /// Since when every search has found a writer.
+    delayed_since: Option<Instant>,
 }
 
 fn compute_command_checksum(process_id: u32) -> Option<u64> {
@@ -117,7 +124,7 @@ impl Client {
             || list_lineage(process_id).iter().any(|&(id, _)| Some(id) == self.rank_process_id)
     }
 
-    /// Returns the name of a writer that runs beside the rank.
+    /// Returns the name of a writer that runs beside the rank, for up to [`MAX_WRITER_DELAY`].
     pub fn find_background_writer(&mut self, rank_process_id: u32) -> Option<String> {
         // An orphan has an ancestor of the agent for its parent.
         let mut ancestors = list_lineage(std::os::unix::process::parent_id());
@@ -125,6 +132,9 @@ impl Client {
         let writers = &mut self.script_processes.writers;
         writers.retain(|key| !ancestors.contains(key) && find_process(key).is_some());
         self.page.has_script_writers.store(!writers.is_empty(), Release);
-        writers.iter().find_map(find_process).map(|status| status.comm)
+        let name = writers.iter().find_map(find_process).map(|status| status.comm);
+        let delayed_since = &mut self.script_processes.delayed_since;
+        *delayed_since = name.as_ref().map(|_| delayed_since.unwrap_or_else(Instant::now));
+        name.filter(|_| delayed_since.is_some_and(|start| start.elapsed() < MAX_WRITER_DELAY))
     }
 }

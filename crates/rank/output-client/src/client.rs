@@ -31,7 +31,6 @@ const PATHS_PER_REQUEST: usize = 32;
 /// one only after this many checkpoint calls. Until then each call makes one system call.
 const DETECTOR_START_CALL: u64 = 1024;
 
-const BACKGROUND_WRITER_TIMEOUT: Duration = Duration::from_secs(3600);
 const BACKGROUND_WRITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const PROGRESS_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
@@ -194,16 +193,9 @@ impl OutputClient {
         Ok(None)
     }
 
-    /// Waits until such processes of a repeated script have ended, as they had before the cut.
+    /// Waits until such processes of a repeated script have ended. The agent bounds that time.
     pub fn wait_for_background_writers(&self) -> io::Result<()> {
-        let started_at = Instant::now();
-        while let Some(name) = self.find_background_writer()? {
-            if started_at.elapsed() > BACKGROUND_WRITER_TIMEOUT {
-                return self.report_unprotected(&format!(
-                    "cannot be restored, because a background process ({name}) of its repeated \
-                     wrapper script still runs after {BACKGROUND_WRITER_TIMEOUT:?}"
-                ));
-            }
+        while self.find_background_writer()?.is_some() {
             thread::sleep(BACKGROUND_WRITER_POLL_INTERVAL);
         }
         Ok(())

@@ -320,13 +320,15 @@ impl InitialRecord {
 
     /// Fails unless `entry`, from [`Self::find_entry`], has the content that `name` had at first.
     pub fn check_content(&self, name: &OutputName, entry: Option<&Entry>) -> Result<()> {
-        let Some(state @ InitialState::Present { revision: Some(_), .. }) =
+        let Some(state @ InitialState::Present { revision: Some(revision), .. }) =
             self.read_state(name)?
         else {
             return Ok(());
         };
         let has_content = match entry.filter(|entry| entry.path.starts_with(&self.root)) {
             Some(entry) => !entry.metadata.is_file() || self.needs_content(name, entry)?,
+            // Another program can append to an input while the job runs.
+            None if entry.is_some_and(|entry| entry.metadata.len() > revision.length) => true,
             None => state.matches(entry) || !self.has_file(name, READ_SUFFIX)?,
         };
         if has_content {
