@@ -1,4 +1,4 @@
-# Two jobs could both create one name exclusively
+# Two jobs can both create one name exclusively
 
 ## Found by
 
@@ -14,16 +14,18 @@ Existence was tested only in the job's own view.
 
 ## Fix
 
-A job announces the creation with a marker, and then looks into the staging directories of the other running jobs
-(`other_jobs.rs`). A shared table of reservations would need a release at each removal, rollback and kill. After
-`EEXIST` for a directory, the job sees it as an empty one, so that `mkdir -p` works. Open: Jobs of different users or
-launch directories, jobs with --output-directory, and other processes see an exclusively created name only once it is
-published.
+Open. One attempt (a8164f3) was undone. A job announced each exclusive creation with a marker, looked into the staging
+directories of the other running jobs, and answered `EEXIST` for their unpublished names. That broke plain `cp`, `ln -s`
+and `mkdir -p` in two jobs, which is worse than this bug: see `bug-other-job-hides-existing-file.md` and
+`bug-other-job-removes-working-directory.md`.
+
+A name that gives `EEXIST` must also be visible to `stat` and `open`, although the other job can still roll it back. A
+shared table of reservations has the same problem, and needs a release at each removal, rollback and kill.
 
 ## Cost
 
-About five more file server operations for each exclusive creation, and more for each other job directory; not measured.
+None.
 
 ## Test
 
-Case `exclusive-create-not-exclusive-between-jobs`.
+Case `exclusive-create-not-exclusive-between-jobs`, which is expected to fail.

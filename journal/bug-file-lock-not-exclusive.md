@@ -1,4 +1,4 @@
-# `flock` did not exclude other holders
+# `flock` does not exclude other holders
 
 ## Found by
 
@@ -14,17 +14,18 @@ The lock was on a working copy, or on one node's listing of a directory.
 
 ## Fix
 
-After the process's own lock, the agent takes the same lock on the original, and on a directory's working copy
-(`file_locks.rs`). A second descriptor in the process would not do, since `flock -n 9` exits while its shell keeps the
-lock. A lock of another agent of the job is no conflict, so a late release or a paused node fails no rank. Open: Locks
-by fcntl or lockf on a file that the job writes, and flock on a file that is not published yet or whose holder's node
-has failed, exclude only the job's own users of its working copy.
+Open. One attempt (a8164f3) was undone. After the process's own `flock`, the agent took the same lock on the original
+and on a directory's working copy, and polled for closed descriptors. Programs then conflicted with their own locks: see
+`bug-output-path-flock-conflicts-with-itself.md` and `bug-closed-directory-keeps-flock.md`.
+
+A fix must release the second lock synchronously with the last descriptor, also when a process exits. A second
+descriptor in the process does not suffice, since `flock -n 9` exits while its shell keeps the lock. The attempt did not
+cover `fcntl`, `lockf` or unpublished files.
 
 ## Cost
 
-One request to the agent for each flock on a staged file, and the original stays locked for up to 0.5 s after its holder
-exits; not measured.
+None.
 
 ## Test
 
-Case `file-lock-not-exclusive`.
+Case `file-lock-not-exclusive`, which is expected to fail.

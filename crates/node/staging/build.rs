@@ -6,7 +6,6 @@ const SOURCES: &[&str] = &[
     "preload/attributes.c",
     "preload/call_sites.c",
     "preload/children.c",
-    "preload/file_locks.c",
     "preload/filter.c",
     "preload/filter_signal.c",
     "preload/forward.c",

@@ -83,17 +83,6 @@ impl JobLock {
     }
 }
 
-/// Returns, without waiting, whether an agent of `job_id` holds its lock or has just sent a heartbeat.
-pub fn is_job_running(path: &Path, job_id: JobId) -> bool {
-    open_for_reading(&get_lock_path(path, job_id)).is_ok_and(|file| {
-        let is_recent = |time: SystemTime| time.elapsed().unwrap_or_default() < HEARTBEAT_TIMEOUT;
-        match run_lock_command(&file, libc::F_OFD_GETLK, libc::F_WRLCK) {
-            Ok(kind) if matches!(is_shareable(path), Ok(false)) => kind != libc::F_UNLCK,
-            _ => file.metadata().and_then(|metadata| metadata.modified()).is_ok_and(is_recent),
-        }
-    })
-}
-
 /// Returns whether all agents of `job_id` are dead, or die within `exit_timeout`.
 fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<bool> {
     let lock_path = get_lock_path(path, job_id);

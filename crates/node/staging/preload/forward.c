@@ -454,8 +454,7 @@ static enum forward_result resolve_call(struct message *message, const char **pa
     int is_candidate = put_path(message, directory, *path, is_change, kind == CALL_OPEN,
                                 kind == CALL_OPEN && has_regions);
     if (is_candidate <= 0) return is_candidate ? fail_for_length() : FORWARD_PROCEED;
-    if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES || kind == CALL_REPORT_FULL_DISK ||
-        kind == CALL_LOCK)
+    if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES || kind == CALL_REPORT_FULL_DISK)
         put_integer(message, flags);
     return call_agent(message, path);
 }

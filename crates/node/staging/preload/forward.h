@@ -30,7 +30,6 @@ enum call_kind {
     CALL_MISS_LIBRARY,
     CALL_CLOSE_WRITER,
     CALL_REPORT_FULL_DISK,
-    CALL_LOCK,
     CALL_REFRESH_COPY,
 };
 

@@ -133,12 +133,6 @@ impl Server {
             }
             let result = self.advance_timeline();
             self.report_failure(result);
-            if let Some(Timeline { workspace, .. }) = &mut self.timeline
-                && workspace.file_locks.get_timeout() == Some(Duration::ZERO)
-                && let Err(error) = workspace.update_file_locks(&self.clients)
-            {
-                tracing::debug!("{error}");
-            }
             self.serve_calls();
         }
     }
@@ -175,14 +169,7 @@ impl Server {
         let descriptors = descriptors.chain(self.listener.get_descriptors());
         let mut entries: Vec<_> =
             descriptors.map(|descriptor| PollFd::new(descriptor, PollFlags::IN)).collect();
-        let lock_timeout =
-            self.timeline.as_ref().and_then(|timeline| timeline.workspace.file_locks.get_timeout());
-        let timeout = self
-            .lock_retry_delay
-            .into_iter()
-            .chain(lock_timeout)
-            .min()
-            .and_then(|delay| Timespec::try_from(delay).ok());
+        let timeout = self.lock_retry_delay.and_then(|delay| Timespec::try_from(delay).ok());
         let result =
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut entries, timeout.as_ref()));
         result.map_err(|error| OutputError::Other(format!("cannot wait for output: {error}")))?;
@@ -367,14 +354,6 @@ impl Server {
         {
             timeline.workspace.follow_directory_renames(&self.clients)?;
         }
-        if let (Operation::Path(PathCall::Lock { path, operation }), Some(timeline)) =
-            (&call.request.operation, &mut self.timeline)
-        {
-            timeline.workspace.journal_writer.process_id = call.process_id;
-            timeline.workspace.serve_lock_call(path, *operation as i32, &self.clients)?;
-            call.reply(&Reply::Unchanged, &[]);
-            return Ok(());
-        }
         let rank = self.ranks_by_client_id.get(&call.request.client_id);
         let client = rank.and_then(|rank| self.clients.get_mut(rank));
         let Some((client, timeline)) = client.zip(self.timeline.as_mut()) else {
@@ -467,7 +446,6 @@ impl Server {
             }
             // It does not wait: the rank is past its cut, so the file counts as open in this round.
             Operation::Path(PathCall::CloseWriter { path }) => {
-                workspace.file_locks.note_close(OsStr::from_bytes(&path.path).as_ref());
                 if is_current && !must_wait {
                     workspace.record_close(OsStr::from_bytes(&path.path).as_ref())?;
                 }
@@ -503,9 +481,6 @@ impl Server {
                 // The working copies of a repeated initialization need not match the published files.
                 let may_refresh = is_current && !is_reinitializing;
                 if may_refresh && workspace.refresh_entries(path_call, &located)? {
-                    located = workspace.locate_call(path_call, true)?;
-                }
-                if is_current && workspace.check_other_jobs(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
                 }
                 if workspace.prepare_initial_call(path_call, &located)? {

@@ -270,8 +270,6 @@ impl Timeline {
             Action::Nothing | Action::Finish(Round::Start) => Ok(()),
             Action::Work(round, usages) => {
                 self.workspace.follow_directory_renames(clients)?;
-                self.workspace.remove_creation_markers()?;
-                self.workspace.update_file_locks(clients)?;
                 for client in clients.values().filter(|_| round != Round::Reset) {
                     client.check_renamed_files(&self.workspace, &self.open_accesses)?;
                 }

@@ -51,14 +51,12 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::directory_handles::DirectoryHandles;
-use crate::file_locks::FileLocks;
 use crate::histories::Histories;
 use crate::imports::Imports;
 use crate::initialization::Initialization;
 use crate::journal::JournalWriter;
 use crate::location::UnstagedDirectories;
 use crate::name_locks::hold_original;
-use crate::other_jobs::OtherJobs;
 use crate::segments::SegmentState;
 
 const WHITEOUT_SUFFIX: &str = "removed";
@@ -124,8 +122,6 @@ pub struct Workspace {
     /// The new names of renamed inputs that local processes hold open, by last path and inode number.
     pub renamed_inputs: Mutex<HashMap<(PathBuf, u64), OutputName>>,
     pub directory_handles: DirectoryHandles,
-    pub file_locks: FileLocks,
-    pub other_jobs: OtherJobs,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
     /// `None` in a generation that has ended.
     pub imports: Option<Imports>,
@@ -155,8 +151,6 @@ impl Workspace {
             unchanged_copies: Mutex::default(),
             renamed_inputs: Mutex::default(),
             directory_handles: DirectoryHandles::default(),
-            file_locks: FileLocks::default(),
-            other_jobs: OtherJobs::default(),
             held_locks: Mutex::default(),
             imports: None,
         }

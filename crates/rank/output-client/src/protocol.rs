@@ -181,11 +181,6 @@ pub enum PathCall {
         path: ProgramPath,
         errno: u32,
     },
-    /// A process has applied the `operation` of `flock` to a working copy or a listing.
-    Lock {
-        path: ProgramPath,
-        operation: u32,
-    },
     /// A process is about to read the working copy `path`, which it has opened earlier.
     RefreshCopy {
         path: ProgramPath,
@@ -208,7 +203,6 @@ impl PathCall {
             | Self::ChangeExtendedAttribute { path }
             | Self::CloseReader { path }
             | Self::CloseWriter { path }
-            | Self::Lock { path, .. }
             | Self::RefreshCopy { path }
             | Self::ReportFullDisk { path, .. }
             | Self::ChangeInput { path }

@@ -62,20 +62,13 @@ pub fn check_shared(descriptor: &OpenDescriptor, locks: &[&Lock]) -> Result<(), 
     Ok(())
 }
 
-/// Staging extends the first call to the original of a working copy. A conflict there fails no restore.
-fn restore_flock(descriptor: BorrowedFd<'_>, operation: FlockOperation) -> io::Result<()> {
-    // SAFETY: the call takes integers.
-    unsafe { libc::flock(descriptor.as_raw_fd(), operation as i32) };
-    Ok(rustix::fs::flock(descriptor, operation)?)
-}
-
 pub fn restore_locks(descriptor: BorrowedFd<'_>, locks: &[Lock]) -> io::Result<()> {
     locks.iter().try_for_each(|lock| match (lock.kind, lock.is_exclusive) {
         (LockKind::Flock, true) => {
-            restore_flock(descriptor, FlockOperation::NonBlockingLockExclusive)
+            Ok(rustix::fs::flock(descriptor, FlockOperation::NonBlockingLockExclusive)?)
         }
         (LockKind::Flock, false) => {
-            restore_flock(descriptor, FlockOperation::NonBlockingLockShared)
+            Ok(rustix::fs::flock(descriptor, FlockOperation::NonBlockingLockShared)?)
         }
         (LockKind::Posix, _) => lock.run_command(descriptor, libc::F_SETLK).map(drop),
         (LockKind::OpenFileDescription, _) => {
