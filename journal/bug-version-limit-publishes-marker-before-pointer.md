@@ -1,0 +1,27 @@
+# Past an epoch's limits, a marker precedes its pointer
+
+## Found by
+Journal; reproduced by a tester.
+
+## Symptom
+During a publication, a reader saw `ready-13725` without a pointer, and a mapped pointer ahead of its markers. The final files
+were right.
+
+## Cause
+Beyond 65,536 events of a worker, or the limit of versions, only last versions are published. Writes through a mapping are not
+journaled.
+
+## Fix
+None was built; these were rejected by argument. Higher limits only move the fault, and worker 0 holds the journals of all workers
+and replays them while no epoch is saved. An early epoch needs a cut, which a long step does not offer, and the job-wide limit is
+only 512 versions per worker at 128 workers. Sampling a mapped file at each ticket or `msync` puts a write after other workers'
+tickets that it preceded, where its modification time is right today. Exactness needs the program's calls to wait for the replay.
+
+Left: While an epoch with over 65,536 file changes on a node, too many versions, or mapped writes is published, a reader can see
+files out of the program's order.
+
+## Cost
+None.
+
+## Test
+The case `version-limit-publishes-marker-before-pointer`.
