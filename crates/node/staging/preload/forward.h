@@ -30,6 +30,8 @@ enum call_kind {
     CALL_MISS_LIBRARY,
     CALL_CLOSE_WRITER,
     CALL_REPORT_FULL_DISK,
+    CALL_LOCK,
+    CALL_REFRESH_COPY,
 };
 
 /* Marks a protected input. It has no effect on reads, and children and images keep it. */
@@ -49,6 +51,9 @@ struct message {
     bool is_input;
     /* The numbers that the agent has assigned to the file, or zeros. */
     struct file_id staged_id;
+    /* Whether a directory must show `times`: its modification time and its change time. */
+    bool has_times;
+    struct timespec times[2];
 };
 
 /* Connects a restored process to the agent with the abstract address `socket_name`. Its children
@@ -86,6 +91,7 @@ static inline void end_call(struct message *message) {
 #pragma GCC visibility push(hidden)
 enum forward_result forward_call(struct message *message, const char **path, enum call_kind kind,
                           int directory, int flags);
+/* `flags` are those of `renameat2` or of `linkat`. */
 enum forward_result forward_pair(enum call_kind kind, int source_directory, const char *source,
                           int target_directory, const char *target, unsigned flags);
 /* Sets `*path` to the working copy if `descriptor` refers to a staged name. */
@@ -94,6 +100,8 @@ enum forward_result forward_descriptor(struct message *message, const char **pat
 /* Lets the agent check that `descriptor`, if it reads an input, has missed no write, and record when a
  * working copy is complete. */
 void report_close(int descriptor);
+/* Makes `descriptor` one of `path` with `open_flags`, at the same offset. */
+bool move_descriptor(int descriptor, const char *path, int open_flags);
 /* Makes `descriptor` read-only, since `path` is outside the staged directories. */
 void protect_input(int descriptor, const char *path);
 /* Call it if a change through `descriptor` has failed. It ends the job for a protected input, and for
@@ -139,6 +147,12 @@ long call_for(enum caller caller, long number, long *arguments);
 /* Defined in process_links.c. The second returns whether it has written the path of a named file. */
 bool may_have_process_link(const char *path);
 bool expand_process_link(const char *path, bool follows_last_link, char expanded[PATH_MAX]);
+/* Returns the rest of a `path` that starts with the link to this process's descriptor or working directory
+ * `*directory`, or else null. */
+const char *split_own_link(const char *path, int *directory);
+
+/* Defined in listings.c. Returns whether the directory `descriptor` is a staged one. */
+bool is_listing(int descriptor);
 
 /* Defined in foreign_memory.c. The first is for a shared mapping through a writable descriptor. */
 void check_huge_page_mapping(int descriptor);
@@ -166,7 +180,11 @@ long read_working_directory(char *result, size_t size);
  * the call obeys O_APPEND. */
 void report_write(int descriptor, uint64_t start, uint64_t end, bool can_append);
 
+/* Defined in reads.c. Sets whether reads through `descriptor` first look for an edit of its original. */
+void watch_reads(int descriptor, bool is_watched);
+
 /* Defined in writes.c. */
+void replace_stream_function(void *function, void *replacement);
 uint64_t get_write_log_address(void);
 void note_unlogged_writes(void);
 void disable_write_log(void);

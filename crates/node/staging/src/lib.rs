@@ -7,12 +7,16 @@
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | A repeated initialization sees its first files | `initialization` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `published_entries`, `origins` |
-//! | Images save temporary files | `temporary`, `undo_log`, `script_processes` |
+//! | Images save temporary files | `temporary`, `undo_log`, `cache_entries`, `script_processes` |
 //! | A saved epoch is published | `background` |
 
 mod background;
+mod cache_entries;
 mod client;
+mod directory_handles;
 mod directory_renames;
+mod directory_times;
+mod file_locks;
 mod hard_links;
 mod histories;
 mod identities;
@@ -25,6 +29,7 @@ mod mpi_scratch_files;
 mod name_locks;
 mod nfs_holders;
 mod origins;
+mod other_jobs;
 mod outside;
 mod path_calls;
 mod path_status;
@@ -39,6 +44,7 @@ mod sealer;
 mod segments;
 mod server;
 mod service;
+mod special_files;
 mod spool_directory;
 mod step_files;
 mod temporary;

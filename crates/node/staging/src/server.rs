@@ -133,6 +133,12 @@ impl Server {
             }
             let result = self.advance_timeline();
             self.report_failure(result);
+            if let Some(Timeline { workspace, .. }) = &mut self.timeline
+                && workspace.file_locks.get_timeout() == Some(Duration::ZERO)
+                && let Err(error) = workspace.update_file_locks(&self.clients)
+            {
+                tracing::debug!("{error}");
+            }
             self.serve_calls();
         }
     }
@@ -169,7 +175,14 @@ impl Server {
         let descriptors = descriptors.chain(self.listener.get_descriptors());
         let mut entries: Vec<_> =
             descriptors.map(|descriptor| PollFd::new(descriptor, PollFlags::IN)).collect();
-        let timeout = self.lock_retry_delay.and_then(|delay| Timespec::try_from(delay).ok());
+        let lock_timeout =
+            self.timeline.as_ref().and_then(|timeline| timeline.workspace.file_locks.get_timeout());
+        let timeout = self
+            .lock_retry_delay
+            .into_iter()
+            .chain(lock_timeout)
+            .min()
+            .and_then(|delay| Timespec::try_from(delay).ok());
         let result =
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut entries, timeout.as_ref()));
         result.map_err(|error| OutputError::Other(format!("cannot wait for output: {error}")))?;
@@ -219,9 +232,15 @@ impl Server {
             }
             (Command::AddClient { client_id, mut client }, _) => {
                 let generation = client.get_generation();
-                let undo_log =
+                let mut undo_log =
                     UndoLog::new(&self.unstaged_directories, self.directory.job_id, generation);
+                undo_log.resumed_epoch =
+                    self.timeline.as_ref().and_then(|it| it.resumed_epoch).unwrap_or_default();
                 undo_log.undo_earlier_generations()?;
+                client
+                    .page
+                    .uses_temporary_files
+                    .store(!undo_log.list_kept_paths().is_empty(), Release);
                 client.unstaged_files.temporary_paths.undo_log = Some(undo_log);
                 self.ranks_by_client_id.retain(|_, rank| *rank != client.rank);
                 self.ranks_by_client_id.insert(client_id, client.rank);
@@ -342,6 +361,20 @@ impl Server {
 
     /// Fails with [`OutputError::Frozen`] if `call` must wait for a round.
     fn serve_call(&mut self, call: &Call) -> Result<()> {
+        if let (Operation::Path(path_call), Some(timeline)) =
+            (&call.request.operation, &mut self.timeline)
+            && timeline.workspace.concerns_directory_handle(path_call)
+        {
+            timeline.workspace.follow_directory_renames(&self.clients)?;
+        }
+        if let (Operation::Path(PathCall::Lock { path, operation }), Some(timeline)) =
+            (&call.request.operation, &mut self.timeline)
+        {
+            timeline.workspace.journal_writer.process_id = call.process_id;
+            timeline.workspace.serve_lock_call(path, *operation as i32, &self.clients)?;
+            call.reply(&Reply::Unchanged, &[]);
+            return Ok(());
+        }
         let rank = self.ranks_by_client_id.get(&call.request.client_id);
         let client = rank.and_then(|rank| self.clients.get_mut(rank));
         let Some((client, timeline)) = client.zip(self.timeline.as_mut()) else {
@@ -388,11 +421,22 @@ impl Server {
             }
             Operation::ListTemporaryPaths { previous_path } => {
                 let paths = &mut client.unstaged_files.temporary_paths;
+                paths.record_held_cache_files(call.process_id)?;
                 Reply::Path(paths.encode_paths_after(OsStr::from_bytes(previous_path).as_ref()))
             }
             Operation::ListCreatedPaths { start_index } => Reply::Path(
                 client.unstaged_files.temporary_paths.encode_created_paths(*start_index),
             ),
+            Operation::ListKeptPaths { start_index } => {
+                Reply::Path(client.unstaged_files.temporary_paths.encode_kept_paths(*start_index))
+            }
+            Operation::FindScratchFile { path } => {
+                let undo_log = client.unstaged_files.temporary_paths.undo_log.as_ref();
+                match undo_log.is_some_and(|log| log.has_entry(OsStr::from_bytes(path).as_ref())) {
+                    true => Reply::Path(path.clone()),
+                    false => Reply::Done,
+                }
+            }
             Operation::FindBackgroundWriter => {
                 let name = client.find_background_writer(call.process_id);
                 name.map_or(Reply::Done, |name| Reply::Path(name.into()))
@@ -423,6 +467,7 @@ impl Server {
             }
             // It does not wait: the rank is past its cut, so the file counts as open in this round.
             Operation::Path(PathCall::CloseWriter { path }) => {
+                workspace.file_locks.note_close(OsStr::from_bytes(&path.path).as_ref());
                 if is_current && !must_wait {
                     workspace.record_close(OsStr::from_bytes(&path.path).as_ref())?;
                 }
@@ -433,6 +478,14 @@ impl Server {
                 let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
                 let cause = io::Error::from_raw_os_error(*errno as i32);
                 return Err(OutputError::Io { action: "write", path, cause });
+            }
+            Operation::Path(PathCall::RefreshCopy { path }) => {
+                let name = parse_path(&path.path, None, false)
+                    .and_then(|file| OutputName::from_path(&file.name));
+                if let Some(name) = name.filter(|_| is_current && !is_reinitializing) {
+                    workspace.refresh_open_copy(&name, !must_wait)?;
+                }
+                Reply::Unchanged
             }
             Operation::ReportWrite(report) => {
                 if is_current && !must_wait {
@@ -450,6 +503,9 @@ impl Server {
                 // The working copies of a repeated initialization need not match the published files.
                 let may_refresh = is_current && !is_reinitializing;
                 if may_refresh && workspace.refresh_entries(path_call, &located)? {
+                    located = workspace.locate_call(path_call, true)?;
+                }
+                if is_current && workspace.check_other_jobs(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
                 }
                 if workspace.prepare_initial_call(path_call, &located)? {
@@ -477,11 +533,14 @@ impl Server {
                     timeline.step_files.check_call(path_call, &located, label)?;
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
+                temporary_paths.cut_epoch = Epoch(client.page.cut_epoch.load(Acquire));
                 temporary_paths.record_call(path_call, &located, &self.unstaged_directories)?;
                 workspace.record_unstaged_creation(path_call, &located);
                 client.note_path_call(call.process_id, path_call, &located);
                 identified_target = IdentifiedTarget::find(path_call, &located);
-                match client.unstaged_files.serve_call(path_call, &located, label)? {
+                let published = workspace.bypass_outdated_copy(path_call, &located)?;
+                let reply = published.map(|entry| reply_with_path(entry.path));
+                match reply.or(client.unstaged_files.serve_call(path_call, &located, label)?) {
                     Some(reply) => reply,
                     None => workspace
                         .serve_path_call(path_call, located, is_repeatable, call.process_id)

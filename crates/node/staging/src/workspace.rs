@@ -10,6 +10,8 @@
 //!     markers/KEY.origin       see `origins`, which has further markers
 //!     markers/KEY.sealed       see `sealed_copies`
 //!     markers/KEY.mode         the mode of a directory whose working copy has more permissions
+//!     markers/KEY.times        see `directory_times`
+//!     renames/                 see `directory_handles`
 //!     tickets                  see `histories`
 //!     writes, seal-time        see `journal`
 //!     segments/                see `segments`
@@ -48,12 +50,15 @@ use respare_types::{Epoch, Generation};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::directory_handles::DirectoryHandles;
+use crate::file_locks::FileLocks;
 use crate::histories::Histories;
 use crate::imports::Imports;
 use crate::initialization::Initialization;
 use crate::journal::JournalWriter;
 use crate::location::UnstagedDirectories;
 use crate::name_locks::hold_original;
+use crate::other_jobs::OtherJobs;
 use crate::segments::SegmentState;
 
 const WHITEOUT_SUFFIX: &str = "removed";
@@ -118,6 +123,9 @@ pub struct Workspace {
     pub unchanged_copies: Mutex<HashMap<OutputName, ChangeTime>>,
     /// The new names of renamed inputs that local processes hold open, by last path and inode number.
     pub renamed_inputs: Mutex<HashMap<(PathBuf, u64), OutputName>>,
+    pub directory_handles: DirectoryHandles,
+    pub file_locks: FileLocks,
+    pub other_jobs: OtherJobs,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
     /// `None` in a generation that has ended.
     pub imports: Option<Imports>,
@@ -146,6 +154,9 @@ impl Workspace {
             segment_states: HashMap::new(),
             unchanged_copies: Mutex::default(),
             renamed_inputs: Mutex::default(),
+            directory_handles: DirectoryHandles::default(),
+            file_locks: FileLocks::default(),
+            other_jobs: OtherJobs::default(),
             held_locks: Mutex::default(),
             imports: None,
         }
@@ -370,6 +381,7 @@ impl Workspace {
         if rustix::fs::access(&staged, rustix::fs::Access::WRITE_OK) == Err(Errno::ACCESS) {
             return Err(refuse(libc::EACCES));
         }
+        self.remove_directory_times(&parent)?;
         // A new working copy has the permission. The program may have given it to the original.
         let published = self.directory.get_published_path(&parent);
         if rustix::fs::access(&published, rustix::fs::Access::WRITE_OK)
@@ -401,6 +413,8 @@ impl Workspace {
             }
             Some(parent) => {
                 let parent_path = self.stage_ancestor(&parent, false)?;
+                self.save_parent_times(name)?;
+                self.save_directory_times(name, &entry.metadata)?;
                 if entry.path == self.directory.get_published_path(name) {
                     self.write_published_marker(name, Epoch(0))?;
                 }
@@ -481,8 +495,11 @@ impl Workspace {
         }
         hold_original(self, name, entry, |_| {
             self.stage_directory(&name.get_parent().unwrap_or_default())?;
+            self.save_parent_times(name)?;
             self.record_origin(name, entry)?;
-            if !entry.metadata.is_symlink() {
+            if entry.is_special_file() {
+                return fs::hard_link(&entry.path, &path).context("link", &entry.path);
+            } else if !entry.metadata.is_symlink() {
                 return self.link_new_copy(name, entry, keeps_content);
             }
             self.create_marker(&path, read_marker(&entry.path)?.ok_or(refuse(libc::ENOENT))?)

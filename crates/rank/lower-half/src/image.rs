@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use respare_coding::{SegmentHasher, gather_into_slots, update_placement};
 use respare_image_abi::{IdChanges, SuspendedProcess};
-use respare_kernel_state::{FileUses, KernelState, ProcessAudit, Ranks, skip_capture};
+use respare_kernel_state::{
+    FileUses, KernelState, Obstacle, ProcessAudit, Ranks, check_children, skip_capture,
+};
 use respare_output_client::OutputClient;
 use respare_rank_ipc::{
     ImageTrailer, LaunchRecord, LiveSnapshot, MappingCache, MonotonicTime, RankMessage,
@@ -50,12 +52,12 @@ pub(crate) struct Imager {
 
 impl Imager {
     /// Takes this rank's part in a cut. Returns whether the program should stop.
-    pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) -> bool {
+    pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) {
         let (memory, trailer) = match self.capture_process(output, process) {
             Ok(image) => image,
             Err(refusal) => {
                 self.link.send(&refusal);
-                return false;
+                return;
             }
         };
         let page_bytes = memory.iterate_pieces().map(<[u8]>::len).sum();
@@ -64,11 +66,11 @@ impl Imager {
         let (step, held_since) = (Step(process.step), process.held_since);
         self.link.send(&RankMessage::CutPrepared { step, size, held_since });
         let iterate_pieces = || memory.iterate_pieces().chain([&trailer[..]]);
-        let is_stop_requested = loop {
+        loop {
             let request = self.wait_for_request();
             let started_at = MonotonicTime::now();
             match request {
-                (SupervisorMessage::Continue { is_stop_requested }, _) => break is_stop_requested,
+                (SupervisorMessage::Continue { .. }, _) => break,
                 (
                     SupervisorMessage::CopySnapshot {
                         epoch,
@@ -87,7 +89,7 @@ impl Imager {
                     let finished_at = MonotonicTime::now();
                     self.link.send(&RankMessage::SnapshotCopied { table, started_at, finished_at });
                     if !must_wait {
-                        break false;
+                        break;
                     }
                 }
                 (SupervisorMessage::DescribeSnapshot { epoch }, _) => {
@@ -106,9 +108,8 @@ impl Imager {
                 }
                 (message, _) => unreachable!("{message:?} is no answer in a cut"),
             }
-        };
+        }
         require_success(STAGE_OUTPUT, output.wait_for_files());
-        is_stop_requested
     }
 
     /// Takes the part in a cut of a rank that saves no image.
@@ -134,6 +135,7 @@ impl Imager {
             );
             return Err(RankMessage::CutRefused { obstacle, is_transient: true });
         }
+        check_children().inspect_err(|_| self.skip_image()).map_err(create_refusal)?;
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings())
             .inspect_err(|_| self.skip_image())
@@ -144,12 +146,7 @@ impl Imager {
             temporary_paths,
         };
         let kernel_state =
-            self.audit.capture(&files, self.find_ranks().as_deref()).map_err(|obstacle| {
-                RankMessage::CutRefused {
-                    obstacle: obstacle.to_string(),
-                    is_transient: obstacle.is_transient,
-                }
-            })?;
+            self.audit.capture(&files, self.find_ranks().as_deref()).map_err(create_refusal)?;
         self.placement = update_placement(&self.placement, &memory.space.extents);
         memory.space.extents.clone_from(&self.placement);
         let resume_address = process.resume as usize;
@@ -186,7 +183,10 @@ impl Imager {
             .unwrap_or_else(|error| fail_restore(&format!("cannot clear its memory: {error}")));
         let Self { link, audit, catalog, buffers, launch, mpi, .. } = self;
         let mut restore_memory = || {
-            let description = receive_memory(link, &restorer, catalog, buffers);
+            let mut description = receive_memory(link, &restorer, catalog, buffers);
+            description
+                .kernel_state
+                .keep_files(&require_success(STAGE_OUTPUT, output.list_kept_paths()));
             let result = description.kernel_state.drain_input_pipes();
             result.unwrap_or_else(|error| fail_restore(&error.to_string()));
             require_success(STAGE_OUTPUT, output.wait_for_background_writers());
@@ -215,6 +215,10 @@ impl Imager {
         self.placement = description.space.extents;
         (description.resume_address, id_changes)
     }
+}
+
+fn create_refusal(obstacle: Obstacle) -> RankMessage {
+    RankMessage::CutRefused { obstacle: obstacle.to_string(), is_transient: obstacle.is_transient }
 }
 
 /// Waits for an intact image, and fills the upper half from it.

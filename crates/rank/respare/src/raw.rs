@@ -11,6 +11,7 @@ pub use respare_types::Rank;
 pub use respare_types::ranks::MessageCount;
 
 use crate::image_rank::ImageRank;
+pub use crate::mpi_waits::report_mpi_call;
 pub use crate::output::OutputMode;
 use crate::output::UnprotectedOutput;
 use crate::protected::ProtectedRank;
@@ -56,6 +57,14 @@ pub fn is_launched_for_regions() -> bool {
     env::var_os(environment::SOCKET).is_some() && env::var_os(environment::SNAPSHOT).is_none()
 }
 
+/// Ends the job with exit status 2 and `cause`, which completes "rank N ...".
+pub fn refuse_program(cause: &str) -> ! {
+    AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::Unsupported {
+        identity,
+        cause,
+    })
+}
+
 /// Ends the job if a wrapper script has replaced one of these values. MPI may have read it already.
 fn check_reduction_order_variables() {
     for (name, expected) in environment::REDUCTION_ORDER_VARIABLES {
@@ -65,10 +74,7 @@ fn check_reduction_order_variables() {
                  respare's value {expected}",
                 actual.display()
             );
-            AgentAddress::exit_with_failure(&cause, |identity, cause| Greeting::Unsupported {
-                identity,
-                cause,
-            });
+            refuse_program(&cause);
         }
     }
 }
@@ -116,6 +122,13 @@ impl Session {
     /// Sets the function that returns the messages sent and received so far, at a cut of regions.
     pub fn set_message_count_hook(&mut self, hook: fn() -> Vec<MessageCount>) {
         self.list_message_counts = hook;
+    }
+
+    /// Lets the agent of a rank with regions see [`report_mpi_call`] on the calling thread.
+    pub fn observe_mpi_calls(&self) {
+        if let Some(protected) = &self.protected {
+            crate::mpi_waits::observe_thread(&protected.link.control);
+        }
     }
 
     /// Sets, once, a function that runs periodically while a rank with regions waits for its agent.
