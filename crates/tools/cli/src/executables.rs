@@ -39,10 +39,10 @@ impl HeldProgram {
         Ok(Self { name, path: path.into(), inode, descriptor_path: descriptor_path.into() })
     }
 
-    /// Lets `child` execute the held file, if it runs this program and that has been replaced.
+    /// Lets `child` execute the held file, if it runs this program and that has been replaced or removed.
     pub fn configure_rank(&self, child: &mut ChildCommand) {
         if child.command.get_program() == self.name
-            && std::fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() != self.inode)
+            && !std::fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() == self.inode)
         {
             child.executable = Some(self.descriptor_path.clone());
         }
