@@ -22,8 +22,9 @@ const BASE_SYNC_BUDGET: Duration = Duration::from_millis(50);
 
 pub(crate) struct Durability {
     staging_mount: MountId,
-    /// Whether the current step is on another mount than the markers of the publication.
+    /// Whether the current step is on another mount than the markers of the publication, and is synced.
     is_remote: bool,
+    step_start_time: Instant,
     /// Whether a later step of the epoch supersedes the current one.
     is_intermediate: bool,
     remaining_budget: Cell<Duration>,
@@ -35,6 +36,7 @@ impl Durability {
         Ok(Self {
             staging_mount: find_mount(&directory.staging)?,
             is_remote: false,
+            step_start_time: Instant::now(),
             is_intermediate: false,
             remaining_budget: Cell::new(BASE_SYNC_BUDGET + epoch_duration / 4),
             unsynced_directories: BTreeSet::new(),
@@ -47,7 +49,14 @@ impl Durability {
 
     /// Call it before a step changes the entry at `path`.
     pub fn begin_step(&mut self, path: &Path, is_intermediate: bool) -> Result<()> {
-        self.is_remote = find_mount(path.parent().unwrap_or(path))? != self.staging_mount;
+        // Such a step has several syncs, so all of its time counts.
+        if self.is_remote && self.is_intermediate {
+            self.remaining_budget
+                .set(self.remaining_budget.get().saturating_sub(self.step_start_time.elapsed()));
+        }
+        self.step_start_time = Instant::now();
+        self.is_remote = !(is_intermediate && self.remaining_budget.get().is_zero())
+            && find_mount(path.parent().unwrap_or(path))? != self.staging_mount;
         self.is_intermediate = is_intermediate;
         self.sync_if_remote()
     }
