@@ -200,7 +200,6 @@ pub extern "C" fn respare_add_flush_function(function: Option<extern "C" fn()>) 
 pub extern "C" fn respare_finalize() -> c_int {
     with_lifecycle("respare_finalize", |lifecycle| {
         let session = lifecycle.take_session()?;
-        world::wait_for_unprotected_ranks(&session);
         session.finalize().map(|()| 0)
     })
 }

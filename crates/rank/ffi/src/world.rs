@@ -85,17 +85,6 @@ pub(crate) fn share_membership(session: &mut Session) {
     }
 }
 
-/// Outside respare, no rank may complete a shared file for whose path another has yet to ask.
-pub(crate) fn wait_for_unprotected_ranks(session: &Session) {
-    if let Some(world) = session.is_unprotected().then(find_active_world).flatten() {
-        // SAFETY: MPI is active, and the function has this signature.
-        unsafe {
-            find_function::<unsafe extern "C" fn(usize) -> c_int>(c"PMPI_Barrier")
-                .map(|barrier| barrier(world));
-        }
-    }
-}
-
 /// Fails the job if MPI and the agent disagree. Only the first call checks.
 #[inline]
 pub(crate) fn verify_membership_once(session: &Session) {
