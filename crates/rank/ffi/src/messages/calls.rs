@@ -148,6 +148,10 @@ pub(super) unsafe fn intercept_call(
     let mut call = Call { library, target, arguments: [0; MAX_ARGUMENT_COUNT], last, statuses };
     call.arguments[..=last].copy_from_slice(arguments);
     let result = match IS_IN_CALL.replace(true) {
+        // An attribute's callback can free a communicator, and recording that twice is harmless.
+        true if matches!(operation, Operation::FreeCommunicator) => {
+            return call.record(operation).err().unwrap_or(0);
+        }
         true => return call.forward().err().unwrap_or(0),
         false => rank_library::raw::report_mpi_call(|| call.record(operation)),
     };
