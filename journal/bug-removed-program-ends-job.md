@@ -10,13 +10,14 @@ After `make clean` and a node failure, status 2: "cannot start a rank".
 
 ## Cause
 
-The held program was executed only if another file had its path.
+The held program was executed only with regions, and only if another file had its path. The restore of an image opened
+the mapped program only by its path.
 
 ## Fix
 
-With regions, it is also executed if the path is absent. With images the job still ends with status 2. Failed attempt:
-executing the held file there too, with " (deleted)" stripped from the path in the process digest. The rank starts, but
-the restore opens the mapped program by its path, and must use the held file as well.
+Ranks execute the held file if it has been unlinked. The process digest ignores " (deleted)", and the restore also tries
+/proc/self/exe for a mapped file, with the same check of its identity. Left: With images, a program that is renamed, as
+NFS does to a removed open file, still ends the job with status 2.
 
 ## Cost
 
@@ -24,4 +25,4 @@ None.
 
 ## Test
 
-The case `removed-program-ends-job`, whose half with images is expected to fail.
+The case `removed-program-ends-job`.

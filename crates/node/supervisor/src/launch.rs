@@ -44,7 +44,7 @@ impl Worker {
                 let identity = RankIdentity { rank: rank.rank, launch_generation: generation };
                 let mut child = build_command(context, identity)?;
                 // An image has its own copy of a replaced program.
-                child.executable.take_if(|_| needs_launch);
+                child.executable.take_if(|_| needs_launch && !child.is_program_removed);
                 let command = &mut child.command;
                 context.configure_images(command, resumed_kind, rank.launch.as_ref())?;
                 if let Some(manager) = &self.process_manager {

@@ -28,6 +28,8 @@ pub struct ChildCommand {
     pub command: Command,
     /// The file that is executed in place of the program of `command`.
     pub executable: Option<std::path::PathBuf>,
+    /// `executable` has been unlinked from the program's path, and no file has replaced it.
+    pub is_program_removed: bool,
     /// `None` inherits the agent's, like `stdout` and `stderr`.
     pub stdin: Option<OwnedFd>,
     pub stdout: Option<OwnedFd>,
@@ -76,6 +78,7 @@ impl ChildCommand {
             command,
             refusal: None,
             executable: None,
+            is_program_removed: false,
             stdin,
             stdout,
             stderr,

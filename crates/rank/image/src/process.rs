@@ -11,6 +11,7 @@ use std::time::SystemTime;
 use respare_image_abi::context::call_with_context;
 use respare_image_abi::system_call::get_process_id;
 use respare_image_abi::{IMAGE_STACK, compute_process_digest, thread_pointer};
+use respare_output_client::open_files::strip_deleted_suffix;
 use respare_rank_ipc::environment::REDUCTION_ORDER_VARIABLES;
 use respare_rank_ipc::environment::{RESTORED_PROCESS, SNAPSHOT};
 use respare_rank_ipc::{AgentAddress, Greeting, MpiLaunch};
@@ -49,7 +50,8 @@ unsafe extern "C" {
 pub fn initialize_process<'a>(arguments: impl Iterator<Item = &'a CStr>) {
     environment::record_initial_variables();
     let executable = std::fs::read_link("/proc/self/exe").unwrap_or_default();
-    let digest = compute_process_digest(executable.as_os_str().as_bytes(), arguments);
+    let path = strip_deleted_suffix(executable.as_os_str().as_bytes());
+    let digest = compute_process_digest(path, arguments);
     PROCESS_START.get_or_init(|| (digest, SystemTime::now()));
     get_inherited_child_ids();
     let restored_digest = environment::find_initial_value(RESTORED_PROCESS);

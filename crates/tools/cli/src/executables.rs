@@ -1,16 +1,18 @@
 //! Starts the executables with which the job began, even after a build or an installation has put
 //! other files at their paths.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
 use std::os::fd::IntoRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use respare_agent::ChildCommand;
+use respare_output_client::open_files::DELETED_SUFFIX;
 use serde::{Deserialize, Serialize};
 
 /// Returns a command that runs the executable of this process.
@@ -30,21 +32,33 @@ pub struct HeldProgram {
     path: OsString,
     inode: u64,
     descriptor_path: PathBuf,
+    /// The target of `descriptor_path` once the program has been unlinked.
+    unlinked_target: OsString,
 }
 
 impl HeldProgram {
     pub fn new(name: OsString, path: PathBuf, file: File) -> io::Result<Self> {
         let inode = file.metadata()?.ino();
         let descriptor_path = format!("/proc/{}/fd/{}", std::process::id(), file.into_raw_fd());
-        Ok(Self { name, path: path.into(), inode, descriptor_path: descriptor_path.into() })
+        let mut unlinked_target = std::fs::read_link(&descriptor_path)?.into_os_string();
+        unlinked_target.push(OsStr::from_bytes(DELETED_SUFFIX));
+        let (path, descriptor_path) = (path.into(), descriptor_path.into());
+        Ok(Self { name, path, inode, descriptor_path, unlinked_target })
     }
 
     /// Lets `child` execute the held file, if it runs this program and that has been replaced or removed.
     pub fn configure_rank(&self, child: &mut ChildCommand) {
-        if child.command.get_program() == self.name
-            && !std::fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() == self.inode)
-        {
-            child.executable = Some(self.descriptor_path.clone());
+        if child.command.get_program() != self.name {
+            return;
         }
+        match std::fs::metadata(&self.path) {
+            Ok(metadata) if metadata.ino() != self.inode => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                child.is_program_removed = std::fs::read_link(&self.descriptor_path)
+                    .is_ok_and(|target| target == self.unlinked_target);
+            }
+            _ => return,
+        }
+        child.executable = Some(self.descriptor_path.clone());
     }
 }

@@ -109,7 +109,8 @@ impl FileCatalog {
     pub(super) fn open_file(&self, saved: &MappedFile) -> Result<File, String> {
         let path = Path::new(&saved.path);
         let mut problem = "differs from the file that the saved process had mapped".to_owned();
-        for candidate in self.iterate_candidates(path) {
+        // A removed program is still the executable of this process.
+        for candidate in self.iterate_candidates(path).chain([Path::new("/proc/self/exe")]) {
             match open_unstaged(candidate).and_then(|file| Ok((file.metadata()?, file))) {
                 Ok((metadata, file)) if saved.is_same_file(&file, &metadata) => return Ok(file),
                 Ok(_) => {}
