@@ -35,6 +35,8 @@ use crate::stdout_publisher::{StdoutSink, detach_logs, send_to_sink, write_logs}
 /// Two nodes can take the lock from each other while one has yet to learn that it is fenced. The
 /// random delay between attempts doubles from 2 ms to 65 s, until one of them has time to finish.
 const MAX_ATTEMPT_COUNT: u32 = 16;
+/// On a slow file system the delay grows with the time of the earlier attempts, up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(65);
 /// A predecessor's last system call can move a file. One that stays missing is an error.
 const MAX_MISSING_COUNT: u32 = 8;
 /// The attempts after which a transient error is final. Each writes its bytes again, so no failed sync is trusted.
@@ -185,13 +187,25 @@ impl Publisher {
         Ok(PublishingLock::peek_progress(&self.directory)? >= epoch)
     }
 
+    /// Returns after `timeout`, or once another publisher has finished `epoch`, or this one has stopped.
+    fn wait_for_publication(&self, epoch: Epoch, timeout: Duration) {
+        let deadline = Instant::now() + timeout;
+        while let Some(remaining) = deadline.checked_duration_since(Instant::now())
+            && !self.is_stopped.load(Relaxed)
+            && !self.is_published(epoch).unwrap_or(false)
+            && !is_absent(&self.directory.staging)
+        {
+            thread::sleep(remaining.min(MAX_POLL_INTERVAL));
+        }
+    }
+
     /// Runs `work` unless `epoch` is published, and again if another publisher has interfered.
     fn repeat_until_published(
         &mut self,
         epoch: Epoch,
         work: impl Fn(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        let (mut attempt_count, mut missing_count) = (1, 0);
+        let (mut attempt_count, mut missing_count, start_time) = (1, 0, Instant::now());
         // A fenced node that is merely late leaves the lock to its successor.
         while let Err(error) = self
             .is_published(epoch)
@@ -220,7 +234,9 @@ impl Publisher {
             {
                 return Err(error);
             }
-            thread::sleep(Duration::from_millis(rand::random_range(0..=1 << attempt_count)));
+            let max_delay = Duration::from_millis(1 << attempt_count)
+                .max(start_time.elapsed().min(MAX_RETRY_DELAY));
+            self.wait_for_publication(epoch, max_delay.mul_f64(rand::random()));
             if self.is_stopped.load(Relaxed) {
                 return Err(error);
             }
