@@ -1,5 +1,7 @@
 """Cuts off the only worker until its successor has saved three epochs."""
-import re, sys
+import re
+import sys
+
 from namespace_cluster import Cluster, run_shell
 
 build_directory, work_directory = sys.argv[1:]

@@ -1,0 +1,6 @@
+from compare_file_operations import IS_CONTROL, compare_launchers, exit_with_result
+
+rename = "" if IS_CONTROL else "0 rename restart previous"
+compare_launchers("rename", "echo old > restart; ln restart latest",
+                  f"0 put restart wa 0 10 1\n0 put latest wa 0 10 2\n{rename}", interval="never")
+exit_with_result()

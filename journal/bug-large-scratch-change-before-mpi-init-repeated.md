@@ -1,0 +1,24 @@
+# `large-scratch-change-before-mpi-init-repeated` (open)
+
+## Found by
+
+The developer of the parent fix; reproduced by a tester.
+
+## Symptom and cause
+
+- Remainder of scratch-change-before-mpi-init-repeated.
+- Class: wrong result. Priority: P1. Promise: B11.
+- Trigger: A restart from the beginning must undo a change that the program made before MPI_Init to an existing scratch
+- file of 5 MiB. With CONTROL=1 the file has 1 MiB.
+- Expected segment 5; got status 0 and segment 6.
+- Cause: see journal/bug-scratch-change-before-mpi-init-repeated.md.
+- Frequency: 10 of 10 on a build from /work/wt/wrappers that contains 04e9480, which adds the limit; 84a14cb passes. The
+- control passed 3 of 3. Not run on 0ff85c6.
+
+## Fix
+
+None has been attempted.
+
+## Test
+
+Case `large-scratch-change-before-mpi-init-repeated`, which is expected to fail.

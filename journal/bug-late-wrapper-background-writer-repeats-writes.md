@@ -1,0 +1,23 @@
+# `late-wrapper-background-writer-repeats-writes` (open)
+
+## Found by
+
+The developer of the parent fix; reproduced by a tester.
+
+## Symptom and cause
+
+- Remainder of wrapper-background-process-not-refused.
+- Class: wrong result. Priority: P1. Promise: B11.
+- Trigger: A background process of the wrapper appends one line to a log once it gets a lock. In the repeated wrapper, it
+- gets the lock only after the restore. The log must have one line. CONTROL=1 kills no node.
+- Expected one line; got status 0 and two.
+- Cause: see journal/bug-wrapper-background-process-not-refused.md.
+- Frequency: 10 of 10 on 84a14cb. The control passed 3 of 3. Not run on 0ff85c6.
+
+## Fix
+
+None has been attempted.
+
+## Test
+
+Case `late-wrapper-background-writer-repeats-writes`, which is expected to fail.

@@ -1,0 +1,23 @@
+# `shared-output-sibling-ends-job` (open)
+
+## Found by
+
+The developer of the parent fix; reproduced by a tester.
+
+## Symptom and cause
+
+- Remainder of output-segment-siblings-discarded.
+- Class: loud failure. Priority: P2. Promise: A10.
+- Trigger: The program writes PATH.idx beside a shared path of respare_get_output_path. Both files must be published, as
+- under mpiexec. CONTROL=1 omits RESPARE_OUTPUT_SHARED.
+- Expected both files; got status 1 (the journal says 2).
+- Cause: see journal/bug-output-segment-siblings-discarded.md.
+- Frequency: 10 of 10 on 84a14cb. The control passed 3 of 3. Not run on 0ff85c6.
+
+## Fix
+
+None has been attempted.
+
+## Test
+
+Case `shared-output-sibling-ends-job`, which is expected to fail.
