@@ -5,12 +5,13 @@
 //! copied there again whenever it has changed. The marker `attached-CALL-INDEX` records that.
 
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use respare_coding::compute_checksum;
 use respare_publisher::attributes::{open_for_reading, open_handle, reopen_handle};
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
@@ -24,6 +25,7 @@ use super::SegmentName;
 use crate::workspace::{Entry, Layer, Workspace};
 
 const MARKER_PREFIX: &str = "attached-";
+const CHECKSUM_CHUNK_BYTES: u64 = 1 << 20;
 
 /// Where a working copy holds a segment.
 struct Attachment {
@@ -31,6 +33,16 @@ struct Attachment {
     inode: u64,
     /// The copied bytes. `None` for a hard link.
     range: Option<Range<u64>>,
+    /// Of the copied bytes. 0 for a hard link.
+    checksum: u64,
+    /// Whether the name had no entry before the hard link.
+    is_new_name: bool,
+}
+
+impl Attachment {
+    fn from_copy(inode: u64, range: Range<u64>, checksum: u64) -> Self {
+        Self { inode, range: Some(range), checksum, is_new_name: false }
+    }
 }
 
 struct Segment {
@@ -47,9 +59,16 @@ fn get_marker_path(directory: &Path, call: u64, index: u32) -> PathBuf {
 fn read_attachment(path: &Path) -> Result<Option<Attachment>> {
     let Some(value) = read_marker(path)? else { return Ok(None) };
     match Vec::from_iter(value.to_string_lossy().split(' ').flat_map(str::parse))[..] {
-        [inode] => Ok(Some(Attachment { inode, range: None })),
-        [inode, start, end] => Ok(Some(Attachment { inode, range: Some(start..end) })),
-        _ => Err(report_damage(path, "expected an inode number and a range")),
+        [inode, is_new] => {
+            Ok(Some(Attachment { inode, range: None, checksum: 0, is_new_name: is_new != 0 }))
+        }
+        [inode, start, end, checksum] => {
+            Ok(Some(Attachment::from_copy(inode, start..end, checksum)))
+        }
+        _ => Err(report_damage(
+            path,
+            "expected an inode number with a flag, or with a range and a checksum",
+        )),
     }
 }
 
@@ -61,11 +80,35 @@ impl Segment {
     /// Returns whether the working copy has all that the program has written to it.
     fn is_applied(&self) -> bool {
         match self.attachment {
-            Some(Attachment { inode, range: None }) => inode == self.metadata.ino(),
-            // `splice_file` sets this time, and every later write changes it.
+            Some(Attachment { inode, range: None, .. }) => inode == self.metadata.ino(),
+            // `splice_file` sets this time, and every later `write` call changes it.
             Some(_) => self.metadata.mtime() == 0,
             None => false,
         }
+    }
+
+    /// Updates the modification time after a write to a dirty mapped page, which the kernel does not.
+    fn detect_mapped_writes(&mut self) -> io::Result<()> {
+        if let Some(Attachment { range: Some(_), checksum, .. }) = self.attachment
+            && self.is_applied()
+            && compute_file_checksum(&self.path)? != checksum
+        {
+            let file = open_for_reading(&self.path)?;
+            file.set_modified(SystemTime::now())?;
+            self.metadata = file.metadata()?;
+        }
+        Ok(())
+    }
+}
+
+fn compute_file_checksum(path: &Path) -> io::Result<u64> {
+    let (file, mut checksum) = (open_for_reading(path)?, 0_u64);
+    loop {
+        let mut bytes = checksum.to_le_bytes().to_vec();
+        if (&file).take(CHECKSUM_CHUNK_BYTES).read_to_end(&mut bytes)? == 0 {
+            return Ok(checksum);
+        }
+        checksum = compute_checksum(&bytes);
     }
 }
 
@@ -127,17 +170,53 @@ impl Workspace {
         Ok(read_attachment(&path)?.map(|attachment| attachment.inode))
     }
 
+    pub(super) fn has_orphaned_marker(&self, name: &OutputName) -> Result<bool> {
+        Ok(self.find_orphaned_marker(name)?.is_some())
+    }
+
+    /// Returns the only marker of `name`, if its segment has created the name and has been unlinked.
+    fn find_orphaned_marker(&self, name: &OutputName) -> Result<Option<(PathBuf, Attachment)>> {
+        let directory = self.get_segment_path(name, "");
+        let paths = list_directory(&directory)?;
+        let markers = paths.iter().filter(|path| {
+            path.file_name().unwrap_or_default().to_string_lossy().starts_with(MARKER_PREFIX)
+        });
+        let [marker] = Vec::from_iter(markers)[..] else { return Ok(None) };
+        let has_segment = paths.iter().filter_map(|path| SegmentName::parse(name, path)).any(
+            |(SegmentName { call, index, .. }, extension)| {
+                extension.is_empty() && get_marker_path(&directory, call, index) == *marker
+            },
+        );
+        if has_segment {
+            return Ok(None);
+        }
+        let attachment = read_attachment(marker)?.filter(|attachment| attachment.is_new_name);
+        Ok(attachment.map(|attachment| (marker.clone(), attachment)))
+    }
+
+    /// Removes a working copy that only holds a segment which the program has unlinked.
+    fn remove_orphaned_copy(&self, name: &OutputName) -> Result<()> {
+        let Some((marker, attachment)) = self.find_orphaned_marker(name)? else { return Ok(()) };
+        if self.find_staged(name)?.is_some_and(|copy| copy.metadata.ino() == attachment.inode) {
+            self.create_whiteout(name, false)?;
+            remove_file_if_present(&self.get_staged_path(name))?;
+        }
+        remove_file_if_present(&marker)
+    }
+
     /// Makes the working copy hold the tail file and the segments up to `last_call`, if any.
     pub fn complete_working_copy(&self, name: &OutputName, last_call: u64) -> Result<()> {
         // Folding creates the tail file before it removes a segment, so this order misses neither.
         if !self.uses_segments()?
             || self.list_segments(name, last_call)?.iter().all(Segment::is_applied)
                 && self.find_tail(name)?.is_none()
+                && !self.has_orphaned_marker(name)?
                 && find_metadata(&self.get_segment_path(name, ".lock"))?.is_none()
         {
             return Ok(());
         }
         self.run_with_segment_lock(name, || {
+            self.remove_orphaned_copy(name)?;
             self.fill_tail_hole(name)?;
             self.attach_segments(name, &mut self.list_segments(name, last_call)?)
         })
@@ -153,11 +232,19 @@ impl Workspace {
 
     /// Applies and removes the segments up to `last_call`, which no rank writes any more.
     pub(super) fn fold_segments(&self, name: &OutputName, last_call: u64) -> Result<()> {
+        self.remove_orphaned_copy(name)?;
         let mut segments = self.list_segments(name, last_call)?;
         let last_index = segments.iter().rposition(|segment| segment.attachment.is_some());
         let (attached, others) = segments.split_at_mut(last_index.map_or(0, |index| index + 1));
+        for segment in attached.iter_mut() {
+            segment.detect_mapped_writes().context("read", &segment.path)?;
+        }
         self.attach_segments(name, attached)?;
-        if let Some(last) = attached.last() {
+        if let Some(last) = attached.last_mut() {
+            // `find_orphaned_marker` must not take the removal below for the program's.
+            if let Some(attachment) = last.attachment.take_if(|attachment| attachment.is_new_name) {
+                self.write_attachment(last, Attachment { is_new_name: false, ..attachment })?;
+            }
             // This includes the superseded ones.
             let directory = self.get_segment_path(name, "");
             for path in list_directory(&directory)?.iter().filter(|path| **path <= last.path) {
@@ -193,11 +280,15 @@ impl Workspace {
             let new_end = attachment.range.as_ref().map(|range| range.end);
             for later in later_segments {
                 match (later.attachment.take(), old_end.zip(new_end)) {
-                    (Some(Attachment { inode, range: Some(range) }), Some((old_end, new_end)))
-                        if inode == attachment.inode =>
-                    {
+                    (
+                        Some(Attachment { inode, range: Some(range), checksum, .. }),
+                        Some((old_end, new_end)),
+                    ) if inode == attachment.inode => {
                         let range = range.start + new_end - old_end..range.end + new_end - old_end;
-                        self.write_attachment(later, Attachment { inode, range: Some(range) })?;
+                        self.write_attachment(
+                            later,
+                            Attachment::from_copy(inode, range, checksum),
+                        )?;
                     }
                     // The working copy is a new file.
                     (_, None) if !segment.name.is_append => {}
@@ -211,8 +302,11 @@ impl Workspace {
 
     fn write_attachment(&self, segment: &mut Segment, attachment: Attachment) -> Result<()> {
         let value = match &attachment.range {
-            Some(range) => format!("{} {} {}", attachment.inode, range.start, range.end),
-            None => attachment.inode.to_string(),
+            Some(range) => format!(
+                "{} {} {} {}",
+                attachment.inode, range.start, range.end, attachment.checksum
+            ),
+            None => format!("{} {}", attachment.inode, u8::from(attachment.is_new_name)),
         };
         let temporary = self.root.join(generate_unique_name("marker"));
         self.create_marker(&temporary, value)?;
@@ -224,6 +318,8 @@ impl Workspace {
         if segment.attachment.as_ref().is_some_and(|attachment| attachment.range.is_some()) {
             return self.attach_appended_segment(name, segment);
         }
+        let is_new_name = segment.attachment.as_ref().is_some_and(|old| old.is_new_name)
+            || self.find_entry(name)?.is_none();
         let (target, link) = (self.prepare_output_entry(name)?, generate_unique_name("link"));
         let link = self.root.join(link);
         fs::hard_link(&segment.path, &link)
@@ -235,7 +331,12 @@ impl Workspace {
                 self.create_empty_copy(segment, &target)?;
                 self.attach_appended_segment(name, segment)
             }
-            result => result.map(|()| Attachment { inode: segment.metadata.ino(), range: None }),
+            result => result.map(|()| Attachment {
+                inode: segment.metadata.ino(),
+                range: None,
+                checksum: 0,
+                is_new_name,
+            }),
         }
     }
 
@@ -256,7 +357,7 @@ impl Workspace {
         let copy = open_for_reading(&target).and_then(|file| file.metadata());
         let copy = copy.context("inspect", &target)?;
         let range = match &segment.attachment {
-            Some(Attachment { inode, range: Some(range) })
+            Some(Attachment { inode, range: Some(range), .. })
                 if *inode != copy.ino() || range.end > copy.len() =>
             {
                 return Err(OutputError::Unprotected(format!(
@@ -267,7 +368,8 @@ impl Workspace {
             Some(Attachment { range: Some(range), .. }) => range.clone(),
             _ => copy.len()..copy.len(),
         };
+        let checksum = compute_file_checksum(&segment.path).context("read", &segment.path)?;
         let length = splice_file(&segment.path, &target, &range).context("append to", &target)?;
-        Ok(Attachment { inode: copy.ino(), range: Some(range.start..range.start + length) })
+        Ok(Attachment::from_copy(copy.ino(), range.start..range.start + length, checksum))
     }
 }

@@ -38,7 +38,7 @@ impl Workspace {
         let paths =
             markers.iter().filter_map(|path| Some(directory.as_path().join(path.file_name()?)));
         for child in paths.filter_map(|path| OutputName::from_path(&path)) {
-            if self.find_entry(&child)?.is_none() {
+            if self.find_entry(&child)?.is_none() || self.has_orphaned_marker(&child)? {
                 self.complete_working_copy(&child, u64::MAX)?;
             }
             children.insert(child);
