@@ -12,7 +12,7 @@ The developer of the parent fix; reproduced by a tester.
 - file of 5 MiB. With CONTROL=1 the file has 1 MiB.
 - Expected segment 5; got status 0 and segment 6.
 - Cause: see journal/bug-scratch-change-before-mpi-init-repeated.md.
-- Frequency: 10 of 10 on a build from /work/wt/wrappers that contains 04e9480, which adds the limit; 84a14cb passes. The
+- Frequency: 10 of 10 since 04e9480, which adds the limit.
 - control passed 3 of 3. Not run on 0ff85c6.
 
 ## Fix
