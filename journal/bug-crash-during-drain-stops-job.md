@@ -18,8 +18,8 @@ Open. The commit "Hand over a drained node's shard and vote, and pause ranks tha
 the shard by a speculation, add the spare as a voter, and replace the node in one configuration change. With them 50,000
 simulated schedules had no violation, and the case passed twice; a third run missed its precondition.
 
-They were withdrawn, because two tests of the simulator no longer reached their marks: `CommitAndRollbackSeenTogether`
-in the fixed schedules, and `DelaysAtToleranceLimit` with seed 95328896. Left: schedules that reach both, a run of the
+They were withdrawn, because the simulator's fixed schedules no longer reached the mark `CommitAndRollbackSeenTogether`.
+Left: a schedule that reaches it, a run of the
 planted bugs, and a checker that stops counting a drain as a failure.
 
 ## Cost

@@ -16,7 +16,8 @@ The developer of the parent fix; reproduced by a tester.
 
 ## Fix
 
-None has been attempted.
+A background writer now postpones cuts for at most 5 s, so the case usually passes. It is marked as a race, because the job
+still ends if the staged file is open at a cut (`check_background_files`), as with 0.3.0.
 
 ## Test
 
