@@ -1,0 +1,28 @@
+# 1,000 ranks on one host save no epoch
+
+## Found by
+
+Acceptance checks.
+
+## Symptom
+
+No epoch was saved in 120 s. TCP held 2.0 million pages, the threshold of `tcp_mem`, and the kernel dropped segments.
+
+## Cause
+
+Each node has a share of the host's memory for socket buffers, but a stream gets at least 64 KiB, which the kernel
+doubles. In stripes of 64 that exceeded the share, and the send window was off on one address.
+
+## Fix
+
+Where the streams' buffers exceed the share, the send window applies on one address too, and is no larger than the
+share. On 32 CPUs, one run saved three epochs in 9.6, 4.3 and 2.4 s with a peak of 208,336 pages. Kills and ranks of 64
+MB were not run at this scale.
+
+## Cost
+
+Senders wait for their turn in such jobs. Between hosts, a share below 4 MiB per lane shrinks the window.
+
+## Test
+
+Case `thousand-ranks-save-no-epoch`.
