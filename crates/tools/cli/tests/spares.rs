@@ -1,5 +1,6 @@
 //! Spares that are requested on demand, spares that are faulty, and nodes that are slow.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -128,10 +129,11 @@ fn a_spare_without_the_program_is_fenced_and_the_next_one_takes_over() -> Result
         )?);
         wait_for_node(&mut job, number)?;
     }
-    std::fs::remove_file(program)?;
+    // A spare can still start a program that is removed, since it holds the file open.
+    std::fs::set_permissions(program, PermissionsExt::from_mode(0o644))?;
     job.signal_node(job.get_cluster().list_workers(0)[0], Signal::KILL)?;
     job.wait_for_event(TIMEOUT, |event| {
-        matches!(event, Event::NodeFenced { node: NodeId(3), reason } if reason.contains("No such file"))
+        matches!(event, Event::NodeFenced { node: NodeId(3), reason } if reason.contains("Permission denied"))
     })?;
     let status = poll_until(TIMEOUT, || spares[0].get_exit_status())?;
     assert_eq!(status.and_then(|status| status.code()), Some(2));
