@@ -123,8 +123,8 @@ pub unsafe extern "C" fn respare_fortran_protect(
         }
     };
     with_session("respare_protect", |session| {
-        // An image ignores registrations. An unprotected run reports only what is surely wrong.
-        if !session.saves_regions() && (element_count < 0 || !session.is_unprotected()) {
+        // An image ignores registrations. An unprotected run checks them as regions would.
+        if !session.saves_regions() && !session.is_unprotected() {
             return Ok(0);
         }
         Err(Error::Usage(format!("region {:?} {problem}", String::from_utf8_lossy(name))))
