@@ -15,7 +15,7 @@ if not is_control:
     job.wait_until(lambda: job.read_events("recovery_completed"))
     time.sleep(1)
     os.killpg(worker_pid, signal.SIGCONT)
-require_precondition(get_job_result(job)[0] == 0, "the job has failed")
+compare_values("exit status", 0, get_job_result(job)[0])
 os.write(descriptor, b"line of the other process\n")
 compare_values("shared.log ends with the other process's line", True, log_path.read_bytes().endswith(b"other process\n"))
 exit_with_result()
