@@ -109,3 +109,8 @@ A site that signals every process of the cgroup still reaches `srun`; that was n
 They have no handler, and 0.2.0 told their users to send SIGUSR1. Under Slurm it therefore started every rank with SIGUSR1 ignored,
 so an unmodified program survived a signal that ends it under `srun`. Now the API's initialization ignores it, unless there is a
 handler. A program with 0.2.0's library linked in dies of a direct SIGUSR1; the job rolls back, and then sees the flag.
+
+## A signal waited for the open epoch
+The participant issued `SendSignal` only while it had no snapshot. So a rank that waited for SIGUSR2 without MPI calls got it
+at the epoch's deadline, 27 s late. `send_signals` now runs during an epoch too, and `replayed-signal-precedes-late-handler`
+checks that no epoch is aborted first. This change is compiled but untested: run the simulator and the tests of signals before relying on it.

@@ -8,6 +8,7 @@ require_precondition(job.wait_for_saved_step(0), job.get_stderr_tail())
 require_precondition(job.wait_until(lambda: job.stderr_path.read_text().count("is installed") == 2), job.get_stderr_tail())
 job.process.send_signal(signal.SIGUSR2)
 require_precondition(job.wait_until(lambda: job.stderr_path.read_text().count("is handled") == 2), job.get_stderr_tail())
+compare_values("epochs aborted before the signal's delivery", 0, len(job.read_events("epoch_aborted")))
 if not is_control:
     job.kill_node(job.get_live_nodes("worker")[0])
     require_precondition(job.wait_until(lambda: job.read_events("recovery_started")), job.get_stderr_tail())

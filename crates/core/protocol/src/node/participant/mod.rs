@@ -235,6 +235,7 @@ impl<S: Clone> Participant<S> {
                     shard_index,
                 );
             }
+            self.send_signals(context, state);
             self.start_snapshot(context, state, shard_index);
         }
         if let Some(plan) =

@@ -117,6 +117,14 @@ impl<S: Clone> Participant<S> {
             let waits_for_finalized = ending.has_finalized;
             context.push_action(Action::Rank(RankCommand::KillRanks { waits_for_finalized }));
         }
+    }
+
+    /// Sends the new signals to the current generation. They must not wait for an open epoch, whose
+    /// cut can in turn wait for a rank that needs the signal.
+    pub(super) fn send_signals(&mut self, context: &mut Context<S>, state: &JobState) {
+        if self.ranks.as_ref().is_none_or(|ranks| ranks.generation != state.generation) {
+            return;
+        }
         while !state.is_finished() && self.signal_count < state.signals.len() {
             let command = state.create_signal_command(self.signal_count, self.lost_time);
             context.push_action(Action::Rank(command));
