@@ -56,6 +56,7 @@ mod tests {
             let layout = Layout {
                 rank_count: 1,
                 ranks_per_node: 1,
+                rank_groups: Default::default(),
                 stripe_width: 1,
                 parity_count,
                 spare_count: 0,

@@ -12,6 +12,7 @@ fn create_layout(worker_count: u32, stripe_width: u32, parity_count: u32) -> Lay
     Layout {
         rank_count: worker_count,
         ranks_per_node: 1,
+        rank_groups: Default::default(),
         stripe_width,
         parity_count,
         spare_count: 0,

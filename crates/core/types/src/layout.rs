@@ -6,11 +6,30 @@ use serde::{Deserialize, Serialize};
 
 use crate::Rank;
 
+/// Consecutive ranks that share no node with other ranks. Their last node may hold fewer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankGroup {
+    pub rank_count: u32,
+    pub ranks_per_node: u32,
+}
+
+impl RankGroup {
+    fn get_worker_count(self) -> u32 {
+        self.rank_count.div_ceil(self.ranks_per_node)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankGroups(tinyvec::ArrayVec<[RankGroup; Layout::MAX_RANK_GROUP_COUNT]>);
+
 /// The shape of a job. A worker index identifies a fixed group of ranks, whichever node runs it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub rank_count: u32,
+    /// The most ranks on a worker.
     pub ranks_per_node: u32,
+    /// A partition of the ranks. If it is empty, they form one group with `ranks_per_node`.
+    pub rank_groups: RankGroups,
     /// The maximum number of workers in a stripe (k).
     pub stripe_width: u32,
     /// The number of parity nodes per stripe (m).
@@ -35,6 +54,7 @@ pub enum LayoutError {
 impl Layout {
     pub const MAX_RANK_COUNT: u32 = 1 << 20;
     pub const MAX_NODE_COUNT: u32 = 8192;
+    pub const MAX_RANK_GROUP_COUNT: usize = 8;
 
     /// The range of `--stripe-width auto`.
     pub const AUTOMATIC_STRIPE_WIDTHS: RangeInclusive<u32> = 16..=64;
@@ -60,10 +80,12 @@ impl Layout {
 
     /// Checks the limits that every other method assumes.
     pub fn validate(&self) -> Result<(), LayoutError> {
-        let Self { rank_count, ranks_per_node, stripe_width, parity_count, spare_count } = *self;
+        let Self { rank_count, ranks_per_node, stripe_width, parity_count, spare_count, .. } =
+            *self;
+        let densities = self.rank_groups.0.iter().map(|group| group.ranks_per_node);
         for (option, value) in [
             ("--ranks", rank_count),
-            ("--ranks-per-node", ranks_per_node),
+            ("--ranks-per-node", densities.fold(ranks_per_node, u32::min)),
             ("--stripe-width", stripe_width),
         ] {
             if value == 0 {
@@ -83,8 +105,42 @@ impl Layout {
         check_limit("the node count (workers, parity and spares)", node_count, Self::MAX_NODE_COUNT)
     }
 
+    /// Returns this layout with the ranks of `groups`.
+    ///
+    /// # Panics
+    /// If there are more than [`Self::MAX_RANK_GROUP_COUNT`].
+    pub fn with_rank_groups(self, groups: &[RankGroup]) -> Self {
+        let densities = groups.iter().map(|group| group.ranks_per_node.min(group.rank_count));
+        Self {
+            rank_count: groups.iter().map(|group| group.rank_count).sum(),
+            ranks_per_node: densities.max().unwrap_or(0),
+            rank_groups: RankGroups(groups.iter().copied().collect()),
+            ..self
+        }
+    }
+
+    /// Returns the groups in rank order.
+    pub fn list_rank_groups(&self) -> impl Iterator<Item = RankGroup> {
+        let all_ranks =
+            RankGroup { rank_count: self.rank_count, ranks_per_node: self.ranks_per_node };
+        self.rank_groups.0.iter().copied().chain(self.rank_groups.0.is_empty().then_some(all_ranks))
+    }
+
+    /// Returns the longest runs of workers with equally many ranks, each with that number.
+    pub fn list_worker_runs(&self) -> Vec<(Range<u32>, u32)> {
+        let mut runs: Vec<(Range<u32>, u32)> = Vec::new();
+        for worker_index in 0..self.get_worker_count() {
+            let rank_count = self.get_worker_ranks(worker_index).len() as u32;
+            match runs.last_mut() {
+                Some((workers, count)) if *count == rank_count => workers.end += 1,
+                _ => runs.push((worker_index..worker_index + 1, rank_count)),
+            }
+        }
+        runs
+    }
+
     pub fn get_worker_count(&self) -> u32 {
-        self.rank_count.div_ceil(self.ranks_per_node)
+        self.list_rank_groups().map(RankGroup::get_worker_count).sum()
     }
 
     pub fn get_stripe_count(&self) -> u32 {
@@ -116,12 +172,29 @@ impl Layout {
     }
 
     /// Returns the rank numbers of `worker_index`.
-    pub fn get_worker_ranks(&self, worker_index: u32) -> Range<u32> {
-        let start = worker_index * self.ranks_per_node;
-        start..self.rank_count.min(start.saturating_add(self.ranks_per_node))
+    pub fn get_worker_ranks(&self, mut worker_index: u32) -> Range<u32> {
+        let mut first_rank = 0;
+        for group in self.list_rank_groups() {
+            let end = first_rank + group.rank_count;
+            if worker_index < group.get_worker_count() {
+                let start = first_rank + worker_index * group.ranks_per_node;
+                return start..end.min(start.saturating_add(group.ranks_per_node));
+            }
+            worker_index -= group.get_worker_count();
+            first_rank = end;
+        }
+        first_rank..first_rank
     }
 
-    pub fn get_worker_index(&self, rank: Rank) -> u32 {
-        rank.0 / self.ranks_per_node
+    pub fn get_worker_index(&self, Rank(mut rank_offset): Rank) -> u32 {
+        let mut first_worker = 0;
+        for group in self.list_rank_groups() {
+            if rank_offset < group.rank_count {
+                return first_worker + rank_offset / group.ranks_per_node;
+            }
+            rank_offset -= group.rank_count;
+            first_worker += group.get_worker_count();
+        }
+        first_worker
     }
 }

@@ -14,4 +14,4 @@ pub mod transfer;
 pub use identifiers::{
     Epoch, Generation, Incarnation, JobId, NodeId, Peer, Rank, Step, TransferId,
 };
-pub use layout::{Layout, LayoutError};
+pub use layout::{Layout, LayoutError, RankGroup};

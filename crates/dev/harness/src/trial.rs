@@ -29,6 +29,7 @@ pub(crate) fn get_layout(command: &JobCommand) -> Layout {
     Layout {
         rank_count: get_count("--ranks", 1),
         ranks_per_node: get_count("--ranks-per-node", 1),
+        rank_groups: Default::default(),
         stripe_width: get_count("--stripe-width", *Layout::AUTOMATIC_STRIPE_WIDTHS.end()),
         parity_count: get_count("--parity", 2),
         spare_count: get_count("--spares", 2),

@@ -60,6 +60,7 @@ fn create_scenario(worker_count: u32) -> Scenario {
     let layout = Layout {
         rank_count,
         ranks_per_node: RANKS_PER_NODE,
+        rank_groups: Default::default(),
         stripe_width: 64,
         parity_count: 2,
         spare_count: worker_count / 64,

@@ -253,6 +253,7 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
         return Layout {
             rank_count: 896,
             ranks_per_node: 1,
+            rank_groups: Default::default(),
             stripe_width,
             parity_count,
             spare_count,
@@ -268,6 +269,7 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
     let mut layout = Layout {
         rank_count: worker_count * ranks_per_node - random.u32(..ranks_per_node),
         ranks_per_node,
+        rank_groups: Default::default(),
         stripe_width: choose_value(random, &[1, 2, 3, 4, 4, 8, 64]).max(worker_count.div_ceil(8)),
         parity_count: choose_value(random, &[0, 1, 1, 1, 1, 2, 2, 2, 2, 3]),
         spare_count: choose_value(random, &[0, 1, 1, 2, 2, 4]),

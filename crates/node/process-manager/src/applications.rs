@@ -4,12 +4,15 @@ use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 
+use respare_types::{Layout, RankGroup};
 use serde::{Deserialize, Serialize};
 
 /// One program and its ranks. Its index is their `MPI_APPNUM`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
     pub ranks: Range<u32>,
+    /// The value of its own `--ranks-per-node`, with which it shares no node with other programs.
+    pub ranks_per_node: Option<u32>,
     pub program: OsString,
     pub arguments: Vec<OsString>,
     /// The value of `-wdir`. A relative `program` is found from there.
@@ -23,8 +26,9 @@ pub struct Application {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ApplicationError {
     #[error(
-        "the option {0} is not supported before a program; the colon form takes -n, -wdir, -x and \
-         -env. If a colon is the program's own argument, pass it in a script or with `sh -c`"
+        "the option {0} is not supported before a program; the colon form takes -n, \
+         --ranks-per-node, -wdir, -x and -env. If a colon is the program's own argument, pass it in \
+         a script or with `sh -c`"
     )]
     UnknownOption(String),
     #[error("{option} needs {expected}, but {value:?} follows it")]
@@ -38,6 +42,11 @@ pub enum ApplicationError {
          all programs, and a program without -n gets the remaining ranks"
     )]
     WrongRankCount { sum: u64, rank_count: u32 },
+    #[error(
+        "the --ranks-per-node options divide the nodes into {0} groups; the limit is {limit}",
+        limit = Layout::MAX_RANK_GROUP_COUNT
+    )]
+    TooManyRankGroups(usize),
 }
 
 /// A negative number is no option, nor is `-` itself.
@@ -65,10 +74,11 @@ fn parse_section(section: &[OsString]) -> Result<Application, ApplicationError> 
         }
         let option = word.to_string_lossy().into_owned();
         match option.trim_start_matches('-') {
-            "n" | "np" => {
+            kind @ ("n" | "np" | "ranks-per-node" | "ntasks-per-node" | "ppn") => {
                 let (value, expected) = (take_word()?, "a positive number of ranks");
                 match value.to_string_lossy().parse() {
-                    Ok(count @ 1..) => application.ranks = 0..count,
+                    Ok(count @ 1..) if matches!(kind, "n" | "np") => application.ranks = 0..count,
+                    Ok(count @ 1..) => application.ranks_per_node = Some(count),
                     _ => return Err(ApplicationError::InvalidValue { option, expected, value }),
                 }
             }
@@ -128,7 +138,24 @@ pub fn parse_applications(
         *ranks = first_rank..first_rank + count;
         first_rank += count;
     }
-    Ok(applications)
+    match list_rank_groups(&applications, 1).len() {
+        ..=Layout::MAX_RANK_GROUP_COUNT => Ok(applications),
+        group_count => Err(ApplicationError::TooManyRankGroups(group_count)),
+    }
+}
+
+/// Returns a group for each program with its own `--ranks-per-node`, and one with
+/// `default_ranks_per_node` for each run of other programs.
+pub fn list_rank_groups(
+    applications: &[Application],
+    default_ranks_per_node: u32,
+) -> Vec<RankGroup> {
+    let runs = applications
+        .chunk_by(|first, second| first.ranks_per_node.or(second.ranks_per_node).is_none());
+    Vec::from_iter(runs.map(|run| RankGroup {
+        rank_count: run.iter().map(|application| application.ranks.len() as u32).sum(),
+        ranks_per_node: run[0].ranks_per_node.unwrap_or(default_ranks_per_node),
+    }))
 }
 
 /// Returns the `MPI_APPNUM` of `rank`, given the end of each application's range of ranks.
@@ -166,6 +193,7 @@ mod tests {
         let first = Application { ranks: 0..3, program: "a".into(), ..Application::default() };
         let second = Application {
             ranks: 3..5,
+            ranks_per_node: None,
             program: "b".into(),
             arguments: vec!["-x".into(), "D".into()],
             working_directory: Some("ice".into()),
@@ -173,6 +201,17 @@ mod tests {
             exported_names: vec!["C".into()],
         };
         assert_eq!(applications, [first, second]);
+    }
+
+    #[test]
+    fn only_programs_without_their_own_density_share_nodes() {
+        let applications = parse_words("-n 1 a : b : -n 1 --ranks-per-node 3 c : -n 1 d").unwrap();
+        let groups = list_rank_groups(&applications, 4).into_iter();
+        let groups = Vec::from_iter(groups.map(|group| (group.rank_count, group.ranks_per_node)));
+        assert_eq!(groups, [(3, 4), (1, 3), (1, 4)]);
+
+        let words = Vec::from_iter(["-n 1 -ppn 1 a"; 9].join(" : ").split(' ').map(Into::into));
+        assert_eq!(parse_applications(&words, 9), Err(ApplicationError::TooManyRankGroups(9)));
     }
 
     #[test]
@@ -187,6 +226,7 @@ mod tests {
             (": -n 5 a", "has no program"),
             ("a : -n 2", "has no program"),
             ("-n 0 a", "-n needs a positive number"),
+            ("--ranks-per-node 0 a", "--ranks-per-node needs a positive number"),
             ("-n x a", "-n needs a positive number"),
             ("-x -n 5 a", "-x needs the name"),
             ("-env =1 a", "-env needs the name"),

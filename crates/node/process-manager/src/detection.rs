@@ -76,6 +76,8 @@ pub struct MpiSettings {
     pub launcher: Option<String>,
     /// The programs of the colon form. If it is empty, all ranks run the supervisor's program.
     pub applications: Vec<Application>,
+    /// Whether all of `applications` have `MPI_APPNUM` 0, as under `srun --multi-prog`.
+    pub is_multi_prog: bool,
     /// The network interface for MPI's TCP traffic. `None` lets MPI choose.
     pub interface: Option<String>,
     /// Whether a rank without an image may load librespare after `MPI_Init`.

@@ -11,19 +11,23 @@ mod environment;
 mod fence;
 mod launcher;
 mod manager;
+mod multi_prog;
 mod pmi;
 mod pmi_barrier;
 mod pmix;
 #[cfg(test)]
 mod scaling_tests;
 
-pub use applications::{Application, ApplicationError, list_programs, parse_applications};
+pub use applications::{
+    Application, ApplicationError, list_programs, list_rank_groups, parse_applications,
+};
 pub use cleanup::remove_orphaned_segments;
 pub use context::{ManagerFailure, SECONDARY_FAILURE_DELAY};
 pub use detection::{MpiKind, MpiSettings, SelectionError, list_libraries};
 pub use launcher::contact::ContactCheck;
 pub use launcher::proxy::run_launcher_proxy;
 pub use manager::{ProcessManager, ProcessManagerConfig};
+pub use multi_prog::{MultiProgError, parse_multi_prog};
 pub use pmix::server::run_pmix_server;
 
 /// The hidden subcommand with which an agent runs its own executable as a PMIx server. The

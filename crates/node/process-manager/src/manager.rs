@@ -93,6 +93,7 @@ impl ProcessManager {
             application_ends: settings
                 .applications
                 .iter()
+                .filter(|_| !settings.is_multi_prog)
                 .map(|application| application.ranks.end)
                 .collect(),
             interface: settings.interface.clone(),

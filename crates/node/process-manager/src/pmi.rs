@@ -42,9 +42,10 @@ struct Store {
 
 impl PmiServer {
     pub fn start(context: &Arc<GenerationContext>, tasks: &mut JoinSet<()>) -> io::Result<Self> {
-        let layout = context.layout;
-        let mapping =
-            format!("(vector,(0,{},{}))", layout.get_worker_count(), layout.ranks_per_node);
+        let blocks = context.layout.list_worker_runs().into_iter().map(|(workers, rank_count)| {
+            format!(",({},{},{rank_count})", workers.start, workers.len())
+        });
+        let mapping = format!("(vector{})", String::from_iter(blocks));
         let values = HashMap::from([("PMI_process_mapping".to_owned(), mapping)]);
         let node = Arc::new(Node {
             context: context.clone(),

@@ -19,6 +19,7 @@ pub(crate) fn create_layout(worker_count: u32) -> Layout {
     Layout {
         rank_count: 32 * worker_count,
         ranks_per_node: 32,
+        rank_groups: Default::default(),
         stripe_width: 64,
         parity_count: 2,
         spare_count: 0,

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use respare_types::{Layout, Rank};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const CPU_DIRECTORY: &str = "/sys/devices/system/cpu";
@@ -40,8 +41,40 @@ pub fn adopt_allocated_cpus(allocated_cpu_count: usize) -> anyhow::Result<bool> 
     Ok(sched_getaffinity(None)?.count() as usize <= allocated_cpu_count)
 }
 
+/// The CPUs that each rank gets if this node runs it.
+pub struct RankBindings {
+    /// For each rank group, its first rank and the CPUs of each local rank.
+    groups: Vec<(u32, Vec<CpuSet>)>,
+}
+
+impl RankBindings {
+    pub fn new(binding: Binding, layout: &Layout, owns_cpus: bool) -> anyhow::Result<Self> {
+        let (mut groups, mut first_rank) = (Vec::new(), 0);
+        for group in layout.list_rank_groups() {
+            let rank_count = group.ranks_per_node.min(group.rank_count) as usize;
+            groups.push((first_rank, plan_binding(binding, rank_count, owns_cpus)?));
+            first_rank += group.rank_count;
+        }
+        Ok(Self { groups })
+    }
+
+    /// Returns `None` if `rank` is not bound.
+    pub fn get_cpus(&self, Rank(rank): Rank) -> Option<CpuSet> {
+        let (first_rank, cpu_sets) =
+            self.groups.iter().rfind(|(first_rank, _)| *first_rank <= rank)?;
+        ((rank - first_rank) as usize).checked_rem(cpu_sets.len()).map(|index| cpu_sets[index])
+    }
+
+    /// Returns the NUMA node of each local rank of the group with the most ranks on a node.
+    pub fn list_numa_nodes(&self) -> Vec<Option<u32>> {
+        let cpu_sets =
+            self.groups.iter().map(|(_, cpu_sets)| cpu_sets).max_by_key(|cpu_sets| cpu_sets.len());
+        cpu_sets.into_iter().flatten().map(find_numa_node).collect()
+    }
+}
+
 /// Returns the CPUs of each local rank; none if ranks are not bound.
-pub fn plan_binding(
+fn plan_binding(
     binding: Binding,
     rank_count: usize,
     owns_cpus: bool,
@@ -64,7 +97,7 @@ pub fn plan_binding(
 }
 
 /// Returns the NUMA node that has all of `cpus`.
-pub fn find_numa_node(cpus: &CpuSet) -> Option<u32> {
+fn find_numa_node(cpus: &CpuSet) -> Option<u32> {
     let mut nodes = iterate_cpus(cpus).map(read_numa_node);
     let first_node = nodes.next()?;
     first_node.filter(|_| nodes.all(|node| node == first_node))

@@ -53,23 +53,23 @@ pub fn resolve_program(application: &mut Application) -> anyhow::Result<PathBuf>
 /// A program that the process which has inspected it holds open until it exits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeldProgram {
-    ranks: Range<u32>,
+    rank_ranges: Vec<Range<u32>>,
     path: OsString,
     inode: u64,
     descriptor_path: PathBuf,
 }
 
 impl HeldProgram {
-    pub fn new(ranks: Range<u32>, path: PathBuf, file: File) -> io::Result<Self> {
+    pub fn new(rank_ranges: Vec<Range<u32>>, path: PathBuf, file: File) -> io::Result<Self> {
         let inode = file.metadata()?.ino();
         let descriptor_path = format!("/proc/{}/fd/{}", std::process::id(), file.into_raw_fd());
         let (path, descriptor_path) = (path.into(), descriptor_path.into());
-        Ok(Self { ranks, path, inode, descriptor_path })
+        Ok(Self { rank_ranges, path, inode, descriptor_path })
     }
 
     /// Lets `child` execute the held file, if it runs this program and that has been replaced or removed.
     pub fn configure_rank(&self, rank: Rank, child: &mut ChildCommand) {
-        if !self.ranks.contains(&rank.0) {
+        if !self.rank_ranges.iter().any(|ranks| ranks.contains(&rank.0)) {
             return;
         }
         match std::fs::metadata(&self.path) {

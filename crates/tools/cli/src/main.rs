@@ -91,7 +91,11 @@ enum InternalCommand {
     #[command(name = respare_slurm::TASK_SUBCOMMAND)]
     SlurmTask(slurm_task::TaskArguments),
     #[command(name = respare_process_manager::LAUNCHER_PROXY_SUBCOMMAND)]
-    MpiProxy { namespace: String, ranks_per_node: u32 },
+    MpiProxy {
+        namespace: String,
+        #[arg(value_delimiter = ',')]
+        worker_rank_counts: Vec<u32>,
+    },
 }
 
 /// With `KillOnBadExit`, the first task that fails makes `srun` drop the stderr that it has not yet
@@ -194,8 +198,8 @@ fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
         PmixServer => respare_process_manager::run_pmix_server(),
         ReleaseAllocation(arguments) => Ok(agent::release_allocation(arguments)),
         SlurmTask(arguments) => slurm_task::execute_agent(arguments),
-        MpiProxy { namespace, ranks_per_node } => {
-            respare_process_manager::run_launcher_proxy(&namespace, ranks_per_node)
+        MpiProxy { namespace, worker_rank_counts } => {
+            respare_process_manager::run_launcher_proxy(&namespace, &worker_rank_counts)
                 .map(|()| ExitCode::SUCCESS)
                 .map_err(Into::into)
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use respare_agent::{AgentConfig, HostResources, Reporter};
 use respare_net::Secret;
-use respare_process_manager::{Application, MpiKind, MpiSettings, parse_applications};
+use respare_process_manager::{
+    Application, MpiKind, MpiSettings, list_rank_groups, parse_applications, parse_multi_prog,
+};
 use respare_protocol::{CheckpointInterval, Fingerprint, JobConfig};
 use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{Layout, NodeId};
@@ -142,7 +145,11 @@ pub struct JobOptions {
     /// A directory on tmpfs for restart files and MPI segments.
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     pub ram_directory: PathBuf,
-    /// The program and its arguments. For several programs: `-n 8 ./ocean : -n 2 ./ice`.
+    /// PROGRAM is a file that lists the ranks' programs, as for `srun --multi-prog`.
+    #[arg(long)]
+    pub multi_prog: bool,
+    /// The program and its arguments. For several programs:
+    /// `-n 64 ./ocean : -n 8 --ranks-per-node 4 ./server`.
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     pub command: Vec<OsString>,
 }
@@ -202,7 +209,11 @@ impl Program {
 impl LayoutOptions {
     /// Returns the layout for failure domains of `domain_size` nodes, with as many nodes as it needs.
     pub fn choose_layout(self, spare_count: u32, domain_size: Option<NonZeroU32>) -> Layout {
-        let layout = self.to_layout(spare_count);
+        self.choose_stripes(self.to_layout(spare_count), domain_size)
+    }
+
+    /// Returns `layout` with the stripes for failure domains of `domain_size` nodes.
+    pub fn choose_stripes(self, layout: Layout, domain_size: Option<NonZeroU32>) -> Layout {
         match (self.stripe_width, domain_size) {
             (None, Some(size)) => layout.choose_stripe_width(size.get(), Layout::MAX_NODE_COUNT),
             _ => layout,
@@ -214,6 +225,7 @@ impl LayoutOptions {
         Layout {
             rank_count: self.ranks,
             ranks_per_node: self.ranks_per_node.min(self.ranks.max(1)),
+            rank_groups: Default::default(),
             stripe_width: self.stripe_width.unwrap_or(*Layout::AUTOMATIC_STRIPE_WIDTHS.end()),
             parity_count: self.parity,
             spare_count,
@@ -223,7 +235,29 @@ impl LayoutOptions {
 
 impl JobOptions {
     pub fn get_layout(&self) -> Layout {
-        self.layout.to_layout(self.spares)
+        self.create_layout(self.layout.ranks_per_node)
+    }
+
+    /// Returns the layout with `ranks_per_node` for the programs that lack their own value.
+    pub fn create_layout(&self, ranks_per_node: u32) -> Layout {
+        let layout = LayoutOptions { ranks_per_node, ..self.layout }.to_layout(self.spares);
+        // `check_options` reports an invalid command.
+        match parse_applications(&self.command, layout.rank_count) {
+            Ok(applications) if !self.multi_prog => {
+                layout.with_rank_groups(&list_rank_groups(&applications, layout.ranks_per_node))
+            }
+            _ => layout,
+        }
+    }
+
+    fn list_applications(&self) -> anyhow::Result<Vec<Application>> {
+        if !self.multi_prog {
+            return Ok(parse_applications(&self.command, self.layout.ranks)?);
+        }
+        let path = &self.command[0];
+        let describe_file = || format!("cannot use the --multi-prog file {}", path.display());
+        let text = std::fs::read_to_string(path).with_context(describe_file)?;
+        parse_multi_prog(&text, &self.command[1..], self.layout.ranks).with_context(describe_file)
     }
 
     /// Refuses options with which no job can run, and inspects the program.
@@ -234,6 +268,9 @@ impl JobOptions {
 
     pub fn check_options(&self) -> anyhow::Result<()> {
         self.get_layout().validate()?;
+        if !self.multi_prog {
+            self.list_applications()?;
+        }
         self.check_paths()?;
         ensure!(
             !self.allow_continuation || self.requested_output_directory.is_some(),
@@ -249,18 +286,36 @@ impl JobOptions {
     }
 
     pub fn inspect_programs(&self) -> anyhow::Result<Program> {
-        let mut applications = parse_applications(&self.command, self.layout.ranks)?;
-        let programs = applications.iter_mut().map(|application| self.inspect_program(application));
+        let mut applications = self.list_applications()?;
+        // Each agent reads the --multi-prog file itself, so its content is part of the program.
+        let commands_digest = truncate_digest(blake3::hash(&postcard::to_stdvec(&applications)?));
+        let mut executables: Vec<(PathBuf, Vec<Range<u32>>)> = Vec::new();
+        for application in &mut applications {
+            let (path, ranks) = (resolve_program(application)?, application.ranks.clone());
+            match executables.iter_mut().find(|(other_path, _)| *other_path == path) {
+                Some((_, rank_ranges)) => rank_ranges.push(ranks),
+                None => executables.push((path, vec![ranks])),
+            }
+        }
+        let programs =
+            executables.into_iter().map(|(path, ranks)| self.inspect_program(path, ranks));
         let mut programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
         let mut program = programs.remove(0);
         programs.into_iter().try_for_each(|other| program.merge(other))?;
+        if self.multi_prog {
+            program.digest ^= commands_digest;
+            program.mpi.is_multi_prog = true;
+        }
         program.mpi.applications = applications;
         program.mpi.may_load_api_late = self.snapshot == SnapshotOption::Regions;
         Ok(program)
     }
 
-    fn inspect_program(&self, application: &mut Application) -> anyhow::Result<Program> {
-        let path = resolve_program(application)?;
+    fn inspect_program(
+        &self,
+        path: PathBuf,
+        rank_ranges: Vec<Range<u32>>,
+    ) -> anyhow::Result<Program> {
         let binary = std::fs::read(&path)
             .with_context(|| format!("cannot read the program {}", path.display()))?;
         let mpi = MpiSettings::select_for_program(&path, self.mpi, self.mpi_launcher.clone())?;
@@ -277,7 +332,7 @@ impl JobOptions {
         // A script would get another `$0`.
         if binary.starts_with(b"\x7fELF") {
             held_programs.push(HeldProgram::new(
-                application.ranks.clone(),
+                rank_ranges,
                 path.clone(),
                 std::fs::File::open(&path)?,
             )?);

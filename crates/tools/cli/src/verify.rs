@@ -215,7 +215,7 @@ fn create_supervisor_config(
     let resources =
         divide_host(options, &HostLoad { rank_count, member_count: 1, spare_count: 0 })?;
     Ok(SupervisorConfig {
-        layout: Layout { ranks_per_node: rank_count, ..options.get_layout() },
+        layout: Layout { ranks_per_node: rank_count, ..options.layout.to_layout(options.spares) },
         // The process manager kills the older MPI ranks of this job anywhere on the host.
         job: JobId(rand::random()),
         node: NodeId(0),

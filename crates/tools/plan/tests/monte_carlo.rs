@@ -94,6 +94,7 @@ fn create_model(spare_count: u32, replacement_time: Option<f64>, fraction: f64) 
         layout: Layout {
             rank_count: 128,
             ranks_per_node: 1,
+            rank_groups: Default::default(),
             stripe_width: 64,
             parity_count: 2,
             spare_count,

@@ -174,9 +174,10 @@ impl Allocation {
     /// the parity and the spares. If the CPUs do not suffice for that, the job has fewer spares.
     ///
     /// Lost nodes only reduce the spares, because the layout decides the order of MPI's reductions.
-    pub fn choose_ranks_per_node(&self, layout: Layout) -> u32 {
+    pub fn choose_ranks_per_node(&self, create_layout: impl Fn(u32) -> Layout) -> u32 {
+        let layout = create_layout(1);
         let fits = |&ranks_per_node: &u32| {
-            count_required_nodes(&Layout { ranks_per_node, ..layout }, layout.spare_count)
+            count_required_nodes(&create_layout(ranks_per_node), layout.spare_count)
                 <= self.initial_node_count
         };
         let limit = self.max_ranks_per_node;
@@ -293,6 +294,7 @@ mod tests {
         let layout = Layout {
             rank_count: 128,
             ranks_per_node: 1,
+            rank_groups: Default::default(),
             stripe_width: 64,
             parity_count: 2,
             spare_count: 2,
@@ -306,7 +308,8 @@ mod tests {
                 max_ranks_per_node,
                 used_step_count: 0,
             };
-            let ranks_per_node = allocation.choose_ranks_per_node(layout);
+            let ranks_per_node = allocation
+                .choose_ranks_per_node(|ranks_per_node| Layout { ranks_per_node, ..layout });
             (ranks_per_node, allocation.check_layout(&Layout { ranks_per_node, ..layout }).is_ok())
         };
         assert_eq!(choose(8, None, "64(x8)"), (32, true));

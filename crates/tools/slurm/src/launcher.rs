@@ -43,16 +43,16 @@ pub fn create_srun_command(
     let read_variable = |name| std::env::var(name).with_context(|| format!("{name} is not set"));
     let slurm_job_id = read_variable("SLURM_JOB_ID")?;
     let rank_count: usize = read_variable("RESPARE_RANK_COUNT")?.parse()?;
-    let ranks_per_node: usize = read_variable("RESPARE_RANKS_PER_NODE")?.parse()?;
+    let rank_counts = read_variable("RESPARE_WORKER_RANK_COUNTS")?;
     let mut lines = Vec::new();
-    for address in read_variable("RESPARE_WORKERS")?.split(',') {
+    for (address, count) in read_variable("RESPARE_WORKERS")?.split(',').zip(rank_counts.split(','))
+    {
         let name = read_value(&get_node_path(output_directory, &slurm_job_id, address))
             .with_context(|| {
                 format!("the worker on {address} is not a node of Slurm job {slurm_job_id}")
             })?;
-        lines.extend(std::iter::repeat_n(name + "\n", ranks_per_node));
+        lines.extend(std::iter::repeat_n(name + "\n", count.parse()?));
     }
-    lines.truncate(rank_count);
     let node_file = Path::new(&read_variable("RESPARE_HOST_FILE")?).with_extension("slurm");
     std::fs::write(&node_file, lines.concat())?;
 

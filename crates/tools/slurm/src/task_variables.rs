@@ -4,15 +4,11 @@ use respare_types::{Layout, Rank};
 
 /// Returns the tasks of each node in Slurm's notation, such as `32(x3),8`.
 fn format_task_counts(layout: &Layout) -> String {
-    let Layout { rank_count, ranks_per_node, .. } = *layout;
-    let full_nodes = match rank_count / ranks_per_node {
-        1 => ranks_per_node.to_string(),
-        node_count => format!("{ranks_per_node}(x{node_count})"),
-    };
-    match rank_count % ranks_per_node {
-        0 => full_nodes,
-        remainder => format!("{full_nodes},{remainder}"),
-    }
+    let runs = layout.list_worker_runs().into_iter().map(|(workers, count)| match workers.len() {
+        1 => count.to_string(),
+        node_count => format!("{count}(x{node_count})"),
+    });
+    Vec::from_iter(runs).join(",")
 }
 
 /// Returns what `rank` would see if `srun` had started the ranks on the workers, in blocks. The

@@ -30,6 +30,7 @@ fn create_config() -> NodeConfig {
     let layout = Layout {
         rank_count: 3,
         ranks_per_node: 1,
+        rank_groups: Default::default(),
         stripe_width: 3,
         parity_count: 2,
         spare_count: 0,

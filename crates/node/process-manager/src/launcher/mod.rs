@@ -87,20 +87,23 @@ impl Drop for LauncherProcess {
 fn start_launcher(context: &GenerationContext, launcher: &str) -> io::Result<LauncherProcess> {
     let workers = context.exchange.get_workers();
     let hosts: Vec<_> = workers.iter().map(|peer| peer.address.ip().to_string()).collect();
-    let ranks_per_node = context.layout.ranks_per_node;
-    let get_host_line = |rank| format!("{}\n", hosts[(rank / ranks_per_node) as usize]);
+    let layout = context.layout;
+    let get_host_line = |rank| format!("{}\n", hosts[layout.get_worker_index(Rank(rank)) as usize]);
     let host_file = context.directory.join("hosts");
     std::fs::write(
         &host_file,
         (0..context.layout.rank_count).map(get_host_line).collect::<String>(),
     )?;
+    let count_ranks = |worker_index| layout.get_worker_ranks(worker_index).len().to_string();
+    let rank_counts = Vec::from_iter((0..layout.get_worker_count()).map(count_ranks));
     let mut command = Command::new("sh");
     command
         .args(["-c", &format!("exec env {} \"$@\"", launcher.trim()), "--mpi-launcher"])
         .arg(std::env::current_exe()?)
-        .args([LAUNCHER_PROXY_SUBCOMMAND, &context.namespace, &ranks_per_node.to_string()])
+        .args([LAUNCHER_PROXY_SUBCOMMAND, &context.namespace, &rank_counts.join(",")])
         .env("RESPARE_RANK_COUNT", context.layout.rank_count.to_string())
-        .env("RESPARE_RANKS_PER_NODE", ranks_per_node.to_string())
+        .env("RESPARE_RANKS_PER_NODE", layout.ranks_per_node.to_string())
+        .env("RESPARE_WORKER_RANK_COUNTS", rank_counts.join(","))
         .env("RESPARE_HOSTS", hosts.join(","))
         .env(
             "RESPARE_WORKERS",

@@ -22,7 +22,7 @@ const RANK_VARIABLES: [&str; 5] =
 
 /// Hands this process's connection to the launcher to its agent, and waits for the generation to end.
 /// Call it before opening any file. The arguments are those that follow the subcommand.
-pub fn run_launcher_proxy(namespace: &str, ranks_per_node: u32) -> io::Result<()> {
+pub fn run_launcher_proxy(namespace: &str, worker_rank_counts: &[u32]) -> io::Result<()> {
     let rank = RANK_VARIABLES.iter().find_map(|name| env::var(name).ok()?.parse().ok());
     let rank = Rank(rank.ok_or_else(|| {
         io::Error::other(format!("--mpi-launcher set none of {}", RANK_VARIABLES.join(", ")))
@@ -37,7 +37,11 @@ pub fn run_launcher_proxy(namespace: &str, ranks_per_node: u32) -> io::Result<()
             handover.variables.push((name, value));
         }
     }
-    let worker_index = rank.0 / ranks_per_node.max(1);
+    let rank_ends = worker_rank_counts.iter().scan(0, |end, count| {
+        *end += count;
+        Some(*end)
+    });
+    let worker_index = rank_ends.take_while(|&end| end <= rank.0).count() as u32;
     let stream = std::os::unix::net::UnixStream::connect_addr(&create_address(
         namespace,
         worker_index,

@@ -96,8 +96,8 @@ fn join_values(values: impl Iterator<Item = impl ToString>, separator: &str) -> 
 /// libpmix derives nothing from the maps once any rank is described, so this gives the location too.
 fn describe_rank(setup: &Setup, rank: u32) -> (&'static str, Attribute) {
     use Attribute::{Rank, Text, U16, U32};
-    let ranks_per_node = setup.layout.ranks_per_node;
-    let (worker_index, local_rank) = (rank / ranks_per_node, (rank % ranks_per_node) as u16);
+    let worker_index = setup.layout.get_worker_index(respare_types::Rank(rank));
+    let local_rank = (rank - setup.layout.get_worker_ranks(worker_index).start) as u16;
     let attributes = vec![
         ("pmix.rank", Rank(rank)),
         ("pmix.appnum", U32(find_application_index(&setup.application_ends, rank) as u32)),

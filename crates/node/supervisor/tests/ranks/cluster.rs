@@ -94,6 +94,7 @@ impl Cluster {
             layout: Layout {
                 rank_count: RANK_COUNT,
                 ranks_per_node: RANK_COUNT / WORKER_COUNT,
+                rank_groups: Default::default(),
                 stripe_width: 16,
                 parity_count: 1,
                 spare_count: 0,

@@ -18,10 +18,8 @@ use respare_agent::addresses;
 use respare_net::Secret;
 use respare_slurm::departures::DepartureWatcher;
 use respare_slurm::{SlurmStep, launcher, lifetime};
-use respare_types::Rank;
-use rustix::thread::CpuSet;
 
-use crate::binding::{adopt_allocated_cpus, find_numa_node, plan_binding};
+use crate::binding::{RankBindings, adopt_allocated_cpus};
 use crate::events::EventWriter;
 use crate::host::{HostLoad, divide_host, get_host_name};
 use crate::link::LauncherLink;
@@ -89,7 +87,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     }
     // Agents on loopback share their host.
     let owns_cpus = owns_cpus.unwrap_or(!address.ip().is_loopback());
-    let rank_cpus = plan_binding(arguments.node.bind, layout.ranks_per_node as usize, owns_cpus)?;
+    let bindings = RankBindings::new(arguments.node.bind, &layout, owns_cpus)?;
     if let Some(step) = step.as_ref().filter(|_| arguments.node.stop_margin != Some(Duration::ZERO))
     {
         let watcher = lifetime::TimeLimitWatcher {
@@ -165,11 +163,11 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         job_variables: launch.map(|launch| launch.variables),
     };
     let mut config = options.create_agent_config(settings, reporter.clone())?;
-    config.rank_numa_nodes = rank_cpus.iter().map(find_numa_node).collect();
+    config.rank_numa_nodes = bindings.list_numa_nodes();
     let configure_stdin = config.configure_rank.take();
     config.configure_rank = Some(Arc::new(move |rank, child| {
         configure_stdin.iter().for_each(|configure| configure(rank, child));
-        configure_rank(rank, &rank_cpus, child);
+        child.cpus = bindings.get_cpus(rank);
     }));
     let spare_commands = options.create_spare_commands()?;
     config.spare_provider = spare_commands.clone().map(|commands| commands as _);
@@ -188,8 +186,4 @@ fn format_srun_launcher(output_directory: &Path, srun_options: &str) -> anyhow::
     let words =
         [&executable.to_string_lossy(), SRUN_SUBCOMMAND, &directory.to_string_lossy(), "--"];
     Ok(shlex::try_join(words)? + srun_options)
-}
-
-fn configure_rank(rank: Rank, rank_cpus: &[CpuSet], child: &mut respare_agent::ChildCommand) {
-    child.cpus = (rank.0 as usize).checked_rem(rank_cpus.len()).map(|index| rank_cpus[index]);
 }

@@ -68,6 +68,6 @@ impl RunArguments {
 
     /// The coordinator chooses the same stripes, given exactly the nodes of this layout.
     pub(super) fn get_layout(&self) -> Layout {
-        self.job.layout.choose_layout(self.job.spares, self.nodes_per_domain)
+        self.job.layout.choose_stripes(self.job.get_layout(), self.nodes_per_domain)
     }
 }

@@ -57,7 +57,8 @@ pub fn fit_layout(
     job.get_layout().validate()?;
     exclude_failed_nodes(allocation)?;
     if !has_ranks_per_node {
-        job.layout.ranks_per_node = allocation.choose_ranks_per_node(job.get_layout());
+        job.layout.ranks_per_node =
+            allocation.choose_ranks_per_node(|count| job.create_layout(count));
     }
     allocation.check_layout(&job.get_layout())
 }
