@@ -1,7 +1,6 @@
 //! Requests of an operator's command. Any member of the job answers them.
 
-use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use respare_net::frame::{read_frame, write_frame};
@@ -61,23 +60,4 @@ pub async fn send_request(
     let (mut stream, _) = dialer.connect_address(address, Service::Admin).await?;
     write_frame(&mut stream, &request).await?;
     Ok(read_frame(&mut stream).await?)
-}
-
-/// Returns the IP addresses of the host of `peer`, without those of loopback.
-pub async fn fetch_host_addresses(
-    secret: &Secret,
-    peer: Peer,
-) -> Result<Vec<IpAddr>, ConnectError> {
-    let dialer = Dialer::new(secret.clone(), (Ipv4Addr::UNSPECIFIED, 0).into());
-    let mut stream = dialer.connect(peer, Service::HostAddresses).await?;
-    Ok(read_frame(&mut stream).await?)
-}
-
-/// Takes a connection for `Service::HostAddresses`.
-pub(crate) async fn serve_host_addresses(stream: std::net::TcpStream) -> io::Result<()> {
-    // The kernel holds a lock for the list of interfaces, which a driver can keep for seconds.
-    let interfaces = tokio::task::spawn_blocking(if_addrs::get_if_addrs).await??;
-    let addresses = interfaces.iter().map(if_addrs::Interface::ip);
-    let addresses = Vec::from_iter(addresses.filter(|address| !address.is_loopback()));
-    write_frame(&mut tokio::net::TcpStream::from_std(stream)?, &addresses).await
 }

@@ -24,7 +24,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::addresses::write_addresses;
-use crate::admin::{AdminRequest, AdminResponse, serve_host_addresses};
+use crate::admin::{AdminRequest, AdminResponse};
 use crate::claim::Claimant;
 use crate::completion::{FinalPublication, record_final_publication};
 use crate::components::Components;
@@ -34,6 +34,7 @@ use crate::earlier_job::{VoterRecorder, get_voters_path};
 use crate::ending::{commit_saved_plans, finish_output};
 use crate::event_queue::EventQueue;
 use crate::inbox::{Inbox, Received};
+use crate::inspection::serve_inspection;
 use crate::loss_probe::serve_loss_probe;
 use crate::mount_probe::find_hung_mount;
 use crate::outcome_notice::OutcomeNotices;
@@ -269,9 +270,9 @@ impl EventLoop<'_> {
                     let deadline = self.config.job.failure_timeout;
                     tokio::spawn(timeout(deadline, JobClock::serve_time(accepted.stream)));
                 }
-                Service::HostAddresses => {
+                Service::Inspection => {
                     let deadline = self.config.job.unrecoverable_timeout;
-                    tokio::spawn(timeout(deadline, serve_host_addresses(accepted.stream)));
+                    tokio::spawn(timeout(deadline, serve_inspection(accepted.stream)));
                 }
                 Service::Admin => {
                     let deadline = self.config.job.unrecoverable_timeout;

@@ -34,8 +34,8 @@ pub enum Service {
     LossProbe,
     /// A request for the time by which the copies of a signal are matched.
     SignalClock,
-    /// A request for the IP addresses of the node's host.
-    HostAddresses,
+    /// An operator's request for the details of the node's host, or a rank's latest stdout.
+    Inspection,
 }
 
 /// An incoming connection that has passed the handshake.

@@ -51,6 +51,7 @@ mod patch_writer;
 mod plans;
 pub mod publisher;
 pub mod publishing_lock;
+pub mod recent_stdout;
 pub mod record;
 pub mod remote;
 mod replacement;

@@ -15,6 +15,7 @@ use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, Sha
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::merger::{StdoutChunk, StdoutPosition};
 use respare_publisher::name::OutputName;
+use respare_publisher::recent_stdout::RecentStdout;
 use respare_publisher::record::RankState;
 use respare_publisher::stdout_publisher::MAX_CHUNK_BYTES;
 use respare_types::{Epoch, Generation, Rank, Step};
@@ -43,6 +44,7 @@ pub struct Client {
     /// The stdout bytes from `unsealed_offset` on.
     pub unsealed_bytes: Vec<u8>,
     unsealed_offset: u64,
+    recent_stdout: RecentStdout,
     marks: VecDeque<Mark>,
     pub unstaged_files: UnstagedFiles,
     pub script_processes: ScriptProcesses,
@@ -101,6 +103,7 @@ impl Client {
             is_closed: false,
             unsealed_bytes: Vec::new(),
             unsealed_offset: 0,
+            recent_stdout: RecentStdout::register(rank, generation),
             marks: VecDeque::new(),
             unstaged_files: UnstagedFiles::default(),
             script_processes: ScriptProcesses::default(),
@@ -131,11 +134,13 @@ impl Client {
         let unread_bytes =
             rustix::io::ioctl_fionread(&self.pipe).map_or(PIPE_BYTES, |count| count as usize);
         self.unsealed_bytes.reserve(unread_bytes.max(1));
+        let old_length = self.unsealed_bytes.len();
         self.page.account_read(|| {
             let result = rustix::io::read(&self.pipe, spare_capacity(&mut self.unsealed_bytes));
             self.is_closed = result == Ok(0);
             result.unwrap_or(0)
         });
+        self.recent_stdout.append_bytes(&self.unsealed_bytes[old_length..]);
     }
 
     /// Returns the stdout that no seal has taken, after the last part that is discarded.

@@ -27,7 +27,12 @@ pub fn print_diagnostic(message: &str) {
 
 /// Prints the result of a command. If the reader has gone, the exit status is that of SIGPIPE.
 pub fn print_result(text: &str) -> anyhow::Result<ExitCode> {
-    match writeln!(BlockingWriter(std::io::stdout()), "{text}") {
+    convert_write_result(writeln!(BlockingWriter(std::io::stdout()), "{text}"))
+}
+
+/// Returns the exit status after a write to stdout.
+pub fn convert_write_result(result: std::io::Result<()>) -> anyhow::Result<ExitCode> {
+    match result {
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {
             Ok(get_signal_exit_code(rustix::process::Signal::PIPE.as_raw()))
         }

@@ -54,13 +54,15 @@ enum Command {
     Plan(plan::PlanArguments),
     /// Show the state of a running job.
     Status(monitor::StatusArguments),
+    /// Follow the stdout of one rank of a running job, before it is saved.
+    Tail(monitor::TailArguments),
     /// Print or serve the Prometheus metrics of a running job.
     Metrics(monitor::MetricsArguments),
     /// Move a node's work to a spare, with no lost work, so that the node can be serviced.
     Drain(monitor::DrainArguments),
     /// Ask the program of a running job to write its own restart and stop.
     Stop(monitor::StopArguments),
-    /// Turn an event log into one HTML page.
+    /// Turn the event logs of a job or a campaign into one HTML page.
     Report(report::ReportArguments),
     /// Print the completion script for a shell.
     Completions { shell: clap_complete::Shell },
@@ -159,6 +161,7 @@ fn run_command(matches: &clap::ArgMatches) -> anyhow::Result<ExitCode> {
         ),
         Command::Plan(arguments) => plan::print_plan(&arguments),
         Command::Status(arguments) => monitor::print_status(&arguments),
+        Command::Tail(arguments) => monitor::follow_stdout(&arguments),
         Command::Metrics(arguments) => monitor::serve_metrics(&arguments),
         Command::Drain(arguments) => monitor::drain_node(&arguments),
         Command::Stop(arguments) => monitor::request_stop(&arguments),

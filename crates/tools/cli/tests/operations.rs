@@ -318,6 +318,70 @@ fn report_accounts_for_the_time_and_escapes_text() {
 }
 
 #[test]
+fn report_adds_up_the_jobs_of_a_campaign() {
+    let format_log = |job: &str, start_hour: u32| {
+        [
+            (0, r#""node_started","node":2,"pid":1,"address":"127.0.0.1:1""#),
+            (0, r#""role_assigned","node":0,"role":"worker","stripe":0,"ranks":[0],"sequence":0"#),
+            (0, r#""role_assigned","node":1,"role":"parity","stripe":0,"ranks":[],"sequence":1"#),
+            (
+                0,
+                &format!(
+                    r#""job_identified","job":"{job}","command":["ocean"],"slurm_job":{start_hour}"#
+                ),
+            ),
+            (0, &format!(r#""rank_started","rank":0,"node":0,"pid":{start_hour},"generation":0"#)),
+            (1, r#""job_started","sequence":2"#),
+            (2, r#""node_fenced","node":2,"reason":"silent","sequence":3"#),
+            (4, r#""job_finished","status":"succeeded","message":"""#),
+        ]
+        .map(|(hour, fields)| {
+            format!("{{\"event\":{fields},\"time\":{}}}\n", 3600 * (start_hour + hour))
+        })
+        .concat()
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let [first, second] = ["first", "second"].map(|name| directory.path().join(name));
+    std::fs::write(&first, format_log("a", 1) + &format_log("<b>", 6)).unwrap();
+    std::fs::write(&second, format_log("c", 12)).unwrap();
+    let page = read_stdout(&format!("report --output - {}", second.display()), Some(&first));
+    for expected in [
+        "<h1>Campaign of 3 jobs</h1>",
+        "<dt>Node-hours</dt><dd>30.00</dd>",
+        "<dt>Useful node-hours</dt><dd>9.00</dd>",
+        "<dt>Failures</dt><dd>3</dd>",
+        "\"#job-1\">&lt;b&gt; (Slurm job 6)</a>",
+    ] {
+        assert!(page.contains(expected), "{expected}: {page}");
+    }
+}
+
+#[test]
+fn tail_prints_unsaved_stdout_and_marks_a_rollback() {
+    let command = create_ocean_command(u64::MAX / 2).with_option("--checkpoint-interval", "1h");
+    let mut job = command.start().unwrap();
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::EpochSaved { .. })).unwrap();
+    let directory = job.get_output_directory().to_owned();
+    let status = read_json("status --json --output-directory", Some(&directory));
+    let nodes = status["nodes"].as_array().unwrap();
+    assert!(nodes.iter().all(|node| node["host"].as_str().is_some_and(|name| !name.is_empty())));
+    assert!(nodes.iter().any(|node| node["available_memory_bytes"].as_u64() > Some(0)), "{status}");
+    expect_refusal("tail --rank 4 --output-directory", Some(&directory), "last rank is 3");
+
+    let mut tail = Command::new(get_binary("respare"));
+    tail.args(["tail", "--lines", "1000", "--output-directory"]).arg(&directory);
+    let mut tail = tail.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let unsaved_line = lines.find(|line| line.contains("step 4000")).unwrap();
+    job.signal_node(job.get_cluster().list_workers(0)[0], Signal::KILL).unwrap();
+    assert!(lines.any(|line| line.starts_with("==> respare: rollback to epoch")));
+    assert!(lines.by_ref().take(10).any(|line| line == unsaved_line));
+    read_stdout("stop --output-directory", Some(&directory));
+    assert!(lines.all(|line| !line.contains("==>")));
+    assert!(tail.wait().unwrap().success());
+}
+
+#[test]
 fn report_names_the_job_its_failed_hosts_and_its_final_protection() {
     let mut job = start_until_saved(&create_ocean_command(u64::MAX / 2).with_option("--spares", 0));
     let node = job.get_cluster().list_workers(0)[1];

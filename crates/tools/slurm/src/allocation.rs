@@ -9,12 +9,12 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use procfs::process::{LimitValue, Process};
 use respare_types::Layout;
 
 use crate::SiteConfig;
-use crate::command::{expand_node_list, query_job};
+use crate::components::{AllocatedNode, list_further_components, query_nodes};
 use crate::step::{AGENT_COUNT_VARIABLE, AGENT_INDEX_VARIABLE};
 use crate::variables::{
     RANK_STEP_VARIABLE, create_script_command, matches_any, remove_variables, save_script_variables,
@@ -23,12 +23,15 @@ use crate::variables::{
 /// Slurm numbers the batch script and the shell of `salloc` from here on.
 const FIRST_SPECIAL_STEP_ID: u32 = 0xffff_fff0;
 /// They are options for the program's tasks. `srun` would apply them to the agents.
-const TASK_OPTION_VARIABLES: &str = "SLURM_CPUS_PER_TASK SRUN_CPUS_PER_TASK SLURM_TRES_PER_TASK \
-    SLURM_GPUS_PER_TASK SLURM_NTASKS* SLURM_NPROCS* SLURM_DISTRIBUTION* SLURM_LABELIO SLURM_NNODES \
-    SLURM_JOB_NUM_NODES";
+const TASK_OPTION_VARIABLES: &str = "SLURM_CPUS_PER_TASK* SRUN_CPUS_PER_TASK* SLURM_TRES_PER_TASK* \
+    SLURM_GPUS_PER_TASK* SLURM_NTASKS* SLURM_NPROCS* SLURM_DISTRIBUTION* SLURM_LABELIO SLURM_NNODES* \
+    SLURM_JOB_NUM_NODES*";
+/// `srun` gives them a component's values. Ranks move between components, so all get the script's.
+const COMPONENT_VARIABLES: &str = "SLURM_JOB* SLURM_NODELIST SLURM_NODE_ALIASES SLURM_MEM_PER_*";
 
 /// The subcommand of `respare` that runs as the task of an agents' step.
 pub const TASK_SUBCOMMAND: &str = "slurm-task";
+const PROBE_NAME: &str = "respare-probe";
 /// The most `srun` processes that probe single nodes at once.
 const MAX_PROBE_COUNT: usize = 128;
 /// The threads of one `srun`, with that of its child process.
@@ -36,7 +39,9 @@ const THREADS_PER_SRUN: u64 = 8;
 
 pub struct Allocation {
     /// The nodes that the job still has.
-    node_names: Vec<String>,
+    nodes: Vec<AllocatedNode>,
+    /// What the user should know before the job starts.
+    pub warnings: Vec<String>,
     /// The nodes with which the job has started.
     initial_node_count: u32,
     /// The `--ntasks-per-node` of the job, if it is above 1, which would describe the agents.
@@ -71,8 +76,18 @@ pub fn read_batch_script_pid() -> Option<i32> {
     read_number("SLURM_TASK_PID").filter(|_| is_batch && !is_in_step())?.try_into().ok()
 }
 
+/// ParaStation's replacement of slurmd starts a batch script from a process with this title.
+fn is_under_psslurm() -> bool {
+    let find_parent = |process: &Process| Process::new(process.stat().ok()?.ppid).ok();
+    std::iter::successors(Process::myself().ok(), find_parent).any(|process| {
+        process
+            .cmdline()
+            .is_ok_and(|words| words.first().is_some_and(|title| title.starts_with("psslurm-job:")))
+    })
+}
+
 /// Returns the smallest count in a list such as `72(x2),36`.
-fn parse_smallest_count(list: &str) -> Option<u32> {
+pub(crate) fn parse_smallest_count(list: &str) -> Option<u32> {
     list.split(',').filter_map(|item| item.split('(').next()?.parse().ok()).min()
 }
 
@@ -98,47 +113,75 @@ impl Allocation {
             );
             return Ok(None);
         }
-        let initial_node_count = read_number("SLURM_JOB_NUM_NODES").unwrap_or(0);
+        let cpus_per_task = read_number("SLURM_CPUS_PER_TASK").unwrap_or(1).max(1);
+        let tasks_per_node = read_number("SLURM_NTASKS_PER_NODE")
+            .or(read_number("SLURM_NTASKS_PER_NODE_HET_GROUP_0"))
+            .filter(|&count| count > 1);
+        let max_ranks_per_node = (read_smallest_cpu_count() / cpus_per_task).max(1);
+        // Any node can become any worker.
+        let cpu_count = tasks_per_node.unwrap_or(u32::MAX).min(max_ranks_per_node) * cpus_per_task;
+        let (components, small_components): (Vec<_>, Vec<_>) = list_further_components()?
+            .into_iter()
+            .partition(|component| component.cpu_count >= cpu_count);
+        let initial_node_count = read_number("SLURM_JOB_NUM_NODES").unwrap_or(0)
+            + components.iter().map(|component| component.initial_node_count).sum::<u32>();
         let is_large_enough = initial_node_count >= min_node_count;
         let Some(job_id) = read_job_id().filter(|_| is_large_enough) else { return Ok(None) };
-        // The variables still count the nodes that the job has lost.
-        let node_list = query_job(job_id, "%N")?.filter(|list| !list.is_empty()).with_context(|| {
-            format!("squeue shows no nodes of job {job_id}, which SLURM_JOB_ID names; pass --local to run on this host")
-        })?;
-        let cpus_per_task = read_number("SLURM_CPUS_PER_TASK").unwrap_or(1).max(1);
+        let mut nodes = query_nodes(job_id, 0)?;
+        ensure!(
+            !nodes.is_empty(),
+            "squeue shows no nodes of job {job_id}, which SLURM_JOB_ID names; pass --local to run on this host"
+        );
+        for component in components {
+            let mut further_nodes = query_nodes(component.job_id, component.index)?;
+            further_nodes.retain(|node| nodes.iter().all(|other| other.name != node.name));
+            nodes.extend(further_nodes);
+        }
+        let mut warnings = Vec::from_iter(small_components.iter().map(|component| {
+            format!(
+                "component {} of this heterogeneous job has {} CPUs on a node, and a worker needs {cpu_count}, so the job omits it",
+                component.index, component.cpu_count
+            )
+        }));
+        if is_under_psslurm() {
+            warnings.push("this node runs psslurm, which ignores --no-kill, so a node's failure can end the whole job".into());
+        }
         Ok(Some(Self {
-            node_names: expand_node_list(&node_list)?,
+            nodes,
+            warnings,
             initial_node_count,
-            tasks_per_node: read_number("SLURM_NTASKS_PER_NODE").filter(|&count| count > 1),
-            max_ranks_per_node: (read_smallest_cpu_count() / cpus_per_task).max(1),
+            tasks_per_node,
+            max_ranks_per_node,
             used_step_count: 0,
         }))
     }
 
     pub fn get_node_count(&self) -> u32 {
-        self.node_names.len() as u32
+        self.nodes.len() as u32
     }
 
     /// Leaves out the nodes on which no task starts, and returns their names. Slurm lists a crashed
     /// node until `SlurmdTimeout` has passed, and ends a step that it cannot launch on every node.
     pub fn exclude_failed_nodes(&mut self) -> io::Result<Vec<String>> {
         let mut failed_names = Vec::new();
-        if self.finish_probe(start_probe(&self.node_names)?)? {
-            return Ok(failed_names);
-        }
-        for names in self.node_names.clone().chunks(MAX_PROBE_COUNT) {
-            let probes = Vec::from_iter(names.chunks(1).map(start_probe));
-            for (name, probe) in names.iter().zip(probes) {
-                if !self.finish_probe(probe?)? {
-                    failed_names.push(name.clone());
+        for component in self.nodes.clone().chunk_by(AllocatedNode::shares_component) {
+            if self.finish_probe(run_probe(create_component_step(component, PROBE_NAME))?)? {
+                continue;
+            }
+            for nodes in component.chunks(MAX_PROBE_COUNT) {
+                let steps = nodes.chunks(1).map(|node| create_component_step(node, PROBE_NAME));
+                for (node, probe) in nodes.iter().zip(Vec::from_iter(steps.map(run_probe))) {
+                    if !self.finish_probe(probe?)? {
+                        failed_names.push(node.name.clone());
+                    }
                 }
             }
         }
         // The cause is then not in the nodes, and the agents' `srun` prints it.
-        if failed_names == self.node_names {
+        if failed_names.len() == self.nodes.len() {
             failed_names.clear();
         }
-        self.node_names.retain(|name| !failed_names.contains(name));
+        self.nodes.retain(|node| !failed_names.contains(&node.name));
         Ok(failed_names)
     }
 
@@ -165,7 +208,7 @@ impl Allocation {
                 "respare-srun-{index}"
             ))?)
         };
-        let node_count = self.node_names.len();
+        let node_count = self.nodes.len();
         let sockets = Vec::from_iter((0..limit).flat_map(reserve_step).take(node_count));
         Ok((sockets.len() == node_count || node_count == 1).then_some(sockets))
     }
@@ -206,17 +249,27 @@ impl Allocation {
         stdin_file: Option<&Path>,
         is_step_per_node: bool,
     ) -> io::Result<Vec<Command>> {
-        let create_agent_step = |(index, names)| {
+        let shares_step = |first: &_, second: &_| {
+            !is_step_per_node && AllocatedNode::shares_component(first, second)
+        };
+        let steps = Vec::from_iter(self.nodes.chunk_by(shares_step));
+        let has_several_steps = is_step_per_node || steps.len() > 1;
+        let create_agent_step = |(index, nodes): (u64, &[AllocatedNode])| {
             // The ranks have no step. They get the id of the last probe, which no other command has.
             let mut variables = vec![(RANK_STEP_VARIABLE, self.used_step_count.saturating_sub(1))];
-            if is_step_per_node {
+            if has_several_steps {
                 variables.push((AGENT_INDEX_VARIABLE, index));
                 variables.push((AGENT_COUNT_VARIABLE, self.get_node_count().into()));
             }
-            add_task(create_step(names, "respare"), &variables, stdin_file, agent_arguments)
+            let mut srun = create_component_step(nodes, "respare");
+            if nodes[0].component_index > 0 {
+                srun.envs(
+                    std::env::vars_os().filter(|(name, _)| matches_any(name, COMPONENT_VARIABLES)),
+                );
+            }
+            add_task(srun, &variables, stdin_file, agent_arguments)
         };
-        let step_size = if is_step_per_node { 1 } else { self.node_names.len() };
-        (0..).zip(self.node_names.chunks(step_size)).map(create_agent_step).collect()
+        (0..).zip(steps).map(create_agent_step).collect()
     }
 }
 
@@ -253,7 +306,10 @@ pub fn unescape_argument(word: &OsStr) -> &OsStr {
 
 /// Starts an `srun` that succeeds if a task starts on each of `node_names`. Each prints the step's id.
 pub(crate) fn start_probe(node_names: &[String]) -> io::Result<Child> {
-    let mut command = create_step(node_names, "respare-probe");
+    run_probe(create_step(node_names, PROBE_NAME))
+}
+
+fn run_probe(mut command: Command) -> io::Result<Child> {
     command.args(["--export=ALL", "printenv", "SLURM_STEP_ID"]);
     command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()
 }
@@ -266,6 +322,16 @@ pub fn create_single_node_step(step_name: &str, arguments: &[OsString]) -> io::R
     let redirections = "SLURM_STDINMODE SLURM_STDOUTMODE SRUN_INPUT SRUN_OUTPUT";
     remove_variables(&mut srun, |name| matches_any(name, redirections));
     add_task(srun, &[], None, arguments)
+}
+
+/// Returns `srun` with the options for one task on each of `nodes`, which are of one component.
+fn create_component_step(nodes: &[AllocatedNode], step_name: &str) -> Command {
+    let mut command =
+        create_step(&Vec::from_iter(nodes.iter().map(|node| node.name.clone())), step_name);
+    if let index @ 1.. = nodes[0].component_index {
+        command.arg(format!("--het-group={index}"));
+    }
+    command
 }
 
 /// Returns `srun` with the options for one task on each of `node_names`.
@@ -302,7 +368,8 @@ mod tests {
         let choose = |node_count, tasks_per_node, cpu_counts| {
             let max_ranks_per_node = parse_smallest_count(cpu_counts).unwrap();
             let allocation = Allocation {
-                node_names: vec![String::new(); node_count as usize],
+                nodes: vec![AllocatedNode::default(); node_count as usize],
+                warnings: Vec::new(),
                 initial_node_count: node_count,
                 tasks_per_node,
                 max_ranks_per_node,

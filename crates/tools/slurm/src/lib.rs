@@ -5,6 +5,7 @@
 
 mod allocation;
 mod command;
+mod components;
 pub mod departures;
 pub mod failure_options;
 pub mod host_list;

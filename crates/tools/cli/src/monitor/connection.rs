@@ -1,5 +1,6 @@
 //! Finds a running job and asks one of its agents.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -8,14 +9,16 @@ use anyhow::{Context, anyhow, ensure};
 use futures::future::select_ok;
 use futures::{FutureExt, StreamExt};
 use respare_agent::addresses::read_addresses;
-use respare_agent::admin::{AdminRequest, Wait, fetch_host_addresses, send_request};
+use respare_agent::admin::{AdminRequest, Wait, send_request};
+use respare_agent::inspection::{HostDetails, fetch_host_details, fetch_recent_stdout};
 use respare_net::{ConnectError, Secret};
 use respare_protocol::JobState;
 use respare_publisher::claim::list_claiming_jobs;
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::has_job_ended;
 use respare_publisher::liveness::has_live_agents;
-use respare_types::{JobId, NodeId, Peer};
+use respare_publisher::recent_stdout::{StdoutCursor, StdoutExcerpt};
+use respare_types::{JobId, NodeId, Peer, Rank};
 
 use crate::network::resolve_address;
 use crate::secret::read_secret;
@@ -56,21 +59,47 @@ impl JobView {
     /// Returns the nodes whose agents listen on `host`. If there are none, returns those that report
     /// `host` as another address of their host within `REQUEST_TIMEOUT`.
     pub fn find_host_nodes(&self, host: IpAddr) -> anyhow::Result<Vec<NodeId>> {
-        let members = self.state.members.values();
-        let listeners = members.clone().filter(|member| member.peer.address.ip() == host);
+        let listeners =
+            self.state.members.values().filter(|member| member.peer.address.ip() == host);
         let nodes = Vec::from_iter(listeners.map(|member| member.node));
         if !nodes.is_empty() {
             return Ok(nodes);
         }
-        let requests = futures::stream::iter(members).map(async |member| {
-            let request = fetch_host_addresses(&self.secret, member.peer);
-            let addresses = tokio::time::timeout(REQUEST_TIMEOUT, request).await.ok()?.ok()?;
-            addresses.contains(&host).then_some(member.node)
+        let hosts = self.fetch_hosts(REQUEST_TIMEOUT)?.into_iter();
+        Ok(hosts
+            .filter(|(_, details)| details.addresses.contains(&host))
+            .map(|(node, _)| node)
+            .collect())
+    }
+
+    /// Returns the host of each node that answers within `timeout`.
+    pub fn fetch_hosts(&self, timeout: Duration) -> anyhow::Result<BTreeMap<NodeId, HostDetails>> {
+        let requests = futures::stream::iter(self.state.members.values()).map(async |member| {
+            let request = fetch_host_details(&self.secret, member.peer);
+            Some((member.node, tokio::time::timeout(timeout, request).await.ok()?.ok()?))
         });
         let answers = requests.buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(runtime.block_on(answers.filter_map(std::future::ready).collect()))
+        Ok(create_runtime()?.block_on(answers.filter_map(std::future::ready).collect()))
     }
+
+    /// Returns `None` while no worker that runs `rank` answers.
+    pub fn fetch_recent_stdout(
+        &self,
+        rank: Rank,
+        cursor: Option<StdoutCursor>,
+    ) -> anyhow::Result<Option<StdoutExcerpt>> {
+        let worker_index = Some(self.state.config.layout.get_worker_index(rank));
+        let mut peers = self.state.members.values().map(|member| member.peer);
+        let peer = peers.find(|peer| self.state.get_worker_index(peer.incarnation) == worker_index);
+        Ok(create_runtime()?.block_on(async {
+            let request = fetch_recent_stdout(&self.secret, peer?, rank, cursor);
+            tokio::time::timeout(REQUEST_TIMEOUT, request).await.ok()?.ok()?
+        }))
+    }
+}
+
+fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
 
 impl JobLocation {
@@ -190,13 +219,13 @@ impl JobLocation {
         };
         let answers =
             select_ok(addresses.into_iter().map(|address| ask_agent(address).boxed_local()));
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (view, _) = runtime.block_on(answers).map_err(|error| match error.downcast_ref() {
-            Some(ConnectError::WrongSecret) => {
-                anyhow!("{} is not the secret of the job on {error}", secret_file.display())
-            }
-            _ => error.context("no agent answers (if the job has ended, use `respare report`)"),
-        })?;
+        let (view, _) =
+            create_runtime()?.block_on(answers).map_err(|error| match error.downcast_ref() {
+                Some(ConnectError::WrongSecret) => {
+                    anyhow!("{} is not the secret of the job on {error}", secret_file.display())
+                }
+                _ => error.context("no agent answers (if the job has ended, use `respare report`)"),
+            })?;
         Ok(view)
     }
 }

@@ -1,8 +1,9 @@
-//! The commands for a running job: `status`, `metrics`, `drain` and `stop`.
+//! The commands for a running job: `status`, `tail`, `metrics`, `drain` and `stop`.
 
 mod connection;
 mod metrics;
 mod status;
+mod tail;
 
 use std::io::IsTerminal;
 use std::net::Ipv4Addr;
@@ -19,8 +20,11 @@ pub use connection::JobLocation;
 use connection::JobView;
 use metrics::format_metrics;
 use status::Status;
+pub use tail::{TailArguments, follow_stdout};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that takes longer is shown without the details of its host.
+const HOST_DETAILS_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
@@ -69,7 +73,8 @@ fn fetch_status(location: &JobLocation) -> anyhow::Result<Status> {
 pub fn print_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
     let mut view = arguments.location.send_request(AdminRequest::Status)?;
     loop {
-        let status = Status::from_view(&view);
+        let mut status = Status::from_view(&view);
+        status.add_hosts(&view.fetch_hosts(HOST_DETAILS_TIMEOUT)?);
         let text = match arguments.json {
             true => serde_json::to_string(&status)?,
             false if arguments.watch && std::io::stdout().is_terminal() => {

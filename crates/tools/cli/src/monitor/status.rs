@@ -1,9 +1,11 @@
 //! The public summary of a job's state, as JSON and as a table.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use respare_agent::inspection::HostDetails;
 use respare_protocol::state::Phase;
 use respare_types::event::{OutageCause, Role};
 use respare_types::ranks::CheckpointMode;
@@ -74,7 +76,11 @@ pub struct NodeStatus {
     pub role: Role,
     pub stripe: Option<u32>,
     pub ranks: Vec<u32>,
+    pub host: String,
     pub address: SocketAddr,
+    pub slurm_job: Option<u32>,
+    /// `None` if the node has not answered.
+    pub available_memory_bytes: Option<u64>,
     pub failure_domain: Option<String>,
     pub is_voter: bool,
     pub is_draining: bool,
@@ -104,7 +110,10 @@ impl Status {
                 .into_iter()
                 .flat_map(|index| layout.get_worker_ranks(index))
                 .collect(),
+            host: member.host_name.clone(),
             address: member.peer.address,
+            slurm_job: None,
+            available_memory_bytes: None,
             failure_domain: member.domain.clone(),
             is_voter: state.voters.contains(&incarnation),
             is_draining: member.is_draining,
@@ -148,6 +157,14 @@ impl Status {
                 .map(|interval| interval.as_secs_f64()),
             stripes: stripes.collect(),
             nodes,
+        }
+    }
+
+    pub fn add_hosts(&mut self, hosts: &BTreeMap<NodeId, HostDetails>) {
+        for node in &mut self.nodes {
+            let details = hosts.get(&node.node);
+            node.slurm_job = details.and_then(|details| details.slurm_job);
+            node.available_memory_bytes = details.map(|details| details.available_memory_bytes);
         }
     }
 
@@ -204,7 +221,10 @@ impl Status {
                 node.role.to_string(),
                 format_option(node.stripe.map(|stripe| stripe.to_string())),
                 format_option(crate::events::format_rank_range(&node.ranks)),
+                node.host.escape_debug().to_string(),
                 node.address.to_string(),
+                format_option(node.slurm_job.map(|id| id.to_string())),
+                format_option(node.available_memory_bytes.map(|bytes| ByteSize(bytes).to_string())),
                 format_option(
                     node.failure_domain.as_ref().map(|domain| domain.escape_debug().to_string()),
                 ),
@@ -219,7 +239,18 @@ impl Status {
         let waiting = self.waiting.as_ref().map(|wait| ("Waiting", wait.format_line()));
         let summary =
             summary.into_iter().chain(waiting).map(|(name, value)| vec![name.to_owned(), value]);
-        let header = ["Node", "Role", "Stripe", "Ranks", "Address", "Domain", "Notes"];
+        let header = [
+            "Node",
+            "Role",
+            "Stripe",
+            "Ranks",
+            "Host",
+            "Address",
+            "Slurm job",
+            "Free memory",
+            "Domain",
+            "Notes",
+        ];
         format!("{}\n\n{}", format_table(&[], summary), format_table(&header, nodes))
     }
 }

@@ -1,19 +1,19 @@
-//! `respare report`: turns an event log into one self-contained HTML page.
+//! `respare report`: turns event logs into one self-contained HTML page.
 
+mod campaign;
 mod page;
 mod timeline;
 
-use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use respare_types::event::{Event, EventRecord};
-use respare_types::{Generation, Rank};
+use respare_types::event::EventRecord;
 
 #[derive(clap::Args)]
 pub struct ReportArguments {
-    /// The file of `--events`; one per host if the hosts share no file system.
+    /// The file of `--events`; one per host if the hosts share no file system. For a campaign, those
+    /// of all its jobs.
     #[arg(value_name = "EVENTS", required_unless_present = "events")]
     files: Vec<PathBuf>,
     /// The same as EVENTS.
@@ -26,7 +26,7 @@ pub struct ReportArguments {
 
 pub fn write_report(arguments: &ReportArguments) -> anyhow::Result<ExitCode> {
     let paths: Vec<&PathBuf> = arguments.files.iter().chain(&arguments.events).collect();
-    let (mut records, mut skipped_count) = (Vec::new(), 0);
+    let (mut campaign, mut skipped_count) = (campaign::Campaign::default(), 0);
     for path in &paths {
         ensure!(
             !is_same_file(path, &arguments.output),
@@ -34,34 +34,12 @@ pub fn write_report(arguments: &ReportArguments) -> anyhow::Result<ExitCode> {
             path.display()
         );
         let (file_records, file_skipped_count) = read_events(path)?;
-        records.extend(file_records);
+        campaign.add_log(file_records);
         skipped_count += file_skipped_count;
     }
-    ensure!(!records.is_empty(), "{} holds no events", paths[0].display());
-    // Sequence numbers repeat from job to job, so the events of two cannot be told apart.
-    let first_processes: HashSet<_> = records
-        .iter()
-        .filter_map(|record| match record.event {
-            Event::RankStarted { rank: Rank(0), generation: Generation(0), pid, .. } => Some(pid),
-            _ => None,
-        })
-        .collect();
-    ensure!(
-        first_processes.len() <= 1,
-        "the events belong to {} jobs; give each job its own --events file",
-        first_processes.len()
-    );
-    records.sort_by(|first, second| first.time.total_cmp(&second.time));
-    // A new leader can repeat the last events of its predecessor.
-    let mut seen = HashSet::new();
-    records.retain(|record| {
-        record
-            .sequence
-            .is_none_or(|sequence| seen.insert((sequence, std::mem::discriminant(&record.event))))
-    });
-
-    let timeline = timeline::Timeline::from_records(&records);
-    let page = page::render_page(&timeline, skipped_count).into_string();
+    let timelines = campaign.into_timelines()?;
+    ensure!(!timelines.is_empty(), "{} holds no events", paths[0].display());
+    let page = page::render_page(&timelines, skipped_count).into_string();
     if arguments.output == Path::new("-") {
         return crate::console::print_result(&page);
     }

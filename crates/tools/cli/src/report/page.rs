@@ -33,69 +33,140 @@ fn format_programs(command: &[String]) -> String {
     Vec::from_iter(names.map(|name| name.to_string_lossy())).join(" + ")
 }
 
-pub fn render_page(timeline: &Timeline, skipped_record_count: usize) -> Markup {
-    let program = format_programs(&timeline.command);
-    let status = timeline
-        .outcome
-        .as_ref()
-        .map_or("not finished".to_owned(), |(status, _)| status.to_string());
+fn format_status(timeline: &Timeline) -> String {
+    timeline.outcome.as_ref().map_or("not finished".to_owned(), |(status, _)| status.to_string())
+}
+
+fn format_title(timeline: &Timeline) -> String {
+    format!("{} {}", format_programs(&timeline.command), format_status(timeline))
+}
+
+fn format_start(timeline: &Timeline) -> String {
     // The formatter handles the years 1970 to 9999.
-    let start =
-        UNIX_EPOCH + Duration::from_secs_f64(timeline.start_unix_seconds.clamp(0.0, 2.5e11));
+    let start = Duration::from_secs_f64(timeline.start_unix_seconds.clamp(0.0, 2.5e11));
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + start).to_string()
+}
+
+fn format_job_name(timeline: &Timeline) -> Option<String> {
+    let name = timeline.job_name.clone()?;
+    let slurm_jobs = Vec::from_iter(timeline.slurm_jobs.iter().map(u32::to_string));
+    Some(match &slurm_jobs[..] {
+        [] => name,
+        [id] => format!("{name} (Slurm job {id})"),
+        ids => format!("{name} (Slurm jobs {})", ids.join(", ")),
+    })
+}
+
+fn format_node_hours(node_seconds: f64) -> String {
+    format!("{:.2}", node_seconds / 3600.0)
+}
+
+/// `timelines` is not empty, and in the order of the jobs' starts.
+pub fn render_page(timelines: &[Timeline], skipped_record_count: usize) -> Markup {
+    let title = match timelines {
+        [timeline] => format_title(timeline),
+        _ => format!("Campaign of {} jobs", timelines.len()),
+    };
     html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { "respare report: " (program) " " (status) }
+                title { "respare report: " (title) }
                 style { (PreEscaped(include_str!("page.css"))) }
             }
             body {
-                h1 { (program) " " (status) }
-                p {
-                    @if let Some(name) = &timeline.job_name { code { (timeline.command.join(" ")) } br; "Job " (name) ". " }
-                    "Started " (humantime::format_rfc3339_seconds(start)) "."
-                    @if !timeline.failed_hosts.is_empty() {
-                        br; "Hosts of lost nodes: " (Vec::from_iter(timeline.failed_hosts.iter().cloned()).join(", "))
-                    }
-                }
-                @for (stripe, reason) in &timeline.reduced_stripes {
-                    p.warning { "At the end, stripe " (stripe) " had reduced protection: " (reason) }
-                }
+                h1 { (title) }
                 @if skipped_record_count > 0 {
                     p.warning { "Unreadable records of the log, which this page omits: " (skipped_record_count) }
                 }
-                @if let Some((_, message)) = timeline.outcome.as_ref().filter(|(_, message)| !message.is_empty()) {
-                    p.error { (message) }
+                @if let [timeline] = timelines { (render_job(timeline)) } @else { (render_campaign(timelines)) }
+            }
+        }
+    }
+}
+
+fn render_campaign(timelines: &[Timeline]) -> Markup {
+    let sum_jobs = |get_value: fn(&Timeline) -> f64| timelines.iter().map(get_value).sum::<f64>();
+    let node_seconds = sum_jobs(|job| job.node_seconds);
+    let useful_node_seconds = sum_jobs(|job| job.sum_useful_seconds() * job.worker_count as f64);
+    let start = timelines[0].start_unix_seconds;
+    let (mut end, mut gap_seconds) = (start, 0.0);
+    for job in timelines {
+        gap_seconds += (job.start_unix_seconds - end).max(0.0);
+        end = end.max(job.start_unix_seconds + job.duration);
+    }
+    let figures = [
+        ("Wall time", format_seconds(end - start)),
+        ("Between jobs", format_seconds(gap_seconds)),
+        ("Node-hours", format_node_hours(node_seconds)),
+        ("Useful node-hours", format_node_hours(useful_node_seconds)),
+        ("Failures", sum_jobs(|job| job.failures.len() as f64).to_string()),
+    ];
+    html! {
+        (render_figure_list(&figures))
+        table {
+            tr { @for name in ["Job", "Started", "Status", "Wall time", "Useful computing", "Node-hours", "Failures"] { th { (name) } } }
+            @for (index, job) in timelines.iter().enumerate() {
+                tr {
+                    td { a href={ "#job-" (index) } { (format_job_name(job).unwrap_or("Unnamed".into())) } }
+                    td { (format_start(job)) }
+                    td { (format_status(job)) }
+                    td.number { (format_seconds(job.duration)) }
+                    td.number { (format_share(job, job.sum_useful_seconds())) }
+                    td.number { (format_node_hours(job.node_seconds)) }
+                    td.number { (job.failures.len()) }
                 }
-                @if let Some((node, message)) = timeline.stopped_agents.first_key_value().filter(|_| timeline.outcome.is_none()) {
-                    p.error {
-                        "Agents that stopped without a decision of the coordinator: " (timeline.stopped_agents.len())
-                        ". Node " (node) " says: " (message)
-                    }
-                }
-                (render_figures(timeline))
-                h2 { "Timeline" }
-                (render_chart(timeline))
-                p.legend {
-                    @for activity in [Activity::Startup, Activity::Computing, Activity::LostWork, Activity::Recovery, Activity::Finishing] {
-                        @let (class, name) = describe_activity(activity);
-                        span class=(class) { (name) }
-                    }
-                    span.checkpoint { "Checkpoint" }
-                    span.failure { "Failure" }
-                    span.degraded { "Reduced protection" }
-                }
-                h2 { "Where the time went" }
-                (render_breakdown(timeline))
-                h2 { "Events" }
-                table {
-                    @for (time, description) in &timeline.incidents {
-                        @let is_failure = timeline.failures.iter().any(|(start, text)| start == time && text == description);
-                        tr.failure[is_failure] { td.number { (format_elapsed_time(*time)) } td { (description) } }
-                    }
-                }
+            }
+        }
+        @for (index, job) in timelines.iter().enumerate() {
+            h1 id={ "job-" (index) } { (format_title(job)) }
+            (render_job(job))
+        }
+    }
+}
+
+fn render_job(timeline: &Timeline) -> Markup {
+    html! {
+        p {
+            @if let Some(name) = format_job_name(timeline) { code { (timeline.command.join(" ")) } br; "Job " (name) ". " }
+            "Started " (format_start(timeline)) "."
+            @if !timeline.failed_hosts.is_empty() {
+                br; "Hosts of lost nodes: " (Vec::from_iter(timeline.failed_hosts.iter().cloned()).join(", "))
+            }
+        }
+        @for (stripe, reason) in &timeline.reduced_stripes {
+            p.warning { "At the end, stripe " (stripe) " had reduced protection: " (reason) }
+        }
+        @if let Some((_, message)) = timeline.outcome.as_ref().filter(|(_, message)| !message.is_empty()) {
+            p.error { (message) }
+        }
+        @if let Some((node, message)) = timeline.stopped_agents.first_key_value().filter(|_| timeline.outcome.is_none()) {
+            p.error {
+                "Agents that stopped without a decision of the coordinator: " (timeline.stopped_agents.len())
+                ". Node " (node) " says: " (message)
+            }
+        }
+        (render_figures(timeline))
+        h2 { "Timeline" }
+        (render_chart(timeline))
+        p.legend {
+            @for activity in [Activity::Startup, Activity::Computing, Activity::LostWork, Activity::Recovery, Activity::Finishing] {
+                @let (class, name) = describe_activity(activity);
+                span class=(class) { (name) }
+            }
+            span.checkpoint { "Checkpoint" }
+            span.failure { "Failure" }
+            span.degraded { "Reduced protection" }
+        }
+        h2 { "Where the time went" }
+        (render_breakdown(timeline))
+        h2 { "Events" }
+        table {
+            @for (time, description) in &timeline.incidents {
+                @let is_failure = timeline.failures.iter().any(|(start, text)| start == time && text == description);
+                tr.failure[is_failure] { td.number { (format_elapsed_time(*time)) } td { (description) } }
             }
         }
     }
@@ -106,13 +177,12 @@ fn format_share(timeline: &Timeline, seconds: f64) -> String {
 }
 
 fn render_figures(timeline: &Timeline) -> Markup {
-    let useful_seconds =
-        timeline.sum_activity(Activity::Computing) - timeline.sum_checkpoint_cost();
     let recoveries = timeline.activities.iter().filter(|span| span.value == Activity::Recovery);
     let format_longest = |seconds: Option<f64>| seconds.map_or("-".to_owned(), format_seconds);
     let figures = [
         ("Wall time", format_seconds(timeline.duration)),
-        ("Useful computing", format_share(timeline, useful_seconds)),
+        ("Useful computing", format_share(timeline, timeline.sum_useful_seconds())),
+        ("Node-hours", format_node_hours(timeline.node_seconds)),
         ("Saved epochs", timeline.epochs.len().to_string()),
         ("Failures", timeline.failures.len().to_string()),
         (
@@ -126,6 +196,10 @@ fn render_figures(timeline: &Timeline) -> Markup {
             format_longest(recoveries.map(|span| span.end - span.start).reduce(f64::max)),
         ),
     ];
+    render_figure_list(&figures)
+}
+
+fn render_figure_list(figures: &[(&str, String)]) -> Markup {
     html! { dl { @for (name, value) in figures { div { dt { (name) } dd { (value) } } } } }
 }
 

@@ -33,8 +33,12 @@ pub struct SavedEpoch {
 pub struct Timeline {
     pub start_unix_seconds: f64,
     pub duration: f64,
-    /// The job's identifier, with that of Slurm. The logs of version 0.1 have none.
+    /// The job's identifier. The logs of version 0.1 have none.
     pub job_name: Option<String>,
+    pub slurm_jobs: BTreeSet<u32>,
+    /// The sum of the times for which each node was in the job.
+    pub node_seconds: f64,
+    pub worker_count: usize,
     pub command: Vec<String>,
     /// The names, or else the addresses, of the hosts of lost nodes.
     pub failed_hosts: BTreeSet<String>,
@@ -69,12 +73,43 @@ fn list_hosts(records: &[EventRecord]) -> BTreeMap<NodeId, String> {
     hosts
 }
 
+/// A node counts from its first event until it is fenced, and again once it has rejoined.
+fn sum_node_seconds(records: &[EventRecord]) -> f64 {
+    let (mut nodes, mut node_seconds) = (BTreeSet::new(), 0.0);
+    for pair in records.windows(2) {
+        match pair[0].event {
+            Event::NodeStarted { node, .. } | Event::RoleAssigned { node, .. } => {
+                _ = nodes.insert(node)
+            }
+            Event::NodeFenced { node, .. } => _ = nodes.remove(&node),
+            Event::JobFinished { .. } => nodes.clear(),
+            _ => {}
+        }
+        node_seconds += nodes.len() as f64 * (pair[1].time - pair[0].time);
+    }
+    node_seconds
+}
+
+fn count_workers(records: &[EventRecord]) -> usize {
+    let first_ranks = records.iter().filter_map(|record| match &record.event {
+        Event::RoleAssigned { ranks, .. } => ranks.first(),
+        _ => None,
+    });
+    BTreeSet::from_iter(first_ranks).len()
+}
+
 impl Timeline {
     /// `records` is sorted by time and not empty.
     pub fn from_records(records: &[EventRecord]) -> Self {
         let start_unix_seconds = records[0].time;
         let duration = records[records.len() - 1].time - start_unix_seconds;
-        let mut timeline = Self { start_unix_seconds, duration, ..Self::default() };
+        let mut timeline = Self {
+            start_unix_seconds,
+            duration,
+            node_seconds: sum_node_seconds(records),
+            worker_count: count_workers(records),
+            ..Self::default()
+        };
         timeline.begin_activity(Activity::Startup, 0.0);
         let hosts = list_hosts(records);
         let mut node_stripes = BTreeMap::new();
@@ -92,12 +127,11 @@ impl Timeline {
             }
             let mut failed_stripe = None;
             match *event {
-                Event::JobIdentified { ref job, ref command, slurm_job }
-                    if timeline.job_name.is_none() =>
-                {
-                    timeline.job_name =
-                        Some(slurm_job.map_or(job.clone(), |id| format!("{job} (Slurm job {id})")));
-                    timeline.command.clone_from(command);
+                Event::JobIdentified { ref job, ref command, slurm_job } => {
+                    timeline.slurm_jobs.extend(slurm_job);
+                    if timeline.job_name.replace(job.clone()).is_none() {
+                        timeline.command.clone_from(command);
+                    }
                 }
                 Event::ProtectionReduced { stripe, ref reason } => {
                     _ = timeline.reduced_stripes.insert(stripe, reason.clone())
@@ -197,6 +231,10 @@ impl Timeline {
     pub fn sum_activity(&self, activity: Activity) -> f64 {
         let spans = self.activities.iter().filter(|span| span.value == activity);
         spans.fold(0.0, |sum, span| sum + span.end - span.start)
+    }
+
+    pub fn sum_useful_seconds(&self) -> f64 {
+        self.sum_activity(Activity::Computing) - self.sum_checkpoint_cost()
     }
 
     /// Returns the runtime's estimate of the computing time that checkpoints took.

@@ -64,6 +64,9 @@ pub fn fit_layout(
 }
 
 fn exclude_failed_nodes(allocation: &mut Allocation) -> anyhow::Result<()> {
+    for warning in &allocation.warnings {
+        print_diagnostic(&format!("WARNING: {warning}"));
+    }
     for name in allocation.exclude_failed_nodes().context(SRUN_ERROR)? {
         print_diagnostic(&format!("WARNING: srun starts no task on {name}, so the job omits it"));
     }
