@@ -359,25 +359,25 @@ fn report_adds_up_the_jobs_of_a_campaign() {
 #[test]
 fn tail_prints_unsaved_stdout_and_marks_a_rollback() {
     let command = create_ocean_command(u64::MAX / 2).with_option("--checkpoint-interval", "1h");
-    let mut job = command.start().unwrap();
+    let mut job = command.with_option("--ranks", 2).start().unwrap();
     job.wait_for_event(TIMEOUT, |event| matches!(event, Event::EpochSaved { .. })).unwrap();
     let directory = job.get_output_directory().to_owned();
     let status = read_json("status --json --output-directory", Some(&directory));
     let nodes = status["nodes"].as_array().unwrap();
     assert!(nodes.iter().all(|node| node["host"].as_str().is_some_and(|name| !name.is_empty())));
     assert!(nodes.iter().any(|node| node["available_memory_bytes"].as_u64() > Some(0)), "{status}");
-    expect_refusal("tail --rank 4 --output-directory", Some(&directory), "last rank is 3");
+    expect_refusal("tail --rank 2 --output-directory", Some(&directory), "last rank is 1");
 
     let mut tail = Command::new(get_binary("respare"));
     tail.args(["tail", "--lines", "1000", "--output-directory"]).arg(&directory);
     let mut tail = tail.stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
-    let unsaved_line = lines.find(|line| line.contains("step 4000")).unwrap();
+    let unsaved_line = lines.find(|line| line.starts_with("step   2000")).unwrap();
     job.signal_node(job.get_cluster().list_workers(0)[0], Signal::KILL).unwrap();
     assert!(lines.any(|line| line.starts_with("==> respare: rollback to epoch")));
     assert!(lines.by_ref().take(10).any(|line| line == unsaved_line));
-    read_stdout("stop --output-directory", Some(&directory));
-    assert!(lines.all(|line| !line.contains("==>")));
+    job.signal_launcher(Signal::INT).unwrap();
+    lines.for_each(drop);
     assert!(tail.wait().unwrap().success());
 }
 

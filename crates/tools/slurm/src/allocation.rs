@@ -262,7 +262,7 @@ impl Allocation {
                 variables.push((AGENT_COUNT_VARIABLE, self.get_node_count().into()));
             }
             let mut srun = create_component_step(nodes, "respare");
-            if nodes[0].component_index > 0 {
+            if read_number("SLURM_JOB_ID_HET_GROUP_0").is_some() {
                 srun.envs(
                     std::env::vars_os().filter(|(name, _)| matches_any(name, COMPONENT_VARIABLES)),
                 );
