@@ -376,7 +376,7 @@ fn tail_prints_unsaved_stdout_and_marks_a_rollback() {
     job.signal_node(job.get_cluster().list_workers(0)[0], Signal::KILL).unwrap();
     assert!(lines.any(|line| line.starts_with("==> respare: rollback to epoch")));
     assert!(lines.by_ref().take(10).any(|line| line == unsaved_line));
-    job.signal_launcher(Signal::INT).unwrap();
+    read_stdout("stop --signal TERM --output-directory", Some(&directory));
     lines.for_each(drop);
     assert!(tail.wait().unwrap().success());
 }
