@@ -18,7 +18,7 @@ A time in seconds is compared if the plain runs agree on it although no clock co
 significant digits, and is neither a multiple of 1 ms nor the mean of up to 1,000 multiples of 10 ms.
 
 Left: a shorter number with such a label, a memory usage and a process id are still skipped and listed; see
-`bug-verify-skips-wrong-memory-value.md`.
+`verify.md`.
 
 ## Cost
 

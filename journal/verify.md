@@ -58,7 +58,20 @@ read its predecessor's files, and compared none of them. Refusing those writes a
 and copying the files after each run would still overwrite them. So `verify` creates a directory in each run's output that
 stands for `/`. The real files are then inputs, exactly as the launch directory is under `--output-directory`.
 
+## Separate verdicts
+
+One verdict had two faults. An ocean model with exact NetCDF files got only FAILED, for timing lines that no word identified. And a wrong number with
+the label "memory usage" got OK (case `verify-skips-wrong-memory-value`), since a correct restore changes a true one too.
+
+| Option | Result |
+|---|---|
+| Compare such numbers like any other | Fails a correct ROMS for its `VmSize`. Not built. |
+| A control run with extra memory and pauses | Cannot change every figure that a restore changes. Not built. |
+| **A verdict each for data files and logs, with `inconclusive` as a third value** | Chosen. A label no longer makes a number equal; it only makes a difference inconclusive. That passes in a log beside exact data files, and nowhere else. |
+
+A log is recognized by its name, so an unknown text file gets the strict verdict. The ocean model was not run again for this.
+
 ## What can still pass
 
-A wrong value is accepted, and listed, if its own label names CPU time, wall time, memory or a process
-id, or if it has at most three digits and stands in a varying column of a timing table.
+A wrong value is accepted, and listed, if it has at most three digits and is labelled as an elapsed time or stands in a varying column of a timing
+table. Plain runs agree on such timings by chance, so failing them would fail correct programs at random.

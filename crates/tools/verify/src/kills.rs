@@ -11,7 +11,7 @@ use respare_types::Step;
 use respare_types::event::Outcome;
 use respare_types::ranks::SnapshotKind;
 
-use crate::compare::{Comparison, compare_outputs};
+use crate::compare::compare_outputs;
 use crate::outside_files::{
     WRITE_LOG_VARIABLE, WriteLog, finish_capture, restore_originals, start_capture,
 };
@@ -94,17 +94,16 @@ impl<'a> Runner<'a> {
 
         // Plain runs precede and follow the restored one, so a date that it changes differs in them too.
         let mut repetitions = Vec::new();
-        let compare = |run: &Run, repetitions: &[PathBuf]| -> anyhow::Result<Comparison> {
+        let compare = |run: &Run, repetitions: &[PathBuf]| {
             compare_outputs(&plain.output_directory, &run.output_directory, repetitions, filter)
         };
         let mut comparison = compare(&restored, &repetitions)?;
-        while !comparison.differences.is_empty() && repetitions.len() < MAX_REPETITION_COUNT {
+        while comparison.has_differences() && repetitions.len() < MAX_REPETITION_COUNT {
             repetitions.push(self.run_without_kills("plain", None)?.output_directory);
             comparison = compare(&restored, &repetitions)?;
         }
-        if !comparison.differences.is_empty() {
-            // A nondeterministic program explains any difference.
-            if !comparison.nondeterministic.is_empty() {
+        if !comparison.list_entries(|it| &it.differences).is_empty() {
+            if comparison.may_differ_by_chance() {
                 report.add_problem(Problem::NondeterministicOutput);
             } else {
                 let checkpointed = self.run_without_kills("checkpointed", Some(interval))?;
@@ -121,7 +120,7 @@ impl<'a> Runner<'a> {
             if saves_images { Problem::WrongImageRestore } else { Problem::IncompleteState };
         report.add_differences(problem, &comparison);
         report.add_unchecked_parts(&comparison);
-        if comparison.compared_byte_count == 0 {
+        if comparison.data_files.compared_byte_count + comparison.logs.compared_byte_count == 0 {
             report.add_problem(Problem::NoOutput);
         }
         if !has_restored_work(&restored.result.events) {

@@ -2,7 +2,7 @@
 
 use respare_types::Step;
 
-use crate::compare::Comparison;
+use crate::compare::{OutputComparison, Verdict};
 
 /// The most entries that a list of the report shows.
 const MAX_LISTED_COUNT: usize = 40;
@@ -15,6 +15,7 @@ pub(crate) enum Problem {
     CheckpointChangesOutput,
     NondeterministicState,
     NondeterministicOutput,
+    ResourceDifference,
     UnstagedWrites,
     NoSavedEpoch,
     NoRestore,
@@ -53,6 +54,10 @@ impl Problem {
                  seeds and turn off dynamic load balancing, or exclude what is not a result with \
                  --ignore-lines, --ignore-variables or --ignore-files."
             }
+            Self::ResourceDifference => {
+                "the restores change numbers that are labelled as resource usage, so exactness \
+                 cannot be shown. If they are not results, exclude them with --ignore-lines."
+            }
             Self::UnstagedWrites => {
                 "the program writes outside staging. Use relative paths or respare_get_output_path."
             }
@@ -79,6 +84,8 @@ impl Problem {
 pub struct Report {
     text: String,
     has_ignored_parts: bool,
+    /// The verdicts on the data files and on the logs.
+    verdicts: [Verdict; 2],
     /// The first problem that was added.
     problem: Option<Problem>,
 }
@@ -140,32 +147,59 @@ impl Report {
         self.has_ignored_parts |= self.add_list(heading, entries);
     }
 
-    pub(crate) fn add_differences(&mut self, problem: Problem, restored: &Comparison) {
-        let heading = "Output that the restores change, oldest first";
-        self.add_findings(problem, heading, &restored.differences);
+    pub(crate) fn add_differences(&mut self, problem: Problem, restored: &OutputComparison) {
+        let heading = "Output that the restores change, data files and oldest first";
+        self.add_findings(problem, heading, restored.list_entries(|it| &it.differences));
+        self.add_verdicts([&restored.data_files, &restored.logs].map(|it| it.get_verdict()));
     }
 
-    pub(crate) fn add_checkpoint_differences(&mut self, checkpointed: &Comparison) {
+    pub(crate) fn add_checkpoint_differences(&mut self, checkpointed: &OutputComparison) {
         let heading = "Output that checkpoints change even without a restore";
-        self.add_findings(Problem::CheckpointChangesOutput, heading, &checkpointed.differences);
+        let differences = checkpointed.list_entries(|it| &it.differences);
+        self.add_findings(Problem::CheckpointChangesOutput, heading, differences);
+        self.add_verdicts(
+            [&checkpointed.data_files, &checkpointed.logs].map(|it| {
+                if it.differences.is_empty() { Verdict::Empty } else { Verdict::Different }
+            }),
+        );
+    }
+
+    /// The worse of two verdicts counts.
+    fn add_verdicts(&mut self, verdicts: [Verdict; 2]) {
+        self.verdicts = [0, 1].map(|index| self.verdicts[index].max(verdicts[index]));
     }
 
     /// Lists the parts of the output that `comparison` could not check.
-    pub(crate) fn add_unchecked_parts(&mut self, comparison: &Comparison) {
-        self.add_findings(
-            Problem::NondeterministicOutput,
-            "Output that differs between plain runs, and is not recognized as a timing or a date",
-            &comparison.nondeterministic,
-        );
+    pub(crate) fn add_unchecked_parts(&mut self, comparison: &OutputComparison) {
+        for (problem, heading, entries) in [
+            (
+                Problem::NondeterministicOutput,
+                "Output that differs between plain runs, and is not recognized as a timing or a date",
+                comparison.list_entries(|it| &it.nondeterministic),
+            ),
+            (
+                Problem::ResourceDifference,
+                "Numbers that only the restores change, and that are labelled as resource usage",
+                comparison.list_entries(|it| &it.resource_differences),
+            ),
+        ] {
+            // Without exact data files, the logs are the only results.
+            if self.add_list(heading, entries)
+                && comparison.data_files.get_verdict() != Verdict::Exact
+            {
+                self.add_problem(problem);
+            }
+        }
         self.add_ignored_parts(
             "Ignored, because timings and dates differ here between plain runs too",
-            &comparison.varying,
+            comparison.list_entries(|it| &it.varying),
         );
         self.add_ignored_parts(
-            "Assumed to be timings or resource usage, although the plain runs agree",
-            &comparison.assumed,
+            "Ignored, because plain runs can agree on these timings by chance",
+            comparison.list_entries(|it| &it.assumed),
         );
-        self.add_ignored_parts("Excluded by the --ignore options", &comparison.excluded);
+        let excluded = comparison.list_entries(|it| &it.excluded);
+        self.add_ignored_parts("Excluded by the --ignore options", excluded);
     }
 
     pub fn has_passed(&self) -> bool {
@@ -176,8 +210,23 @@ impl Report {
 impl std::fmt::Display for Report {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(&self.text)?;
+        if self.verdicts != [Verdict::Empty; 2] {
+            for (name, verdict) in ["Data files", "Logs"].into_iter().zip(self.verdicts) {
+                let description = match verdict {
+                    Verdict::Empty => "none",
+                    Verdict::Exact => "equal",
+                    Verdict::Inconclusive => "inconclusive",
+                    Verdict::Different => "different",
+                };
+                writeln!(formatter, "{name}: {description}")?;
+            }
+        }
         match self.problem {
             Some(problem) => write!(formatter, "FAILED: {}", problem.get_advice()),
+            None if self.verdicts.contains(&Verdict::Inconclusive) => write!(
+                formatter,
+                "OK: the data files restore exactly. Check that the log lines listed above are not results."
+            ),
             None if self.has_ignored_parts => {
                 write!(
                     formatter,

@@ -167,7 +167,7 @@ impl<'a> Line<'a> {
 
     /// Trailing zeros count, since they show the resolution.
     fn count_significant_digits(&self, index: usize) -> usize {
-        self.get_field(index).replace('.', "").trim_start_matches('0').len()
+        self.get_field(index).replace(['.', ':'], "").trim_start_matches('0').len()
     }
 
     /// Returns whether field `index` is so short that runs can agree on it by chance.

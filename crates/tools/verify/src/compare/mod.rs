@@ -21,7 +21,8 @@ use respare_job_control::list_published_files;
 
 pub use filter::Filter;
 use part::Part;
-pub use result::Comparison;
+use result::{Comparison, has_log_name};
+pub use result::{OutputComparison, Verdict};
 
 #[derive(PartialEq)]
 struct OutputFile {
@@ -56,7 +57,7 @@ pub fn compare_outputs(
     actual: &Path,
     repetitions: &[PathBuf],
     filter: &Filter,
-) -> anyhow::Result<Comparison> {
+) -> anyhow::Result<OutputComparison> {
     let directories: Vec<&Path> =
         [expected, actual].into_iter().chain(repetitions.iter().map(PathBuf::as_path)).collect();
     let mut names = BTreeSet::new();
@@ -67,16 +68,19 @@ pub fn compare_outputs(
     names.sort_by_cached_key(|name| {
         fs::metadata(expected.join(name)).and_then(|file| file.modified()).ok()
     });
-    let mut comparison = Comparison::default();
+    let mut output = OutputComparison::default();
     for name in names {
         let label = name.display().to_string();
         if filter.excludes_file(&name) {
-            comparison.excluded.push(label);
+            output.data_files.excluded.push(label);
             continue;
         }
         let files = directories.iter().map(|directory| OutputFile::read(&directory.join(&name)));
         let files = files.collect::<anyhow::Result<Vec<_>>>()?;
-        let Some(files) = require_all(&label, files, &mut comparison) else { continue };
+        let is_log =
+            has_log_name(&name) && files.iter().flatten().all(|it| !it.content.contains(&0));
+        let comparison = if is_log { &mut output.logs } else { &mut output.data_files };
+        let Some(files) = require_all(&label, files, comparison) else { continue };
         if files[0].mode != files[1].mode {
             let (expected, actual) = (files[0].mode, files[1].mode);
             comparison
@@ -86,10 +90,10 @@ pub fn compare_outputs(
         if files.iter().all(|file| file.content == files[0].content) {
             comparison.compared_byte_count += files[0].content.len();
         } else {
-            compare_contents(label, files, filter, &mut comparison);
+            compare_contents(label, files, filter, comparison);
         }
     }
-    Ok(comparison)
+    Ok(output)
 }
 
 /// `versions` are those of the expected run, the actual run and the repetitions. Returns them if

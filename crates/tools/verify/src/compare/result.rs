@@ -1,17 +1,87 @@
 //! The result of a comparison.
 
+use std::path::Path;
+use std::sync::LazyLock;
+
+use regex::Regex;
+
+static LOG_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)(?:^|[^a-z])(?:log|logfile|out|output|err|stdout|stderr|timings?)(?:[^a-z]|$)")
+        .expect("the pattern is valid")
+});
+
+/// Returns whether a text file with the name `path` is a log. Any other file is a data file.
+pub fn has_log_name(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| LOG_NAME.is_match(&name.to_string_lossy()))
+}
+
 /// Each entry names a file, and a line, a variable or an offset in it.
 #[derive(Debug, Default)]
 pub struct Comparison {
     /// What differs although all repetitions agree.
     pub differences: Vec<String>,
+    /// Such differences in numbers that are labelled as resource usage, which a correct restore can change.
+    pub resource_differences: Vec<String>,
     /// What differs between repetitions and can be a result.
     pub nondeterministic: Vec<String>,
     /// Timings and dates that differ between repetitions.
     pub varying: Vec<String>,
-    /// Differences that their label or their column shows to be timings or resource usage.
+    /// Differences in timings on which the repetitions can agree by chance.
     pub assumed: Vec<String>,
     /// What the user's patterns match.
     pub excluded: Vec<String>,
     pub compared_byte_count: usize,
+}
+
+/// Ordered from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    /// No byte was compared.
+    #[default]
+    Empty,
+    Exact,
+    /// The runs differ, but not provably because of a wrong restore.
+    Inconclusive,
+    Different,
+}
+
+impl Comparison {
+    pub fn get_verdict(&self) -> Verdict {
+        if !self.differences.is_empty() {
+            Verdict::Different
+        } else if !self.nondeterministic.is_empty() || !self.resource_differences.is_empty() {
+            Verdict::Inconclusive
+        } else if self.compared_byte_count == 0 {
+            Verdict::Empty
+        } else {
+            Verdict::Exact
+        }
+    }
+}
+
+/// The comparison of two output directories.
+#[derive(Debug, Default)]
+pub struct OutputComparison {
+    pub data_files: Comparison,
+    pub logs: Comparison,
+}
+
+impl OutputComparison {
+    /// Lists the entries that `select` returns for the data files, and then those for the logs.
+    pub fn list_entries(&self, select: fn(&Comparison) -> &Vec<String>) -> Vec<&String> {
+        [&self.data_files, &self.logs].into_iter().flat_map(select).collect()
+    }
+
+    /// A nondeterministic program explains any difference, but a varying log does not explain one in data files
+    /// on which the repetitions agree.
+    pub fn may_differ_by_chance(&self) -> bool {
+        !self.data_files.nondeterministic.is_empty()
+            || self.data_files.differences.is_empty() && !self.logs.nondeterministic.is_empty()
+    }
+
+    /// Returns whether another repetition could explain a difference.
+    pub fn has_differences(&self) -> bool {
+        let mut parts = [&self.data_files, &self.logs].into_iter();
+        parts.any(|part| !part.differences.is_empty() || !part.resource_differences.is_empty())
+    }
 }

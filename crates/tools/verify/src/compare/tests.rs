@@ -1,6 +1,7 @@
 use std::process::Command;
 
 use super::*;
+use crate::report::{Problem, Report};
 
 /// Compares directories with one file `name`: the expected one, the actual one and the repetitions.
 fn compare_files(name: &str, contents: &[impl AsRef<[u8]>], filter: &Filter) -> Comparison {
@@ -11,7 +12,9 @@ fn compare_files(name: &str, contents: &[impl AsRef<[u8]>], filter: &Filter) -> 
         fs::write(directory.join(name), content).unwrap();
         directory
     }));
-    compare_outputs(&directories[0], &directories[1], &directories[2..], filter).unwrap()
+    let output =
+        compare_outputs(&directories[0], &directories[1], &directories[2..], filter).unwrap();
+    if output.logs.get_verdict() == Verdict::Empty { output.data_files } else { output.logs }
 }
 
 fn compare_logs(contents: &[impl AsRef<[u8]>]) -> Comparison {
@@ -64,7 +67,7 @@ fn duration_is_compared_if_plain_runs_agree_on_nanoseconds() {
         let number = expected.split(' ').find(|word| word.contains('.')).unwrap();
         let actual = expected.replace(number, "5.5");
         let comparison = compare_logs(&[expected, &actual, expected]);
-        let counts = (comparison.differences.len(), comparison.assumed.len());
+        let counts = (comparison.differences.len(), comparison.resource_differences.len());
         assert_eq!(counts, if is_compared { (1, 0) } else { (0, 1) }, "{expected}");
     }
 }
@@ -130,12 +133,51 @@ fn dates_and_resource_usage_are_accepted() {
         ],
         ["on  7Jan2027 at 23: 9:15\n", "on  7Jan2027 at 23: 9:28\n", "on  7Jan2027 at 23:10: 1\n"],
         ["Total wall time: 0:00:27\n", "Total wall time: 0:00:41\n", "Total wall time: 0:00:27\n"],
-        ["VmSize = 1,467.5898\n", "VmSize = 967.5898\n", "VmSize = 1,467.5898\n"],
+        ["VmSize = 1,467.5898\n", "VmSize = 967.5898\n", "VmSize = 1,467.6012\n"],
         ["solver : 58.10s CPU\n", "solver : 1m 3.20s CPU\n", "solver : 57.90s CPU\n"],
     ] {
         check_accepted(&compare_logs(&contents));
         let strict = compare_files("log", &contents, &Filter::new(&[], &[], &[], true).unwrap());
         assert_eq!(strict.differences.len() + strict.nondeterministic.len(), 1, "{strict:?}");
+    }
+}
+
+/// Returns the report on three runs that write `contents` to `name`, and optionally `states` to a data file.
+fn create_report(name: &str, contents: [&str; 3], states: Option<[&str; 3]>) -> Report {
+    let runs = [0, 1, 2].map(|index| {
+        let run = tempfile::tempdir().unwrap();
+        fs::write(run.path().join(name), contents[index]).unwrap();
+        states.inspect(|states| fs::write(run.path().join("state"), states[index]).unwrap());
+        run
+    });
+    let repetitions = [runs[2].path().to_owned()];
+    let output =
+        compare_outputs(runs[0].path(), runs[1].path(), &repetitions, &Filter::default()).unwrap();
+    let mut report = Report::default();
+    report.add_differences(Problem::WrongImageRestore, &output);
+    report.add_unchecked_parts(&output);
+    report
+}
+
+#[test]
+fn data_files_and_logs_have_separate_verdicts() {
+    let (equal, wrong) = (["1\n"; 3], ["1\n", "2\n", "1\n"]);
+    let varying = ["solver 0.31\n", "solver 0.32\n", "solver 0.33\n"];
+    let memory = ["VmSize = 1,467.5898\n", "VmSize = 967.5898\n", "VmSize = 1,467.5898\n"];
+    for (name, contents, states, expected) in [
+        ("model.log", varying, Some(equal), "equal\nLogs: inconclusive\nOK: the data files"),
+        ("model.log", memory, Some(equal), "equal\nLogs: inconclusive\nOK: the data files"),
+        ("model.log", equal, Some(equal), "equal\nLogs: equal\nOK: the program"),
+        ("model.log", wrong, Some(equal), "equal\nLogs: different\nFAILED"),
+        ("model.log", varying, Some(wrong), "different\nLogs: inconclusive\nFAILED"),
+        ("model.log", varying, None, "none\nLogs: inconclusive\nFAILED"),
+        ("model.log", memory, None, "none\nLogs: inconclusive\nFAILED"),
+        ("catalog.csv", varying, Some(equal), "inconclusive\nLogs: none\nFAILED"),
+        ("catalog.csv", memory, Some(equal), "inconclusive\nLogs: none\nFAILED"),
+    ] {
+        let report = create_report(name, contents, states);
+        assert!(report.to_string().contains(&format!("Data files: {expected}")), "{report}");
+        assert_eq!(report.has_passed(), expected.contains("OK"), "{report}");
     }
 }
 

@@ -161,10 +161,7 @@ impl<'a> Variation<'a> {
                 ranges.any(|other| other.start == range.start || other.end == range.end)
             })
         };
-        line.is_certain_resource_field(field) && !line.is_precise_duration(field)
-            || line.is_resource_field(field)
-                && line.has_few_digits(field)
-                && line.has_time_label(field)
+        line.is_resource_field(field) && line.has_few_digits(field) && line.has_time_label(field)
             || line.can_be_timing_field(field)
                 && self.labelled_fields.contains(&(line.pattern.as_str(), field))
             || self.is_in_table[index] && line.is_coarse_fraction(field) && is_in_varying_column()
@@ -238,21 +235,29 @@ pub fn compare_texts(label: &str, texts: &[&str], filter: &Filter, comparison: &
     };
     let optional_patterns: HashSet<_> =
         variation.insertions.iter().map(|(_, line)| &line.pattern).collect();
-    let mut assumed_patterns = HashSet::new();
+    let mut listed_patterns = HashSet::new();
     let difference = list_changes(expected, actual).into_iter().find_map(|change| match change {
         Change::Fields { index, mut fields, line } => {
             fields.retain(|&field| !variation.is_varying_field(index, field));
-            // Without a repetition nothing is assumed, so that the caller makes one.
-            let is_assumed = |&field: &usize| {
-                !filter.is_strict
-                    && !repetitions.is_empty()
-                    && variation.is_assumed_timing(expected, index, field)
-            };
-            if !fields.iter().all(is_assumed) {
-                return Some(describe_change(Some(&expected[index]), Some(line)));
+            let old = &expected[index];
+            if fields.is_empty() {
+                return None;
             }
-            if !fields.is_empty() && assumed_patterns.insert(&line.pattern) {
-                comparison.assumed.push(describe_change(Some(&expected[index]), Some(line)));
+            fields.retain(|&field| !variation.is_assumed_timing(expected, index, field));
+            let has_resource_label = |&field: &usize| {
+                old.is_certain_resource_field(field) && !old.is_precise_duration(field)
+            };
+            // Without a repetition nothing is assumed, so that the caller makes one.
+            if filter.is_strict || repetitions.is_empty() || !fields.iter().all(has_resource_label)
+            {
+                return Some(describe_change(Some(old), Some(line)));
+            }
+            if listed_patterns.insert((&line.pattern, fields.is_empty())) {
+                match fields.is_empty() {
+                    true => &mut comparison.assumed,
+                    false => &mut comparison.resource_differences,
+                }
+                .push(describe_change(Some(old), Some(line)));
             }
             None
         }

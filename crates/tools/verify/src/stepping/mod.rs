@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use respare_supervisor::SupervisorConfig;
 use respare_types::event::Outcome;
 
-use crate::compare::{Comparison, Filter, compare_outputs};
+use crate::compare::{Filter, OutputComparison, compare_outputs};
 use crate::report::{Problem, Report};
 use crate::{MAX_REPETITION_COUNT, RunError, Settings};
 use observation::StateItem;
@@ -43,8 +43,8 @@ impl Baseline {
 struct Findings {
     nondeterministic_items: BTreeSet<StateItem>,
     state: Option<StateDifference>,
-    restored_files: Comparison,
-    checkpointed_files: Comparison,
+    restored_files: OutputComparison,
+    checkpointed_files: OutputComparison,
 }
 
 impl Findings {
@@ -66,7 +66,7 @@ impl Findings {
             nondeterministic_items,
             restored_files: match restored.failure {
                 None => compare(&baseline.references, restored)?,
-                Some(_) => Comparison::default(),
+                Some(_) => OutputComparison::default(),
             },
             checkpointed_files: compare(&baseline.plain, reference)?,
         })
@@ -74,8 +74,8 @@ impl Findings {
 
     fn is_empty(&self) -> bool {
         self.state.is_none()
-            && self.restored_files.differences.is_empty()
-            && self.checkpointed_files.differences.is_empty()
+            && !self.restored_files.has_differences()
+            && !self.checkpointed_files.has_differences()
     }
 }
 
