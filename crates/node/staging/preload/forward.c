@@ -91,6 +91,7 @@ __attribute__((constructor)) static void read_environment(void) {
     has_regions = strcmp(getenv("RESPARE_SNAPSHOT") ?: "", "image") != 0;
     write_log_path = getenv("RESPARE_WRITE_LOG") ? read_variable("RESPARE_WRITE_LOG=") : NULL;
     read_variable(PRELOAD_PREFIX);
+    read_variable("RESPARE_LOWER_HALF=");
     connect_to_agent(getenv("RESPARE_OUTPUT_SOCKET"), getenv("RESPARE_OUTPUT_CLIENT") ?: "");
 }
 

@@ -32,6 +32,19 @@ pub fn is_write_open(flags: i32) -> bool {
     flags & libc::O_ACCMODE != libc::O_RDONLY || flags & libc::O_TRUNC != 0
 }
 
+pub fn is_change(call: &PathCall) -> bool {
+    match call {
+        PathCall::Open { flags, .. } => is_write_open(*flags as i32),
+        PathCall::MakeDirectory { .. }
+        | PathCall::RemoveFile { .. }
+        | PathCall::RemoveDirectory { .. }
+        | PathCall::MakeSymbolicLink { .. }
+        | PathCall::Rename { .. }
+        | PathCall::Link { .. } => true,
+        _ => false,
+    }
+}
+
 /// Returns whether `open` with `flags` discards the content of an existing file.
 fn is_truncating(flags: i32) -> bool {
     flags & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC

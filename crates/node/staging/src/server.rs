@@ -28,7 +28,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::append_log::{AppendLogs, is_append_open};
 use crate::background::{Background, PublishResult};
-use crate::client::Client;
+use crate::client::{Client, list_written_names};
 use crate::code_files::{CodeFiles, is_code_report};
 use crate::file_locks::LockTable;
 use crate::identities::IdentifiedTarget;
@@ -462,7 +462,6 @@ impl Server {
             is_current && !timeline.rounds.may_use_files(is_reinitializing, client.get_cut_epoch());
         if let Operation::AnnounceWriteLog { address, is_restored } = call.request.operation {
             client.add_write_log(call.process_id, address, is_restored);
-            client.note_program_start(call.process_id);
             if is_restored && is_current {
                 self.file_locks.extend_restored_locks(
                     &timeline.workspace,
@@ -512,9 +511,8 @@ impl Server {
         let mut identified_target = None;
         let reply = match &call.request.operation {
             Operation::Attach => {
-                client.rank_process_id = Some(call.process_id);
+                client.set_rank_process(call.process_id);
                 self.file_locks.add_rank(call.process_id, &client.iterate_process_ids().collect());
-                client.note_rank_start(call.process_id);
                 workspace.note_rank_arguments(call.process_id)?;
                 call.reply(&Reply::Done, &[&client.page_file, &client.pipe]);
                 return Ok(());
@@ -538,9 +536,6 @@ impl Server {
                 client.unstaged_files.temporary_paths.start_held_append_logs(call.process_id)?;
                 Reply::Done
             }
-            Operation::ListCreatedPaths { start_index } => Reply::Path(
-                client.unstaged_files.temporary_paths.encode_created_paths(*start_index),
-            ),
             Operation::ListKeptPaths { start_index } => {
                 Reply::Path(client.unstaged_files.temporary_paths.encode_kept_paths(*start_index))
             }
@@ -551,15 +546,12 @@ impl Server {
                     false => Reply::Done,
                 }
             }
-            Operation::FindBackgroundWriter => {
-                let name = client.find_background_writer(call.process_id);
-                name.map_or(Reply::Done, |name| Reply::Path(name.into()))
-            }
-            Operation::CountBackgroundProcesses => {
-                Reply::Background(client.count_background_processes(call.process_id))
-            }
-            Operation::ExpectBackgroundProcesses { saved } => {
-                client.expect_background_processes(call.process_id, saved);
+            Operation::AnnounceMember => {
+                for name in
+                    list_written_names(call.process_id).flat_map(|it| OutputName::from_path(&it))
+                {
+                    workspace.unlogged_writers.entry(name).or_default().insert(call.process_id);
+                }
                 Reply::Done
             }
             Operation::AnnounceRegions => {
@@ -646,10 +638,6 @@ impl Server {
                     located =
                         workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
                 }
-                if workspace.rename_wrapper_directory(client, path_call, &located)? {
-                    call.reply(&Reply::Done, &[]);
-                    return Ok(());
-                }
                 located.target.is_redirected |= redirected_call.is_some();
                 // The working copies of a repeated initialization need not match the published files.
                 let may_refresh = is_current && !is_reinitializing;
@@ -667,10 +655,6 @@ impl Server {
                 workspace.order_racing_call(path_call, &located, call.arrival_time.elapsed())?;
                 if workspace.prepare_initial_call(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
-                }
-                if client.is_repeated_append(call.process_id, path_call, &located) {
-                    call.reply(&reply_with_path("/dev/null".into()), &[]);
-                    return Ok(());
                 }
                 let is_repeatable =
                     is_reinitializing && workspace.is_creation_repeatable(&located)?;
@@ -719,7 +703,6 @@ impl Server {
                     result.context("log the writes to", path)?;
                 }
                 workspace.record_unstaged_creation(path_call, &located);
-                client.note_path_call(call.process_id, path_call, &located);
                 identified_target = IdentifiedTarget::find(path_call, &located);
                 let published = workspace.bypass_outdated_copy(path_call, &located)?;
                 let reply = published.map(|entry| reply_with_path(entry.path));

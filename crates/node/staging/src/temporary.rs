@@ -49,8 +49,7 @@ struct Change {
     rewrite_epoch: Option<Epoch>,
     /// The length of the file at the rank's last cut.
     cut_length: Option<u64>,
-    /// The numbers of the rank's first and last call on it.
-    first_call_index: u64,
+    /// The number of the rank's last call on it.
     call_index: u64,
 }
 
@@ -189,7 +188,6 @@ impl TemporaryPaths {
             cache_epoch: None,
             rewrite_epoch: None,
             cut_length: None,
-            first_call_index: self.call_count,
             call_index: 0,
         });
         let change = self.changes.entry(path.into()).or_insert(change);
@@ -428,14 +426,6 @@ impl TemporaryPaths {
             self.prune_absent_paths();
         }
         encode_paths(self.iterate_paths_after(start))
-    }
-
-    /// Answers `Operation::ListCreatedPaths`.
-    pub fn encode_created_paths(&self, start_index: usize) -> Vec<u8> {
-        let mut changes = Vec::from_iter(&self.changes);
-        changes.retain(|(_, change)| change.is_new && change.is_before_images);
-        changes.sort_unstable_by_key(|(_, change)| change.first_call_index);
-        encode_paths(changes.into_iter().skip(start_index).map(|(path, _)| path))
     }
 
     /// Answers `Operation::AnnounceRegions`. Such a rank can roll back in place, and keeps its files.

@@ -141,7 +141,7 @@ impl Timeline {
             self.workspace.remove_hidden_link_targets()?;
         } else {
             clients.values().try_for_each(Client::check_background_files)?;
-            self.workspace.save_initial_record()?;
+            self.workspace.save_initial_record(clients.values().all(Client::uses_images))?;
         }
         let cuts = clients.iter_mut().map(|(&rank, client)| (rank, client.read_cut(is_final)));
         self.pending_seals.insert(epoch, PendingSeal { is_final, cuts: cuts.collect() });

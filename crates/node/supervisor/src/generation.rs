@@ -308,8 +308,12 @@ impl Worker {
                 match process.open_session(&self.context, connection, is_in_place) {
                     Ok(()) => {
                         process.start_generation(&self.plan);
+                        let settings = std::mem::take(&mut process.settings);
                         let rank = &mut self.ranks[index];
                         rank.uses_images = matches!(greeting, Greeting::JoinWithImage { .. });
+                        if rank.uses_images {
+                            rank.send(&SupervisorMessage::Settings(settings), None);
+                        }
                         if let (Some(launch), Some(_)) = (rank.launch.clone(), self.plan.resume) {
                             rank.send(&SupervisorMessage::Relaunch(launch), None);
                         }

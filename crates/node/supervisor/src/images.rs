@@ -35,24 +35,24 @@ fn append_run(runs: &mut LaunchRuns, ranks: std::ops::Range<u32>, record: &Launc
 }
 
 impl Context {
-    /// Adds the image runtime to `command`, unless the job uses regions.
+    /// Adds the image runtime to `command`, unless the job uses regions. Returns a descriptor that
+    /// the process must inherit.
     pub(crate) fn configure_images(
         &self,
         command: &mut Command,
         resumed_kind: Option<SnapshotKind>,
         launch: Option<&LaunchRecord>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<std::os::fd::OwnedFd>> {
         let kind = self.config.snapshot.or(resumed_kind);
         if kind == Some(SnapshotKind::Regions) || !IS_SUPPORTED {
-            return Ok(());
+            return Ok(None);
         }
         let mut runtime = self.image_runtime.borrow_mut();
         if runtime.is_none() {
             *runtime = Some(ImageRuntime::create(self.config.snapshot.is_some())?);
         }
         let runtime = runtime.as_ref().expect("the runtime was just created");
-        runtime.configure_rank(command, launch.filter(|_| resumed_kind.is_some()));
-        Ok(())
+        runtime.configure_rank(command, launch.filter(|_| resumed_kind.is_some()))
     }
 }
 

@@ -156,6 +156,8 @@ impl SharedGeneration {
 
 /// A launched process, which is the rank itself or a wrapper around it.
 pub(crate) struct RankProcess {
+    /// A rank with images gets them when it joins.
+    pub settings: respare_rank_ipc::process_tree::LaunchSettings,
     pub identity: RankIdentity,
     pub pid: u32,
     /// The newest generation that the process has started.
@@ -195,6 +197,7 @@ impl RankProcess {
             lent_buffer: None,
             lent_snapshot: None,
             process_manager: None,
+            settings: Default::default(),
             kill_sender: Some(kill_sender),
         }
     }

@@ -15,6 +15,7 @@ use std::path::Path;
 use std::process::{Command, ExitStatus};
 use std::{io, mem, ptr};
 
+use respare_rank_ipc::process_tree::LaunchSettings;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::path::DecInt;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
@@ -112,6 +113,19 @@ impl ChildCommand {
         let entries =
             variables.iter().map(|(name, value)| [name.as_bytes(), value.as_bytes()].join(&b'='));
         Ok(entries.map(CString::new).collect::<Result<_, _>>()?)
+    }
+
+    /// Returns what the child will start with, except for its id.
+    pub(crate) fn describe_settings(&self) -> io::Result<LaunchSettings> {
+        let cpus = self.cpus.map_or_else(|| rustix::thread::sched_getaffinity(None), Ok)?;
+        let statuses = self.inherited_descriptors.iter().flat_map(rustix::fs::fstat);
+        Ok(LaunchSettings {
+            launcher_file_ids: statuses.map(|status| [status.st_dev, status.st_ino]).collect(),
+            process_id: 0,
+            agent_id: process::getpid().as_raw_pid(),
+            variables: self.list_variables()?,
+            cpus: (0..CpuSet::MAX_CPU).filter(|&cpu| cpus.is_set(cpu)).collect(),
+        })
     }
 
     /// Returns once the child has executed the program. Call it within a tokio runtime.

@@ -287,7 +287,7 @@ fn save_and_resume(step: u64, held_since: MonotonicTime) -> bool {
 fn adopt_new_process(actions: &SignalActions) {
     actions.install();
     process::record_rank_process();
-    environment::update_after_restore(get_lower_half());
+    environment::update_after_restore(&crate::lower::get_restoration().generation_variables);
     checkpoint_calls::record_restore();
     IS_COMPUTING.store(false, Relaxed);
     if let Some(step) = STDOUT_STEP.load(Relaxed).checked_sub(1) {

@@ -13,6 +13,7 @@ mod libraries;
 mod loader;
 mod loader_mappings;
 mod lower;
+mod member;
 mod output_paths;
 mod process;
 mod register_area;
@@ -26,6 +27,7 @@ mod suspension;
 mod thread_state;
 mod thread_storage;
 mod tile_registers;
+mod tree_launch;
 mod unmapping;
 mod wait_state;
 

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use respare_coding::{SegmentHasher, gather_into_slots, update_placement};
-use respare_image_abi::{IdChanges, SuspendedProcess};
+use respare_image_abi::{CpuSet, IdChanges, SuspendedProcess};
 use respare_kernel_state::{
     FileUses, KernelState, Obstacle, ProcessAudit, Ranks, check_children, skip_capture,
 };
@@ -18,12 +18,16 @@ use respare_rank_ipc::{
 use respare_types::Step;
 use serde::{Deserialize, Serialize};
 
-use crate::agent_link::{AgentLink, Received, fail_restore, fail_unsupported, require_success};
+use crate::agent_link::{
+    AgentLink, Received, fail_generation, fail_restore, fail_unsupported, require_success,
+};
 use crate::collectives::Collectives;
 use crate::memory::{
     AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, PageReserve, capture_memory,
+    find_held_path,
 };
 use crate::mpi::{MpiLibrary, apply_environment_changes};
+use crate::tree::{ProcessTree, SavedTree, SuspendedTree};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(1);
 /// Completes "cannot ..." for the errors of [`OutputClient`].
@@ -35,7 +39,7 @@ struct ProcessDescription<Space> {
     space: Space,
     kernel_state: KernelState,
     resume_address: usize,
-    background_summary: respare_output_client::protocol::BackgroundSummary,
+    tree: SavedTree,
 }
 
 /// What cuts and restores use.
@@ -47,6 +51,7 @@ pub(crate) struct Imager {
     /// The extents of the latest image. Pages keep their offsets in the next one.
     pub placement: Vec<Range<usize>>,
     pub launch: LaunchRecord,
+    pub tree: ProcessTree,
     /// `None` unless MPI is initialized and not finalized.
     pub mpi: Option<MpiLibrary>,
 }
@@ -54,7 +59,8 @@ pub(crate) struct Imager {
 impl Imager {
     /// Takes this rank's part in a cut. Returns whether the program should stop.
     pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) {
-        let (memory, trailer) = match self.capture_process(output, process) {
+        // The members continue when the rank does.
+        let (memory, trailer, _members) = match self.capture_process(output, process) {
             Ok(image) => image,
             Err(refusal) => {
                 self.link.send(&refusal);
@@ -128,17 +134,11 @@ impl Imager {
         &mut self,
         output: &OutputClient,
         process: SuspendedProcess,
-    ) -> Result<(CapturedMemory, Vec<u8>), RankMessage> {
-        if let Some(name) = require_success(STAGE_OUTPUT, output.find_background_writer()) {
-            self.skip_image();
-            let obstacle = format!(
-                "has a wrapper script whose background process ({name}) changes files; wait for it \
-                 before the program, or let it write in an --unprotected-directory"
-            );
-            return Err(RankMessage::CutRefused { obstacle, is_transient: true });
-        }
-        let background_summary = require_success(STAGE_OUTPUT, output.count_background_processes());
-        check_children().inspect_err(|_| self.skip_image()).map_err(create_refusal)?;
+    ) -> Result<(CapturedMemory, Vec<u8>, SuspendedTree), RankMessage> {
+        let (members, tree) = check_children(self.launch.tree.has_members)
+            .and_then(|()| self.tree.capture())
+            .inspect_err(|_| self.skip_image())
+            .map_err(create_refusal)?;
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings())
             .inspect_err(|_| self.skip_image())
@@ -147,21 +147,18 @@ impl Imager {
             mappings: &memory.shared_mappings,
             private_mappings: &memory.private_mappings,
             temporary_paths,
+            member_files: &members.files,
         };
         let kernel_state =
             self.audit.capture(&files, self.find_ranks().as_deref()).map_err(create_refusal)?;
         self.placement = update_placement(&self.placement, &memory.space.extents);
         memory.space.extents.clone_from(&self.placement);
         let resume_address = process.resume as usize;
-        let description = ProcessDescription {
-            space: &memory.space,
-            kernel_state,
-            resume_address,
-            background_summary,
-        };
+        let description =
+            ProcessDescription { space: &memory.space, kernel_state, resume_address, tree };
         let process = postcard::to_stdvec(&description).expect("a description is serializable");
         let trailer = ImageTrailer { launch: self.launch.clone(), process }.encode();
-        Ok((memory, trailer))
+        Ok((memory, trailer, members))
     }
 
     fn wait_for_request(&self) -> Received {
@@ -175,12 +172,15 @@ impl Imager {
         }
     }
 
-    /// Starts MPI and replaces the upper half. Returns the address of its `resume` function, and
-    /// its new ids.
+    /// Starts MPI and replaces the upper half. Returns the address of its `resume` function,
+    /// its new ids, and its old and new CPUs.
     ///
     /// # Safety
     /// No thread uses the upper half any more.
-    pub unsafe fn restore_image(&mut self, output: &mut OutputClient) -> (usize, IdChanges) {
+    pub unsafe fn restore_image(
+        &mut self,
+        output: &mut OutputClient,
+    ) -> (usize, IdChanges, [CpuSet; 2]) {
         let (SupervisorMessage::Relaunch(launch), _) = self.link.receive() else {
             unreachable!("a resumed generation starts with the launch record");
         };
@@ -189,17 +189,16 @@ impl Imager {
         // SAFETY: the caller's obligation is the same.
         let restorer = unsafe { MemoryRestorer::new(output.list_mappings()) }
             .unwrap_or_else(|error| fail_restore(&format!("cannot clear its memory: {error}")));
-        let Self { link, audit, catalog, buffers, launch, mpi, .. } = self;
+        let Self { link, audit, catalog, buffers, launch, tree, mpi, .. } = self;
         let mut restore_memory = || {
             let mut description = receive_memory(link, &restorer, catalog, buffers);
             description
                 .kernel_state
                 .keep_files(&require_success(STAGE_OUTPUT, output.list_kept_paths()));
-            let result = description.kernel_state.drain_input_pipes();
-            result.unwrap_or_else(|error| fail_restore(&error.to_string()));
-            let summary = description.background_summary.clone();
-            require_success(STAGE_OUTPUT, output.wait_for_background_writers(summary));
-            audit.check_script_paths();
+            let find_first_version =
+                |path: &_| find_held_path(path).filter(|it| it.starts_with("/proc"));
+            description.kernel_state.redirect_edited_scripts(find_first_version);
+            require_members(tree.restore_memory(&description.tree));
             description
         };
         let description = audit.run_mpi_initialization(|| {
@@ -216,21 +215,30 @@ impl Imager {
         // The first `MPI_Init` has printed the same text, so it is discarded.
         // SAFETY: a null pointer selects all streams of the lower half.
         unsafe { libc::fflush(std::ptr::null_mut()) };
-        self.audit.restore_wrapper_names(&description.kernel_state);
         // Another rank can still wait for a message that this one has only queued.
         let make_progress = self.mpi.map(|mpi| move || mpi.make_progress());
         require_success(STAGE_OUTPUT, output.finish_reinitialization(make_progress));
         restorer.finish(&description.space).unwrap_or_else(|cause| fail_restore(&cause));
         let ranks = self.find_ranks();
-        let list_paths = || require_success(STAGE_OUTPUT, output.list_temporary_paths());
-        let result = self.audit.restore(&description.kernel_state, ranks.as_deref(), list_paths);
-        let id_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        let result = self.audit.restore(&description.kernel_state, ranks.as_deref());
+        let mut id_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        require_members(self.tree.restore_kernel_state(&description.tree, &mut id_changes));
         require_success(STAGE_OUTPUT, output.finish_cut());
         // No rank may use a lock or a temporary file that another has yet to restore.
         ranks.inspect(|ranks| ranks.wait_for_ranks());
+        require_members(self.tree.resume_members());
         self.placement = description.space.extents;
-        (description.resume_address, id_changes)
+        (description.resume_address, id_changes, self.tree.get_launch_cpus(&description.tree))
     }
+}
+
+/// A member whose image does not fit this host has reported that itself.
+fn require_members(result: std::io::Result<()>) {
+    result.unwrap_or_else(|error| {
+        fail_generation(&format!(
+            "has lost a wrapper or background process in its restore: {error}"
+        ))
+    });
 }
 
 fn create_refusal(obstacle: Obstacle) -> RankMessage {

@@ -12,6 +12,7 @@ mod memory;
 mod mpi;
 mod runtime;
 mod thread_pointers;
+mod tree;
 mod xpmem;
 
 pub use confinement::redirect_heap;

@@ -8,13 +8,14 @@ use std::ffi::CString;
 use respare_coding::{ChecksumMismatch, SnapshotView};
 use serde::{Deserialize, Serialize};
 
+use crate::process_tree::TreeLaunch;
+
 const LENGTH_BYTES: usize = size_of::<u64>();
 
 /// What a new process needs before it has the image: it starts MPI while the shard is rebuilt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaunchRecord {
-    /// Identifies the rank's executable and arguments among the processes of a wrapper script.
-    pub process_digest: u64,
+    pub tree: Box<TreeLaunch>,
     /// `None` unless MPI is initialized.
     pub mpi: Option<MpiLaunch>,
 }
@@ -62,7 +63,8 @@ mod tests {
     #[test]
     fn trailer_is_read_only_if_its_segments_are_intact() {
         let process = vec![7; SEGMENT_BYTES];
-        let launch = LaunchRecord { process_digest: 5, mpi: None };
+        let tree = TreeLaunch { has_members: true, ..Default::default() };
+        let launch = LaunchRecord { tree: tree.into(), mpi: None };
         let mut image = vec![1; SEGMENT_BYTES + 100];
         image.extend(ImageTrailer { launch: launch.clone(), process: process.clone() }.encode());
         let checksums = compute_segment_checksums(&image);

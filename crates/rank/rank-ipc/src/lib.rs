@@ -12,6 +12,7 @@ mod image;
 mod image_functions;
 mod mapping_cache;
 mod message;
+pub mod process_tree;
 mod region_table;
 mod shared_statuses;
 mod signal_gate;

@@ -166,6 +166,8 @@ pub enum SupervisorMessage {
     PrepareCut,
     /// Images: follows a `StartGeneration` that resumes.
     Relaunch(LaunchRecord),
+    /// Follows `StartGeneration` for a rank with images.
+    Settings(crate::process_tree::LaunchSettings),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
 //! Leads the names that a repeated initialization chooses anew to those that the first one chose.
 //!
-//! The epoch's files, and a rank that an image restores, have the first names. A new name from `$$`,
+//! The epoch's files have the first names. A new name from `$$`,
 //! `mktemp` or the clock therefore stands for its predecessor until the generation ends. It is a
 //! marker `generation-G/aliases/KEY` with the first name. The marker `KEY.new` of the first name has the
-//! new one, which listings show to all but a restored rank.
+//! new one, which listings show.
 
 use std::collections::{BTreeMap, HashSet};
 use std::ffi::{OsStr, OsString};
@@ -116,11 +116,9 @@ impl Workspace {
     /// Gives the `entries` of a listing the names that the caller knows. Returns whether any has changed.
     pub fn apply_new_names(&self, entries: &mut [(OutputName, Entry)]) -> Result<bool> {
         let mut has_changed = false;
-        if !self.initialization.knows_first_names {
-            for (name, _) in entries {
-                if let Some(new_name) = self.read_alias_marker(name, NEW_NAME_SUFFIX)? {
-                    (*name, has_changed) = (new_name, true);
-                }
+        for (name, _) in entries {
+            if let Some(new_name) = self.read_alias_marker(name, NEW_NAME_SUFFIX)? {
+                (*name, has_changed) = (new_name, true);
             }
         }
         Ok(has_changed)

@@ -1,6 +1,6 @@
 //! Gives a repeated initialization the files and the answers that the first one got.
 //!
-//! Wrapper scripts, and programs with regions, run their first part again after a failure, and keep
+//! Programs with regions, and their wrapper scripts, run their first part again after a failure, and keep
 //! what they derive from files: a counter, the first unused name, the newest restart file. The first
 //! initialization therefore records what it finds below the working copies. A repeated one sees that
 //! in place of the published files, until its rank is restored or learns that it resumes.
@@ -42,7 +42,7 @@ use respare_output_client::protocol::PathCall;
 use respare_publisher::error::Result;
 use respare_publisher::name::OutputName;
 use respare_publisher::record::{Change, ChangeKind};
-use respare_types::ranks::GenerationPlan;
+use respare_types::ranks::{GenerationPlan, SnapshotKind};
 use respare_types::{Epoch, Rank};
 
 use self::aliases::Aliases;
@@ -54,8 +54,7 @@ use self::record::{InitialRecord, InitialState};
 use self::recording::Recording;
 use crate::client::Client;
 use crate::location::LocatedCall;
-use crate::path_calls::is_write_open;
-use crate::script_processes::is_change;
+use crate::path_calls::{is_change, is_write_open};
 use crate::workspace::{Entry, Layer, Workspace};
 
 /// How the call that is being served sees the lower layers.
@@ -72,7 +71,7 @@ enum View {
 #[derive(Default)]
 pub struct Initialization {
     view: View,
-    /// `None` without a shared file system, where the job changes no file.
+    /// `None` for images, and without a shared file system, where the job changes no file.
     record: Option<InitialRecord>,
     /// Whether this generation starts fresh, and has yet to reach its first cut.
     is_recording: bool,
@@ -87,8 +86,6 @@ pub struct Initialization {
     /// `None` until a repeated initialization needs them.
     lost_races: Option<races::LostRaces>,
     link_targets: LinkTargets,
-    /// Whether the caller is a restored rank or its descendant, and so knows the first names.
-    knows_first_names: bool,
     /// Whether the caller's rank has asked whether it resumes.
     has_queried_resume: bool,
     /// The file that the call reads, if the record has only a placeholder of it.
@@ -101,11 +98,6 @@ impl Initialization {
     /// Chooses the view for a call of a client's process, or without one for the agent's own lookups.
     pub fn select_view(&mut self, caller: Option<(&Client, u32)>) {
         self.unobserved_input = None;
-        self.knows_first_names = self.aliases.is_loaded()
-            && caller.is_some_and(|(client, process_id)| {
-                client.unstaged_files.temporary_paths.is_imaged
-                    && client.is_rank_or_descendant(process_id)
-            });
         let client = caller.and_then(|(client, process_id)| {
             let is_imaged = client.unstaged_files.temporary_paths.is_imaged;
             (!is_imaged || client.rank_process_id != Some(process_id)).then_some(client)
@@ -138,7 +130,9 @@ fn is_read_call(call: &PathCall) -> bool {
 
 impl Workspace {
     pub fn start_initialization(&mut self, plan: &GenerationPlan) -> Result<()> {
-        if self.is_shared_file_system {
+        let resumes_images =
+            plan.resume.is_some_and(|resume| resume.snapshot == SnapshotKind::Image);
+        if self.is_shared_file_system && !resumes_images {
             let is_resumed = plan.resume.is_some();
             let record = match is_resumed {
                 true => InitialRecord::find_latest(&self.directory)?,
@@ -275,7 +269,10 @@ impl Workspace {
     }
 
     /// Stores what local ranks have seen, if this is the first cut. Call it before the seal's round.
-    pub fn save_initial_record(&mut self) -> Result<()> {
+    pub fn save_initial_record(&mut self, uses_images: bool) -> Result<()> {
+        if uses_images {
+            self.initialization = Initialization::default();
+        }
         let is_recording = std::mem::take(&mut self.initialization.is_recording);
         self.initialization.is_first_seal = is_recording;
         let recording = std::mem::take(&mut *self.initialization.lock_recording());

@@ -49,7 +49,7 @@ pub fn group_by_object(
         if descriptor.get_type() == FileType::Socket
             && NameServiceLink::recognize(descriptor).is_none()
         {
-            inode = inode.min(socket::find_peer_inode(descriptor)?);
+            inode = inode.min(socket::find_peer_inode(descriptor)?.unwrap_or(inode));
         } else if events::is_event_object(descriptor) {
             // All of these share one inode.
             let is_same = |other: &&OpenDescriptor| {
@@ -142,11 +142,10 @@ pub fn restore_object(
             pipe::restore_stream(locations.stream_inodes[*index], descriptions, inherited)
         }
         Object::Stdin(stdin) => stdin.restore(descriptions, inherited),
-        Object::File(file) => file.restore(descriptions, inherited),
+        Object::File(file) => file.restore(descriptions),
         Object::ScratchFile(index) => descriptions.iter().try_for_each(|description| {
             let file = scratch_files.open_file(*index, description.get_flags())?;
-            description
-                .install_file(file.expect("an image holds each open scratch file"), inherited)
+            description.install_at_offset(file.expect("an image holds each open scratch file"))
         }),
         Object::Directory(directory) => directory.restore(descriptions),
         Object::Pipe(pipe) => pipe.restore(descriptions),

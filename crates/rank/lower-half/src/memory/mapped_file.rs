@@ -77,9 +77,8 @@ impl FileCatalog {
             return None;
         }
         let digest = (*self.digests.entry((entry.inode, changed_at)).or_insert_with(|| {
-            let digest = FileDigest::compute(&file, &metadata);
-            // The copy that a repeated wrapper script makes has another modification time.
-            (digest != FileDigest::Unknown || !is_scratch_file(entry.get_path())).then_some(digest)
+            // The wrapper script of another rank can have written it before this process started.
+            (!is_scratch_file(entry.get_path())).then(|| FileDigest::compute(&file, &metadata))
         }))?;
         let (path, modified_at) = (entry.get_path().into(), metadata.modified().ok());
         Some(MappedFile { path, length: metadata.len(), modified_at, digest })
@@ -110,7 +109,7 @@ impl FileCatalog {
 }
 
 /// Returns the path at which the agent offers the first version of `path`, if the user has replaced it.
-fn find_held_path(path: &Path) -> Option<PathBuf> {
+pub(crate) fn find_held_path(path: &Path) -> Option<PathBuf> {
     let path = path.as_os_str().as_bytes().into();
     let path = ProgramPath { base: Vec::new(), path, base_descriptor: None };
     let operation = Operation::Path(PathCall::Inspect { path, flags: 0 });
@@ -124,7 +123,8 @@ fn find_held_path(path: &Path) -> Option<PathBuf> {
 /// Returns whether any rank of this host has changed the temporary file `path`.
 fn is_scratch_file(path: &Path) -> bool {
     let operation = Operation::FindScratchFile { path: path.as_os_str().as_bytes().into() };
-    matches!(Agent::from_environment().and_then(|agent| agent.call(operation)), Ok(Reply::Path(_)))
+    let call_agent = || Agent::from_environment()?.call(operation);
+    !path.starts_with("/usr/lib") && matches!(call_agent(), Ok(Reply::Path(_)))
 }
 
 impl MappedFile {

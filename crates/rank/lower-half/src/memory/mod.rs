@@ -13,7 +13,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use capture::{CapturedMemory, capture_memory};
-pub(crate) use mapped_file::FileCatalog;
+pub(crate) use mapped_file::{FileCatalog, find_held_path};
 pub(crate) use page_reserve::PageReserve;
 pub(crate) use restore::MemoryRestorer;
 

@@ -98,6 +98,15 @@ impl MemoryRestorer {
         image.scatter_in_parallel(pieces.chain([&mut trailer[..]]), thread_count, populate_pages)
     }
 
+    /// Copies `pages`, the bytes of all extents, into the mappings.
+    pub fn copy_pages(&self, space: &AddressSpace, mut pages: &[u8]) {
+        for extent in &space.extents {
+            let bytes = pages.split_off(..extent.len()).expect("an image has all its pages");
+            // SAFETY: the pages are mapped for writing, and nothing else refers to them.
+            unsafe { (extent.start as *mut u8).copy_from(bytes.as_ptr(), bytes.len()) };
+        }
+    }
+
     /// Gives the mappings their protection, and tells the kernel where the heap is.
     pub fn finish(self, space: &AddressSpace) -> Result<(), String> {
         let mut extents = space.extents.clone();

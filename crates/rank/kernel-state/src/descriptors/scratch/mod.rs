@@ -62,8 +62,6 @@ pub struct ScratchFile {
     has_dependents: bool,
     /// Whether a paused rank of an earlier generation can still write or lock the inode.
     needs_new_inode: bool,
-    /// The descriptor at which the process has inherited it without a name.
-    inherited_number: Option<std::os::fd::RawFd>,
     /// Whether any rank has a lock on it.
     has_lock: bool,
     /// Whether the restore leaves the file as it is.
