@@ -1,5 +1,7 @@
 //! The wrapper scripts of a rank, their pipelines and their background processes are part of its image.
 
+use std::net::UdpSocket;
+
 use anyhow::{Result, ensure};
 use respare_mpi_tests::{Mpi, Program, get_program_path};
 
@@ -194,13 +196,68 @@ print("status", os.system(f"'{sys.argv[0]}.wrapped' inheritance; exit 3"))
 }
 
 #[test]
-fn tracer_among_the_wrappers_is_refused() -> Result<()> {
-    create_script(
-        Mpi::OpenMpi4,
-        "bash",
-        r#"strace -o /dev/null -e trace=none "$model" inheritance"#,
-    )?
-    .check_refusal("is traced by its wrapper")
+fn tail_follows_the_name_of_the_log() -> Result<()> {
+    let commands = r#"
+: > "log-$rank"
+tail -n +1 -F "log-$rank" > "copy-$rank" &
+"$model" inheritance >> "log-$rank"
+until cmp -s "log-$rank" "copy-$rank"; do sleep 0.01; done
+kill $!
+cat "copy-$rank""#;
+    check_script("bash", commands)
+}
+
+#[test]
+fn script_gets_the_exit_status_of_its_traced_program() -> Result<()> {
+    let commands = r#"
+strace -f --seccomp-bpf -o "trace-$rank" -e trace=openat sh -c '"$0" inheritance; exit 3' "$model"
+echo "rank $rank: status $?"
+rm "trace-$rank""#;
+    check_script("bash", commands)
+}
+
+#[test]
+fn pgrep_and_ps_show_the_saved_ids() -> Result<()> {
+    let commands = r#"
+sleep 1000 &
+"$model" inheritance
+[ "$(pgrep -P $$ sleep)" = $! ] && [ "$(ps -o ppid= -p $!)" -eq $$ ] && echo "rank $rank: ids match"
+pkill -P $$ sleep || kill -KILL $!
+wait $! 2> /dev/null
+echo "rank $rank: status $?""#;
+    check_script("bash", commands)
+}
+
+#[test]
+fn datagram_socket_keeps_its_peer() -> Result<()> {
+    let receiver = UdpSocket::bind("127.0.0.1:0")?;
+    let port = receiver.local_addr()?.port();
+    let commands =
+        format!(r#"exec 7> /dev/udp/127.0.0.1/{port}; "$model" inheritance 7>&-; echo done >&7"#);
+    let program = create_script(Mpi::OpenMpi4, "bash", &commands)?;
+    program.check_restores()?;
+    receiver.set_nonblocking(true)?;
+    let message_count = std::iter::from_fn(|| receiver.recv(&mut [0; 8]).ok()).count();
+    // The run under `mpiexec` sends as many.
+    assert_eq!(message_count, 2 * program.rank_count as usize);
+    Ok(())
+}
+
+#[test]
+fn rank_outlives_the_subshell_that_started_it() -> Result<()> {
+    let commands = r#"
+( { "$model" inheritance; : > "done-$rank"; } & )
+until [ -e "done-$rank" ]; do sleep 0.05; done"#;
+    check_script("bash", commands)
+}
+
+#[test]
+fn mpi_starts_before_the_temporary_directory_of_its_script_is_restored() -> Result<()> {
+    let commands = r#"
+export TMPDIR=$(mktemp -d)
+cd "$TMPDIR" && cp "$model" copy && ./copy inheritance > log
+cat log"#;
+    check_script("bash", commands)
 }
 
 /// It chooses the next id of the test runner's PID namespace.

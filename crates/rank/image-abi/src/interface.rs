@@ -21,6 +21,14 @@ pub struct Handshake<'a> {
     pub preload_list: &'a CStr,
 }
 
+/// The absolute `path` of a call of `inotify_add_watch` on the descriptor `instance`, and its result.
+#[derive(Clone)]
+pub struct WatchedPath {
+    pub instance: RawFd,
+    pub watch_id: c_int,
+    pub path: CString,
+}
+
 /// Why a process starts a lower half. Each `link` is a socket between a rank and one of its members.
 #[derive(Clone, Copy)]
 pub enum Task<'a> {
@@ -33,6 +41,7 @@ pub enum Task<'a> {
     SaveMember {
         link: RawFd,
         resume: ResumeFunction,
+        watched_paths: &'a [WatchedPath],
     },
     RestoreMember {
         link: RawFd,

@@ -23,7 +23,7 @@ pub mod variables;
 pub use cpu_set::CpuSet;
 pub use interface::{
     FileId, Handshake, IdChanges, InodeChange, Instruction, LowerHalf, OutputPathRequest,
-    Restoration, ResumeFunction, SuspendedProcess, Task,
+    Restoration, ResumeFunction, SuspendedProcess, Task, WatchedPath,
 };
 pub use layout::*;
 pub use patch::{find_jump_target, patch_function_entries};

@@ -91,7 +91,8 @@ fn take_cut(suspension: &Suspension, link: UnixStream, context: *mut c_void) {
 
 /// Returns once the rank has closed `link`.
 fn send_image(link: &UnixStream, thread: &ThreadState) -> io::Result<()> {
-    let task = Task::SaveMember { link: link.as_raw_fd(), resume: resume_process };
+    let watched_paths = &interpose::list_watched_paths();
+    let task = Task::SaveMember { link: link.as_raw_fd(), resume: resume_process, watched_paths };
     let mut prepared = PreparedLowerHalf::prepare(task, environment::list_start_variables())?;
     send_message(link, &SuspensionReply::Suspended, None)?;
     // The second libc must find the thread's rseq registration taken.

@@ -10,6 +10,7 @@ use std::io;
 use std::os::fd::{BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use respare_image_abi::signal_action::{SignalAction, replace_signal_mask};
 use respare_image_abi::system_call::{
@@ -25,6 +26,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use crate::environment::{apply_changes, list_variables};
 use crate::process::{fail_generation, restore_member, restore_rank};
 
+const TRACEE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const OWN_EXECUTABLE: &CStr = c"/proc/self/exe";
 
 /// Does what `role` says.
@@ -131,6 +133,12 @@ fn serve_creation_requests(link: impl std::os::fd::AsFd, variables: &[CString]) 
                 create_member(&launch, is_sibling, socket, variables)?
             }
             (CreationRequest::Zombie { wait_status }, _) => create_zombie(wait_status)?,
+            (CreationRequest::RemoveChild { child_id }, _) => {
+                // SAFETY: the call accesses no memory.
+                unsafe { invoke(libc::SYS_kill, [child_id as usize, libc::SIGKILL as usize]) };
+                wait_for_exit(child_id, 0).map(|_| child_id)?
+            }
+            (CreationRequest::ReplaceTracer { tracee_id }, _) => replace_tracer(tracee_id),
             (CreationRequest::Finish, _) => return Ok(()),
         };
         send_message(&link, &child_id, None).unwrap_or_else(|_| wait_for_kill());
@@ -159,6 +167,31 @@ fn create_zombie(wait_status: c_int) -> io::Result<i32> {
     if child_id != 0 {
         return wait_for_exit(child_id, libc::WNOWAIT).map(|_| child_id);
     }
+    exit_with_wait_status(wait_status)
+}
+
+/// Keeps the position of a tracer in the tree, so that its parent gets the exit status of `tracee_id`.
+fn replace_tracer(tracee_id: i32) -> ! {
+    let name = std::env::current_exe().unwrap_or_default();
+    let warning = format!(
+        "respare: warning: a restore cannot continue the tracer {name:?}, so its output ends here\n"
+    );
+    let _ = rustix::io::write(rustix::stdio::stderr(), warning.as_bytes());
+    let mut wait_status = 0;
+    // SAFETY: the calls write only to `wait_status`.
+    unsafe {
+        if invoke(libc::SYS_wait4, [tracee_id as usize, &raw mut wait_status as usize, 0, 0]) < 0 {
+            // It has attached itself to the tracee, and its script can end it with a signal.
+            replace_signal_mask(0);
+            while invoke(libc::SYS_kill, [tracee_id as usize, 0]) == 0 {
+                std::thread::sleep(TRACEE_POLL_INTERVAL);
+            }
+        }
+    }
+    exit_with_wait_status(wait_status)
+}
+
+fn exit_with_wait_status(wait_status: c_int) -> ! {
     if libc::WIFSIGNALED(wait_status) {
         let signal = libc::WTERMSIG(wait_status);
         replace_signal_mask(0);

@@ -47,7 +47,8 @@ pub use crate::process::check_launch_attributes;
 use crate::process::{Confinement, ProcessAttributes};
 use crate::process_ids::ProcessIds;
 pub use crate::process_list::{
-    ProcessStatus, find_tagged_processes, has_signal_handler, list_child_ids, read_tracer_id,
+    ProcessStatus, find_tagged_processes, has_own_tag, has_signal_handler, is_tracer,
+    list_child_ids,
 };
 use crate::ranks::RankGroup;
 pub use crate::ranks::Ranks;

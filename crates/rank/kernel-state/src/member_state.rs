@@ -4,9 +4,9 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 
-use respare_image_abi::FileId;
 use respare_image_abi::placeholders::{RESERVED_NUMBERS, duplicate_descriptor};
 use respare_image_abi::system_call::write_limit;
+use respare_image_abi::{FileId, WatchedPath};
 use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
 
@@ -26,11 +26,11 @@ pub struct MemberState {
 
 impl MemberState {
     /// Every open descriptor but `link` is the member's.
-    pub fn capture(link: RawFd) -> Result<Self, Obstacle> {
+    pub fn capture(link: RawFd, watched_paths: &[WatchedPath]) -> Result<Self, Obstacle> {
         let numbers = list_descriptor_numbers(RESERVED_NUMBERS).context("list descriptors")?;
         let numbers = numbers.into_iter().filter(|&number| number != link);
         Ok(Self {
-            descriptors: MemberDescriptor::capture_all(numbers)?,
+            descriptors: MemberDescriptor::capture_all(numbers, watched_paths)?,
             attributes: ProcessAttributes::capture()?,
             signal_sources: SignalSources::capture(&[])?,
         })

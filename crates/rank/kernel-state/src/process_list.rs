@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ffi::CString;
 use std::io;
 
-use respare_image_abi::system_call::{read_file_version, read_limit};
+use respare_image_abi::system_call::{get_process_id, read_file_version, read_limit};
 use respare_output_client::open_files::strip_deleted_suffix;
 use respare_rank_ipc::process_tree::ProcessLaunch;
 
@@ -68,9 +68,18 @@ pub fn list_child_ids(process_id: i32) -> io::Result<Vec<i32>> {
     Ok(child_ids)
 }
 
-/// Returns the id of the process that traces the caller, or 0.
-pub fn read_tracer_id() -> io::Result<i32> {
-    Ok(ProcFile::read("/proc/self/status")?.get_number("TracerPid", 10)? as i32)
+/// Returns whether `process_id` traces the caller or one of its own children, or reads performance counters.
+pub fn is_tracer(process_id: i32) -> bool {
+    let is_traced = |id: i32| {
+        let status = ProcFile::read(format!("/proc/{id}/status"));
+        status.and_then(|it| it.get_number("TracerPid", 10)).is_ok_and(|id| id == process_id as u64)
+    };
+    let is_counter = |number: i32| {
+        let link = rustix::fs::readlink(format!("/proc/{process_id}/fd/{number}"), Vec::new());
+        link.is_ok_and(|link| link.as_bytes() == b"anon_inode:[perf_event]")
+    };
+    list_child_ids(process_id).into_iter().flatten().chain([get_process_id()]).any(is_traced)
+        || list_numbers(&format!("/proc/{process_id}/fd")).into_iter().flatten().any(is_counter)
 }
 
 pub fn has_signal_handler(process_id: i32, signal: i32) -> io::Result<bool> {
@@ -81,6 +90,11 @@ pub fn has_signal_handler(process_id: i32, signal: i32) -> io::Result<bool> {
 /// Returns the value of `RLIMIT_LOCKS`, with which the agent tags a rank and its descendants.
 fn read_tag(process_id: i32) -> io::Result<u64> {
     read_limit(process_id, libc::RLIMIT_LOCKS).map(|[soft_limit, _]| soft_limit)
+}
+
+/// Returns whether `process_id` belongs to the caller's launch.
+pub fn has_own_tag(process_id: i32) -> bool {
+    matches!([read_tag(0), read_tag(process_id)], [Ok(own_tag), Ok(tag)] if tag == own_tag)
 }
 
 /// Lists running processes that have the caller's tag and are not among `examined_ids`, to which it adds

@@ -121,8 +121,8 @@ pub enum SuspensionReply {
     Refused { obstacle: String, is_transient: bool },
 }
 
-/// What a restored rank asks of a process that its image has yet to replace. The answer to each request
-/// but the last is the id of the new process.
+/// What a restored rank asks of a process that its image has yet to replace. A request for a new
+/// process gets its id as the answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CreationRequest {
     /// It comes with the member's socket. With `is_sibling`, the member gets the creator's parent.
@@ -133,6 +133,14 @@ pub enum CreationRequest {
     /// A child that has exited with this result of `wait`.
     Zombie {
         wait_status: i32,
+    },
+    /// The child is an ancestor of the rank that had exited at the cut. The answer repeats its id.
+    RemoveChild {
+        child_id: i32,
+    },
+    /// The process has no image. It waits for `tracee_id`, and exits like it.
+    ReplaceTracer {
+        tracee_id: i32,
     },
     Finish,
 }

@@ -121,7 +121,7 @@ fn get_application_process_id() -> pid_t {
     convert_to_application(get_process_id())
 }
 
-fn convert_to_application(process_id: pid_t) -> pid_t {
+pub fn convert_to_application(process_id: pid_t) -> pid_t {
     find_application_id(get_process_id_changes(), process_id)
 }
 

@@ -47,10 +47,12 @@ mod listings;
 mod lock_owners;
 mod main_thread;
 mod memory_advice;
+mod process_files;
 mod sockets;
 mod streams;
 mod unsupported;
 mod waits;
+mod watches;
 
 use std::ffi::c_int;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -64,6 +66,7 @@ pub(crate) use self::identity::translate_sender;
 pub(crate) use self::lock_owners::{is_in_locale_call, is_loader_locked};
 pub(crate) use self::main_thread::{delay_main_thread_exit, has_main_thread_exited};
 pub(crate) use self::unsupported::record_obstacle;
+pub(crate) use self::watches::list_watched_paths;
 use crate::thread_storage::get_thread_storage;
 
 static RESTORE_COUNT: AtomicU32 = AtomicU32::new(0);

@@ -68,9 +68,6 @@ impl EventObject {
             b"[eventpoll]" => {
                 epoll_set::capture_targets(descriptor, all_descriptors).map(Self::Epoll)
             }
-            b"inotify" if descriptor.is_of_member() => {
-                inotify::capture_watches(descriptor, all_descriptors).map(Self::Inotify)
-            }
             b"[signalfd]" => Ok(Self::Signals { mask: get_number("sigmask", 16)? }),
             b"[timerfd]" => {
                 let mut specification = Schedule::default().to_specification();

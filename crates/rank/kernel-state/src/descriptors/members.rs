@@ -6,12 +6,13 @@
 use std::io;
 use std::os::fd::{BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 
-use respare_image_abi::FileId;
+use respare_image_abi::{FileId, WatchedPath};
 use respare_output_client::file_lock::LockKind;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use super::events::EventObject;
+use super::inotify::capture_watches;
 use super::locks::{self, Lock};
 use super::{OpenDescriptor, get_file_id};
 use crate::error::{Context, Obstacle};
@@ -24,8 +25,9 @@ pub struct MemberDescriptor {
     pub closes_on_exec: bool,
     pub file_id: FileId,
     posix_locks: Vec<Lock>,
-    /// The targets of an epoll set are numbers of the member, so the rank gets no duplicate of it.
-    epoll_set: Option<EventObject>,
+    /// The targets of an epoll set or an inotify instance are the member's, so the rank gets no duplicate.
+    own_object: Option<EventObject>,
+    is_nonblocking: bool,
 }
 
 fn list_posix_locks(descriptor: &OpenDescriptor) -> Result<Vec<Lock>, Obstacle> {
@@ -35,46 +37,61 @@ fn list_posix_locks(descriptor: &OpenDescriptor) -> Result<Vec<Lock>, Obstacle> 
 
 impl MemberDescriptor {
     /// `numbers` are all descriptors of this process.
-    pub fn capture_all(numbers: impl Iterator<Item = RawFd>) -> Result<Vec<Self>, Obstacle> {
+    pub fn capture_all(
+        numbers: impl Iterator<Item = RawFd>,
+        watched_paths: &[WatchedPath],
+    ) -> Result<Vec<Self>, Obstacle> {
         let inspect =
             |number| OpenDescriptor::inspect(number, rustix::fs::fstat(borrow_descriptor(number))?);
         let descriptors: Vec<_> =
             numbers.map(inspect).collect::<io::Result<_>>().context("inspect its descriptors")?;
-        let is_epoll_set = |it: &OpenDescriptor| it.path.as_os_str() == "anon_inode:[eventpoll]";
         let capture_descriptor = |descriptor: &OpenDescriptor| {
+            let own_object = match descriptor.path.to_str() {
+                Some("anon_inode:[eventpoll]") => {
+                    Some(EventObject::capture(descriptor, &descriptors)?)
+                }
+                Some("anon_inode:inotify") => Some(EventObject::Inotify(capture_watches(
+                    descriptor,
+                    &descriptors,
+                    watched_paths,
+                )?)),
+                _ => None,
+            };
             let is_duplicate = |other: &OpenDescriptor| {
                 other.number < descriptor.number
-                    && is_epoll_set(other)
+                    && other.path == descriptor.path
                     && other.shares_description(descriptor).unwrap_or(true)
             };
-            if is_epoll_set(descriptor) && descriptors.iter().any(is_duplicate) {
-                return Err(descriptor.refuse("a duplicate of an epoll set"));
+            if own_object.is_some() && descriptors.iter().any(is_duplicate) {
+                return Err(descriptor.refuse("a duplicate of another descriptor"));
             }
-            let epoll_set =
-                is_epoll_set(descriptor).then(|| EventObject::capture(descriptor, &descriptors));
             Ok(Self {
                 number: descriptor.number,
                 closes_on_exec: descriptor.flags.contains(OFlags::CLOEXEC),
                 file_id: descriptor.get_inode(),
                 posix_locks: list_posix_locks(descriptor)?,
-                epoll_set: epoll_set.transpose()?,
+                own_object,
+                is_nonblocking: descriptor.flags.contains(OFlags::NONBLOCK),
             })
         };
         descriptors.iter().map(capture_descriptor).collect()
     }
 
     pub fn is_saved_by_rank(&self) -> bool {
-        self.epoll_set.is_none()
+        self.own_object.is_none()
     }
 
     /// Returns the new object, unless the rank restores it.
     pub fn create_own_object(&self) -> io::Result<Option<OwnedFd>> {
-        self.epoll_set.as_ref().map(EventObject::create).transpose()
+        let Some(object) = &self.own_object else { return Ok(None) };
+        let descriptor = object.create()?;
+        rustix::io::ioctl_fionbio(&descriptor, self.is_nonblocking)?;
+        Ok(Some(descriptor))
     }
 
     /// Call it once all descriptors have their numbers.
     pub fn finish_restore(&self) -> io::Result<()> {
-        self.epoll_set
+        self.own_object
             .iter()
             .try_for_each(|set| set.restore_targets(borrow_descriptor(self.number)))?;
         locks::restore_locks(borrow_descriptor(self.number), &self.posix_locks)

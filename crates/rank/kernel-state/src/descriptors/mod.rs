@@ -1,5 +1,6 @@
 //! The application's descriptors: numbers refer to open file descriptions, and those to objects.
 
+mod datagram_socket;
 mod devices;
 mod directory;
 mod epoll_set;

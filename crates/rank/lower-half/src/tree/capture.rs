@@ -1,7 +1,7 @@
 //! Collects the images and the descriptors of a rank's members at a cut.
 
 use std::io::{self, Read};
-use std::os::fd::RawFd;
+use std::os::unix::net::UnixStream;
 
 use respare_image_abi::system_call::get_process_id;
 use respare_image_abi::{FileId, find_application_id};
@@ -11,7 +11,9 @@ use respare_rank_ipc::process_tree::{receive_message, send_message};
 use super::suspension::{
     SuspendedMember, attribute_obstacle, create_obstacle, describe_member, suspend_members,
 };
-use super::{CaptureReply, Parent, ProcessTree, SavedMember, SavedTree, SavedZombie};
+use super::{
+    CaptureReply, EXITED_ID, MemberImage, Parent, ProcessTree, SavedMember, SavedTree, SavedZombie,
+};
 
 /// While it exists, no member runs, and the rank holds their descriptors.
 #[derive(Default)]
@@ -23,7 +25,7 @@ pub(crate) struct SuspendedTree {
 
 impl ProcessTree {
     /// Call it before any file is listed.
-    pub fn capture(&self) -> Result<(SuspendedTree, SavedTree), Obstacle> {
+    pub fn capture(&mut self) -> Result<(SuspendedTree, SavedTree), Obstacle> {
         check_launch_attributes(get_process_id(), self.settings.agent_id)?;
         let mut suspended = SuspendedTree::default();
         let mut saved = SavedTree { launch_cpus: self.settings.cpus.clone(), ..Default::default() };
@@ -34,30 +36,34 @@ impl ProcessTree {
     }
 
     fn capture_members(
-        &self,
+        &mut self,
         suspended: &mut SuspendedTree,
         saved: &mut SavedTree,
     ) -> Result<(), Obstacle> {
         let zombies;
-        (suspended.members, zombies) = suspend_members(self.settings.process_id)?;
+        (suspended.members, zombies) =
+            suspend_members(self.settings.process_id, &self.placeholder_ids)?;
         let SuspendedTree { files, members } = suspended;
-        let has_first_ids = |ancestors: Vec<ProcessStatus>| {
-            ancestors.iter().map(|it| &it.id).eq(&self.ancestor_ids)
-        };
-        if !self.list_ancestors().is_some_and(has_first_ids) {
+        for id in &mut self.ancestor_ids {
+            if members.iter().all(|member| member.status.id != *id) {
+                *id = EXITED_ID;
+            }
+        }
+        if self.ancestor_ids.first() == Some(&EXITED_ID) {
             return Err(Obstacle::permanent(
-                "has outlived a process of the wrapper script that has started it; let that wait for it",
+                "has outlived its command; let the script wait for it",
             ));
         }
         // A member's pending signals are final only now. It reports an error with its image.
-        members.iter().for_each(|member| _ = send_message(&member.link, &(), None));
+        members.iter().flat_map(|it| &it.link).for_each(|link| _ = send_message(link, &(), None));
         let convert_id = |id| find_application_id(&self.id_changes, id);
         let find_index = |id| members.iter().position(|member| member.status.id == id);
-        for member @ SuspendedMember { status, .. } in members.iter() {
+        for SuspendedMember { status, link } in members.iter() {
             check_launch_attributes(status.id, self.settings.agent_id)
                 .map_err(|obstacle| attribute_obstacle(status, obstacle))?;
-            let (image, rank_numbers) =
-                receive_image(member, files, &self.settings.launcher_file_ids)?;
+            let launcher_file_ids = &self.settings.launcher_file_ids;
+            let image =
+                link.as_ref().map(|link| receive_image(status, link, files, launcher_file_ids));
             saved.members.push(SavedMember {
                 process_id: convert_id(status.id),
                 group_id: convert_id(status.group_id),
@@ -68,8 +74,7 @@ impl ProcessTree {
                 },
                 launch: status.describe_launch(),
                 ancestor_index: self.ancestor_ids.iter().position(|&id| id == status.id),
-                rank_numbers,
-                image,
+                image: image.transpose()?,
             });
         }
         saved.zombies.extend(zombies.iter().filter_map(|status| {
@@ -87,17 +92,17 @@ impl ProcessTree {
     }
 }
 
-/// Returns the image of `member`, and the numbers that its descriptors have in `files`.
 fn receive_image(
-    SuspendedMember { status, link }: &SuspendedMember,
+    status: &ProcessStatus,
+    mut link: &UnixStream,
     files: &mut MemberFiles,
     launcher_file_ids: &[FileId],
-) -> Result<(Vec<u8>, Vec<Option<RawFd>>), Obstacle> {
+) -> Result<MemberImage, Obstacle> {
     let convert_error = |error| attribute_obstacle(status, create_obstacle(error));
     let (reply, _) = receive_message::<CaptureReply>(link).map_err(convert_error)?;
     let header = reply.map_err(|obstacle| attribute_obstacle(status, obstacle))?;
-    let mut image = vec![0; header.image_bytes];
-    (&*link).read_exact(&mut image).map_err(convert_error)?;
+    let mut bytes = vec![0; header.image_bytes];
+    link.read_exact(&mut bytes).map_err(convert_error)?;
     MemberFiles::check_reception(&Vec::from_iter(header.descriptors.iter().map(|&(_, id)| id)))?;
     let receive_descriptor = |(number, file_id)| {
         let descriptor = receive_message::<()>(link)?.1.ok_or(io::ErrorKind::InvalidData)?;
@@ -106,5 +111,5 @@ fn receive_image(
             .then(|| files.add_descriptor(descriptor, holder)))
     };
     let numbers: io::Result<_> = header.descriptors.into_iter().map(receive_descriptor).collect();
-    Ok((image, numbers.map_err(convert_error)?))
+    Ok(MemberImage { bytes, rank_numbers: numbers.map_err(convert_error)? })
 }

@@ -6,7 +6,7 @@ use std::os::fd::{AsRawFd, FromRawFd, IntoRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 
 use respare_image_abi::system_call::wait_for_kill;
-use respare_image_abi::{Restoration, ResumeFunction};
+use respare_image_abi::{Restoration, ResumeFunction, WatchedPath};
 use respare_kernel_state::{MemberState, Obstacle};
 use respare_output_client::Agent;
 use respare_output_client::protocol::Operation;
@@ -26,11 +26,16 @@ struct MemberDescription<Space> {
 }
 
 /// Sends the image to the rank when it asks for it. Returns once the rank has closed `link`.
-pub(crate) fn save_member(link: RawFd, mut catalog: FileCatalog, resume: ResumeFunction) {
+pub(crate) fn save_member(
+    link: RawFd,
+    mut catalog: FileCatalog,
+    resume: ResumeFunction,
+    watched_paths: &[WatchedPath],
+) {
     // SAFETY: the upper half owns the descriptor, and does not run.
     let link = ManuallyDrop::new(unsafe { UnixStream::from_raw_fd(link) });
     if receive_message::<()>(&*link).is_ok()
-        && let Err(obstacle) = send_image(&link, &mut catalog, resume)
+        && let Err(obstacle) = send_image(&link, &mut catalog, resume, watched_paths)
     {
         let _ = send_message(&*link, &CaptureReply::Err(obstacle), None);
         let _ = link.shutdown(std::net::Shutdown::Write);
@@ -42,9 +47,10 @@ fn send_image(
     mut link: &UnixStream,
     catalog: &mut FileCatalog,
     resume: ResumeFunction,
+    watched_paths: &[WatchedPath],
 ) -> Result<(), Obstacle> {
     announce_member().map_err(create_obstacle)?;
-    let state = MemberState::capture(link.as_raw_fd())?;
+    let state = MemberState::capture(link.as_raw_fd(), watched_paths)?;
     let memory = capture_memory(catalog, &[], std::iter::empty()).map_err(Obstacle::permanent)?;
     if memory.has_shared_pages() {
         return Err(Obstacle::transient("has a shared mapping that the job can change"));

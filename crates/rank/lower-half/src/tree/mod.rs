@@ -18,7 +18,7 @@ use std::os::unix::net::UnixStream;
 use respare_image_abi::system_call::{get_process_id, read_limit};
 use respare_image_abi::variables::list_environment_changes;
 use respare_image_abi::{CpuSet, FileId, IdChanges, ProcessIdChange};
-use respare_kernel_state::{Obstacle, ProcessStatus, has_started_processes};
+use respare_kernel_state::{Obstacle, ProcessStatus, has_own_tag, has_started_processes};
 use respare_rank_ipc::process_tree::{LaunchSettings, ProcessLaunch, TreeLaunch};
 use serde::{Deserialize, Serialize};
 
@@ -31,12 +31,17 @@ const LAUNCH_RESOURCES: [u32; 4] =
 /// The user's libraries in these variables are part of the image.
 const LIBRARY_VARIABLES: [&[u8]; 2] = [b"LD_PRELOAD", b"LD_AUDIT"];
 
+/// No process has this id.
+const EXITED_ID: i32 = 0;
+
 /// What a rank knows of its tree between cuts.
 pub(crate) struct ProcessTree {
     settings: LaunchSettings,
-    /// The kernel's ids of the processes in [`TreeLaunch::ancestors`].
+    /// The kernel's ids of the processes in [`TreeLaunch::ancestors`], or [`EXITED_ID`].
     ancestor_ids: Vec<i32>,
     has_members: bool,
+    /// The processes that have replaced tracers.
+    placeholder_ids: Vec<i32>,
     /// Those of the last restore.
     id_changes: Vec<ProcessIdChange>,
     /// Those of `RestoreRole::Rank`, until the restore takes them.
@@ -61,11 +66,17 @@ struct SavedMember {
     launch: ProcessLaunch,
     /// Its index in [`TreeLaunch::ancestors`].
     ancestor_index: Option<usize>,
+    /// `None` for a tracer, which a restore replaces by a placeholder.
+    image: Option<MemberImage>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct MemberImage {
     /// For each of its descriptors, the number of the rank's duplicate.
     rank_numbers: Vec<Option<RawFd>>,
     /// Only the member reads it.
     #[serde(with = "serde_bytes")]
-    image: Vec<u8>,
+    bytes: Vec<u8>,
 }
 
 /// A child that has exited, and for which its parent has yet to wait.
@@ -120,29 +131,29 @@ fn join_group(group_id: Option<i32>) -> Result<(), String> {
     }
 }
 
+/// Lists the caller's ancestors from `launched_id` on. One [`EXITED_ID`] stands for those that an orphan has lost.
+fn list_ancestor_ids(launched_id: i32) -> Vec<i32> {
+    let mut ids = vec![get_process_id()];
+    while let Some(&id) = ids.last().filter(|&&id| id != launched_id) {
+        let parent_id = ProcessStatus::read(id).map(|status| status.parent_id);
+        match parent_id.filter(|&id| id != EXITED_ID && has_own_tag(id)) {
+            Some(parent_id) => ids.push(parent_id),
+            None => ids.extend([EXITED_ID, launched_id]),
+        }
+    }
+    ids.into_iter().skip(1).rev().collect()
+}
+
 impl ProcessTree {
     pub fn new(settings: LaunchSettings, links: Vec<UnixStream>) -> Self {
-        let mut tree = Self {
+        Self {
+            ancestor_ids: list_ancestor_ids(settings.process_id),
             settings,
-            ancestor_ids: Vec::new(),
             has_members: false,
+            placeholder_ids: Vec::new(),
             id_changes: Vec::new(),
             links,
-        };
-        tree.ancestor_ids =
-            tree.list_ancestors().iter().flatten().map(|status| status.id).collect();
-        tree
-    }
-
-    /// Returns the rank's ancestors from the launched process on, or `None` if that is not among them.
-    fn list_ancestors(&self) -> Option<Vec<ProcessStatus>> {
-        let mut lineage = vec![ProcessStatus::read(get_process_id())?];
-        while let Some(status) =
-            lineage.last().filter(|status| status.id != self.settings.process_id)
-        {
-            lineage.push(ProcessStatus::read(status.parent_id)?);
         }
-        Some(lineage.into_iter().skip(1).rev().collect())
     }
 
     /// Describes the tree of a rank that resumes no image, and has the environment `variables`.

@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 use respare_image_abi::signal_action::SUSPENSION_SIGNAL;
 use respare_image_abi::system_call::{get_process_id, invoke};
 use respare_kernel_state::{
-    Obstacle, ProcessStatus, find_tagged_processes, has_signal_handler, list_child_ids,
-    read_tracer_id,
+    Obstacle, ProcessStatus, find_tagged_processes, has_signal_handler, is_tracer, list_child_ids,
 };
 use respare_rank_ipc::process_tree::{
     CUT_REQUEST_CODE, SuspensionReply, get_cut_address, receive_message,
@@ -26,8 +25,8 @@ const MAX_REQUEST_DELAY: Duration = Duration::from_millis(32);
 
 pub(super) struct SuspendedMember {
     pub status: ProcessStatus,
-    /// The member continues when it is closed.
-    pub link: UnixStream,
+    /// The member continues when it is closed. A tracer has none and runs on, since its tracees would stop with it.
+    pub link: Option<UnixStream>,
 }
 
 /// The kernel's `siginfo_t` for `SI_QUEUE`.
@@ -58,9 +57,11 @@ pub(super) fn create_obstacle(error: io::Error) -> Obstacle {
     Obstacle::transient(format!("cannot take part in the cut: {error}"))
 }
 
-/// Returns the members, each after its parent, and their children that have exited.
+/// Returns the members, each after its parent, and their children that have exited. `placeholder_ids` are
+/// the processes that have received `CreationRequest::ReplaceTracer`.
 pub(super) fn suspend_members(
     launched_id: i32,
+    placeholder_ids: &[i32],
 ) -> Result<(Vec<SuspendedMember>, Vec<ProcessStatus>), Obstacle> {
     let (own_id, token) = (get_process_id(), RandomState::new().hash_one(Instant::now()));
     let listener = get_cut_address(token).and_then(|address| UnixListener::bind_addr(&address));
@@ -68,18 +69,17 @@ pub(super) fn suspend_members(
     let (mut members, mut zombies) = (Vec::new(), Vec::new());
     let (mut pending_ids, mut examined_ids) = (VecDeque::from([launched_id]), HashSet::new());
     let mut visited_ids = HashSet::new();
-    let tracer_id = read_tracer_id().map_err(create_obstacle)?;
     while !pending_ids.is_empty() {
         while let Some(id) = pending_ids.pop_front() {
             if !visited_ids.insert(id) {
                 continue;
             }
             examined_ids.insert(id);
-            if id == tracer_id {
-                // The rank would stop with it.
-                return Err(Obstacle::permanent(
-                    "is traced by its wrapper; attach the tracer from outside the job",
-                ));
+            if id != own_id
+                && (placeholder_ids.contains(&id) || is_tracer(id))
+                && let Some(status) = ProcessStatus::read(id).filter(|it| it.wait_status.is_none())
+            {
+                members.push(SuspendedMember { status, link: None });
             } else if id != own_id {
                 match suspend_process(id, &listener, token)? {
                     Some(member) => members.push(member),
@@ -112,7 +112,7 @@ fn suspend_process(
         };
         let obstacle = match answer {
             Ok((SuspensionReply::Suspended, link)) => {
-                return Ok(Some(SuspendedMember { status, link }));
+                return Ok(Some(SuspendedMember { status, link: Some(link) }));
             }
             Ok((SuspensionReply::Refused { obstacle, is_transient }, _)) => {
                 Obstacle { description: obstacle, is_transient }
