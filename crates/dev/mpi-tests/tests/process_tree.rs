@@ -114,7 +114,7 @@ lines = list(model.stdout)
 writer.join()
 result = [model.wait(), path.read_bytes() == value, [child.wait() for child in exited], lines]
 path.unlink()
-print(result)
+sys.stdout.write(f"{result}\n")
 "#;
     wrap_program(Mpi::OpenMpi4, script)?.check_restores()
 }
@@ -175,11 +175,11 @@ cat "copy-$rank""#;
 #[test]
 fn event_loop_of_python_continues() -> Result<()> {
     let script = r#"#!/usr/bin/python3
-import asyncio, sys
+import asyncio, os, sys
 async def run_model():
     model = await asyncio.create_subprocess_exec(sys.argv[0] + ".wrapped", "inheritance", stdout=asyncio.subprocess.PIPE)
     async for line in model.stdout:
-        print(line.upper(), flush=True)
+        os.write(1, line.upper())
     return await model.wait()
 sys.exit(asyncio.run(run_model()))
 "#;
@@ -190,7 +190,8 @@ sys.exit(asyncio.run(run_model()))
 fn system_returns_the_status_of_its_restored_child() -> Result<()> {
     let script = r#"#!/usr/bin/python3
 import os, sys
-print("status", os.system(f"'{sys.argv[0]}.wrapped' inheritance; exit 3"))
+status = os.system(f"'{sys.argv[0]}.wrapped' inheritance; exit 3")
+sys.stdout.write(f"status {status}\n")
 "#;
     wrap_program(Mpi::OpenMpi4, script)?.check_restores()
 }
@@ -238,8 +239,8 @@ fn datagram_socket_keeps_its_peer() -> Result<()> {
     program.check_restores()?;
     receiver.set_nonblocking(true)?;
     let message_count = std::iter::from_fn(|| receiver.recv(&mut [0; 8]).ok()).count();
-    // The run under `mpiexec` sends as many.
-    assert_eq!(message_count, 2 * program.rank_count as usize);
+    // The run under `mpiexec` sends one per rank too, and a rollback can repeat some.
+    ensure!(message_count >= 2 * program.rank_count as usize, "got {message_count} messages");
     Ok(())
 }
 
@@ -248,7 +249,7 @@ fn rank_outlives_the_subshell_that_started_it() -> Result<()> {
     let commands = r#"
 ( { "$model" inheritance; : > "done-$rank"; } & )
 until [ -e "done-$rank" ]; do sleep 0.05; done"#;
-    check_script("bash", commands)
+    create_script(Mpi::Mpich4, "bash", commands)?.check_restores()
 }
 
 #[test]

@@ -514,6 +514,9 @@ static enum forward_result resolve_call(struct message *message, const char **pa
     /* With regions, the agent checks which step wrote a temporary file. */
     int is_candidate = put_path(message, directory, *path, is_change, kind == CALL_OPEN,
                                 kind == CALL_OPEN && has_regions, is_code);
+    /* Of the system's files, the agent holds only scripts. */
+    if (is_candidate == 0 && is_code && is_installed(*path))
+        is_candidate = (kind == CALL_INSPECT && flags & MAIN_SCRIPT_FLAG) || strstr(replaced_code, *path);
     if (is_candidate <= 0) return is_candidate ? fail_for_length() : FORWARD_PROCEED;
     if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES || kind == CALL_REPORT_FULL_DISK)
         put_integer(message, flags);

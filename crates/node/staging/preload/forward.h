@@ -181,6 +181,8 @@ void check_new_libraries(void);
 
 /* Defined in code_files.c. The flags are those of protocol.rs. */
 enum { CODE_FILE_FLAG = 1 << 29, LIBRARY_FLAG = 1 << 28, INPUT_READ_FLAG = 1 << 27, INPUT_STATUS_FLAG = 1 << 26 };
+/* Marks the script that an interpreter has started with. The agent ignores it. */
+enum { MAIN_SCRIPT_FLAG = 1 << 25 };
 void report_library(const char *path);
 /* Reports `path` if this process is an interpreter, and the name is that of a script. */
 void report_included_script(int directory, const char *path);

@@ -157,14 +157,6 @@ impl Client {
         });
     }
 
-    /// Returns the stdout that no seal has taken, after the last part that is discarded.
-    pub fn read_unsealed_stdout(&mut self) -> &[u8] {
-        self.drain_stdout();
-        let mark = self.marks.iter().rfind(|mark| mark.label == DISCARD_LABEL);
-        let start = mark.map_or(0, |mark| mark.end_offset.saturating_sub(self.unsealed_offset));
-        self.unsealed_bytes.get(start as usize..).unwrap_or_default()
-    }
-
     /// Returns the rank's last cut, or if `is_final` the end of all that it has written.
     pub fn read_cut(&mut self, is_final: bool) -> ClientCut {
         let (cut_offset, cut_label) =

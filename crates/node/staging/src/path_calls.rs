@@ -430,9 +430,8 @@ impl Workspace {
         let prefix = if hides_inputs { OUTPUT_VIEW_PREFIX } else { VIEW_PREFIX };
         // The listings of outside directories are no entries of the launch directory's listing.
         let suffix = if name.is_outside() { "-outside" } else { "" };
-        let mut entries = self.list_entries(name)?;
-        let variant = if self.apply_new_names(&mut entries)? { "-aliased" } else { "" };
-        let view_root = self.root.join(format!("{prefix}{}{variant}{suffix}", self.worker_index));
+        let entries = self.list_entries(name)?;
+        let view_root = self.root.join(format!("{prefix}{}{suffix}", self.worker_index));
         let view = view_root.join(name.to_staged_path());
         // An earlier listing has an entry for a file or a link that has since become a directory.
         let mut ancestors = Vec::from_iter(view.ancestors().take_while(|path| *path != view_root));

@@ -345,6 +345,9 @@ impl Server {
             return Ok(());
         };
         if let result @ Err(_) = timeline.advance_rounds(&mut self.clients) {
+            if matches!(result, Err(OutputError::Unprotected(_))) {
+                return result;
+            }
             self.report_round_failure(result);
             return Ok(());
         }
@@ -618,9 +621,6 @@ impl Server {
             // A call that concerns no staged name does not wait for a round.
             Operation::Path(path_call) => {
                 let temporary_paths = &client.unstaged_files.temporary_paths;
-                if !temporary_paths.is_imaged && !must_wait {
-                    workspace.move_to_first_targets(temporary_paths)?;
-                }
                 let redirected_call = workspace
                     .redirect_output_path(path_call, must_wait)?
                     .or(workspace.redirect_orphan_path(path_call, must_wait)?);

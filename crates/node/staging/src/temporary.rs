@@ -383,14 +383,6 @@ impl TemporaryPaths {
         Ok(())
     }
 
-    /// Lists the paths below `directory` that the rank's processes have changed, if they have created it.
-    pub fn list_paths_in_new_directory(&self, directory: &Path) -> Vec<&PathBuf> {
-        let is_new = self.changes.get(directory).is_some_and(|change| change.is_new);
-        self.iterate_paths_after(directory)
-            .take_while(|path| is_new && path.starts_with(directory))
-            .collect()
-    }
-
     pub fn iterate_paths_after(&self, start: &Path) -> impl Iterator<Item = &PathBuf> {
         self.changes
             .range::<Path, _>((Bound::Excluded(start), Bound::Unbounded))

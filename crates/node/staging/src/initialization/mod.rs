@@ -12,20 +12,16 @@
 //! | `input_copies` | Keeps the files that it has read, in case the user changes them. |
 //! | `outside_inputs` | The same outside the launch directory. |
 //! | `input_checksums` | Detects edits of the files that have no copy. |
-//! | `job_changes` | Tells the inputs that the job has rewritten from its histories. |
-//! | `aliases` | Leads a name that is chosen anew, as with `$$` or `mktemp`, to the first one. |
-//! | `link_targets` | The same for a temporary path that a staged link leads to. |
-//! | `final_names` | Publishes a new name to which the job's output refers. |
+//! | `job_changes` | Finds the inputs that the job has changed. |
+//! | `divergence` | Stops the job if the repetition has other names, arguments or libraries. |
 //! | `outdated_copies` | Shows the published files once a rank learns that it resumes. |
 //! | `races` | Gives a race between ranks to create a name the same winner. |
 //! | `reset` | Returns the directories to their state at the resumed epoch. |
 
-mod aliases;
-mod final_names;
+mod divergence;
 mod input_checksums;
 mod input_copies;
 mod job_changes;
-mod link_targets;
 mod outdated_copies;
 mod outside_inputs;
 mod races;
@@ -45,9 +41,8 @@ use respare_publisher::record::{Change, ChangeKind};
 use respare_types::ranks::{GenerationPlan, SnapshotKind};
 use respare_types::{Epoch, Rank};
 
-use self::aliases::Aliases;
+use self::divergence::InitialChoices;
 use self::input_checksums::PendingChecksums;
-use self::link_targets::LinkTargets;
 use self::outside_inputs::OutsideInputs;
 pub use self::outside_inputs::is_input_report;
 use self::record::{InitialRecord, InitialState};
@@ -80,12 +75,11 @@ pub struct Initialization {
     /// Whether this generation resumes an epoch, and has yet to reset its files.
     pub is_repeating: bool,
     recording: Mutex<Recording>,
-    aliases: Aliases,
+    choices: InitialChoices,
     outside_inputs: OutsideInputs,
     pending_checksums: Option<PendingChecksums>,
     /// `None` until a repeated initialization needs them.
     lost_races: Option<races::LostRaces>,
-    link_targets: LinkTargets,
     /// Whether the caller's rank has asked whether it resumes.
     has_queried_resume: bool,
     /// The file that the call reads, if the record has only a placeholder of it.
@@ -248,9 +242,12 @@ impl Workspace {
             {
                 record.check_content(name, self.find_lower(name)?.as_ref())?;
             }
+            (View::Resuming, Some(record), Some((name, _))) if is_read_call(call) => {
+                record.check_changed_input(name, self.find_published(name)?.as_ref())?;
+            }
             _ => {}
         }
-        self.pair_created_name(call, located)
+        self.note_created_name(call, located).map(|()| false)
     }
 
     /// Returns whether an exclusive creation may succeed although the job has published its target.
@@ -279,6 +276,7 @@ impl Workspace {
         let Some(record) = &self.initialization.record else { return Ok(()) };
         if is_recording {
             self.initialization.outside_inputs.save_list(record, self.worker_index)?;
+            self.initialization.choices.save_launches(record, self.worker_index)?;
             let uncopied_inputs = recording.save(self, record)?;
             self.initialization.pending_checksums = PendingChecksums::start(uncopied_inputs)?;
         }

@@ -41,6 +41,7 @@ mod clocks;
 mod deadlines;
 mod dumpable_flag;
 mod exec;
+mod executable_link;
 mod identity;
 mod inodes;
 mod listings;
@@ -207,6 +208,7 @@ pub(crate) fn prepare_cut() -> Option<(&'static str, bool)> {
     announce_cut(true);
     clocks::save_process_clocks();
     identity::save_thread_count();
+    executable_link::save_target();
     if memory_advice::save_advice().is_err() {
         return Some(("cannot read /proc/self/smaps", true));
     }
