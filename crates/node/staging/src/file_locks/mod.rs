@@ -10,6 +10,7 @@
 //! ```
 
 mod proxy;
+mod retained;
 mod table;
 mod waits;
 
@@ -31,6 +32,7 @@ use respare_publisher::nfs;
 use respare_publisher::publisher::has_pending_plans;
 
 use self::proxy::{Holder, Proxy};
+use self::retained::RetainedProxies;
 pub use self::table::LockTable;
 use self::table::{ProcessDescriptor, TableEntry, has_exited};
 use crate::client::Client;
@@ -39,6 +41,8 @@ use crate::workspace::{Entry, Layer, Workspace};
 
 /// Within this time, another agent notices that its process has closed a locked file.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A restore waits this long for a lock that another process has taken during the recovery.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What a descriptor of a working copy or a listing stands for.
 struct LockTarget {
@@ -116,12 +120,13 @@ impl Workspace {
     }
 
     /// Gives `entry` a proxy of the inode that is published now.
-    fn update_proxy(&self, entry: &mut TableEntry) -> Result<Option<LockTarget>> {
+    fn update_proxy(&self, entry: &mut TableEntry, retained_proxies: &mut RetainedProxies) -> Result<Option<LockTarget>> {
         let target = entry.descriptors.first().map(|&descriptor| self.find_lock_target(descriptor));
         let Some(target) = target.transpose()?.flatten() else { return Ok(None) };
         let inode = target.published.as_ref().map(|entry| entry.metadata.ino());
         if entry.proxy.as_ref().is_none_or(|proxy| proxy.published_inode != inode) {
-            entry.proxy = Some(self.open_proxy(&target.key, target.published.as_ref())?);
+            let proxy = self.open_proxy(&target.key, target.published.as_ref())?;
+            retained_proxies.transfer_locks(entry.proxy.insert(proxy));
         }
         Ok(Some(target))
     }
@@ -179,7 +184,8 @@ impl LockTable {
         if locks.is_empty() {
             return Ok(None);
         }
-        let Some((target, proxy)) = workspace.update_proxy(entry)?.zip(entry.proxy.as_mut()) else {
+        let target = workspace.update_proxy(entry, &mut self.retained_proxies.borrow_mut())?;
+        let Some((target, proxy)) = target.zip(entry.proxy.as_mut()) else {
             return Ok(None);
         };
         for lock in locks {
@@ -197,27 +203,54 @@ impl LockTable {
         Ok((!target.is_directory).then_some(target.name))
     }
 
-    /// Extends the locks with which an image has restored process `process_id`. A conflict fails no restore.
+    /// Extends the locks with which an image has restored the process of `call`. It does not let that
+    /// process resume beside another holder of an exclusive lock. One of a shared lock changes nothing.
     pub fn extend_restored_locks(
         &mut self,
         workspace: &Workspace,
         client: &Client,
-        process_id: u32,
+        call: &Call,
     ) -> Result<()> {
-        let descriptors = ProcessDescriptor::list_staged(process_id);
+        let descriptors = ProcessDescriptor::list_staged(call.process_id);
         for descriptor in descriptors.filter(|descriptor| !descriptor.read_locks().is_empty()) {
-            match self.extend_locks(workspace, client, descriptor, false) {
-                Ok(_) | Err(OutputError::Refused { .. }) => self.start_polling()?,
-                Err(error) => return Err(error),
+            let result = self.extend_locks(workspace, client, descriptor, false);
+            self.start_polling()?;
+            let Err(OutputError::Refused { .. }) = result else {
+                result?;
+                continue;
+            };
+            if !self.has_exclusive_conflict(descriptor) {
+                continue;
+            } else if call.arrival_time.elapsed() < RESTORE_TIMEOUT {
+                return Err(OutputError::Locked);
             }
+            let name = workspace.find_lock_target(descriptor)?.map(|it| it.name).unwrap_or_default();
+            return Err(OutputError::Other(format!(
+                "another process has locked \"{name}\" while rank {} was down, and has kept that lock \
+                 for {RESTORE_TIMEOUT:?}; the job stops, since the rank would resume as a second holder",
+                client.rank
+            )));
         }
         Ok(())
+    }
+
+    /// Returns whether another process refuses even a shared lock in place of one of `descriptor`.
+    fn has_exclusive_conflict(&self, descriptor: ProcessDescriptor) -> bool {
+        let mut entries = self.lock_entries();
+        let proxy = descriptor.read_file_id().and_then(|id| entries.get_mut(&id)?.proxy.as_mut());
+        proxy.is_some_and(|proxy| {
+            descriptor.read_locks().into_iter().any(|lock| {
+                proxy.acquire_lock(lock).is_err()
+                    && proxy.acquire_lock(Lock { is_exclusive: false, ..lock })
+                        == Err(Holder::OtherProcess)
+            })
+        })
     }
 
     /// Extends the locks to the files that an epoch has published.
     pub fn follow_publication(&self, workspace: &Workspace) -> Result<()> {
         for (&file_id, entry) in self.lock_entries().iter_mut() {
-            workspace.update_proxy(entry)?;
+            workspace.update_proxy(entry, &mut self.retained_proxies.borrow_mut())?;
             entry.update_locks(file_id);
         }
         Ok(())

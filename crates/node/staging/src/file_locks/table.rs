@@ -2,6 +2,7 @@
 //!
 //! No call announces that a lock's last descriptor is closed, so a thread polls `/proc`.
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::os::fd::RawFd;
@@ -18,6 +19,7 @@ use respare_types::Epoch;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::proxy::Proxy;
+use super::retained::RetainedProxies;
 use super::waits::LockWaits;
 use crate::client::read_status_field;
 
@@ -118,6 +120,7 @@ impl TableEntry {
 pub struct LockTable {
     entries: Arc<Mutex<Entries>>,
     waits: Arc<Mutex<LockWaits>>,
+    pub(super) retained_proxies: RefCell<RetainedProxies>,
     /// The polling thread ends with it.
     poll_sender: Option<SyncSender<()>>,
     /// The epoch whose publication ends all locks.
@@ -154,6 +157,21 @@ impl LockTable {
 
     pub(super) fn lock_entries(&self) -> MutexGuard<'_, Entries> {
         lock_entries(&self.entries)
+    }
+
+    /// Empties the table, and keeps its exclusive locks of whole files against other processes.
+    pub fn start_generation(&mut self) {
+        let old_table = std::mem::take(self);
+        let mut proxies = old_table.retained_proxies.take();
+        for (_, entry) in old_table.lock_entries().drain() {
+            entry.proxy.into_iter().chain(entry.final_proxies).for_each(|it| proxies.add_proxy(it));
+        }
+        self.retained_proxies = proxies.into();
+    }
+
+    /// Call it once the ranks of this generation have taken their locks again.
+    pub fn release_retained_locks(&self) {
+        self.retained_proxies.take();
     }
 
     /// Releases all locks if `published_epoch` is the job's last.
