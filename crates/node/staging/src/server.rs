@@ -26,7 +26,7 @@ use respare_types::ranks::{GenerationPlan, RankFailureKind};
 use respare_types::{Epoch, Generation, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::append_log::{AppendLogs, is_append_open};
+use crate::append_log::{AppendLogs, Opener, is_append_open};
 use crate::background::{Background, PublishResult};
 use crate::client::{Client, list_written_names};
 use crate::code_files::{CodeFiles, is_code_report};
@@ -533,7 +533,8 @@ impl Server {
                 Reply::Path(paths.encode_paths_after(OsStr::from_bytes(previous_path).as_ref()))
             }
             Operation::FinishCut => {
-                client.unstaged_files.temporary_paths.start_held_append_logs(call.process_id)?;
+                let process_ids = Vec::from_iter(client.iterate_process_ids());
+                client.unstaged_files.temporary_paths.finish_cut(&process_ids)?;
                 Reply::Done
             }
             Operation::ListKeptPaths { start_index } => {
@@ -627,11 +628,10 @@ impl Server {
                 let path_call = redirected_call.as_ref().unwrap_or(path_call);
                 let mut located =
                     workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
-                if temporary_paths.is_imaged
-                    && temporary_paths.is_rank_call
-                    && !call.is_from_mpi
+                if !call.is_from_mpi
                     && let Location::Unstaged(path, _) = &located.target.location
                     && self.unstaged_directories.is_mpi_session_root(path)
+                    && temporary_paths.is_program_call(path_call, call.process_id)
                     && temporary_paths.may_create_path(path_call, path)
                 {
                     self.unstaged_directories.add_program_path(path.clone());
@@ -681,28 +681,36 @@ impl Server {
                     }
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
+                let mut logs_overwrites = false;
                 for located in [&located].into_iter().chain(&implied_renames) {
-                    temporary_paths.record_call(path_call, located, &self.unstaged_directories)?;
+                    logs_overwrites |= temporary_paths
+                        .record_call(path_call, located, &self.unstaged_directories)
+                        .map_err(refuse_old_lock)?;
                 }
                 self.code_files.forget_changed_files(path_call, &located);
                 let verify_directory = workspace.save_originals(path_call, &located)?;
                 if let Location::Unstaged(path, _) = &located.target.location
                     && is_append_open(path_call)
                 {
-                    if temporary_paths.undo_log.iter().any(|log| log.has_undone_appends(path)) {
+                    if temporary_paths.undo_log.iter().any(|log| log.is_kept_by_successor(path)) {
                         call.reply(&reply_with_path("/dev/null".into()), &[]);
                         return Ok(());
                     }
                     temporary_paths
-                        .start_append_log(path, Some(call.process_id), verify_directory)
+                        .start_append_log(
+                            path,
+                            Some(Opener::New(call.process_id)),
+                            verify_directory,
+                        )
                         .context("log the appends to", path)?;
                 } else if let Location::Unstaged(path, _) = &located.target.location
-                    && verify_directory.is_some()
+                    && (logs_overwrites || verify_directory.is_some())
                 {
-                    let result = temporary_paths.start_append_log(path, None, verify_directory);
+                    let opener = verify_directory.is_none().then_some(Opener::New(call.process_id));
+                    let result = temporary_paths.start_append_log(path, opener, verify_directory);
                     result.context("log the writes to", path)?;
                 }
-                workspace.record_unstaged_creation(path_call, &located);
+                workspace.record_unstaged_creation(path_call, &located)?;
                 identified_target = IdentifiedTarget::find(path_call, &located);
                 let published = workspace.bypass_outdated_copy(path_call, &located)?;
                 let reply = published.map(|entry| reply_with_path(entry.path));

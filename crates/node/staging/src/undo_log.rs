@@ -8,9 +8,11 @@
 //! The agent that applies the log can be paused, and resume after another one has applied it and
 //! started ranks. It therefore reaches every path through a link to `/`, which its successor removes.
 
+mod in_place;
+
 use std::cmp::Reverse;
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
@@ -27,8 +29,10 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use self::in_place::InPlaceUndo;
 use crate::append_log::{ForeignAppends, fence_log, list_logs, remove_logs};
 use crate::cache_entries;
+use crate::inode_history::InodeHistory;
 use crate::location::UnstagedDirectories;
 use crate::path_status::{
     find_entry, has_symbolic_link_ancestor, is_absent, may_be_writable, tolerate_unreachable,
@@ -132,11 +136,25 @@ impl UndoLog {
         self.find_entry_path(path).is_some_and(|entry_path| entry_path.exists())
     }
 
-    /// Returns whether the next generation has already removed this one's appends from `path`.
-    pub fn has_undone_appends(&self, path: &Path) -> bool {
+    /// Returns whether the next generation has already undone this one's changes of `path` for good.
+    pub fn is_kept_by_successor(&self, path: &Path) -> bool {
         let generation = Generation(self.generation.0 + 1);
         let is_kept = |entry_path: PathBuf| cache_entries::is_kept(&entry_path, generation);
         self.find_entry_path(path).is_some_and(is_kept)
+    }
+
+    pub fn find_history(&self, file: &Metadata) -> Option<InodeHistory> {
+        let histories =
+            self.list_directories().map(|it| InodeHistory::new(&it, self.generation, file));
+        histories.into_iter().find(InodeHistory::is_started)
+    }
+
+    /// Starts the history of `file` in the part of the log that covers `path`.
+    pub fn start_history(&self, path: &Path, file: &Metadata) -> io::Result<Option<InodeHistory>> {
+        let Some(entry_path) = self.find_entry_path(path) else { return Ok(None) };
+        let directory = entry_path.parent().expect("an entry lies in a directory");
+        let result = tolerate_unreachable(create_log_directory(directory))?;
+        Ok(result.map(|()| InodeHistory::new(directory, self.generation, file)))
     }
 
     pub fn is_in_cache(&self, path: &Path) -> bool {
@@ -186,13 +204,24 @@ impl UndoLog {
 
     /// Applies and removes the entries of earlier generations.
     pub fn undo_earlier_generations(&self) -> Result<()> {
+        // A history can replace entries in any directory.
+        for directory in self.list_directories() {
+            Self::run_exclusively(&directory, |link| {
+                InPlaceUndo::apply_histories(self, &directory, link)
+            })
+            .context("undo the changes listed in", &directory)?;
+        }
         self.list_directories().try_for_each(|directory| {
-            self.apply_directory(&directory).context("undo the changes listed in", &directory)
+            Self::run_exclusively(&directory, |link| self.apply_entries(&directory, link))
+                .context("undo the changes listed in", &directory)
         })
     }
 
     /// No agent may start a rank while another one can still apply an entry.
-    fn apply_directory(&self, directory: &Path) -> io::Result<()> {
+    fn run_exclusively(
+        directory: &Path,
+        apply: impl Fn(&RootLink) -> io::Result<()>,
+    ) -> io::Result<()> {
         while is_own_directory(directory)? {
             let (lock, started_at) = (File::open(directory)?, Instant::now());
             while flock(&lock, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK)
@@ -201,7 +230,7 @@ impl UndoLog {
                 std::thread::sleep(LOCK_RETRY_DELAY);
             }
             let link = RootLink::create(directory)?;
-            let result = self.apply_entries(directory, &link);
+            let result = apply(&link);
             if link.remove()? {
                 return result;
             }
@@ -252,13 +281,17 @@ impl UndoLog {
                     let path = link.get_path(&path);
                     run_with_writable_parent(&path, || restore_original(&path, original, content))?;
                 }
-                let logs = link.get_path(&cache_entries::get_append_logs_path(&entry_path));
-                // `respare verify` needs the logs of the appends that remain.
-                remove_logs(&logs, |epoch| epoch >= self.resumed_epoch || !logs.is_symlink())?;
-                fs::remove_file(link.get_path(&entry_path))?;
+                self.remove_applied_entry(&entry_path, link)?;
             }
         }
         Ok(())
+    }
+
+    fn remove_applied_entry(&self, entry_path: &Path, link: &RootLink) -> io::Result<()> {
+        let logs = link.get_path(&cache_entries::get_append_logs_path(entry_path));
+        // `respare verify` needs the logs of the appends that remain.
+        remove_logs(&logs, |epoch| epoch >= self.resumed_epoch || !logs.is_symlink())?;
+        fs::remove_file(link.get_path(entry_path))
     }
 
     /// Removes from `path` what the job has appended since the resumed cut, if that is its only change and
@@ -272,7 +305,8 @@ impl UndoLog {
         let (epoch, linked_path) = (self.resumed_epoch, link.get_path(path));
         let Some(new_entry_path) = self.find_entry_path(path) else { return Ok(false) };
         let Ok(mut file) = File::open(&linked_path) else { return Ok(false) };
-        if file.metadata()?.nlink() > 1 || !cache_entries::has_only_appends(entry_path, epoch) {
+        if file.metadata()?.nlink() > 1 || !cache_entries::has_only_logged_writes(entry_path, epoch)
+        {
             return Ok(false);
         }
         let logs = list_logs(&cache_entries::get_append_logs_path(entry_path), |it| it >= epoch)?;
