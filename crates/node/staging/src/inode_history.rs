@@ -121,7 +121,7 @@ impl InodeHistory {
         }
         let fits = path.symlink_metadata().is_ok_and(|file| {
             (file.nlink() > 1 || file.len() <= MAX_UNLINKED_VERSION_BYTES)
-                && file.len() <= get_available_bytes(&version) / AVAILABLE_SPACE_DIVISOR
+                && file.len() <= get_available_bytes(&self.directory) / AVAILABLE_SPACE_DIVISOR
         });
         // Another agent can be first, and its rank can then change the file during this copy.
         let copy_version = || {
