@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use respare_types::event::Outcome;
-use respare_types::ranks::{MessageCount, RankFailure, SnapshotSummary};
+use respare_types::ranks::{FreeMemory, MessageCount, RankFailure, SnapshotSummary};
 use respare_types::signal::JobSignal;
 use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, TransferId};
 use serde::{Deserialize, Serialize};
@@ -200,7 +200,7 @@ pub struct RanksReport {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum EpochProgress {
-    Held { call: u64, background_fits: bool },
+    Held { call: u64, background_fits: bool, free_memory: FreeMemory },
     Encoding { state_bytes: u64 },
     Acknowledged(Acknowledgement),
     Refused(String),
@@ -229,7 +229,7 @@ pub struct Acknowledgement {
     pub snapshot: Option<SnapshotSummary>,
     /// The sum of a worker's hashed message counts. Over all workers it is 0 for a consistent cut.
     pub message_hash: u64,
-    /// `None` in a stripe without parity nodes.
+    /// `None` in a stripe without parity.
     pub stripe_digest: Option<u64>,
     pub sent_bytes: u64,
     /// The part of a worker's `state_bytes` that differs from the saved epoch; all without parity.

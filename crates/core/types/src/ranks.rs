@@ -153,6 +153,7 @@ pub enum RankEvent<S> {
         epoch: Epoch,
         call: u64,
         background_fits: bool,
+        free_memory: FreeMemory,
     },
     /// The snapshots are complete, and the output is sealed and synced.
     SnapshotReady {
@@ -322,4 +323,11 @@ pub enum RankFailureKind {
     /// An error exit, an exit without `finalize`, an abort or a misuse of the API. The job fails
     /// once every worker has answered a probe and none reports an earlier kind.
     Errored,
+}
+
+/// What a worker's ranks and checkpoints leave of its memory budget, by checkpoint mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FreeMemory {
+    pub background_bytes: u64,
+    pub blocking_bytes: u64,
 }

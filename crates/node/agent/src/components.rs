@@ -174,7 +174,10 @@ impl<'a> Components<'a> {
             && state.recovery.is_none()
             && !state.has_handover()
             && state.stripes.iter().all(|stripe| stripe.repair.is_none());
+        // The buffers of superseded pieces already have the lengths of the next ones.
+        let stripe = state.get_stripe_of(member.peer.incarnation);
         if !matches!(member.role, Role::Spare | Role::Parity)
+            || stripe.is_some_and(|stripe| stripe.pieces.is_some())
             || self.reserved_for == key
             || !is_idle
         {

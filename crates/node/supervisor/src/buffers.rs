@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use respare_shard::{AllocationError, BufferDescription, SlotList, SlotLoan, run_in_background};
 use respare_types::Rank;
-use respare_types::ranks::CheckpointMode;
+use respare_types::ranks::{CheckpointMode, FreeMemory};
 
 use crate::event_loop::Input;
 use crate::generation::Worker;
@@ -62,6 +62,15 @@ impl Worker {
 
     pub(crate) fn is_within_budget(&self, mode: CheckpointMode) -> bool {
         self.compute_required_bytes(mode) <= self.context.config.memory_budget_bytes
+    }
+
+    pub(crate) fn compute_free_memory(&self) -> FreeMemory {
+        let budget_bytes = self.context.config.memory_budget_bytes;
+        let compute_bytes = |mode| budget_bytes.saturating_sub(self.compute_required_bytes(mode));
+        FreeMemory {
+            background_bytes: compute_bytes(CheckpointMode::Background),
+            blocking_bytes: compute_bytes(CheckpointMode::Blocking),
+        }
     }
 
     pub(crate) fn report_exceeded_budget(&self, mode: CheckpointMode) {

@@ -30,6 +30,8 @@ pub(crate) struct Detector {
     broken_links: BTreeMap<Link, Duration>,
     /// For each stripe, since when it has had more unreachable members than it can lose.
     blocked_stripes: BTreeMap<usize, Duration>,
+    /// `Counters::failed_request_count` when a stripe became blocked, or less after a node has joined.
+    initial_failed_request_count: u32,
     /// As of the last decision.
     suspects: BTreeSet<Incarnation>,
     /// For each stripe, when that was last the case.
@@ -123,11 +125,15 @@ impl Detector {
             removals.extend(self.choose_link_end(view, reports, &suspects, &mut blocked_stripes));
         }
         self.last_blocked_at.extend(blocked_stripes.iter().map(|&stripe| (stripe, view.now)));
-        if let Some(end) = self.decide_loss(view, &blocked_stripes) {
+        let can_request = reports.iter().any(|(member, received)| {
+            received.report.spare_timeout.is_some()
+                && received.report.fault.is_none()
+                && !suspects.contains(member)
+        });
+        if let Some(end) = self.decide_loss(view, &blocked_stripes, can_request) {
             return Some(end);
         }
-        let is_spare = |suspect: &Incarnation| state.members[suspect].role == Role::Spare;
-        let silent_spares = suspects.into_iter().filter(is_spare).collect();
+        let silent_spares = Vec::from_iter(suspects);
         (!removals.is_empty()).then_some(Entry::Fence { removals, silent_spares })
     }
 
@@ -246,24 +252,38 @@ impl Detector {
         Some(Removal { incarnation, reason: FenceReason::BrokenLinks(nodes.collect()) })
     }
 
-    /// Ends the job if a stripe that cannot be decoded will stay so.
+    /// Ends the job if a stripe that cannot be decoded, or lacks a worker, will stay so. If a member
+    /// `can_request` nodes, the wait for a worker also lasts until a request has failed.
     fn decide_loss(
         &mut self,
         View { state, prober, now, .. }: View,
         blocked_stripes: &BTreeSet<usize>,
+        can_request: bool,
     ) -> Option<Entry> {
+        let failed_count = state.counters.failed_request_count;
+        if self.blocked_stripes.is_empty() || failed_count < self.initial_failed_request_count {
+            self.initial_failed_request_count = failed_count;
+        }
+        let expects_node = can_request
+            && state.is_awaiting_replacement()
+            && failed_count == self.initial_failed_request_count;
+        let is_pool_fixed = !can_request && state.spare_requests.is_empty();
         self.blocked_stripes.retain(|stripe, _| blocked_stripes.contains(stripe));
         let config = &state.config;
         // A firewall can also refuse connections, so the refusals must last.
         let has_exited = |holder| prober.has_exited(holder);
         blocked_stripes.iter().find_map(|&stripe| {
             let since = *self.blocked_stripes.entry(stripe).or_insert(now);
-            let cause = if !state.can_lose(&state.stripes[stripe], has_exited) {
+            let cause = if !state.can_decode(&state.stripes[stripe], has_exited) {
                 "their agents have exited"
-            } else if now - since >= config.unrecoverable_timeout {
-                "unreachable for --unrecoverable-timeout"
-            } else {
+            } else if is_pool_fixed && !state.can_lose(&state.stripes[stripe], has_exited) {
+                "no node is left for their ranks, and none is requested"
+            } else if now - since < config.unrecoverable_timeout || expects_node {
                 return None;
+            } else if state.count_unreplaced_members() > 0 {
+                "no node is left for their ranks, and none has joined in time"
+            } else {
+                "unreachable for --unrecoverable-timeout"
             };
             Some(Entry::End(state.describe_loss(stripe, |node| self.is_unreachable(node), cause)))
         })

@@ -122,8 +122,10 @@ impl Coordinator {
             Some(member) => Some(EpochPurpose::Drain(member.peer.incarnation)),
             None if idle_time < get_refusal_delay(state) || self.is_cut_postponed(view) => None,
             None if is_requested => Some(EpochPurpose::Periodic),
-            None => (interval_time >= interval? || state.is_epoch_overdue)
-                .then_some(EpochPurpose::Periodic),
+            None => {
+                (interval_time >= interval? || state.is_epoch_overdue || state.is_awaiting_pieces())
+                    .then_some(EpochPurpose::Periodic)
+            }
         }
     }
 
@@ -161,7 +163,7 @@ impl Coordinator {
             }
         }
         let Some(cut) = open.cut else {
-            return self.choose_cut(state, open).map(|cut| Entry::SetCut { epoch, cut });
+            return self.choose_cut(state, open);
         };
         let elapsed = self.epoch_timers.cut.get_elapsed(epoch, view.now);
         let deadline = get_transfer_deadline(state, shard_bytes);
@@ -183,26 +185,38 @@ impl Coordinator {
         None
     }
 
-    /// Returns the latest of the workers' call limits, which no rank has passed.
-    fn choose_cut(&self, state: &JobState, open: OpenEpoch) -> Option<Cut> {
+    /// Sets the cut to the latest of the workers' call limits, which no rank has passed.
+    fn choose_cut(&self, state: &JobState, open: OpenEpoch) -> Option<Entry> {
         let (mut latest_call, mut all_fit) = (0, true);
+        let mut background_bytes = u64::MAX;
+        let mut blocking_bytes = u64::MAX;
         for worker in state.get_workers() {
-            let &EpochProgress::Held { call, background_fits } =
+            let &EpochProgress::Held { call, background_fits, free_memory } =
                 self.get_progress(worker, open.epoch)?
             else {
                 return None;
             };
             latest_call = latest_call.max(call);
             all_fit &= background_fits;
+            background_bytes = background_bytes.min(free_memory.background_bytes);
+            blocking_bytes = blocking_bytes.min(free_memory.blocking_bytes);
         }
+        // Parity takes precedence over the shorter stall of background mode.
+        all_fit &=
+            state.count_fitting_rows(background_bytes) >= state.count_fitting_rows(blocking_bytes);
         let automatic = if all_fit { CheckpointMode::Background } else { CheckpointMode::Blocking };
         let mode = state.config.checkpoint_mode.unwrap_or(automatic);
-        Some(Cut::AtCall {
+        let free_bytes = match mode {
+            CheckpointMode::Background => background_bytes,
+            CheckpointMode::Blocking => blocking_bytes,
+        };
+        let cut = Cut::AtCall {
             call: latest_call,
             mode,
             wait: open.purpose != EpochPurpose::Periodic,
             requests_stop: open.purpose == EpochPurpose::Stop,
-        })
+        };
+        Some(Entry::SetCut { epoch: open.epoch, cut, free_bytes })
     }
 
     /// Returns the acknowledgements by stripe, once every shard holder has sent one.
@@ -253,10 +267,12 @@ impl Coordinator {
         }
 
         let mut stripe_digests = Vec::new();
-        for acknowledgements in stripes {
+        for (stripe, acknowledgements) in state.stripes.iter().zip(stripes) {
             let manifest_digests =
                 acknowledgements.iter().filter_map(|ack| Some(ack.snapshot?.manifest_digest));
-            let digest = combine_manifest_digests(manifest_digests);
+            // The slices of a shard have manifests of their own, which only the data plane knows.
+            let slice_digest = stripe.open_pieces.as_ref().and(acknowledgements[0].stripe_digest);
+            let digest = slice_digest.unwrap_or_else(|| combine_manifest_digests(manifest_digests));
             if acknowledgements
                 .iter()
                 .any(|ack| ack.stripe_digest.is_some_and(|encoded| encoded != digest))

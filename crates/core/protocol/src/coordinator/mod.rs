@@ -141,6 +141,9 @@ impl Coordinator {
             return None;
         }
         self.update_mount_timers(view);
+        if view.state.count_unreplaced_members() > 0 {
+            return self.decide_without_replacement(view);
+        }
         let urgent_decisions = [
             // No failure matters once the whole output is published.
             Self::decide_success,

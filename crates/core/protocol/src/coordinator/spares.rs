@@ -23,8 +23,28 @@ pub(super) struct RequestTimers {
 }
 
 impl Coordinator {
+    /// Decides while a lost worker has no replacement. No rebuild, rollback or epoch can succeed then,
+    /// and attempts would exhaust their limits.
+    pub(super) fn decide_without_replacement(&mut self, view: View) -> Option<Entry> {
+        let decisions = [
+            Self::decide_success,
+            Self::decide_fence,
+            Self::decide_outage,
+            Self::decide_fatal_error,
+            Self::decide_lost_shard,
+            Self::decide_signal,
+            Self::decide_voters,
+            Self::decide_admission,
+            Self::decide_request,
+            Self::decide_spare_request,
+        ];
+        decisions.iter().find_map(|decide| decide(self, view))
+    }
+
     pub(super) fn decide_spare_request(&mut self, View { state, now, .. }: View) -> Option<Entry> {
-        if state.phase != Phase::Running || state.is_finished() {
+        if state.phase != Phase::Running
+            || state.is_finished() && state.count_unreplaced_members() == 0
+        {
             return None;
         }
         let (requester, timeout) = self.choose_requester()?;

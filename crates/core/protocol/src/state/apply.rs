@@ -100,7 +100,7 @@ impl JobState {
             {
                 self.open_epoch(purpose, events);
             }
-            Entry::SetCut { epoch, cut } => {
+            Entry::SetCut { epoch, cut, free_bytes } => {
                 if let Some(open) =
                     self.open.filter(|open| open.epoch == epoch && open.cut.is_none())
                 {
@@ -110,6 +110,7 @@ impl JobState {
                         transfer: self.allocate_transfer(),
                         ..open
                     });
+                    self.set_open_pieces(free_bytes);
                 }
             }
             Entry::CommitEpoch(ref commit) => self.commit_epoch(commit, events),

@@ -58,7 +58,8 @@ impl Worker {
             false => self.choose_limit(),
         };
         let call = self.ranks.iter().map(|rank| rank.final_call_count).fold(call, u64::max);
-        self.context.emit_event(RankEvent::CallLimit { epoch, call, background_fits });
+        let free_memory = self.compute_free_memory();
+        self.context.emit_event(RankEvent::CallLimit { epoch, call, background_fits, free_memory });
     }
 
     /// Sets and returns a limit that no rank has passed, and that none is expected to reach before

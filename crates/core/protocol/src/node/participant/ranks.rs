@@ -195,10 +195,11 @@ impl<S: Clone> Participant<S> {
             {
                 ranks.failure = Some(failure);
             }
-            (RankEvent::CallLimit { epoch, call, background_fits }, ..)
+            (RankEvent::CallLimit { epoch, call, background_fits, free_memory }, ..)
                 if current_epoch == Some(epoch) =>
             {
-                self.epoch_progress = Some((epoch, EpochProgress::Held { call, background_fits }));
+                self.epoch_progress =
+                    Some((epoch, EpochProgress::Held { call, background_fits, free_memory }));
             }
             (RankEvent::SnapshotRefused { epoch, reason }, ..) if current_epoch == Some(epoch) => {
                 self.epoch_progress = Some((epoch, EpochProgress::Refused(reason)));
