@@ -112,6 +112,12 @@ fn a_voter_may_crash_as_the_drained_leader_leaves() {
 }
 
 #[test]
+fn a_job_without_spares_stays_protected_and_waits_for_requested_nodes() {
+    check_scenario(run_schedules(1..300, Focus::NoSpares), Mark::ParityNodeChangedStripe);
+    check_scenario(run_schedules(300..600, Focus::NoSpares), Mark::AwaitedReplacementJoined);
+}
+
+#[test]
 fn a_faulty_host_is_replaced_and_an_outage_is_outlasted() {
     let summary = run_schedules(1..800, Focus::Outages);
     assert_eq!(summary.violations, []);

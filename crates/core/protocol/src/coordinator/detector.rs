@@ -30,8 +30,6 @@ pub(crate) struct Detector {
     broken_links: BTreeMap<Link, Duration>,
     /// For each stripe, since when it has had more unreachable members than it can lose.
     blocked_stripes: BTreeMap<usize, Duration>,
-    /// `Counters::failed_request_count` when a stripe became blocked, or less after a node has joined.
-    initial_failed_request_count: u32,
     /// As of the last decision.
     suspects: BTreeSet<Incarnation>,
     /// For each stripe, when that was last the case.
@@ -125,12 +123,7 @@ impl Detector {
             removals.extend(self.choose_link_end(view, reports, &suspects, &mut blocked_stripes));
         }
         self.last_blocked_at.extend(blocked_stripes.iter().map(|&stripe| (stripe, view.now)));
-        let can_request = reports.iter().any(|(member, received)| {
-            received.report.spare_timeout.is_some()
-                && received.report.fault.is_none()
-                && !suspects.contains(member)
-        });
-        if let Some(end) = self.decide_loss(view, &blocked_stripes, can_request) {
+        if let Some(end) = self.decide_loss(view, reports, &blocked_stripes) {
             return Some(end);
         }
         let silent_spares = Vec::from_iter(suspects);
@@ -252,24 +245,18 @@ impl Detector {
         Some(Removal { incarnation, reason: FenceReason::BrokenLinks(nodes.collect()) })
     }
 
-    /// Ends the job if a stripe that cannot be decoded, or lacks a worker, will stay so. If a member
-    /// `can_request` nodes, the wait for a worker also lasts until a request has failed.
+    /// Ends the job if a stripe that cannot be decoded, or lacks a worker, will stay so.
     fn decide_loss(
         &mut self,
         View { state, prober, now, .. }: View,
+        reports: &BTreeMap<Incarnation, ReceivedReport>,
         blocked_stripes: &BTreeSet<usize>,
-        can_request: bool,
     ) -> Option<Entry> {
-        let failed_count = state.counters.failed_request_count;
-        if self.blocked_stripes.is_empty() || failed_count < self.initial_failed_request_count {
-            self.initial_failed_request_count = failed_count;
-        }
-        let expects_node = can_request
-            && state.is_awaiting_replacement()
-            && failed_count == self.initial_failed_request_count;
-        let is_pool_fixed = !can_request && state.spare_requests.is_empty();
+        let spare_timeout = reports.values().find_map(|received| received.report.spare_timeout);
+        let is_pool_fixed = spare_timeout.is_none() && state.counters.last_spare_request == 0;
+        let request_timeout = spare_timeout.filter(|_| state.is_awaiting_replacement());
+        let timeout = state.config.unrecoverable_timeout.max(request_timeout.unwrap_or_default());
         self.blocked_stripes.retain(|stripe, _| blocked_stripes.contains(stripe));
-        let config = &state.config;
         // A firewall can also refuse connections, so the refusals must last.
         let has_exited = |holder| prober.has_exited(holder);
         blocked_stripes.iter().find_map(|&stripe| {
@@ -278,7 +265,7 @@ impl Detector {
                 "their agents have exited"
             } else if is_pool_fixed && !state.can_lose(&state.stripes[stripe], has_exited) {
                 "no node is left for their ranks, and none is requested"
-            } else if now - since < config.unrecoverable_timeout || expects_node {
+            } else if now - since < timeout {
                 return None;
             } else if state.count_unreplaced_members() > 0 {
                 "no node is left for their ranks, and none has joined in time"

@@ -167,6 +167,7 @@ impl Coordinator {
             Self::decide_startup,
             Self::decide_request,
             Self::decide_spare_request,
+            Self::decide_node_shortage,
             Self::decide_slow_node,
             Self::decide_epoch,
         ];

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use respare_types::Incarnation;
+use respare_types::signal::JobSignal;
 
 use super::{ChangeTimer, Coordinator, View};
 use crate::entry::Entry;
@@ -72,6 +73,23 @@ impl Coordinator {
         let request = state.counters.last_spare_request + 1;
         (is_due && state.count_missing_spares() > 0)
             .then_some(Entry::RequestSpare { request, requester })
+    }
+
+    /// Asks the program to stop if a loss has left fewer than `JobConfig::min_extra_node_count`.
+    pub(super) fn decide_node_shortage(&mut self, View { state, .. }: View) -> Option<Entry> {
+        let config = &state.config;
+        if config.min_extra_node_count == 0
+            || state.phase != Phase::Running
+            || state.is_finished()
+            || state.fenced.is_empty()
+            || state.count_extra_nodes() >= config.min_extra_node_count as usize
+        {
+            return None;
+        }
+        match config.stop_signal.map(|number| JobSignal::create_shared(number, true)) {
+            Some(signal) => (!state.has_signal(&signal)).then_some(Entry::Signal(signal)),
+            None => (!state.stop_requested).then_some(Entry::RequestStop),
+        }
     }
 
     /// Returns a healthy member that has a spare command, with its timeout for requests.

@@ -47,6 +47,8 @@ fn create_config() -> NodeConfig {
             start_timeout: TIMEOUT * 60,
             slow_node_timeout: None,
             expected_node_count: 5,
+            min_extra_node_count: 0,
+            stop_signal: None,
             processor_variables: Vec::new(),
         },
         fingerprint: Fingerprint::default(),

@@ -64,7 +64,7 @@ impl JobState {
         }
         Some(match self.get_outage_cause()? {
             OutageCause::UnreachableNodes if self.is_awaiting_replacement() => {
-                format!("a requested node, until its --spare-timeout, to replace {nodes}")
+                format!("a requested node, for up to --spare-timeout, to replace {nodes}")
             }
             OutageCause::UnreachableNodes => {
                 format!("unreachable nodes that the parity cannot replace: {nodes}")

@@ -67,8 +67,14 @@ impl JobState {
         Some((node, index))
     }
 
+    /// Counts the spares and the parity nodes, each of which can replace a worker.
+    pub fn count_extra_nodes(&self) -> usize {
+        let parity_nodes = self.members.values().filter(|member| member.role == Role::Parity);
+        parity_nodes.chain(self.get_available_spares()).count()
+    }
+
     /// Counts the unreachable members that stay only because no node can replace them.
-    pub(crate) fn count_unreplaced_members(&self) -> usize {
+    pub fn count_unreplaced_members(&self) -> usize {
         let outage = self.outage.as_ref().filter(|it| it.cause == OutageCause::UnreachableNodes);
         let is_lost = |node| outage.is_some_and(|outage| outage.nodes.contains(&node));
         let lacks_only_nodes = outage.is_some()

@@ -218,10 +218,13 @@ impl ShardChecker {
                 let mut versions = records.clone().filter(|it| it.piece_index == piece_index);
                 versions.any(|record| record.is_damaged || record.handle.strong_count() > 0)
             };
+            let Some(layout) = &stripe.pieces else { return !is_retained(None) };
+            let has_symbol = |codeword| match layout.get_symbol(codeword, shard_index) {
+                Symbol::Slice(_) => is_retained(None),
+                Symbol::Piece(index) => is_retained(Some(index)),
+            };
             // A node drops its shard and all of its pieces if one of them is damaged.
-            let is_complete = records.clone().all(|record| is_retained(record.piece_index));
-            records.clone().next().is_none()
-                || !is_complete && !records.clone().any(|it| it.is_damaged)
+            !(0..layout.codeword_count).all(has_symbol) && !records.clone().any(|it| it.is_damaged)
         })
     }
 

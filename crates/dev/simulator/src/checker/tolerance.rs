@@ -122,7 +122,11 @@ impl Tolerance {
                 let has_left = old_holder.is_some_and(|old| {
                     state.members.get(&old).is_none_or(|member| member.stripe != Some(index as u32))
                 });
-                if stripe.is_row_on_workers(position as u32) && !has_left {
+                let member_count = state.members.values().filter(|it| it.stripe == Some(0)).count();
+                let lacks_voter = index == 0
+                    && old_holder != holder
+                    && member_count < state.config.layout.get_voter_count() as usize;
+                if stripe.is_row_on_workers(position as u32) && !has_left && !lacks_voter {
                     continue;
                 }
                 let is_lost =

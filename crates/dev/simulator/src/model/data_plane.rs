@@ -166,7 +166,8 @@ impl Simulation<'_> {
         let now = self.context.now;
         let transfer = self.hosts[host].agent.as_ref().and_then(|agent| agent.transfer.as_ref());
         let own = &transfer.expect("the host has a transfer").request;
-        if own.local_shard.as_ref().is_some_and(|shard| shard.read_verified().is_none()) {
+        let pieces = own.pieces.iter().flat_map(|pieces| &pieces.local_pieces);
+        if own.local_shard.iter().chain(pieces).any(|shard| shard.read_verified().is_none()) {
             self.context.record_mark(Mark::SourceFailedChecksum, host);
             return self.decide_transfer(host, Err(TransferError::LocalShardCorrupt));
         }

@@ -7,7 +7,7 @@ use respare_protocol::{Input, Speed, SpeedProbe};
 use super::agent::get_host_index;
 use crate::scenario::choose_time;
 use crate::simulation::{Event, Simulation};
-use crate::{HostIndex, Mark, TIMEOUT};
+use crate::{HostIndex, Mark};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Slowness {
@@ -24,7 +24,8 @@ impl Simulation<'_> {
             return self.context.record_mark(Mark::SpareRequestPassedOn, host);
         }
         self.context.record_mark(Mark::SpareRequested, host);
-        let time = self.context.now + choose_time(&mut self.context.random, 8 * TIMEOUT);
+        let time = self.context.now
+            + choose_time(&mut self.context.random, self.context.scenario.max_queue_time);
         if self.context.random.u32(..4) == 0 {
             let input = Input::SpareRequestFailed { request, reason: "exit status 1".to_owned() };
             self.context.schedule_input(time, incarnation, input);

@@ -1,6 +1,8 @@
 //! Encoding and rebuilding without faults.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod pieces;
 
 use std::io::Write;
 use std::sync::Arc;
