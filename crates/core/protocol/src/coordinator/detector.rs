@@ -98,6 +98,8 @@ impl Detector {
         self.suspects.clone_from(&suspects);
         let mut removals = Vec::new();
         let mut blocked_stripes = BTreeSet::new();
+        let is_lost_extra_node =
+            |node| suspects.contains(&node) && state.members[&node].role != Role::Worker;
         for &incarnation in &suspects {
             let Some(reason) = self.confirm_failure(view, incarnation) else { continue };
             // If more nodes are silent than the stripe can lose, each of them may be the one whose
@@ -107,6 +109,16 @@ impl Detector {
                 _ => suspects.contains(&holder),
             };
             match state.members[&incarnation].stripe.map(|stripe| stripe as usize) {
+                // While the job waits for several workers, each node that joins rebuilds one of them.
+                Some(_)
+                    if removals.is_empty()
+                        && state.count_unreplaced_members() > 0
+                        && suspects == state.list_unreachable_members()
+                        && state.has_quorum_without(is_lost)
+                        && state.can_replace(|node| node == incarnation || is_lost_extra_node(node)) =>
+                {
+                    removals.push(Removal { incarnation, reason })
+                }
                 Some(stripe) if !state.can_lose(&state.stripes[stripe], is_lost) => {
                     blocked_stripes.insert(stripe);
                 }

@@ -24,7 +24,7 @@ pub(super) struct RequestTimers {
 }
 
 impl Coordinator {
-    /// Decides while a lost worker has no replacement. No rebuild, rollback or epoch can succeed then,
+    /// Decides while a lost worker has no replacement. No rollback or epoch can succeed then,
     /// and attempts would exhaust their limits.
     pub(super) fn decide_without_replacement(&mut self, view: View) -> Option<Entry> {
         let decisions = [
@@ -33,6 +33,7 @@ impl Coordinator {
             Self::decide_outage,
             Self::decide_fatal_error,
             Self::decide_lost_shard,
+            Self::decide_reachable_repair,
             Self::decide_signal,
             Self::decide_voters,
             Self::decide_admission,
@@ -40,6 +41,19 @@ impl Coordinator {
             Self::decide_spare_request,
         ];
         decisions.iter().find_map(|decide| decide(self, view))
+    }
+
+    /// Like `decide_repair`, unless a destination is itself waiting for its replacement.
+    fn decide_reachable_repair(&mut self, view: View) -> Option<Entry> {
+        let unreachable = view.state.list_unreachable_members();
+        let mut destinations = view.state.stripes.iter().flat_map(|stripe| {
+            let indexes = stripe.repair.iter().flat_map(|repair| &repair.destinations);
+            indexes.filter_map(|&index| stripe.slots[index as usize].holder)
+        });
+        if destinations.any(|node| unreachable.contains(&node)) {
+            return None;
+        }
+        self.decide_repair(view)
     }
 
     pub(super) fn decide_spare_request(&mut self, View { state, now, .. }: View) -> Option<Entry> {

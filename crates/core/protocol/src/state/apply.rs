@@ -85,9 +85,10 @@ impl JobState {
             Entry::RetryRepair { stripe, id, cause } if self.is_repairing(stripe, id) => {
                 self.counters.deadline_count += u32::from(cause == AbortCause::Deadline);
                 let id = self.allocate_transfer();
+                let unreachable = self.list_unreachable_members();
                 let stripe = &mut self.stripes[stripe as usize];
                 let failure_count = stripe.repair.as_ref().map_or(0, |repair| repair.failure_count);
-                stripe.plan_repair(id, failure_count + 1);
+                stripe.plan_repair(id, failure_count + 1, &unreachable);
             }
             Entry::RestoreRedundancy { stripe } if self.has_full_redundancy(stripe as usize) => {
                 self.stripes[stripe as usize].is_degraded = false;

@@ -268,10 +268,11 @@ impl JobState {
     pub(super) fn restart_repair(&mut self, stripe_index: usize, events: &mut Vec<Event>) {
         self.abort_epoch("a stripe changed", events);
         let id = self.allocate_transfer();
+        let unreachable = self.list_unreachable_members();
         let stripe = &mut self.stripes[stripe_index];
         stripe.is_degraded = true;
         stripe.release_promoted_parity();
-        stripe.plan_repair(id, 0);
+        stripe.plan_repair(id, 0, &unreachable);
         stripe.adopt_speculation();
     }
 

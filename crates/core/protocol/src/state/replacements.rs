@@ -3,6 +3,8 @@
 //! A worker's slot always has a holder. A lost worker that no node can replace stays a member, and
 //! the job waits for a requested node.
 
+use std::collections::BTreeSet;
+
 use respare_types::Incarnation;
 use respare_types::event::{OutageCause, Role};
 
@@ -73,14 +75,21 @@ impl JobState {
         parity_nodes.chain(self.get_available_spares()).count()
     }
 
+    /// Returns the members for whose return, or replacement, the job waits.
+    pub(crate) fn list_unreachable_members(&self) -> BTreeSet<Incarnation> {
+        let outage = self.outage.iter().filter(|it| it.cause == OutageCause::UnreachableNodes);
+        let nodes = outage.flat_map(|outage| &outage.nodes).copied();
+        nodes.filter(|node| self.members.contains_key(node)).collect()
+    }
+
     /// Counts the unreachable members that stay only because no node can replace them.
     pub fn count_unreplaced_members(&self) -> usize {
-        let outage = self.outage.as_ref().filter(|it| it.cause == OutageCause::UnreachableNodes);
-        let is_lost = |node| outage.is_some_and(|outage| outage.nodes.contains(&node));
-        let lacks_only_nodes = outage.is_some()
+        let unreachable = self.list_unreachable_members();
+        let is_lost = |node| unreachable.contains(&node);
+        let lacks_only_nodes = !unreachable.is_empty()
             && self.stripes.iter().all(|stripe| self.can_decode(stripe, is_lost))
             && !self.can_replace(is_lost);
-        if lacks_only_nodes { self.list_outage_members().len() } else { 0 }
+        if lacks_only_nodes { unreachable.len() } else { 0 }
     }
 
     /// Returns whether the job continues once the requested nodes have joined.

@@ -1,5 +1,7 @@
 //! Which node holds each shard of a stripe, and which shards are being rebuilt.
 
+use std::collections::BTreeSet;
+
 use respare_types::pieces::PieceLayout;
 use respare_types::{Incarnation, NodeId, TransferId};
 use serde::{Deserialize, Serialize};
@@ -125,8 +127,8 @@ impl Stripe {
     }
 
     /// Plans the rebuild of every lost shard that has a node. Successive failures rotate through
-    /// the holders of parity, in case one of them is wrong.
-    pub(super) fn plan_repair(&mut self, id: TransferId, failure_count: u32) {
+    /// the holders of parity, in case one of them is wrong. `unreachable` nodes are the last sources.
+    pub(super) fn plan_repair(&mut self, id: TransferId, failure_count: u32, unreachable: &BTreeSet<Incarnation>) {
         let destinations: Vec<u32> = self
             .select_shards(|slot| slot.intact_since.is_none() && slot.holder.is_some())
             .filter(|&index| !self.is_row_on_workers(index))
@@ -136,7 +138,12 @@ impl Stripe {
             .partition(|&index| index < self.worker_count && self.pieces.is_none());
         let rotation = (failure_count as usize).checked_rem(parity.len()).unwrap_or(0);
         parity.rotate_left(rotation);
-        sources.extend(&parity[..self.get_source_count() - sources.len()]);
+        sources.extend(parity);
+        sources.sort_by_key(|&index| {
+            self.slots[index as usize].holder.is_some_and(|holder| unreachable.contains(&holder))
+        });
+        assert!(sources.len() >= self.get_source_count(), "the stripe cannot be decoded");
+        sources.truncate(self.get_source_count());
         sources.sort_unstable();
         self.repair = (!destinations.is_empty()).then_some(Repair {
             id,

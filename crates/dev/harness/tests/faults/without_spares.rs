@@ -59,7 +59,7 @@ fn the_job_waits_for_requested_nodes_and_survives_another_loss(setup: Setup) -> 
     }
     for _ in 0..2 {
         signal_launcher(&mut scenario, Signal::USR1)?;
-        scenario.wait_for_event(is_event!(RoleAssigned))?;
+        scenario.wait_for_event(is_event!(RebuildCompleted))?;
     }
     scenario.wait_for_event(is_event!(RecoveryCompleted { epoch } if epoch.is_some()))?;
     scenario.wait_for_redundancy()?;
