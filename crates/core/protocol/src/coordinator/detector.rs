@@ -115,7 +115,9 @@ impl Detector {
                         && state.count_unreplaced_members() > 0
                         && suspects == state.list_unreachable_members()
                         && state.has_quorum_without(is_lost)
-                        && state.can_replace(|node| node == incarnation || is_lost_extra_node(node)) =>
+                        && state.can_replace(|node| {
+                            node == incarnation || is_lost_extra_node(node)
+                        }) =>
                 {
                     removals.push(Removal { incarnation, reason })
                 }

@@ -128,7 +128,12 @@ impl Stripe {
 
     /// Plans the rebuild of every lost shard that has a node. Successive failures rotate through
     /// the holders of parity, in case one of them is wrong. `unreachable` nodes are the last sources.
-    pub(super) fn plan_repair(&mut self, id: TransferId, failure_count: u32, unreachable: &BTreeSet<Incarnation>) {
+    pub(super) fn plan_repair(
+        &mut self,
+        id: TransferId,
+        failure_count: u32,
+        unreachable: &BTreeSet<Incarnation>,
+    ) {
         let destinations: Vec<u32> = self
             .select_shards(|slot| slot.intact_since.is_none() && slot.holder.is_some())
             .filter(|&index| !self.is_row_on_workers(index))

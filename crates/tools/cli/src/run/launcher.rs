@@ -190,10 +190,7 @@ impl<'a> Launcher<'a> {
 
     async fn start_agents(&mut self) -> anyhow::Result<()> {
         let node_count = self.settings.expected_node_count;
-        crate::console::print_diagnostic(&super::describe_start(
-            &self.arguments.get_layout(),
-            node_count,
-        ));
+        super::report_start(self.arguments, self.arguments.get_layout(), node_count);
         let seed_listeners =
             (0..node_count.min(SEED_COUNT)).map(|_| bind_listener(self.settings.address));
         let seed_listeners = seed_listeners.collect::<io::Result<Vec<_>>>()?;

@@ -6,6 +6,7 @@ mod cleanup;
 mod launcher;
 mod local_agent;
 mod observer;
+mod risk;
 mod signal_relay;
 mod signal_step;
 mod slurm_launcher;
@@ -162,15 +163,18 @@ fn report_export_restriction() {
     }
 }
 
-fn describe_start(layout: &Layout, node_count: u32) -> String {
-    format!(
+fn report_start(arguments: &RunArguments, layout: Layout, node_count: u32) {
+    crate::console::print_diagnostic(&format!(
         "starting {} ranks on {node_count} nodes: {} workers, {} parity nodes in {} stripes, {} spares",
         layout.rank_count,
         layout.get_worker_count(),
         layout.get_stripe_count() * layout.parity_count,
         layout.get_stripe_count(),
         layout.spare_count,
-    )
+    ));
+    if let Some(risk) = risk::describe_risk(arguments, layout) {
+        crate::console::print_diagnostic(&risk);
+    }
 }
 
 const STDOUT_BUFFER_BYTES: usize = 256 << 10;
