@@ -4,11 +4,14 @@
 //! watermark before the epoch can be saved, so neither depends on its survival.
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 
 use respare_types::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::merger::StdoutUpdate;
+use crate::directory::OutputDirectory;
+use crate::merger::{StdoutMerger, StdoutUpdate};
+use crate::plans::stdout::take_unprinted_stdout;
 
 /// What the sender of a [`StdoutUpdate`] knows about its epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,12 +23,14 @@ pub enum EpochStage {
 
 /// Holds the updates of sealed epochs back from the merger.
 #[derive(Default)]
-pub struct SealedUpdates {
+pub struct LastStdout {
+    /// Set once the agents have ended, if the merged stdout is incomplete and has a reader.
+    pub merger: Option<StdoutMerger>,
     by_epoch: BTreeMap<Epoch, Vec<StdoutUpdate>>,
     saved_epoch: Epoch,
 }
 
-impl SealedUpdates {
+impl LastStdout {
     /// Returns `update` if it is for the merger.
     pub fn filter_update(&mut self, update: StdoutUpdate) -> Option<StdoutUpdate> {
         match update.stage {
@@ -41,8 +46,29 @@ impl SealedUpdates {
         }
     }
 
-    /// Returns those of the last saved epoch, which is at least `saved_epoch`.
-    pub fn take_saved_updates(&mut self, saved_epoch: Epoch) -> Vec<StdoutUpdate> {
+    /// Writes what the workers have not sent of the last saved epoch, which is at least `saved_epoch`.
+    /// Call it once the job is marked as finished.
+    pub fn print_saved_stdout(
+        mut self,
+        directory: &OutputDirectory,
+        saved_epoch: Epoch,
+        writer: &mut impl Write,
+    ) -> io::Result<()> {
+        let mut merger = self.merger.take();
+        let mut write_result = Ok(());
+        let mut print_update = |update| {
+            if let (Some(merger), Ok(())) = (&mut merger, &write_result) {
+                write_result = merger.add_update(update, writer);
+            }
+        };
+        let read_result = take_unprinted_stdout(directory, |update| {
+            self.filter_update(update).into_iter().for_each(&mut print_update)
+        });
+        self.take_saved_updates(saved_epoch).into_iter().for_each(print_update);
+        read_result.map_err(io::Error::other).and(write_result)
+    }
+
+    fn take_saved_updates(&mut self, saved_epoch: Epoch) -> Vec<StdoutUpdate> {
         self.by_epoch.remove(&self.saved_epoch.max(saved_epoch)).unwrap_or_default()
     }
 }
@@ -61,7 +87,7 @@ mod tests {
             watermark: Default::default(),
         };
         for (reported_epoch, expected_epoch) in [(0, 2), (3, 3)] {
-            let mut updates = SealedUpdates::default();
+            let mut updates = LastStdout::default();
             for epoch in (1..=4).map(Epoch) {
                 assert_eq!(updates.filter_update(create_update(EpochStage::Sealed(epoch))), None);
             }

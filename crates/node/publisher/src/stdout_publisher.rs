@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use respare_types::Rank;
+use respare_types::{Epoch, Rank};
 
 use crate::attributes::copy_file;
 use crate::claim::{list_claiming_jobs, read_complete_outcome};
@@ -23,7 +23,7 @@ use crate::last_stdout::EpochStage;
 use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
 use crate::nfs;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
-pub use crate::plans::stdout::{get_prepared_stdout_path, prepare_stdout, remove_prepared_stdout, take_unprinted_stdout};
+pub use crate::plans::stdout::{get_prepared_stdout_path, prepare_stdout, remove_prepared_stdout};
 use crate::publisher::reach_fault_point;
 use crate::record::{Batch, OutputRecord, RankState};
 
@@ -170,7 +170,11 @@ fn open_log(directory: &OutputDirectory, path: &Path) -> io::Result<File> {
 }
 
 /// Returns the update that announces the watermark of `record`, which `epoch` is about to save.
-pub fn create_sealed_update(worker_index: u32, epoch: Epoch, record: &OutputRecord) -> StdoutUpdate {
+pub fn create_sealed_update(
+    worker_index: u32,
+    epoch: Epoch,
+    record: &OutputRecord,
+) -> StdoutUpdate {
     StdoutUpdate {
         stage: EpochStage::Sealed(epoch),
         worker_index,

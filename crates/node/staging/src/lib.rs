@@ -37,6 +37,7 @@ mod location;
 mod lost_mount;
 mod mpi_scratch_files;
 mod name_locks;
+mod new_names;
 mod nfs_holders;
 mod originals;
 mod origins;

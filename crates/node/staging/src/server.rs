@@ -37,6 +37,7 @@ use crate::location::{Location, UnstagedDirectories};
 use crate::lost_mount::{
     has_unreachable_base, is_working_directory_detached, was_working_directory_reattached,
 };
+use crate::new_names::NewNames;
 use crate::other_jobs::OtherJobs;
 use crate::path_calls::{is_write_open, reply_with_path};
 use crate::service::{CommandSender, OutputEvent};
@@ -85,6 +86,7 @@ pub struct Server {
     code_files: CodeFiles,
     file_locks: LockTable,
     other_jobs: OtherJobs,
+    new_names: NewNames,
     /// The requests that are not answered yet; each blocks one thread of a rank.
     calls: Vec<Call>,
     /// Set while a call waits for a lock.
@@ -119,6 +121,7 @@ impl Server {
             code_files: CodeFiles::default(),
             file_locks: LockTable::default(),
             other_jobs: OtherJobs::default(),
+            new_names: NewNames::default(),
             calls: Vec::new(),
             lock_retry_delay: None,
             has_failed: false,
@@ -243,7 +246,8 @@ impl Server {
                 );
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
-                self.file_locks = LockTable::default();
+                self.file_locks.start_generation();
+                self.new_names = NewNames::default();
                 let sender = self.sender.clone();
                 self.other_jobs = OtherJobs::start(&timeline.workspace, move || {
                     sender.send(Command::RequestEpoch)
@@ -297,6 +301,17 @@ impl Server {
             }
             (Command::FinishSealing(result), _) => (self.on_event)(result?),
             (Command::Seal { epoch, is_final }, Some(timeline)) => {
+                if let Some(name) = self.new_names.find_collision(&timeline.workspace, is_final)? {
+                    self.has_round_failed = true;
+                    (self.on_event)(OutputEvent::RoundFailed {
+                        generation: timeline.generation,
+                        message: format!(
+                            "another process has created \"{name}\" too, so the program repeats its call"
+                        ),
+                        kind: RankFailureKind::Interrupted,
+                    });
+                    return Ok(());
+                }
                 if !is_final {
                     self.code_files.save_list(&self.directory)?;
                 }
@@ -352,12 +367,10 @@ impl Server {
         if let Some((epoch, record)) = timeline.sealed_epoch.take().zip(timeline.record.as_ref()) {
             let waits = self.calls.iter().map(|call| call.arrival_time.elapsed());
             let stall = waits.max().unwrap_or_default();
-            self.background.finish_sealing(
-                epoch,
-                timeline.workspace.worker_index,
-                record,
-                stall,
-            )?;
+            self.background.finish_sealing(epoch, &timeline.workspace, record, stall)?;
+        }
+        if timeline.has_superseded_predecessors {
+            self.file_locks.release_retained_locks();
         }
         if timeline.has_superseded_predecessors && timeline.workspace.worker_index == 0 {
             self.background.remove_generations_before(timeline.generation);
@@ -464,11 +477,7 @@ impl Server {
             client.add_write_log(call.process_id, address, is_restored);
             client.note_program_start(call.process_id);
             if is_restored && is_current {
-                self.file_locks.extend_restored_locks(
-                    &timeline.workspace,
-                    client,
-                    call.process_id,
-                )?;
+                self.file_locks.extend_restored_locks(&timeline.workspace, client, call)?;
             }
             call.reply(&Reply::Done, &[]);
             return Ok(());
@@ -577,6 +586,7 @@ impl Server {
             Operation::Lock { descriptor, call: lock_call } => {
                 let (reply, name) =
                     self.file_locks.serve_call(workspace, client, call, *descriptor, lock_call)?;
+                self.new_names.record_lock(call.process_id, *descriptor);
                 if let Some(name) = name.filter(|_| !is_reinitializing) {
                     workspace.refresh_open_copy(&name, !must_wait)?;
                 }
@@ -663,6 +673,7 @@ impl Server {
                         &located,
                         call.arrival_time.elapsed(),
                     )?;
+                    self.new_names.record_call(path_call, &located);
                 }
                 workspace.order_racing_call(path_call, &located, call.arrival_time.elapsed())?;
                 if workspace.prepare_initial_call(path_call, &located)? {

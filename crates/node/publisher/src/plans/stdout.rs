@@ -7,6 +7,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,7 +16,8 @@ use respare_types::Epoch;
 use super::{FORMAT_PREFIX, PLANS_DIRECTORY, parse_plan_name, write_synced_file};
 use crate::attributes::open_for_reading;
 use crate::directory::{
-    OutputDirectory, create_private_directory, is_absent, is_present, list_directory, remove_file_if_present, remove_tree_if_present, report_damage,
+    OWNER_PERMISSIONS, OutputDirectory, is_absent, is_present, list_directory,
+    remove_file_if_present, remove_tree_if_present, report_damage,
 };
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::last_stdout::EpochStage;
@@ -141,8 +143,11 @@ fn publish_prepared_stdout(directory: &OutputDirectory, path: &Path) -> Result<(
     detach_logs(directory, &shared_logs)?;
     write_logs(directory, &record, &record.batches)?;
     let parent = get_unprinted_path(directory);
-    create_private_directory(&parent)?;
-    let result = fs::rename(path, parent.join(path.file_name().unwrap_or_default()));
+    // The launcher may have removed the job directory.
+    let result = fs::DirBuilder::new().mode(OWNER_PERMISSIONS).create(&parent);
+    let result = result
+        .tolerate(ErrorKind::AlreadyExists)
+        .and_then(|_| fs::rename(path, parent.join(path.file_name().unwrap_or_default())));
     result.tolerate(ErrorKind::NotFound).map(drop).context("move", path)
 }
 
@@ -190,8 +195,8 @@ fn is_log_unchanged(
     Ok(true)
 }
 
-fn parse_epoch(path: &Path) -> Option<Epoch> {
-    Some(parse_plan_name(path.file_name()?.to_str()?.strip_prefix(NAME_PREFIX)?)?.0)
+fn parse_name(path: &Path) -> Option<(Epoch, u32)> {
+    parse_plan_name(path.file_name()?.to_str()?.strip_prefix(NAME_PREFIX)?)
 }
 
 /// Returns `None` if the worker has removed `path`.
