@@ -244,9 +244,9 @@ impl Server {
                     plan.worker_index,
                     plan.shared_file_system,
                 );
+                self.file_locks.start_generation(plan.resume.map_or(0..0, |_| ranks.clone()));
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
-                self.file_locks.start_generation();
                 self.new_names = NewNames::default();
                 let sender = self.sender.clone();
                 self.other_jobs = OtherJobs::start(&timeline.workspace, move || {
@@ -370,7 +370,7 @@ impl Server {
             self.background.finish_sealing(epoch, &timeline.workspace, record, stall)?;
         }
         if timeline.has_superseded_predecessors {
-            self.file_locks.release_retained_locks();
+            self.file_locks.release_retained_locks(&self.clients);
         }
         if timeline.has_superseded_predecessors && timeline.workspace.worker_index == 0 {
             self.background.remove_generations_before(timeline.generation);

@@ -10,6 +10,7 @@
 //! ```
 
 mod proxy;
+mod recovery;
 mod retained;
 mod table;
 mod waits;
@@ -41,8 +42,6 @@ use crate::workspace::{Entry, Layer, Workspace};
 
 /// Within this time, another agent notices that its process has closed a locked file.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A restore waits this long for a lock that another process has taken during the recovery.
-const RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a descriptor of a working copy or a listing stands for.
 struct LockTarget {
@@ -151,6 +150,10 @@ impl LockTable {
         let may_wait = call.arrival_time.elapsed() < RELEASE_TIMEOUT;
         self.lock_waits().set_generation_path(&workspace.root);
         let result = match *lock_call {
+            LockCall::Extend if self.is_restoring_image(client) => {
+                self.extend_restored_lock(workspace, client, call, descriptor)?;
+                Ok((Reply::Done, None))
+            }
             LockCall::Extend => {
                 let result = self.extend_locks(workspace, client, descriptor, may_wait);
                 self.start_polling()?;
@@ -205,51 +208,6 @@ impl LockTable {
             }
         }
         Ok((!target.is_directory).then_some(target.name))
-    }
-
-    /// Extends the locks with which an image has restored the process of `call`. It does not let that
-    /// process resume beside another holder of an exclusive lock. One of a shared lock changes nothing.
-    pub fn extend_restored_locks(
-        &mut self,
-        workspace: &Workspace,
-        client: &Client,
-        call: &Call,
-    ) -> Result<()> {
-        let descriptors = ProcessDescriptor::list_staged(call.process_id);
-        for descriptor in descriptors.filter(|descriptor| !descriptor.read_locks().is_empty()) {
-            let result = self.extend_locks(workspace, client, descriptor, false);
-            self.start_polling()?;
-            let Err(OutputError::Refused { .. }) = result else {
-                result?;
-                continue;
-            };
-            if !self.has_exclusive_conflict(descriptor) {
-                continue;
-            } else if call.arrival_time.elapsed() < RESTORE_TIMEOUT {
-                return Err(OutputError::Locked);
-            }
-            let name =
-                workspace.find_lock_target(descriptor)?.map(|it| it.name).unwrap_or_default();
-            return Err(OutputError::Other(format!(
-                "another process has locked \"{name}\" while rank {} was down, and has kept that lock \
-                 for {RESTORE_TIMEOUT:?}; the job stops, since the rank would resume as a second holder",
-                client.rank
-            )));
-        }
-        Ok(())
-    }
-
-    /// Returns whether another process refuses even a shared lock in place of one of `descriptor`.
-    fn has_exclusive_conflict(&self, descriptor: ProcessDescriptor) -> bool {
-        let mut entries = self.lock_entries();
-        let proxy = descriptor.read_file_id().and_then(|id| entries.get_mut(&id)?.proxy.as_mut());
-        proxy.is_some_and(|proxy| {
-            descriptor.read_locks().into_iter().any(|lock| {
-                proxy.acquire_lock(lock).is_err()
-                    && proxy.acquire_lock(Lock { is_exclusive: false, ..lock })
-                        == Err(Holder::OtherProcess)
-            })
-        })
     }
 
     /// Extends the locks to the files that an epoch has published.

@@ -5,6 +5,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
+use std::ops::Range;
 use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
@@ -15,7 +16,7 @@ use std::time::Duration;
 use respare_output_client::file_lock::Lock;
 use respare_output_client::open_files::{STAGING_MARKER, list_descriptors};
 use respare_publisher::error::{OutputError, Result};
-use respare_types::Epoch;
+use respare_types::{Epoch, Rank};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::proxy::Proxy;
@@ -121,6 +122,8 @@ pub struct LockTable {
     entries: Arc<Mutex<Entries>>,
     waits: Arc<Mutex<LockWaits>>,
     pub(super) retained_proxies: RefCell<RetainedProxies>,
+    /// The local ranks of a resumed generation that have not announced a restored image.
+    pub(super) unrestored_ranks: BTreeSet<Rank>,
     /// The polling thread ends with it.
     poll_sender: Option<SyncSender<()>>,
     /// The epoch whose publication ends all locks.
@@ -160,18 +163,18 @@ impl LockTable {
     }
 
     /// Empties the table, and keeps its exclusive locks of whole files against other processes.
-    pub fn start_generation(&mut self) {
+    pub fn start_generation(&mut self, resumed_ranks: Range<u32>) {
         let old_table = std::mem::take(self);
+        // A job that starts again holds no lock.
+        if resumed_ranks.is_empty() {
+            return;
+        }
         let mut proxies = old_table.retained_proxies.take();
         for (_, entry) in old_table.lock_entries().drain() {
             entry.proxy.into_iter().chain(entry.final_proxies).for_each(|it| proxies.add_proxy(it));
         }
         self.retained_proxies = proxies.into();
-    }
-
-    /// Call it once the ranks of this generation have taken their locks again.
-    pub fn release_retained_locks(&self) {
-        self.retained_proxies.take();
+        self.unrestored_ranks = resumed_ranks.map(Rank).collect();
     }
 
     /// Releases all locks if `published_epoch` is the job's last.
