@@ -14,6 +14,7 @@ use std::fs::Metadata;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use respare_output_client::protocol::PathCall;
 use respare_publisher::attributes::copy_file;
@@ -216,6 +217,13 @@ impl Workspace {
             && (self.is_capturing() || has_writer(source) != Some(true));
         match self.save_import(source, None)? {
             true if needs_copy => {
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| {
+                    tracing::warn!(
+                        "the program moves {} to a staged name, which separates it from its other hard links",
+                        source.display()
+                    )
+                });
                 let copy = self.root.join(generate_unique_name("copy"));
                 copy_import(source, &copy).and_then(|()| self.move_file(&copy, target))?;
                 std::fs::remove_file(source).context("remove", source)

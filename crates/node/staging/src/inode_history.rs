@@ -185,13 +185,13 @@ impl InodeHistory {
         path: &Path,
         writes: Option<Writes<'_>>,
     ) -> io::Result<ForeignWrites> {
-        let (mut original, mut file) = (open_for_reading(version)?, open_for_reading(path)?);
+        let (mut original, file) = (open_for_reading(version)?, open_for_reading(path)?);
         let attributes = original.metadata()?;
         if file.metadata()?.mode() != attributes.mode() {
             file.set_permissions(attributes.permissions())?;
         }
         let mut reversal = Reversal::OnlyOwnWrites;
-        if !compare_content(&original, &file)? {
+        if file.metadata()?.len() != attributes.len() || !compare_content(&original, &file)? {
             let mut writer: File = reopen_handle(&open_handle(path)?, true)?;
             reversal = match writes {
                 Some(writes) if writes.is_empty() => Reversal::Done,
@@ -201,7 +201,7 @@ impl InodeHistory {
             if reversal == Reversal::Done {
                 return Ok(ForeignWrites::Kept);
             }
-            original.rewind().and_then(|()| file.rewind())?;
+            original.rewind()?;
             let length = io::copy(&mut original, &mut writer)?;
             writer.set_len(length)?;
         }

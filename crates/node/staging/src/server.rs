@@ -558,8 +558,9 @@ impl Server {
                 }
                 Reply::Done
             }
-            Operation::AnnounceRegions => {
-                client.unstaged_files.temporary_paths.discard_undo_entries();
+            Operation::AnnounceRegions { can_roll_back_in_place } => {
+                let paths = &mut client.unstaged_files.temporary_paths;
+                paths.switch_to_regions(call.process_id, *can_roll_back_in_place)?;
                 Reply::Done
             }
             Operation::FindProtectedPath { paths } => {

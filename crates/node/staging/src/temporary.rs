@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use respare_output_client::maps::iterate_entries;
-use respare_output_client::open_files::list_descriptors;
+use respare_output_client::open_files::{list_descriptors, list_writable_paths};
 use respare_output_client::protocol::{PathCall, RESTORED_FILE_PREFIX, TEMPORARY_LIST_BYTES};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_types::Epoch;
@@ -76,6 +76,10 @@ pub struct TemporaryPaths {
     pub is_imaged: bool,
     /// Whether the rank was launched for images, and has not chosen regions.
     pub may_use_images: bool,
+    /// Whether the rank has announced regions.
+    uses_regions: bool,
+    /// Whether the rank saves regions, and every rollback replaces its process.
+    undoes_creations: bool,
     /// The last cut that the rank has passed.
     pub cut_epoch: Epoch,
     /// Whether the rank itself makes the call, after the point at which its image replaces a new process.
@@ -144,6 +148,7 @@ impl TemporaryPaths {
             Location::Staged { .. } => None,
         });
         let source = source.as_ref().and_then(|end| directories.find_saved_path(&end.location));
+        let is_temporary = find_temporary_path(&target.location).is_some();
         let target = directories.find_saved_path(&target.location);
         self.is_update_call = matches!(call, PathCall::Open { flags, .. }
             if *flags as i32 & libc::O_TRUNC == 0 && *flags as i32 & (libc::O_RDWR | libc::O_APPEND) != 0);
@@ -168,6 +173,11 @@ impl TemporaryPaths {
             && self.undo_log.iter().zip(target).any(|(log, path)| log.is_kept_by_successor(path))
         {
             return Err(OutputError::Locked);
+        }
+        if self.undoes_creations {
+            return self
+                .record_creation(call, source, target.filter(|_| is_temporary))
+                .map(|()| false);
         }
         let is_restore = source.is_some_and(is_restored_file);
         let has_history = match target.filter(|_| !is_restore) {
@@ -317,9 +327,9 @@ impl TemporaryPaths {
         });
         let change = self.changes.entry(path.into()).or_insert(change);
         change.call_index = self.call_count;
-        if let Some(undo_log) =
-            self.undo_log.as_ref().filter(|_| self.is_imaged || self.may_use_images)
-            && !change.has_undo_entry
+        if let Some(undo_log) = self.undo_log.as_ref().filter(|_| {
+            self.is_imaged || self.may_use_images || change.is_new && !self.uses_regions
+        }) && !change.has_undo_entry
         {
             let entry = is_before_images.then(|| path.symlink_metadata().ok()).flatten();
             let length = entry.filter(|entry| entry.is_file()).map_or(0, |entry| entry.len());
@@ -555,14 +565,61 @@ impl TemporaryPaths {
         encode_paths(self.iterate_paths_after(start))
     }
 
-    /// Answers `Operation::AnnounceRegions`. Such a rank can roll back in place, and keeps its files.
-    pub fn discard_undo_entries(&mut self) {
+    /// Answers `Operation::AnnounceRegions`. No snapshot holds the rank's files, so a rollback only removes the
+    /// paths that the job creates again. A rank that can roll back in place keeps all.
+    pub fn switch_to_regions(
+        &mut self,
+        process_id: u32,
+        can_roll_back_in_place: bool,
+    ) -> Result<()> {
         self.may_use_images = false;
+        self.uses_regions = true;
+        self.undoes_creations = !can_roll_back_in_place;
+        let Some(undo_log) = &self.undo_log else { return Ok(()) };
+        let held_paths = tolerate_exit(list_writable_paths(process_id), process_id)?;
         for (path, change) in &mut self.changes {
-            if std::mem::take(&mut change.has_undo_entry) {
-                self.undo_log.iter().for_each(|undo_log| undo_log.remove_entry(path));
+            if let Some(history) =
+                path.symlink_metadata().ok().and_then(|it| undo_log.find_history(&it))
+            {
+                history.remove_history().context("remove the history of", path)?;
+            }
+            // Other processes can share a file to which the job has only appended.
+            let is_created_again = self.undoes_creations
+                && change.is_new
+                && change.rewrite_epoch.is_some()
+                && !held_paths.contains(path);
+            if !is_created_again && std::mem::take(&mut change.has_undo_entry) {
+                undo_log.remove_entry(path);
             }
         }
+        Ok(())
+    }
+
+    /// Replaces the rest of [`Self::record_call`] for a rank with regions.
+    fn record_creation(
+        &self,
+        call: &PathCall,
+        source: Option<&Path>,
+        target: Option<&Path>,
+    ) -> Result<()> {
+        let Some(undo_log) = &self.undo_log else { return Ok(()) };
+        if let (PathCall::Rename { .. }, Some(source)) = (call, source) {
+            undo_log.remove_entry(source);
+        }
+        let Some(path) = target else { return Ok(()) };
+        if is_absent(path) {
+            if self.may_create_path(call, path) && !is_append_open(call) {
+                undo_log.add_creation(path, self.get_last_epoch())?;
+            }
+        } else if !path.is_dir() || matches!(call, PathCall::RemoveDirectory { .. }) {
+            // The repeated creation would lack what a saved step has written.
+            if matches!(call, PathCall::RemoveFile { .. } | PathCall::RemoveDirectory { .. })
+                || undo_log.was_absent(path)
+            {
+                undo_log.remove_entry(path);
+            }
+        }
+        Ok(())
     }
 }
 

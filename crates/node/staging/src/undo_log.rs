@@ -48,10 +48,22 @@ const LINK_PREFIX: &str = "root";
 #[derive(Serialize, Deserialize)]
 enum Original {
     Absent,
-    Directory { mode: u32 },
-    SymbolicLink { target: Vec<u8> },
-    File { mode: u32, modification_time: SystemTime },
-    UncopiedFile { length: u64, modification_time: SystemTime },
+    Directory {
+        mode: u32,
+    },
+    SymbolicLink {
+        target: Vec<u8>,
+    },
+    File {
+        mode: u32,
+        modification_time: SystemTime,
+    },
+    UncopiedFile {
+        length: u64,
+        modification_time: SystemTime,
+    },
+    /// No snapshot of regions holds the path, so only a rollback to this epoch or an earlier one removes it.
+    AbsentAtCut(Epoch),
 }
 
 /// The log of one job, as one generation sees it.
@@ -102,6 +114,17 @@ impl UndoLog {
     /// The same without the content. A restart from the beginning fails if the file has changed.
     pub fn add_uncopied_file(&self, path: &Path) -> Result<bool> {
         self.create_entry(path, false)
+    }
+
+    /// Runs before a rank with regions creates `path` after the cut of `epoch`.
+    pub fn add_creation(&self, path: &Path, epoch: Epoch) -> Result<bool> {
+        let entry_path = self.find_entry_path(path);
+        let Some(entry_path) = entry_path.filter(|_| path.parent().is_some_and(may_be_writable))
+        else {
+            return Ok(false);
+        };
+        persist_entry(&entry_path, path, Original::AbsentAtCut(epoch), None)
+            .context("record the creation of", path)
     }
 
     fn create_entry(&self, path: &Path, keeps_content: bool) -> Result<bool> {
@@ -250,7 +273,11 @@ impl UndoLog {
             {
                 // Removals come first and begin with the deepest path; creations end with it.
                 let depth = path.iter().count() as isize;
-                let order = if matches!(original, Original::Absent) { -depth } else { depth };
+                let order = if matches!(original, Original::Absent | Original::AbsentAtCut(_)) {
+                    -depth
+                } else {
+                    depth
+                };
                 entries.push((Reverse(generation), order, entry.path()));
             }
         }
@@ -275,6 +302,7 @@ impl UndoLog {
                 {
                     cache_entries::keep_path(&link.get_path(&entry_path), &path, self.generation)?;
                 } else if !is_redirected
+                    && !matches!(original, Original::AbsentAtCut(epoch) if epoch < self.resumed_epoch)
                     && (self.resumed_epoch == Epoch(0)
                         || !matches!(original, Original::UncopiedFile { .. }))
                 {
@@ -410,6 +438,16 @@ fn write_entry(entry_path: &Path, path: &Path, keeps_content: bool) -> io::Resul
             _ => return Ok(false),
         },
     };
+    persist_entry(entry_path, path, original, content)
+}
+
+/// Returns `false` if `entry_path` exists.
+fn persist_entry(
+    entry_path: &Path,
+    path: &Path,
+    original: Original,
+    content: Option<File>,
+) -> io::Result<bool> {
     let directory = entry_path.parent().expect("an entry lies in a directory");
     create_log_directory(directory)?;
     let mut entry = NamedTempFile::new_in(directory)?;
@@ -466,7 +504,7 @@ fn restore_original(
         tolerate_unreachable(result.tolerate(ErrorKind::DirectoryNotEmpty)).map(drop)
     };
     match original {
-        Original::Absent => remove_path()?,
+        Original::Absent | Original::AbsentAtCut(_) => remove_path()?,
         Original::UncopiedFile { length, modification_time } => {
             let revision = find_entry(path)?.map(|entry| (entry.len(), entry.modified().ok()));
             if revision != Some((length, Some(modification_time))) {

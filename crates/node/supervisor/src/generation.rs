@@ -344,6 +344,7 @@ impl Worker {
                 tracing::debug!(rank = rank.rank.0, "generation {generation} started");
                 process.generation.set(generation);
                 (process.lent_buffer, process.lent_snapshot) = (None, None);
+                process.restart_directory = None;
                 rank.stage = Stage::Initializing;
                 for (message, socket) in std::mem::take(&mut rank.pending_channels) {
                     rank.send(&message, Some(socket));

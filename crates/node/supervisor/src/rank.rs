@@ -169,6 +169,8 @@ pub(crate) struct RankProcess {
     pub lent_buffer: Option<SlotLoan>,
     /// The snapshot that the rank may be reading, likewise.
     pub lent_snapshot: Option<Part>,
+    /// The directory to which the rank may be writing restart files, likewise.
+    pub restart_directory: Option<tempfile::TempDir>,
     /// It removes the files of MPI when its last process is gone.
     pub process_manager: Option<Rc<RefCell<ProcessManager>>>,
     kill_sender: Option<oneshot::Sender<()>>,
@@ -196,6 +198,7 @@ impl RankProcess {
             session: None,
             lent_buffer: None,
             lent_snapshot: None,
+            restart_directory: None,
             process_manager: None,
             settings: Default::default(),
             kill_sender: Some(kill_sender),

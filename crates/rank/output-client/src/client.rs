@@ -149,7 +149,7 @@ impl OutputClient {
         self.agent.call(Operation::ListTemporaryPaths { previous_path: Vec::new() }).map(drop)
     }
 
-    pub(crate) fn announce_regions(&self) -> io::Result<()> {
+    pub(crate) fn announce_regions(&self, can_roll_back_in_place: bool) -> io::Result<()> {
         if is_stdout_filtered(&self.pipe)? {
             self.agent.report_unprotected(
                 "writes its stdout through another process, so lines would be lost or repeated \
@@ -157,7 +157,7 @@ impl OutputClient {
                  a file with \">\"",
             )?;
         }
-        self.agent.call(Operation::AnnounceRegions).map(drop)
+        self.agent.call(Operation::AnnounceRegions { can_roll_back_in_place }).map(drop)
     }
 
     /// Lists the paths that the rank has changed in temporary directories, in ascending order.

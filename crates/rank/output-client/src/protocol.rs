@@ -92,8 +92,8 @@ pub enum Operation {
     MpiPath(PathCall),
     /// The caller is a member of the rank's process tree, whose writes to its open files have no log.
     AnnounceMember,
-    /// The rank saves regions, so no restore rolls back its temporary files.
-    AnnounceRegions,
+    /// The rank saves regions, so no restore brings back its temporary files.
+    AnnounceRegions { can_roll_back_in_place: bool },
     /// Answered with `path` if a rank of this generation has changed that temporary file, or else with
     /// [`Reply::Done`].
     FindScratchFile { path: Vec<u8> },

@@ -54,7 +54,12 @@ fn run_action(paths: &mut TemporaryPaths, action: Action, source: &Path, target:
             assert_eq!(target.exists(), fs::hard_link(source, target).is_err());
         }
         Action::Rename => {
-            let call = PathCall::Rename { source: create_path(), target: create_path(), flags: 0 };
+            let call = PathCall::Rename {
+                source: create_path(),
+                target: create_path(),
+                flags: 0,
+                source_inode: 0,
+            };
             record_call(call, Some(source), target);
             fs::rename(source, target).unwrap();
         }

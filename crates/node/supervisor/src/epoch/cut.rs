@@ -223,7 +223,7 @@ impl Worker {
                     self.admit_rank(index);
                     is_drained = false;
                 }
-                CutProgress::WritingFiles(_) | CutProgress::Preparing | CutProgress::Busy => {
+                CutProgress::WritingFiles | CutProgress::Preparing | CutProgress::Busy => {
                     is_drained = false
                 }
                 _ => self.release_rank(index, false),

@@ -15,7 +15,6 @@ use respare_rank_ipc::{MonotonicTime, NO_LIMIT};
 use respare_shard::{Manifest, Part, PartLabel, Shard, SlotList};
 use respare_types::ranks::{CheckpointMode, GenerationPlan, MessageCount};
 use respare_types::{Epoch, Rank, Step};
-use tempfile::TempDir;
 
 pub(crate) use self::cut::CutVote;
 use crate::SharedShard;
@@ -171,7 +170,7 @@ struct RankCut {
 enum CutProgress {
     #[default]
     Approaching,
-    WritingFiles(TempDir),
+    WritingFiles,
     /// The rank makes MPI quiescent together with the others, and lists its state.
     Preparing,
     AwaitingBuffer,
@@ -255,7 +254,7 @@ impl Worker {
 
     pub(crate) fn is_taking_snapshot(&self, index: usize) -> bool {
         self.is_held_by_epoch(index)
-            || matches!(self.get_cut_progress(index), Some(CutProgress::WritingFiles(_)))
+            || matches!(self.get_cut_progress(index), Some(CutProgress::WritingFiles))
     }
 
     /// Returns whether a rank has begun to record its state, for a shard that is still incomplete.

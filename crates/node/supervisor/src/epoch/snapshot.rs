@@ -116,7 +116,9 @@ impl Worker {
                     let path = directory.path().to_owned();
                     self.ranks[index]
                         .send(&SupervisorMessage::WriteRestartFiles { directory: path }, None);
-                    CutProgress::WritingFiles(directory)
+                    let process = self.ranks[index].process.as_mut().expect("the rank runs");
+                    process.restart_directory = Some(directory);
+                    CutProgress::WritingFiles
                 }
                 Err(error) => {
                     self.context.emit_node_fault(error);
@@ -127,13 +129,12 @@ impl Worker {
 
     pub(crate) fn collect_restart_files(&mut self, index: usize, is_valid: bool) {
         let rank = self.ranks[index].rank;
+        let directory =
+            self.ranks[index].process.as_mut().and_then(|it| it.restart_directory.take());
+        let directory = directory.expect("the rank was asked for restart files");
         let open = self.get_open_epoch();
-        let (epoch, progress) = (open.epoch, &mut open.ranks[index].progress);
-        let CutProgress::WritingFiles(directory) =
-            std::mem::replace(progress, CutProgress::AwaitingBuffer)
-        else {
-            unreachable!("rank {rank} was not asked for restart files");
-        };
+        let epoch = open.epoch;
+        open.ranks[index].progress = CutProgress::AwaitingBuffer;
         if let Phase::Draining = open.phase {
             return;
         }
