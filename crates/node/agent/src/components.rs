@@ -113,11 +113,12 @@ impl<'a> Components<'a> {
         self.early_commands.push(command);
     }
 
-    /// Pauses the ranks while their successors may be running.
+    /// Pauses the ranks while their successors may be running. Call it after every poll of the node,
+    /// because the ranks also suspend themselves if the calls cease.
     pub fn set_cut_off(&mut self, is_cut_off: bool) {
-        if let Some(supervisor) = &self.supervisor
-            && std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off
-        {
+        let Some(supervisor) = &mut self.supervisor else { return };
+        supervisor.renew_leases();
+        if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off {
             supervisor.set_ranks_paused(is_cut_off);
         }
     }

@@ -116,6 +116,7 @@ pub(crate) struct Context {
     /// Created for the first rank that may need it.
     pub image_runtime: RefCell<Option<respare_image_launcher::ImageRuntime>>,
     pub dialer: Dialer,
+    pub lease_registry: crate::lease::LeaseRegistry,
     pub socket_name: String,
     /// This node's subdirectory of `config.ram_directory`, created on demand.
     pub ram_directory: PathBuf,

@@ -20,6 +20,7 @@ mod hang;
 mod images;
 mod interception;
 mod launch;
+mod lease;
 mod output;
 mod pause;
 mod program_end;

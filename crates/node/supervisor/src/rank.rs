@@ -177,7 +177,7 @@ pub(crate) struct RankConnection {
     pub pid: u32,
     pub can_roll_back_in_place: bool,
     pub is_connected: bool,
-    control: SharedControlBlock,
+    control: Arc<SharedControlBlock>,
     sender: MessageSender,
     /// Closing it kills the process.
     death_pipe: Option<PipeWriter>,
@@ -206,6 +206,7 @@ impl RankProcess {
         can_roll_back_in_place: bool,
     ) -> io::Result<()> {
         let (control, control_file) = SharedControlBlock::create()?;
+        let control = context.lease_registry.add_rank(control);
         let (pipe_reader, pipe_writer) = io::pipe()?;
         let pid = connection.pid;
         let sender = connection.serve(self.identity, context.inputs.clone());
@@ -241,7 +242,7 @@ impl RankProcess {
     }
 
     pub fn get_control(&self) -> Option<&ControlBlock> {
-        self.session.as_ref().map(|session| &*session.control)
+        self.session.as_ref().map(|session| &**session.control)
     }
 
     /// Returns the pid of the rank itself, as far as it is known.

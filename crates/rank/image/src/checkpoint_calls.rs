@@ -111,6 +111,7 @@ extern "C" fn checkpoint(step: u64) {
 /// Enters a call. If it is a cut, returns the time at which the rank has arrived.
 #[inline]
 fn wait_for_cut(step: u64) -> Option<MonotonicTime> {
+    crate::lease::wait_for_lease();
     let _section = CriticalSection::enter();
     let call = NEXT_CALL.load(Relaxed);
     NEXT_CALL.store(call + 1, Relaxed);

@@ -188,6 +188,7 @@ pub fn report_waiting(is_waiting: bool) {
 /// caller holds the lock of the MPI layer.
 #[inline(always)]
 pub fn record_operation() {
+    crate::lease::wait_for_lease();
     get_control_block().record_operation();
 }
 

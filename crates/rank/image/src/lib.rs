@@ -9,6 +9,7 @@ pub mod checkpoint_calls;
 mod cut;
 mod environment;
 pub mod interpose;
+mod lease;
 mod libraries;
 mod loader;
 mod loader_mappings;

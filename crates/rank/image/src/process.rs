@@ -147,6 +147,7 @@ pub(crate) fn become_rank(launch: Option<&MpiLaunch>) -> c_int {
         thread_pointer::detect_write_instruction();
         thread_state::find_libc_layout();
         crate::interpose::initialize();
+        std::sync::LazyLock::force(&crate::lease::VDSO_CLOCK);
         crate::staging::find_library();
         crate::interpose::redirect_execve().unwrap_or_else(|error| fail(error));
         signals::wrap_handlers().unwrap_or_else(|error| fail(error));

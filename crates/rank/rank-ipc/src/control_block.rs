@@ -53,6 +53,7 @@ pub struct ControlBlock {
     /// Regions: whether the rank has left its latest cut before all ranks had copied their regions.
     pub has_left_barrier: AtomicBool,
     pub abort_state: crate::AbortState,
+    pub lease: crate::Lease,
 }
 
 // An agent with a shorter block of the same `LINK_VERSION` provides only one page.

@@ -1,0 +1,38 @@
+# A lease for ranks
+
+## Problem
+Only the agent stopped the ranks of a node that might be fenced. With only the agent paused, old ranks ran 11 steps beside their
+successors in the node-faults campaign, and 109 to 122 in the case `rank-of-paused-agent-runs-beside-successor`.
+
+## Options
+| Option | Verdict |
+|---|---|
+| A process per node that sends SIGSTOP at the deadline | Not built. It would also stop ranks between MPI calls, and their children. But a program can observe SIGSTOP, so every false expiry under load would need a rollback. |
+| That process asks the other nodes whether it is fenced | Not built. It races with the successor, and fails in a partition. |
+| **A deadline in the control block, checked in each send, collective and checkpoint call** | Chosen. Such a call may take any time, so a false expiry costs only the wait. |
+
+The agent's control thread renews the lease at every poll, for three quarters of the failure timeout, since the leader counts from a
+report that can be one quarter old. After an expiry it waits one tick of the supervisor, so that a fenced node can learn of its fence first.
+
+## Wrong guesses
+- The first version read `CLOCK_MONOTONIC_COARSE` through rustix. The image runtime builds rustix on libc and replaces libc's clocks, so a restored
+  rank compared its continued clock with the agent's. On a host with a shorter uptime it would have waited forever. The case had passed for images; an unexpected
+  system call number showed it. Images now call the vDSO, and the case's hosts have different uptimes.
+- A rank can be in another time namespace than its agent, so the clock is `CLOCK_REALTIME_COARSE`.
+
+## Measurements
+The case passed 20 of 20 runs on a loaded host, with no overlapping step under images, checkpoint calls and regions, and no rollback after all agents were paused.
+`call_cost.c` with one rank, in ns, alternating, on that host. The builds also differ by unrelated changes, which presumably explain the first row.
+
+| Call | Without | With |
+|---|---|---|
+| `MPI_Allreduce` | 80, 77, 80 | 70, 70, 70 |
+| `MPI_Sendrecv` | 170, 168, 167 | 174, 168, 184 |
+
+## Limits
+A rank runs until its next such call, and its child processes are not suspended, so `returning-rank-writes-unprotected-directory` stays open. An agent that
+returns from a pause into a partition renews the lease until it notices that it is cut off. A backward step of the clock during a pause extends the lease.
+
+## Not yet done
+The unit test in `supervisor/src/lease.rs`, the full suite, and the campaign's seed 77310007 have not run on this version. The cost needs a comparison of two
+builds that differ only by the lease. The recovery section of docs/architecture.md does not mention the lease.
