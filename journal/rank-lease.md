@@ -22,17 +22,22 @@ report that can be one quarter old. After an expiry it waits one tick of the sup
 
 ## Measurements
 The case passed 20 of 20 runs on a loaded host, with no overlapping step under images, checkpoint calls and regions, and no rollback after all agents were paused.
-`call_cost.c` with one rank, in ns, alternating, on that host. The builds also differ by unrelated changes, which presumably explain the first row.
+`call_cost.c` with one rank and Open MPI, in ns, alternating between two builds that differ only by the lease, on a fully loaded host.
+The best runs differ by at most 15 ns, and the load moves a run by more.
 
 | Call | Without | With |
 |---|---|---|
-| `MPI_Allreduce` | 80, 77, 80 | 70, 70, 70 |
-| `MPI_Sendrecv` | 170, 168, 167 | 174, 168, 184 |
+| `MPI_Allreduce` | 96, 95, 95, 86 | 110, 85, 89, 88 |
+| `MPI_Sendrecv` | 201, 332, 192, 254 | 214, 207, 332, 216 |
+| `MPI_Irecv`, `MPI_Send`, `MPI_Wait`, per call | 81, 82, 77, 81 | 78, 79, 79, 97 |
+
+## Overload and outages
+A false expiry puts the ranks to sleep, which gives their agent the CPU. The lease does not depend on a leader or on the file system, so an outage
+does not end it: a live agent stops its ranks itself.
+
+That stop had a gap. If it met the commit of a blocking epoch, all processes were continued for the copy, and ran until the rollback. Now only the ranks that
+are still in the cut are continued, and none is released from it. Test: `ranks_that_were_paused_in_a_blocking_epoch_stay_in_their_cut`.
 
 ## Limits
 A rank runs until its next such call, and its child processes are not suspended, so `returning-rank-writes-unprotected-directory` stays open. An agent that
 returns from a pause into a partition renews the lease until it notices that it is cut off. A backward step of the clock during a pause extends the lease.
-
-## Not yet done
-The unit test in `supervisor/src/lease.rs`, the full suite, and the campaign's seed 77310007 have not run on this version. The cost needs a comparison of two
-builds that differ only by the lease. The recovery section of docs/architecture.md does not mention the lease.

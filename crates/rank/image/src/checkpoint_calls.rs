@@ -111,8 +111,8 @@ extern "C" fn checkpoint(step: u64) {
 /// Enters a call. If it is a cut, returns the time at which the rank has arrived.
 #[inline]
 fn wait_for_cut(step: u64) -> Option<MonotonicTime> {
-    crate::lease::wait_for_lease();
     let _section = CriticalSection::enter();
+    crate::lease::wait_for_lease();
     let call = NEXT_CALL.load(Relaxed);
     NEXT_CALL.store(call + 1, Relaxed);
     if get_control_block().enter_call(call) {

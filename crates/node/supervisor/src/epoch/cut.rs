@@ -238,6 +238,9 @@ impl Worker {
     pub(super) fn release_rank(&mut self, index: usize, is_stop_requested: bool) {
         let cut = &mut self.get_open_epoch().ranks[index];
         let progress = std::mem::replace(&mut cut.progress, CutProgress::Released);
+        if self.checkpoints.was_paused {
+            return;
+        }
         let limit = self.get_limit_after_cut();
         self.ranks[index].set_limit(limit);
         self.ranks[index].set_progress_paused(false);
