@@ -192,10 +192,11 @@ DEFINE(char *, get_current_dir_name, (void)) {
     return wrap_getcwd(NULL, 0);
 }
 
-DEFINE(int, close, (int descriptor)) {
-    report_close(descriptor);
-    return NEXT(close)(descriptor);
-}
+DEFINE(int, close, (int descriptor)) { return CLOSE_FILE(descriptor, NEXT(close)(descriptor)); }
+
+DEFINE(int, fsync, (int file)) { return check_sync_result(file, NEXT(fsync)(file)); }
+
+DEFINE(int, fdatasync, (int file)) { return check_sync_result(file, NEXT(fdatasync)(file)); }
 
 static int track_duplicate(int file, int duplicate) {
     /* After vfork, this changes the state of the parent's descriptor, which may need the watch. */
@@ -219,10 +220,9 @@ WRAP_CONTROL(fcntl)
 WRAP_CONTROL(fcntl64)
 
 DEFINE(int, fclose, (FILE *stream)) {
-    int saved_errno = errno;
-    report_close(fileno(stream));
+    int saved_errno = errno, descriptor = fileno(stream);
     errno = saved_errno;
-    return NEXT(fclose)(stream);
+    return CLOSE_FILE(descriptor, NEXT(fclose)(stream));
 }
 
 __attribute__((destructor)) static void report_open_files(void) {

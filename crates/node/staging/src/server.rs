@@ -392,8 +392,13 @@ impl Server {
                 ),
                 Err(error) => (libc::EIO, error),
             };
-            let is_fatal = error.is_disk_full()
-                || error.is_outage()
+            // A plain run gets `ESTALE` too if another host removes the file during the call.
+            let may_be_removal = errno == libc::ESTALE
+                && !matches!(
+                    call.request.operation,
+                    Operation::Path(PathCall::ReportFailedWrite { .. })
+                );
+            let is_fatal = error.is_outage() && !may_be_removal
                 || !matches!(error, OutputError::Refused { .. } | OutputError::Io { .. });
             // For a forwarded call, the program itself reports an ordinary `errno`.
             let is_ordinary = matches!(
@@ -603,7 +608,8 @@ impl Server {
                 }
                 Reply::Unchanged
             }
-            Operation::Path(PathCall::ReportFullDisk { path, errno }) => {
+            Operation::Path(PathCall::ReportFailedWrite { .. }) if !is_current => Reply::Unchanged,
+            Operation::Path(PathCall::ReportFailedWrite { path, errno }) => {
                 let file = parse_path(&path.path, None, true);
                 let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
                 let cause = io::Error::from_raw_os_error(*errno as i32);

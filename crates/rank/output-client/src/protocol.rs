@@ -223,8 +223,8 @@ pub enum PathCall {
     CloseWriter {
         path: ProgramPath,
     },
-    /// Ends the job, because a write to the working copy `path` has failed for lack of space.
-    ReportFullDisk {
+    /// Ends the generation, because a write to the working copy `path` has met a full disk or an outage.
+    ReportFailedWrite {
         path: ProgramPath,
         errno: u32,
     },
@@ -244,7 +244,7 @@ impl PathCall {
             Self::Open { path, .. }
             | Self::Inspect { path, .. }
             | Self::ChangeAttributes { path, .. }
-            | Self::ReportFullDisk { path, .. }
+            | Self::ReportFailedWrite { path, .. }
             | Self::ChangeDirectory { path }
             | Self::Resolve { path }
             | Self::ChangeExtendedAttribute { path }
@@ -278,7 +278,7 @@ impl PathCall {
             | Self::CloseReader { path }
             | Self::CloseWriter { path }
             | Self::RefreshCopy { path }
-            | Self::ReportFullDisk { path, .. }
+            | Self::ReportFailedWrite { path, .. }
             | Self::ChangeInput { path }
             | Self::MissLibrary { path }
             | Self::RunStatic { path } => (path, true),

@@ -177,7 +177,8 @@ impl Coordinator {
             && state.counters.fault_count == 0
             && !self.may_lease_be_pending(view)
             && self.get_mount_fault(worker).is_none()
-            && (state.can_drain(worker) || wait_time >= state.config.unrecoverable_timeout / 2);
+            && (state.can_drain(worker) && self.has_healthy_spare(state)
+                || wait_time >= state.config.unrecoverable_timeout / 2);
         let error = self.find_file_system_error(state, worker, true).filter(|_| is_due)?;
         let fault = format!("the file system fails only for this node: {error}");
         self.fence_live_worker(state, worker, FenceReason::Faulty(fault))
