@@ -137,6 +137,8 @@ pub struct Queries {
     pub message_counts: Option<Epoch>,
     /// Each shard holder measures its speed once for this term and round.
     pub speed_probe: Option<(u64, u32)>,
+    /// This epoch is due; each worker echoes it once the shared file system has answered a call.
+    pub mount_check: Option<Epoch>,
 }
 
 /// The whole condition of a member, as far as the coordinator needs it.
@@ -164,6 +166,8 @@ pub struct Report {
     /// Whether this is a worker that has lost a working port, and the job has yet to advance without it.
     pub may_need_lost_port: bool,
     pub mount_fault: Option<MountFault>,
+    /// The answer to `Queries::mount_check`.
+    pub mount_check: Option<Epoch>,
     /// Whether this spare has reached all nodes in its entry of `JobState::broken_links`.
     pub has_verified_links: bool,
     pub stop_requested: bool,

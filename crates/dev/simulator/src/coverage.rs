@@ -90,6 +90,7 @@ pub enum Mark {
     RestartedDuringOutage,
     LeaderElectedDuringOutage,
     OutageEnded,
+    TerminatedDuringOutage,
     OutageTimedOut,
     WorkerWithoutPortReplaced,
     WorkerWithoutMountReplaced,

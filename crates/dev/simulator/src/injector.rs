@@ -296,6 +296,14 @@ impl Simulation<'_> {
         for host in &mut self.hosts {
             host.faults.add_fault(fault, ends_at - random.u64(..=spread));
         }
+        if is_permanent && random.bool() {
+            let time = now + 10 * TIMEOUT + choose_time(random, 30 * TIMEOUT);
+            let signal = JobSignal::create_shared(respare_types::signal::SIGTERM, false);
+            for agent in self.hosts.iter().flat_map(|host| &host.agent) {
+                let input = Input::Request(Request::Signal(signal));
+                self.context.schedule_input(time, agent.peer.incarnation, input);
+            }
+        }
         self.injector.next_outage_at = ends_at + 10 * TIMEOUT;
         self.checker.record_outage(fault, now, ends_at);
         // A worker that alone has written cannot be told from one that alone fails.

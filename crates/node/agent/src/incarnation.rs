@@ -468,6 +468,7 @@ impl EventLoop<'_> {
                     self.components.send_transfer_command(state, command);
                 }
                 Action::RequestSpare { job, request } => self.request_spare(job, request),
+                Action::CheckMount(epoch) => self.components.mount_probe.check_mount(epoch),
                 Action::MeasureSpeed(probe) => self.measure_speed(probe),
                 Action::Emit { event, sequence } => {
                     // On an oversubscribed host, the job's own ranks make each other wait.

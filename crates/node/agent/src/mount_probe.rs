@@ -8,7 +8,7 @@ use respare_protocol::{Input, MountFault};
 use respare_publisher::directory::get_staging_path;
 use respare_publisher::error::is_outage_error;
 use respare_shard::run_in_background;
-use respare_types::JobId;
+use respare_types::{Epoch, JobId};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use rustix::io::Errno;
 use tokio::sync::oneshot;
@@ -110,6 +110,24 @@ impl MountProbe {
         }
     }
 
+    /// Executes `Action::CheckMount`.
+    pub fn check_mount(&self, epoch: Epoch) {
+        let probe = self.clone();
+        tokio::spawn(async move {
+            probe.wait_for_answer().await;
+            probe.inbox.deliver_input(Received::Input(Input::MountChecked(epoch)));
+        });
+    }
+
+    async fn wait_for_answer(&self) {
+        let (sender, mut end) = oneshot::channel::<()>();
+        self.start_probe(move || drop(sender));
+        if timeout(self.failure_timeout, &mut end).await.is_err() {
+            self.report_fault(Some(MountFault::Unresponsive));
+            let _ = end.await;
+        }
+    }
+
     async fn probe_periodically(self) {
         for tick in 1_u64.. {
             sleep(self.failure_timeout).await;
@@ -118,12 +136,7 @@ impl MountProbe {
                 state.is_urgent || state.fault.is_some()
             };
             if is_urgent || tick.is_multiple_of(INTERVAL_FACTOR) {
-                let (sender, mut end) = oneshot::channel::<()>();
-                self.start_probe(move || drop(sender));
-                if timeout(self.failure_timeout, &mut end).await.is_err() {
-                    self.report_fault(Some(MountFault::Unresponsive));
-                    let _ = end.await;
-                }
+                self.wait_for_answer().await;
             }
         }
     }

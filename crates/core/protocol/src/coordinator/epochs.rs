@@ -55,7 +55,8 @@ impl Coordinator {
             Some(open) => self.decide_open_epoch(view, open, run_time),
             None => {
                 let purpose = self.choose_purpose(view, interval_time, run_time)?;
-                Some(Entry::OpenEpoch { generation: state.generation, purpose })
+                (purpose == EpochPurpose::Final || self.check_mounts(state))
+                    .then_some(Entry::OpenEpoch { generation: state.generation, purpose })
             }
         }
     }
@@ -120,7 +121,7 @@ impl Coordinator {
             .any(|report| report.requested_epoch > state.get_saved_epoch());
         match drained {
             Some(member) => Some(EpochPurpose::Drain(member.peer.incarnation)),
-            None if idle_time < get_refusal_delay(state) || self.is_cut_postponed(view) => None,
+            None if idle_time < get_refusal_delay(state) => None,
             None if is_requested => Some(EpochPurpose::Periodic),
             None => (interval_time >= interval? || state.is_epoch_overdue)
                 .then_some(EpochPurpose::Periodic),

@@ -150,6 +150,8 @@ pub struct Counters {
     pub fault_count: u32,
     /// The time spent in past outages with errors of the file system since then.
     pub file_system_wait_time: Duration,
+    /// Whether the job has got SIGTERM since then, other than as an early request to stop.
+    pub has_pending_termination: bool,
     /// The number of the last request for a spare.
     pub last_spare_request: u32,
     /// Requests for spares that have failed since a new node last joined.

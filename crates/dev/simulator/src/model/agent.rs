@@ -244,6 +244,7 @@ impl Simulation<'_> {
             Action::Rank(command) => self.queue_rank_command(host, command),
             Action::Transfer(command) => self.execute_transfer_command(host, command),
             Action::RequestSpare { request, .. } => self.request_spare(host, request),
+            Action::CheckMount(epoch) => self.check_mount(host, epoch),
             Action::MeasureSpeed(probe) => self.measure_speed(host, probe),
             Action::Emit { .. } => {}
             Action::Terminate(termination) => self.terminate_agent(host, termination),

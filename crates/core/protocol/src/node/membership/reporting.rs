@@ -44,6 +44,7 @@ impl<S: Clone> Membership<S> {
             lost_ports: context.lost_ports.iter().map(|port| port.name.clone()).collect(),
             may_need_lost_port: self.ports.update_ports(state, own, &context.lost_ports),
             mount_fault: context.mount_fault.clone(),
+            mount_check: self.services.mount_check,
             has_verified_links: verify_links(state, own, &mut self.prober, now),
             stop_requested: self.requests.contains(&Request::Stop),
             signal: self.requests.iter().find_map(|request| match *request {
