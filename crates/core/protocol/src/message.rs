@@ -213,7 +213,7 @@ pub enum EpochProgress {
 
 /// A node's time for work that is the same on every node, so that it does not depend on how much
 /// of the program's work the node has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Speed {
     /// The CPU time of a fixed computation.
     pub compute_time: Duration,
@@ -224,6 +224,26 @@ pub struct Speed {
     pub elapsed_time: Duration,
     /// The time to exchange a fixed number of bytes with the faster of two peers.
     pub link_time: Option<Duration>,
+    /// The share of the time in which the host, or its idlest rank, was stopped.
+    pub stopped_percent: u32,
+    pub networks: Vec<NetworkSample>,
+}
+
+/// The better results with two peers on a network that the ranks use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkSample {
+    pub interface_name: String,
+    /// `None` for the network of the agents.
+    pub subnet: Option<std::net::IpAddr>,
+    /// Of `DATAGRAM_COUNT`, which are spread over most of the round.
+    pub lost_count: u32,
+    /// Like `Speed::link_time`, for the other networks.
+    pub exchange_time: Option<Duration>,
+}
+
+impl NetworkSample {
+    /// The sum over both directions.
+    pub const DATAGRAM_COUNT: u32 = 384;
 }
 
 /// A member's statement that it holds its complete shard of the open epoch.

@@ -243,7 +243,14 @@ impl Simulation<'_> {
             FaultKind::SlowNode => {
                 // Beyond one, the slow hosts can be the majority, or both peers of a healthy one.
                 let is_first = self.hosts.iter().all(|host| host.slowness.is_none());
-                let kinds = [Slowness::Processor, Slowness::Contention, Slowness::Link];
+                let kinds = [
+                    Slowness::Processor,
+                    Slowness::Contention,
+                    Slowness::Link,
+                    Slowness::MpiLink,
+                    Slowness::FlappingMpiLink,
+                    Slowness::Stops,
+                ];
                 self.hosts[host].slowness = self.hosts[host]
                     .slowness
                     .or(is_first.then(|| choose_value(&mut self.context.random, &kinds)));

@@ -34,6 +34,7 @@ use crate::earlier_job::{VoterRecorder, get_voters_path};
 use crate::ending::{commit_saved_plans, finish_output};
 use crate::event_queue::EventQueue;
 use crate::inbox::{Inbox, Received};
+use crate::link_probe::serve_link_probe;
 use crate::loss_probe::serve_loss_probe;
 use crate::mount_probe::find_hung_mount;
 use crate::outcome_notice::OutcomeNotices;
@@ -259,6 +260,10 @@ impl EventLoop<'_> {
                 Service::SpeedProbe => {
                     let deadline = self.config.job.unrecoverable_timeout;
                     tokio::spawn(timeout(deadline, serve_exchange(accepted.stream)));
+                }
+                Service::LinkProbe => {
+                    let deadline = self.config.job.slow_node_timeout.unwrap_or_default();
+                    tokio::spawn(timeout(deadline, serve_link_probe(accepted.stream)));
                 }
                 Service::LossProbe => {
                     let deadline = 2 * self.config.job.failure_timeout;

@@ -14,6 +14,7 @@ mod ending;
 mod event_queue;
 mod inbox;
 mod incarnation;
+mod link_probe;
 mod loss_probe;
 mod memory_kills;
 mod mount_probe;

@@ -34,6 +34,8 @@ pub enum Service {
     LossProbe,
     /// A request for the time by which the copies of a signal are matched.
     SignalClock,
+    /// A measurement of the loss and the rate of the networks that the ranks use.
+    LinkProbe,
     /// A request for the IP addresses of the node's host.
     HostAddresses,
 }

@@ -54,7 +54,7 @@ impl<S: Clone> Membership<S> {
             is_terminating: self.requests.contains(&Request::Terminate),
             has_direct_termination: self.requests.contains(&Request::ConfirmTermination),
             drain_requests: self.requests.iter().filter_map(get_drained).collect(),
-            speed: self.services.speed,
+            speed: self.services.speed.clone(),
             spare_timeout: context.config.spare_timeout,
             failed_spare_requests: self.services.list_failed_requests(),
             fault: context.fault.clone(),
