@@ -280,6 +280,8 @@ pub enum MountFault {
         /// Whether an outage of the file system or of its network causes this error.
         is_transient: bool,
     },
+    /// Output has failed, and no test write has found space since. No other node would do better.
+    DiskFull(String),
     /// A call has been pending for the failure timeout.
     Unresponsive,
 }

@@ -261,6 +261,12 @@ impl<'a> Components<'a> {
             match &event {
                 RankEvent::RankFailed { failure, .. }
                     if failure.kind == RankFailureKind::Killed => {}
+                RankEvent::RankFailed { failure, .. }
+                    if failure.kind == RankFailureKind::OutputFailed =>
+                {
+                    mount_probe.suspect_full_disk();
+                    mount_probe.probe_before_error()
+                }
                 RankEvent::RankFailed { .. } | RankEvent::Fatal(_) => {
                     mount_probe.probe_before_error()
                 }

@@ -6,7 +6,8 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use procfs::process::Process;
+use procfs::FromRead;
+use procfs::process::{Process, Schedstat};
 use respare_net::{Dialer, Service};
 use respare_protocol::{Speed, SpeedProbe};
 use respare_types::{Peer, Rank};
@@ -84,12 +85,19 @@ async fn measure_link(dialer: &Dialer, probe: &SpeedProbe) -> Option<Duration> {
     times.into_iter().min()
 }
 
+/// Returns the time for which this thread has waited for a CPU.
+fn read_wait_time() -> Option<Duration> {
+    let statistics = Schedstat::from_file("/proc/thread-self/schedstat").ok()?;
+    Some(Duration::from_nanos(statistics.run_delay))
+}
+
+fn measure_wait_since(initial_wait_time: Option<Duration>) -> Option<Duration> {
+    read_wait_time()?.checked_sub(initial_wait_time?)
+}
+
 /// Returns the percentage of random instants within `duration` at which the process `pid` was stopped,
 /// or the whole host. The latter delays a timer by more than its thread has waited for a CPU.
 fn measure_stops(pid: Option<u32>, duration: Duration) -> u32 {
-    let thread_id = rustix::thread::gettid().as_raw_pid();
-    let Ok(thread) = Process::myself().and_then(|it| it.task_from_tid(thread_id)) else { return 0 };
-    let read_wait_time = || Some(Duration::from_nanos(thread.schedstat().ok()?.run_delay));
     let rank = pid.and_then(|pid| Process::new(pid as i32).ok());
     let (started_at, spacing) = (Instant::now(), duration / STOP_SAMPLE_COUNT);
     let (mut stopped_count, mut stopped_until) = (0, started_at);
@@ -99,8 +107,8 @@ fn measure_stops(pid: Option<u32>, duration: Duration) -> u32 {
         if let Some(delay) = instant.checked_duration_since(Instant::now()) {
             std::thread::sleep(delay);
             let woken_at = Instant::now();
-            let wait_times = read_wait_time().zip(initial_wait_time);
-            stopped_until = wait_times.map_or(instant, |(last, first)| woken_at - (last - first));
+            stopped_until =
+                measure_wait_since(initial_wait_time).map_or(instant, |time| woken_at - time);
         }
         let is_rank_stopped = rank.iter().flat_map(Process::stat).any(|status| status.state == 'T');
         stopped_count += u32::from(is_rank_stopped || stopped_until > instant + MAX_TIMER_SLACK);
@@ -149,11 +157,14 @@ async fn measure_exchange(dialer: &Dialer, peer: Peer) -> io::Result<Duration> {
     time_exchange(&mut stream).await
 }
 
+/// The time for which this thread waits for a CPU depends on the ranks, so it does not count.
 pub(crate) async fn time_exchange(mut stream: &mut TcpStream) -> io::Result<Duration> {
-    let started_at = Instant::now();
+    let (started_at, initial_wait_time) = (Instant::now(), read_wait_time());
     copy_exchange_bytes(tokio::io::repeat(0), &mut stream).await?;
     copy_exchange_bytes(&mut stream, tokio::io::sink()).await?;
-    Ok(started_at.elapsed())
+    Ok(started_at
+        .elapsed()
+        .saturating_sub(measure_wait_since(initial_wait_time).unwrap_or_default()))
 }
 
 pub(crate) async fn serve_exchange(stream: std::net::TcpStream) -> io::Result<()> {

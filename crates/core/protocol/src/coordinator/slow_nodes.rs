@@ -152,6 +152,10 @@ impl Reference {
         }
     }
 
+    fn get_network_medians(&self, sample: &NetworkSample) -> (f64, f64) {
+        self.networks.get(&sample.subnet).copied().unwrap_or((f64::INFINITY, f64::INFINITY))
+    }
+
     fn find_intermittent_fault(&self, speed: &Speed) -> Option<String> {
         let percent = speed.stopped_percent;
         if f64::from(percent) >= MINIMUM_STOPPED_PERCENT + 2.0 * self.stopped_percent {
@@ -160,7 +164,7 @@ impl Reference {
         let NetworkSample { interface_name, lost_count, .. } =
             speed.networks.iter().find(|it| {
                 f64::from(it.lost_count)
-                    >= MINIMUM_LOST_COUNT + LINK_FACTOR * self.networks[&it.subnet].0
+                    >= MINIMUM_LOST_COUNT + LINK_FACTOR * self.get_network_medians(it).0
             })?;
         let count = NetworkSample::DATAGRAM_COUNT;
         Some(format!("its link {interface_name} loses {lost_count} of {count} packets"))
@@ -178,7 +182,7 @@ impl Reference {
             return Some(format!("it computes {ratio:.1} times slower than the median worker"));
         }
         speed.networks.iter().find_map(|sample| {
-            let ratio = find_link_ratio(sample.exchange_time, self.networks[&sample.subnet].1)?;
+            let ratio = find_link_ratio(sample.exchange_time, self.get_network_medians(sample).1)?;
             let name = &sample.interface_name;
             Some(format!("its link {name} is {ratio:.1} times slower than the median worker's"))
         })
@@ -236,6 +240,13 @@ mod tests {
             assert_eq!(list_degraded_nodes([degraded; 3]), [0; 0], "{degraded:?}");
         }
         assert_eq!(list_degraded_nodes([[0, 2, 0], [1, 19, 12], [0, 2, 0]]), [0; 0]);
+    }
+
+    #[test]
+    fn a_network_that_no_worker_uses_does_not_count() {
+        let networks = vec![NetworkSample { lost_count: 100, ..Default::default() }];
+        let (worker, parity) = (Speed::default(), Speed { networks, ..Speed::default() });
+        assert!(compare_speeds(&[(true, &worker), (false, &parity)]).iter().all(Option::is_none));
     }
 
     #[test]

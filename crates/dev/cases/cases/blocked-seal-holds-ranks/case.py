@@ -1,6 +1,6 @@
 from outage_job import FileSystemOutageJob
 
-SEAL_PATTERN = "^output write .*/seal-time$"
+SEAL_PATTERN = "^publisher fsync .*/sealed"
 
 job = FileSystemOutageJob(["--checkpoint-mode", "blocking"], file_name="log")
 job.environment["KEEP_FILE_OPEN"] = "1"

@@ -3,7 +3,7 @@ from outage_job import FileSystemOutageJob
 job = FileSystemOutageJob([])
 job.start_job()
 # An epoch that is already open can still finish, since it sets no times.
-trigger_path = job.start_fault("block", pattern=" utimens /.respare/staging-[^/]*$")
+trigger_path = job.start_fault("block", pattern=" utimens .*/staging-[^/]*$")
 epoch_count = len(job.read_events("epoch_started"))
 job.wait_for_outage("unresponsive_file_system")
 started_epochs = job.read_events("epoch_started")
