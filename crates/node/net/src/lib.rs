@@ -34,10 +34,10 @@ pub enum Service {
     LossProbe,
     /// A request for the time by which the copies of a signal are matched.
     SignalClock,
+    /// An operator's request for the details of the node's host, or a rank's latest stdout.
+    Inspection,
     /// A measurement of the loss and the rate of the networks that the ranks use.
     LinkProbe,
-    /// A request for the IP addresses of the node's host.
-    HostAddresses,
 }
 
 /// An incoming connection that has passed the handshake.
