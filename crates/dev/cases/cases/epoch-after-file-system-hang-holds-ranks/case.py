@@ -10,7 +10,8 @@ started_epochs = job.read_events("epoch_started")
 # One more epoch can have been missing in the event log, and one can have had its answers.
 job.check_value("starts_no_epoch", len(started_epochs) <= epoch_count + 2, True)
 job.require_condition("has_no_open_epoch", lambda: job.read_events("epoch_saved", "epoch_aborted")[-1]["epoch"] >= started_epochs[-1]["epoch"])
-job.start_fault("block", host=None, pattern=".")
+# The exception is the program's own `access`.
+job.start_fault("block", pattern="^[^m]")
 job.wait_for_steps()
 trigger_path.unlink()
 job.wait_for_new_epoch()
