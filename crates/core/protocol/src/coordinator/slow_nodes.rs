@@ -171,15 +171,17 @@ impl Reference {
     }
 
     fn find_worker_slowness(&self, speed: &Speed) -> Option<String> {
-        let mut ratio = speed.compute_time.as_secs_f64() / self.compute_time;
+        let mut compute_ratio = speed.compute_time.as_secs_f64() / self.compute_time;
         // A rank that mostly sleeps waits long for its little work, which delays nobody.
         if speed.wait_time * 4 > speed.elapsed_time {
-            ratio *= get_contention(speed) / self.contention;
+            compute_ratio *= get_contention(speed) / self.contention;
         }
         // Only busy ranks can delay the job, and an idle CPU may run at a low clock rate.
         let is_busy = (speed.run_time + speed.wait_time) * 2 > speed.elapsed_time;
-        if is_busy && ratio >= COMPUTE_FACTOR {
-            return Some(format!("it computes {ratio:.1} times slower than the median worker"));
+        if is_busy && compute_ratio >= COMPUTE_FACTOR {
+            return Some(format!(
+                "it computes {compute_ratio:.1} times slower than the median worker"
+            ));
         }
         speed.networks.iter().find_map(|sample| {
             let ratio = find_link_ratio(sample.exchange_time, self.get_network_medians(sample).1)?;

@@ -8,7 +8,7 @@ from outage_job import OutageJob
 job = OutageJob(["--checkpoint-interval", "2s", "--failure-timeout", "5s", "--slow-node-timeout", os.environ.get("SLOW_NODE_TIMEOUT", "10s")])
 job.add_mpi_network()
 job.start_job(epoch_count=2)
-EXPECTED_REASONS = {"loss": "eth1 loses", "rate": "eth1 is", "flapping": "eth1 loses", "stops": "is stopped"}
+EXPECTED_REASONS = {"loss": "eth1 loses", "rate": "link eth1", "flapping": "eth1 loses", "stops": "is stopped"}
 
 
 def run_fault_cycle(fault, host):
