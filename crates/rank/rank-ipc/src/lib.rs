@@ -13,6 +13,7 @@ mod image_functions;
 mod lease;
 mod mapping_cache;
 mod message;
+pub mod process_tree;
 mod region_table;
 mod shared_statuses;
 mod signal_gate;
