@@ -68,7 +68,6 @@ fn prepare_for_cuts() {
     thread_pointer::detect_write_instruction();
     thread_state::find_libc_layout();
     crate::interpose::initialize();
-    std::sync::LazyLock::force(&crate::lease::VDSO_CLOCK);
     crate::staging::find_library();
     let result = crate::loader::find_loaded_objects()
         .and_then(|()| crate::interpose::redirect_execve())
@@ -195,6 +194,7 @@ fn start_lower_half(prepared: &mut PreparedLowerHalf<'_>, thread: &ThreadState) 
 pub(crate) fn become_rank(launch: Option<&MpiLaunch>) -> c_int {
     let mut prepared = find_lower_half().is_none().then(|| {
         crate::interpose::emulate_dumpable_flag();
+        std::sync::LazyLock::force(&crate::lease::VDSO_CLOCK);
         // A direct system call can have installed a handler since the start.
         signals::wrap_handlers().unwrap_or_else(|error| {
             fail_unsupported(&format!("cannot be split for images: {error}"))
