@@ -71,7 +71,7 @@ impl FailureLedger {
 
     /// Returns whether the nodes without a fault are too few for the ranks.
     fn lacks_workers(&self) -> bool {
-        let nodes = self.cluster.list_nodes(|_| true).into_iter();
+        let nodes = self.cluster.list_nodes(|node| node.role.is_some()).into_iter();
         nodes.filter(|&node| !self.is_impaired(node)).count()
             < self.cluster.list_nodes(|node| !node.ranks.is_empty()).len()
     }
