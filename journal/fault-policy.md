@@ -85,4 +85,3 @@ But the replacement was useless. `find_failing_worker` should require a spare th
 - Replacements can put more than m members of a stripe on neighboring hosts. Spreading the spares cannot prevent that: with two alternating stripes and m = 2, any
   4 neighbors that include a spare already have 2 members of one stripe. A member has to move back, by a handover, once a host has returned.
 - A link that is slow or flaps but makes no rank fail, and one rank that hangs while the others spin, need `--step-timeout`.
-- Parity does not move to the workers when the spares run out.

@@ -51,8 +51,8 @@ fn a_voter_is_replaced_after_the_log_is_compacted() {
 
 #[test]
 fn a_late_report_of_a_corrupt_shard_spares_its_replacement() {
-    let summary = run_schedules(60_397_551..60_397_552, Focus::Everything);
-    check_scenario(summary, Mark::RebuiltShardReportedLost);
+    assert_eq!(run_schedule(60_397_551, Focus::Everything, false).violations, []);
+    check_scenario(run_schedules(600..1200, Focus::NoSpares), Mark::RebuiltShardReportedLost);
 }
 
 #[test]

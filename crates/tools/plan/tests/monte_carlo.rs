@@ -244,9 +244,14 @@ fn several_nodes_fail_at_once() {
             max_ratio,
         );
     }
-    for (size, max_ratio) in [(2, 1.2), (3, 1.4), (4, 1.4)] {
+}
+
+/// A stripe also loses the parity nodes that it gives to the other, like one more node of a failure.
+#[test]
+fn several_nodes_fail_at_once_without_spares() {
+    for size in 2..=4 {
         let model = create_model(0, Some(HOUR), 0.05);
-        check_model(FailureModel { multiple_failure_size: size, ..model }, max_ratio);
+        check_model(FailureModel { multiple_failure_size: size, ..model }, 1.4);
     }
 }
 
