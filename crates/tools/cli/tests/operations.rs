@@ -141,7 +141,7 @@ fn plan_offers_three_extra_nodes_unless_a_failure_domain_exceeds_them() {
 fn run_prints_its_risk_if_it_knows_the_failure_rate() {
     let command = create_ocean_command(10).with_option("--ranks", 5);
     let result = command.with_option("--mean-time-between-failures", "12h").run(TIMEOUT).unwrap();
-    let prefix = "WARNING: the chance that node failures end this run within 24.0 h is ";
+    let prefix = "WARNING: the chance that node failures end this run within 24.00 h is ";
     let (_, rest) = result.stderr.split_once(prefix).expect(&result.stderr);
     let percentage: f64 = rest.split_once('%').unwrap().0.parse().unwrap();
     let job = "--ranks 5 --spares 2 --mean-time-between-failures 12h --run-length 24h";
