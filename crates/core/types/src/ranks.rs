@@ -61,6 +61,8 @@ pub enum RankCommand<S> {
     /// Stops every rank from passing a checkpoint call that the supervisor chooses and reports.
     HoldRanks {
         epoch: Epoch,
+        /// The current checkpoint interval, which bounds the delay of the cut.
+        interval: Option<Duration>,
     },
     TakeSnapshot {
         epoch: Epoch,

@@ -76,6 +76,8 @@ pub(crate) enum TaskResult {
     AllWorkersWaited,
     GrowthSampleDue,
     HangDecided(Option<u8>),
+    LateCutReported(Vec<crate::late_cut::Report>),
+    ForcingDue,
     RestartFilesCopied(Rank, Result<TempDir, ReadError>),
     RestartFilesChecksummed(Epoch, Rank, io::Result<Vec<Part>>),
     CutAgreed {

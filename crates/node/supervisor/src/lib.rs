@@ -19,6 +19,7 @@ mod handle;
 mod hang;
 mod images;
 mod interception;
+mod late_cut;
 mod launch;
 mod output;
 mod pause;

@@ -8,6 +8,7 @@
 pub mod checkpoint_calls;
 mod cut;
 mod environment;
+mod forced_cut;
 pub mod interpose;
 mod libraries;
 mod loader;
@@ -34,6 +35,7 @@ pub use cut::{
     decline_requested_cut, enter_world_collective, is_cut_requested, record_operation,
     report_waiting, take_requested_cut,
 };
+pub use forced_cut::get_late_cut_state;
 pub use lower::{call_lower, call_upper, find_lower_symbol};
 pub use process::{
     fail_generation, fail_unsupported, finish_mpi, finish_process, initialize_process, is_enabled,

@@ -57,11 +57,14 @@ pub(crate) fn check_cut() -> Option<&'static str> {
     library.has_foreign_filter.load(Acquire).then_some("has installed a seccomp filter")
 }
 
+/// Returns whether any thread is inside a call on a staged path.
+pub(crate) fn is_in_call() -> bool {
+    LIBRARY.get().into_iter().flatten().any(|library| library.call_count.load(Acquire) > 0)
+}
+
 /// Suspends the other threads at a time when none is inside a call on a staged path, or holds
 /// the lock of the locale.
 pub(crate) fn suspend_outside_calls() -> Suspension {
-    let is_in_call =
-        || LIBRARY.get().into_iter().flatten().any(|library| library.call_count.load(Acquire) > 0);
     for _ in 0..MAX_ATTEMPT_COUNT {
         let suspension = Suspension::begin();
         if !is_in_call() && !crate::interpose::is_in_locale_call() || suspension.obstacle.is_some()

@@ -18,7 +18,7 @@ use respare_image_abi::system_call::{
     get_process_id, get_thread_id, invoke, wait_for_change, wake_waiters,
 };
 use respare_image_abi::{LowerHalf, WINDOW, thread_pointer};
-use respare_rank_ipc::MonotonicTime;
+use respare_rank_ipc::{FORCED_CUT_MARKER, MonotonicTime};
 use rustix::fs::{Mode, OFlags, RawDir};
 
 use crate::lower::{set_lower_half, with_lower_half};
@@ -105,6 +105,9 @@ extern "C" fn handle_signal(signal: c_int, information: &libc::siginfo_t, contex
     storage.suspension_count.fetch_add(1, Relaxed);
     if storage.critical_depth.load(Relaxed) == 0 {
         run_on_runtime_stack(SUSPENSION_STACK_BYTES, || wait_in_handler(context));
+        if information.si_errno == FORCED_CUT_MARKER {
+            crate::forced_cut::serve_forced_cut(context);
+        }
     }
 }
 
@@ -168,6 +171,7 @@ fn run_suspended(sequence: u32, mut operation: impl FnMut(&ThreadState)) -> bool
         // The image includes the critical sections that `operation` had open.
         get_thread_storage().critical_depth.store(critical_depth, Relaxed);
         state.restore();
+        crate::forced_cut::publish_thread();
     }
     state.resume();
     is_restored
@@ -185,7 +189,7 @@ extern "C" fn return_from_signal() {
     naked_asm!("mov rax, {}", "syscall", const libc::SYS_rt_sigreturn)
 }
 
-fn install_handler() {
+pub(crate) fn install_handler() {
     let action = SignalAction {
         handler: handle_signal as *const () as usize,
         flags: (libc::SA_SIGINFO | libc::SA_RESTART) as u64 | SA_RESTORER,

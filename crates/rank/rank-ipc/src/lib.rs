@@ -10,6 +10,7 @@ mod file_digest;
 pub mod finalization;
 mod image;
 mod image_functions;
+mod late_cut;
 mod mapping_cache;
 mod message;
 mod region_table;
@@ -25,6 +26,7 @@ pub use control_block::{ControlBlock, NO_LIMIT, SharedControlBlock};
 pub use file_digest::FileDigest;
 pub use image::{ImageTrailer, LaunchRecord, MpiLaunch};
 pub use image_functions::ImageFunctions;
+pub use late_cut::{CollectiveId, FORCED_CUT_MARKER, GUARD_COUNT, LateCutState};
 pub use mapping_cache::{MappingCache, choose_copy_thread_count};
 pub use message::{
     CallArrival, Greeting, LINK_VERSION, LiveSnapshot, MonotonicTime, RankIdentity, RankMessage,

@@ -115,7 +115,7 @@ impl Supervisor {
                 ranks.signal_command_count += 1;
                 ranks.signal_count = ranks.signal_count.max(ranks.signal_command_count);
             }
-            RankCommand::HoldRanks { epoch } => {
+            RankCommand::HoldRanks { epoch, .. } => {
                 assert!(self.snapshot.is_none(), "contract: HoldRanks during an epoch");
                 let call = self
                     .ranks

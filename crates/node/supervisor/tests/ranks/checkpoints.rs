@@ -94,7 +94,7 @@ fn discards_at_any_point_lose_nothing() {
             0 => drop(cluster.hold_ranks()),
             1 => {
                 cluster.epoch.0 += 1;
-                cluster.broadcast(RankCommand::HoldRanks { epoch: cluster.epoch });
+                cluster.broadcast(RankCommand::HoldRanks { epoch: cluster.epoch, interval: None });
             }
             2 => {
                 cluster.request_snapshots(mode, round % 3 == 0, 0);
@@ -205,13 +205,13 @@ fn unequal_steps_are_an_error() {
 fn memory_budget_limits_the_mode() {
     // The two ranks of node 0 have 350,001 bytes of state at step 0.
     let mut cluster = Cluster::start(&["safe"], |config| config.memory_budget_bytes = 800_000);
-    cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1) });
+    cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1), interval: None });
     assert!(
         !wait_for!(cluster.nodes[0], RankEvent::CallLimit { background_fits, .. } => background_fits)
     );
 
     let mut cluster = Cluster::start(&["safe"], |config| config.memory_budget_bytes = 600_000);
-    cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1) });
+    cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1), interval: None });
     let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
     assert!(
         message.contains("not enough memory") && message.contains("--ranks-per-node"),

@@ -185,7 +185,7 @@ impl Cluster {
     /// Opens an epoch and returns its earliest cut.
     pub fn hold_ranks(&mut self) -> u64 {
         self.epoch.0 += 1;
-        self.broadcast(RankCommand::HoldRanks { epoch: self.epoch });
+        self.broadcast(RankCommand::HoldRanks { epoch: self.epoch, interval: None });
         let get_limit = |node: &mut Node| wait_for!(node, RankEvent::CallLimit { epoch, call, .. } if epoch == self.epoch => call);
         self.nodes.iter_mut().map(get_limit).max().unwrap()
     }

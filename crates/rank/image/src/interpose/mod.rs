@@ -59,7 +59,7 @@ pub(crate) use self::clocks::read_host_time;
 pub(crate) use self::dumpable_flag::emulate_dumpable_flag;
 pub(crate) use self::exec::redirect_execve;
 pub(crate) use self::identity::translate_sender;
-pub(crate) use self::lock_owners::is_in_locale_call;
+pub(crate) use self::lock_owners::{is_in_locale_call, is_loader_locked};
 pub(crate) use self::main_thread::{delay_main_thread_exit, has_main_thread_exited};
 use crate::thread_storage::get_thread_storage;
 
@@ -80,7 +80,7 @@ fn get_record() -> &'static ThreadRecord {
 }
 
 #[inline]
-fn get_restore_count() -> u32 {
+pub(crate) fn get_restore_count() -> u32 {
     RESTORE_COUNT.load(Relaxed)
 }
 

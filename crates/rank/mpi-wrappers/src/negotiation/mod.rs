@@ -214,6 +214,12 @@ impl Negotiator {
         self.sequences.set_min_count(id, min_count, outbox);
     }
 
+    /// Makes the rank settle at once, since others serve the cut only for a short time.
+    pub fn cancel_delays(&mut self) {
+        self.grace_period = Duration::ZERO;
+        self.cooldown_end = Duration::ZERO;
+    }
+
     /// Returns `false` after the decision, since later messages belong to the next negotiation.
     pub fn accepts_messages(&self) -> bool {
         !matches!(self.phase, Phase::Decided(_))
@@ -262,7 +268,11 @@ impl Negotiator {
         let must_continue = self.sequences.is_behind();
         let can_vote = !must_continue && !activity.is_in_collective;
         self.arm(now);
-        if self.phase == Phase::Settling && self.is_settled(now, activity, can_vote) {
+        // A rank that is behind keeps the root from declining, and its supervisor bounds the delay.
+        if self.phase == Phase::Settling
+            && !must_continue
+            && self.is_settled(now, activity, can_vote)
+        {
             let is_root = !self.send_to_parent(Message::Settled { round: self.round });
             self.phase = if is_root { Phase::FreezeRequested } else { Phase::Settled };
         }

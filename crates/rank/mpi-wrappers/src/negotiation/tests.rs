@@ -297,7 +297,7 @@ fn dependencies_outside_mpi_do_not_deadlock() {
 }
 
 #[test]
-fn collective_that_stays_incomplete_is_declined() {
+fn collective_that_only_some_ranks_have_begun_is_neither_cut_nor_declined() {
     let mut model = Model::new(1);
     assert!(model.ranks.len() > 1);
     model.signals.push(true);
@@ -306,7 +306,7 @@ fn collective_that_stays_incomplete_is_declined() {
     }
     model.add_collective(0, Instruction::StartNonblocking(0));
     let (cut_count, decline_count) = model.run();
-    assert!(cut_count == 0 && decline_count > 0, "{cut_count} cuts, {decline_count} declines");
+    assert!(cut_count == 0 && decline_count == 0, "{cut_count} cuts, {decline_count} declines");
 }
 
 #[test]

@@ -91,7 +91,7 @@ impl Job {
     /// Returns the earliest call for the new epoch, and whether background mode fits.
     fn open_epoch(&mut self) -> Result<(u64, bool), RunError> {
         self.epoch.0 += 1;
-        self.supervisor.send(RankCommand::HoldRanks { epoch: self.epoch });
+        self.supervisor.send(RankCommand::HoldRanks { epoch: self.epoch, interval: None });
         self.wait_for(|event| match event {
             RankEvent::CallLimit { call, background_fits, .. } => Some((call, background_fits)),
             _ => None,

@@ -148,7 +148,8 @@ impl<S: Clone> Participant<S> {
                 message_counts: Vec::new(),
             });
             if open.cut.is_none() {
-                context.push_action(Action::Rank(RankCommand::HoldRanks { epoch }));
+                let interval = state.get_checkpoint_interval(state.run_time);
+                context.push_action(Action::Rank(RankCommand::HoldRanks { epoch, interval }));
             }
         }
         if let Some((snapshot, cut)) = self.snapshot.as_mut().zip(open.cut)

@@ -1,0 +1,99 @@
+//! Epochs are saved, and restore correctly, whatever one rank does while the others work.
+
+use anyhow::{Context, Result};
+use respare_driver::{Event, Job, Rank, Signal, poll_until};
+use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path, test_every_mpi};
+
+/// The first can have been cut, and the second requested, before the wait.
+const EPOCH_COUNT: usize = 3;
+
+fn wait_for_new_epochs(job: &mut Job) -> Result<()> {
+    job.skip_events()?;
+    for _ in 0..EPOCH_COUNT {
+        job.wait_for_event(TIMEOUT, |event| matches!(event, Event::EpochSaved { .. }))?;
+    }
+    Ok(())
+}
+
+fn sort_lines(text: &str) -> Vec<&str> {
+    let mut lines = Vec::from_iter(text.lines());
+    lines.sort_unstable();
+    lines
+}
+
+/// Kills the last rank's worker once epochs are saved during its stall. The stall itself causes
+/// `expected_rollback_count` rollbacks.
+fn check_program(program: &Program, expected_rollback_count: usize) -> Result<()> {
+    let (expected_stdout, expected_directory) = program.run_reference()?;
+    let mut job = program.start_throttled()?;
+    let is_idle = || Ok(job.read_stderr().contains("last rank is idle").then_some(()));
+    poll_until(TIMEOUT, is_idle)?.context("the last rank has not become idle")?;
+    wait_for_new_epochs(&mut job)?;
+    let node = job.get_cluster().find_worker(Rank(3)).context("rank 3 has no worker")?;
+    job.signal_node(node, Signal::KILL)?;
+    job.wait_for_event(TIMEOUT, |event| matches!(event, Event::RecoveryCompleted { .. }))?;
+    wait_for_new_epochs(&mut job)?;
+    std::fs::remove_file(program.get_path("throttled"))?;
+    let result = job.wait(TIMEOUT)?;
+    result.check_success()?;
+    assert_eq!(sort_lines(str::from_utf8(&result.stdout)?), sort_lines(&expected_stdout));
+    let [file, expected_file] = [&result.output_directory, &expected_directory]
+        .map(|directory| std::fs::read(directory.join("result")).ok());
+    assert_eq!(file, expected_file);
+    let stderr = &result.stderr;
+    let rollback_count = stderr.matches("for a whole checkpoint interval").count();
+    let recovery_count =
+        result.count_events(|event| matches!(event, Event::RecoveryStarted { .. }));
+    // As in `Program::run_under_kills`, a kill can start two recoveries.
+    assert!(
+        rollback_count == expected_rollback_count && recovery_count <= rollback_count + 2,
+        "{stderr}"
+    );
+    Ok(())
+}
+
+fn check_stall(mpi: Mpi, variant: &str, expected_rollback_count: usize) -> Result<()> {
+    let program = Program::compile(mpi, &get_program_path("stalls.c"), &[])?;
+    check_program(&program.with_argument(variant), expected_rollback_count)
+}
+
+/// MPICH 5 has another order in its nonblocking sums, and in a communicator's first ones.
+#[test]
+fn guarded_sums_have_the_bits_of_mpiexec() -> Result<()> {
+    for mpi in [Mpi::Mpich4, Mpi::Mpich5, Mpi::OpenMpi5] {
+        let mut program =
+            Program::compile(mpi, &get_program_path("stalls.c"), &["-DOPERATION=MPI_SUM"])?;
+        program.options.push(("--ranks-per-node", program.rank_count.to_string()));
+        check_program(&program.with_argument("rank_in_allreduce"), 1)?;
+    }
+    Ok(())
+}
+
+test_every_mpi!(rank_in_allreduce, |mpi| check_stall(mpi, "rank_in_allreduce", 1));
+test_every_mpi!(rank_in_file_write, |mpi| check_stall(mpi, "rank_in_file_write", 1));
+test_every_mpi!(sender_in_receive, |mpi| check_stall(mpi, "sender_in_receive", 1));
+test_every_mpi!(root_that_needs_early_sender, |mpi| check_stall(
+    mpi,
+    "root_that_needs_early_sender",
+    1
+));
+test_every_mpi!(pending_duplication, |mpi| check_stall(mpi, "pending_duplication", 1));
+test_every_mpi!(pending_collectives, |mpi| check_stall(mpi, "pending_collectives", 0));
+test_every_mpi!(computing_rank, |mpi| check_stall(mpi, "computing_rank", 0));
+
+#[test]
+fn blocked_rank_is_rolled_back_once_before_its_cuts_are_forced() -> Result<()> {
+    check_stall(Mpi::OpenMpi4, "blocked_rank", 1)
+}
+
+#[test]
+fn refusals_of_forced_cuts_do_not_end_the_job() -> Result<()> {
+    let mut program = Program::compile(Mpi::OpenMpi4, &get_program_path("stalls.c"), &[])?;
+    program.rank_count = 1;
+    program.arguments.push("child_process".into());
+    let job = program.start_throttled()?;
+    let has_warned = || Ok(job.read_stderr().contains("protection is aging; every").then_some(()));
+    poll_until(TIMEOUT, has_warned)?.with_context(|| job.read_stderr())?;
+    std::fs::remove_file(program.get_path("throttled"))?;
+    job.wait(TIMEOUT)?.check_success()
+}
