@@ -1,5 +1,7 @@
 //! Epochs are saved, and restore correctly, whatever one rank does while the others work.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use respare_driver::{Event, Job, Rank, Signal, poll_until};
 use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path, test_every_mpi};
@@ -84,6 +86,50 @@ test_every_mpi!(computing_rank, |mpi| check_stall(mpi, "computing_rank", 0));
 #[test]
 fn blocked_rank_is_rolled_back_once_before_its_cuts_are_forced() -> Result<()> {
     check_stall(Mpi::OpenMpi4, "blocked_rank", 1)
+}
+
+const HANG_MESSAGE: &str = "rank 3 has made no MPI call";
+
+/// The first timeout for a hung rank is 6 s.
+fn compile_hang(mpi: Mpi, variant: &str) -> Result<Program> {
+    let mut program = Program::compile(mpi, &get_program_path("hangs.c"), &[])?;
+    program.options.push(("--failure-timeout", "200ms".into()));
+    Ok(program.with_argument(variant))
+}
+
+/// Requires the output of `mpiexec` after one rollback for the silent rank.
+fn check_hang(program: &Program, run: impl FnOnce(&mut Job) -> Result<()>) -> Result<()> {
+    let (expected_stdout, _) = program.run_reference()?;
+    let mut job = program.start_throttled()?;
+    run(&mut job)?;
+    let result = job.wait(TIMEOUT)?;
+    result.check_success()?;
+    assert_eq!(sort_lines(str::from_utf8(&result.stdout)?), sort_lines(&expected_stdout));
+    assert_eq!(result.stderr.matches(HANG_MESSAGE).count(), 1, "{}", result.stderr);
+    Ok(())
+}
+
+#[test]
+fn rank_that_hangs_in_a_loop_is_rolled_back() -> Result<()> {
+    check_hang(&compile_hang(Mpi::OpenMpi4, "spinning_rank")?, |_| Ok(()))
+}
+
+#[test]
+fn rank_that_blocks_while_the_others_poll_is_rolled_back() -> Result<()> {
+    check_hang(&compile_hang(Mpi::Mpich4, "blocked_rank")?, |_| Ok(()))
+}
+
+#[test]
+fn long_step_of_one_rank_is_rolled_back_once_and_then_saved() -> Result<()> {
+    let program = compile_hang(Mpi::OpenMpi4, "long_step")?;
+    check_hang(&program, |job| {
+        let has_rolled_back = || Ok(job.read_stderr().contains(HANG_MESSAGE).then_some(()));
+        poll_until(TIMEOUT, has_rolled_back)?.with_context(|| job.read_stderr())?;
+        // The repeated step outlasts two more timeouts.
+        std::thread::sleep(Duration::from_secs(15));
+        wait_for_new_epochs(job)?;
+        Ok(std::fs::remove_file(program.get_path("throttled"))?)
+    })
 }
 
 #[test]

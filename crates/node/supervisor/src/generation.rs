@@ -207,7 +207,7 @@ impl Worker {
             }
             RankCommand::SendSignal(delivery) => self.queue_signal(delivery),
             RankCommand::HoldRanks { epoch, interval } => {
-                self.late_cuts.checkpoint_interval = interval;
+                self.late_cuts.record_opening(epoch, interval);
                 self.hold_ranks(epoch);
             }
             RankCommand::TakeSnapshot { epoch, cut } => self.take_snapshot(epoch, cut),
@@ -367,6 +367,7 @@ impl Worker {
             (_, RankMessage::CutRefused { obstacle, is_transient }) => {
                 self.handle_refusal(index, &obstacle, is_transient);
             }
+            (_, RankMessage::FilesReferenced(files)) => self.record_referenced_files(files),
             (_, RankMessage::RestoreFailed) => self.reject_lent_snapshot(index),
             (_, RankMessage::RequestChannel { peer }) => self.open_channel(index, peer),
             (_, RankMessage::ChannelBroken { description }) => {

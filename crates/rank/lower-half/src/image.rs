@@ -152,6 +152,7 @@ impl Imager {
             self.audit.capture(&files, self.find_ranks().as_deref()).map_err(create_refusal)?;
         self.placement = update_placement(&self.placement, &memory.space.extents);
         memory.space.extents.clone_from(&self.placement);
+        report_referenced_files(self.link, &memory.space, &kernel_state);
         let resume_address = process.resume as usize;
         let description = ProcessDescription {
             space: &memory.space,
@@ -213,6 +214,7 @@ impl Imager {
             })
         });
         let description = description.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        report_referenced_files(self.link, &description.space, &description.kernel_state);
         // The first `MPI_Init` has printed the same text, so it is discarded.
         // SAFETY: a null pointer selects all streams of the lower half.
         unsafe { libc::fflush(std::ptr::null_mut()) };
@@ -235,6 +237,11 @@ impl Imager {
 
 fn create_refusal(obstacle: Obstacle) -> RankMessage {
     RankMessage::CutRefused { obstacle: obstacle.to_string(), is_transient: obstacle.is_transient }
+}
+
+fn report_referenced_files(link: &AgentLink, space: &AddressSpace, kernel_state: &KernelState) {
+    let files = kernel_state.list_inputs().chain(space.list_files());
+    link.send(&RankMessage::FilesReferenced(files.collect()));
 }
 
 /// Waits for an intact image, and fills the upper half from it.

@@ -54,5 +54,6 @@ mod replay;
 pub mod request;
 mod required_variables;
 pub mod state;
+mod tool_interface;
 mod topology;
 mod window;

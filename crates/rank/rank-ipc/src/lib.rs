@@ -13,6 +13,7 @@ mod image_functions;
 mod late_cut;
 mod mapping_cache;
 mod message;
+mod referenced_file;
 mod region_table;
 mod shared_statuses;
 mod signal_gate;
@@ -32,6 +33,7 @@ pub use message::{
     CallArrival, Greeting, LINK_VERSION, LiveSnapshot, MonotonicTime, RankIdentity, RankMessage,
     ResumeState, SnapshotSize, SnapshotSource, SupervisorMessage,
 };
+pub use referenced_file::ReferencedFile;
 pub use region_table::{RegionTable, encode_header};
 pub use shared_statuses::{MpichStatus, SharedStatuses};
 pub use signal_gate::SignalGate;

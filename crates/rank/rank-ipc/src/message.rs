@@ -122,6 +122,8 @@ pub enum RankMessage {
         obstacle: String,
         is_transient: bool,
     },
+    /// Images: precedes `CutPrepared`, and the first `Computing` after a restore.
+    FilesReferenced(Vec<crate::ReferencedFile>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

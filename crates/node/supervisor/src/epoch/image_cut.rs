@@ -143,7 +143,7 @@ impl Worker {
     /// no work, and says nothing about the state that the program holds while it computes.
     pub(super) fn record_commit(&mut self, is_requested: bool) {
         self.checkpoints.refusals = None;
-        self.late_cuts.committed_at = self.get_run_time();
+        self.late_cuts.record_commit(self.get_run_time());
         self.checkpoints.has_useful_epoch |= !is_requested || self.checkpoints.has_saved_shard;
     }
 }

@@ -1,25 +1,28 @@
-//! Bounds the time that ranks with images take to find a cut; see [`LateCutState`] for the terms.
+//! Bounds the time that ranks with images take to find a cut, and rolls back a rank that hangs outside
+//! MPI; see [`LateCutState`] for the terms.
 //!
-//! A worker whose cut is late, or whose guarded ranks are all idle, contributes a report to the next round. A
-//! round is an allgather, so a job whose cuts are punctual has none. [`policy`] chooses the remedy.
+//! A worker whose cut is late, or whose ranks have long been inactive, contributes a report to the next round.
+//! A round is an allgather, so a job whose cuts are punctual has none. [`policy`] chooses the remedy.
 
+mod activity;
 mod policy;
 mod rank_thread;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use respare_rank_ipc::{CollectiveId, ControlBlock, GUARD_COUNT, LateCutState};
+use respare_rank_ipc::{CollectiveId, ControlBlock, GUARD_COUNT, LateCutState, ReferencedFile};
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use respare_types::{Epoch, Rank};
 
+use self::activity::{ActivityTimers, RankActivity};
 pub(crate) use self::policy::Report;
 use self::policy::{History, Remedy, Stall};
 use self::rank_thread::ThreadSample;
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
-use crate::rank::LocalRank;
+use crate::rank::{LocalRank, Stage};
 
 /// A stall lasts for this many rounds after its first report. One more makes a checkpoint interval.
 const RECENT_ROUND_COUNT: usize = 4;
@@ -27,6 +30,10 @@ const RECENT_ROUND_COUNT: usize = 4;
 const MIN_ROUND_PERIOD: Duration = Duration::from_millis(200);
 /// Ranks that rarely communicate may only be slow, so their cut must be this late for a rollback.
 const MIN_QUIET_ROLLBACK_DELAY: Duration = Duration::from_secs(30);
+/// The shortest timeout for a hung rank, in failure timeouts.
+const MIN_HANG_FACTOR: u32 = 30;
+/// The same if a rollback can repeat writes that are not staged.
+const MIN_UNSTAGED_HANG_FACTOR: u32 = 300;
 /// Most ranks reach an MPI call within this time, where a cut has the fewest obstacles.
 const MIN_FIRST_FORCING_DELAY: Duration = Duration::from_secs(2);
 /// Of one attempt to force the ranks. Each failed one doubles the period of the attempts.
@@ -37,6 +44,7 @@ const SIGNAL_PERIOD: Duration = Duration::from_millis(10);
 /// A guard lasts for twice the collectives before its stall, and this many more. A stall in the
 /// initialization thus slows no long run, and recurring stalls cost few rollbacks.
 const GUARD_MARGIN: u64 = 1 << 20;
+const HANG_RESPONSE: &str = "the job rolls back once, in case that is a hang";
 
 /// What outlasts a generation.
 #[derive(Clone, Copy)]
@@ -78,20 +86,28 @@ struct PendingCut {
 pub(crate) struct LateCuts {
     remedies: Remedies,
     /// Of the latest `HoldRanks`.
-    pub checkpoint_interval: Option<Duration>,
+    checkpoint_interval: Option<Duration>,
+    /// The numbers of the latest epochs that this generation has opened and saved, or 0.
+    opened_epoch: u64,
+    saved_epoch: u64,
+    /// What the local images of these epochs refer to. At first, the saved ones are those of the restore.
+    opened_files: BTreeSet<ReferencedFile>,
+    saved_files: BTreeSet<ReferencedFile>,
     pending: Option<PendingCut>,
     round: u32,
     is_in_round: bool,
     reported_at: Duration,
     /// Of the latest epoch that this generation has saved.
-    pub committed_at: Duration,
+    committed_at: Duration,
     /// The sum of the ranks' work and progress counts at the latest tick.
     activity_count: u64,
-    /// For how long `activity_count` has not changed, and for how long all ranks have also been in MPI.
-    quiet_time: Duration,
-    idle_time: Duration,
+    timers: ActivityTimers,
+    /// The inactive time at the latest report, unless it has ended since.
+    reported_inactive_time: Option<Duration>,
     is_idle_since_report: bool,
     are_guards_released: bool,
+    /// Whether the user knows that the saved epoch refers to a changed file.
+    has_warned: bool,
 }
 
 impl LateCuts {
@@ -114,6 +130,19 @@ impl LateCuts {
         }
     }
 
+    pub fn record_opening(&mut self, epoch: Epoch, checkpoint_interval: Option<Duration>) {
+        self.opened_epoch = epoch.0;
+        self.opened_files.clear();
+        self.checkpoint_interval = checkpoint_interval;
+    }
+
+    pub fn record_commit(&mut self, now: Duration) {
+        self.saved_epoch = self.opened_epoch;
+        self.saved_files = std::mem::take(&mut self.opened_files);
+        self.committed_at = now;
+        self.has_warned = false;
+    }
+
     pub fn record_request(&mut self, epoch: Epoch, now: Duration) {
         let samples = VecDeque::new();
         self.pending = Some(PendingCut {
@@ -128,6 +157,13 @@ impl LateCuts {
     /// Returns whether ranks have been forced to serve the cut of `epoch`.
     pub fn is_forced(&self, epoch: Epoch) -> bool {
         self.pending.as_ref().is_some_and(|cut| cut.epoch == epoch && cut.forced_at.is_some())
+    }
+
+    /// The silence of these `reports` may hold the job until it has saved the next few epochs.
+    fn trust_silence(&mut self, reports: &[Report]) {
+        let latest_epoch =
+            reports.iter().map(|it| it.saved_epoch).fold(self.opened_epoch, u64::max);
+        self.remedies.history.trusted_until = latest_epoch + policy::TRUSTED_EPOCH_COUNT;
     }
 
     fn get_round_period(&self) -> Duration {
@@ -149,7 +185,40 @@ fn sample_rank(rank: &LocalRank) -> RankSample {
     RankSample { collectives, silent_thread }
 }
 
+fn classify_activity(thread: Option<ThreadSample>) -> RankActivity {
+    match thread.filter(|thread| thread.is_running || thread.is_sleeping) {
+        Some(ThreadSample { io_bytes, .. }) => RankActivity::Silent { io_bytes },
+        None => RankActivity::Busy,
+    }
+}
+
 impl Worker {
+    pub(crate) fn record_referenced_files(&mut self, files: Vec<ReferencedFile>) {
+        match self.late_cuts.opened_epoch {
+            0 => self.late_cuts.saved_files.extend(files),
+            _ => self.late_cuts.opened_files.extend(files),
+        }
+    }
+
+    /// Returns whether a rollback undoes all writes to files.
+    fn are_all_writes_staged(&self) -> bool {
+        let config = &self.context.config;
+        config.launch_directory.is_some() && config.unprotected_directories.is_empty()
+    }
+
+    /// A rollback for a step that is only long should not discard much more time than has passed.
+    fn get_min_hang_timeout(&self, now: Duration) -> Duration {
+        let (config, late_cuts) = (&self.context.config, &self.late_cuts);
+        if config.step_timeout.is_some() {
+            return Duration::MAX;
+        }
+        let unsaved_time =
+            now.saturating_sub(late_cuts.committed_at + late_cuts.timers.inactive_time);
+        let factor =
+            if self.are_all_writes_staged() { MIN_HANG_FACTOR } else { MIN_UNSTAGED_HANG_FACTOR };
+        (factor * config.failure_timeout).max(unsaved_time / 2)
+    }
+
     fn list_controls(&self) -> impl Iterator<Item = &ControlBlock> {
         self.ranks.iter().filter_map(LocalRank::get_control)
     }
@@ -167,7 +236,7 @@ impl Worker {
             self.late_cuts.adopt_guards(&control.late_cut);
         }
         let is_forcing = self.notify_ranks();
-        self.measure_idle_time(elapsed, is_forcing);
+        self.measure_activity(elapsed, is_forcing);
         let (now, late_cuts) = (self.get_run_time(), &self.late_cuts);
         let is_cut_late = self.find_pending_cut().is_some_and(|cut| {
             now >= cut.requested_at.max(late_cuts.reported_at) + late_cuts.get_round_period()
@@ -175,8 +244,13 @@ impl Worker {
         let may_be_deadlocked = self.may_wait_for_guard()
             && !late_cuts.are_guards_released
             && late_cuts.remedies.guard_limits != [0; _];
-        if !late_cuts.is_in_round && (is_cut_late || may_be_deadlocked) {
-            self.join_round(now);
+        let hang_timeout =
+            late_cuts.remedies.history.get_hang_timeout(self.get_min_hang_timeout(now));
+        let may_hang = late_cuts.timers.inactive_time >= hang_timeout;
+        let is_hang_report_due =
+            may_hang && now >= late_cuts.reported_at + self.context.config.failure_timeout;
+        if !late_cuts.is_in_round && (is_cut_late || may_be_deadlocked || is_hang_report_due) {
+            self.join_round(now, may_hang);
         }
     }
 
@@ -207,45 +281,66 @@ impl Worker {
         });
     }
 
-    fn measure_idle_time(&mut self, elapsed: Duration, is_forcing: bool) {
-        let (mut activity_count, mut is_idle, mut is_paused) = (0, !is_forcing, false);
-        for control in self.list_controls() {
-            activity_count += control.get_work_count() + control.get_progress_count();
-            is_idle &= control.late_cut.has_polled.swap(false, Relaxed) || control.is_waiting();
-            is_paused |= control.wait_state.is_runtime_working();
+    fn measure_activity(&mut self, elapsed: Duration, is_forcing: bool) {
+        let activity_count = self
+            .list_controls()
+            .map(|control| control.get_work_count() + control.get_progress_count())
+            .sum();
+        if std::mem::replace(&mut self.late_cuts.activity_count, activity_count) != activity_count {
+            self.late_cuts.timers.record_progress();
+            for control in self.list_controls() {
+                control.late_cut.has_polled.store(false, Relaxed);
+                control.late_cut.has_waited_in_guard.store(false, Relaxed);
+            }
+        } else if is_forcing {
+            // A forced rank appears to wait in MPI.
+            self.late_cuts.timers.quiet_time += elapsed;
+            self.late_cuts.timers.idle_time = Duration::ZERO;
+        } else if !self.list_controls().any(|control| control.wait_state.is_runtime_working()) {
+            let activities = Vec::from_iter(self.ranks.iter().map(|rank| {
+                let is_in_mpi = rank.get_control().is_some_and(|control| {
+                    control.late_cut.has_polled.swap(false, Relaxed) || control.is_waiting()
+                });
+                let activity = match rank.stage {
+                    Stage::Computing if is_in_mpi || rank.arrival.is_some() => {
+                        RankActivity::Waiting
+                    }
+                    Stage::Computing => classify_activity(rank_thread::sample_thread(rank)),
+                    _ => RankActivity::Busy,
+                };
+                (rank.rank, activity)
+            }));
+            self.late_cuts.timers.record_quiet_tick(elapsed, &activities);
         }
-        let late_cuts = &mut self.late_cuts;
-        let is_quiet =
-            std::mem::replace(&mut late_cuts.activity_count, activity_count) == activity_count;
-        is_idle &= is_quiet;
-        if !is_idle {
-            late_cuts.idle_time = Duration::ZERO;
-        } else if !is_paused {
-            late_cuts.idle_time += elapsed;
-        }
-        late_cuts.quiet_time =
-            if is_quiet { late_cuts.quiet_time + elapsed } else { Duration::ZERO };
-        for control in self.list_controls().filter(|_| !is_quiet) {
-            control.late_cut.has_waited_in_guard.store(false, Relaxed);
+        if self.late_cuts.timers.inactive_time.is_zero() {
+            self.late_cuts.reported_inactive_time = None;
         }
         self.late_cuts.is_idle_since_report &= self.may_wait_for_guard();
     }
 
     /// A rank outside MPI can wait for a guarded one too, but cannot be told from one that computes.
     fn may_wait_for_guard(&self) -> bool {
-        let LateCuts { idle_time, quiet_time, checkpoint_interval, remedies, .. } = &self.late_cuts;
+        let LateCuts { timers, checkpoint_interval, remedies, .. } = &self.late_cuts;
         let quiet_timeout =
             MIN_QUIET_ROLLBACK_DELAY.max(3 * checkpoint_interval.unwrap_or_default());
         let factor: u32 = 1 << remedies.history.release_count;
         // The first timeout stays below that of the hang detector.
-        *idle_time >= factor * self.context.config.failure_timeout
-            || *quiet_time >= factor * quiet_timeout
+        timers.idle_time >= factor * self.context.config.failure_timeout
+            || timers.quiet_time >= factor * quiet_timeout
     }
 
-    fn join_round(&mut self, now: Duration) {
+    fn join_round(&mut self, now: Duration, may_hang: bool) {
         // Both reports of each worker enclose the end of the previous round, so all were idle at once.
         let is_idle = self.may_wait_for_guard();
+        let inactive_time = self.late_cuts.timers.inactive_time;
+        let inactive_time = self.late_cuts.reported_inactive_time.replace(inactive_time);
+        let resumed_epoch = self.plan.resume.map_or(0, |resume| resume.epoch.0);
         let mut report = Report {
+            rank_count: self.ranks.len(),
+            saved_epoch: self.late_cuts.saved_epoch.max(resumed_epoch),
+            silence: inactive_time.map(|time| self.late_cuts.timers.describe_silence(time)),
+            longest_step: self.late_cuts.timers.longest_step,
+            min_hang_timeout: self.get_min_hang_timeout(now),
             history: self.late_cuts.remedies.history,
             is_idle: std::mem::replace(&mut self.late_cuts.is_idle_since_report, is_idle),
             has_waited_in_guard: self
@@ -260,8 +355,17 @@ impl Worker {
         self.late_cuts.is_in_round = true;
         self.late_cuts.reported_at = now;
         let (key, exchange) = (format!("late-cut-{}", self.late_cuts.round), self.exchange.clone());
-        let data = postcard::to_stdvec(&report).expect("a report is serializable");
+        let is_rollback_near = may_hang || report.allows_rollback;
+        let files = is_rollback_near.then(|| self.late_cuts.saved_files.clone());
         self.spawn_task(async move {
+            if let Some(files) = files {
+                let find_changed_file = || files.into_iter().find(|file| !file.is_unchanged());
+                let Ok(file) = tokio::task::spawn_blocking(find_changed_file).await else {
+                    return TaskResult::Finished;
+                };
+                report.changed_path = file.map(|file| file.path.display().to_string());
+            }
+            let data = postcard::to_stdvec(&report).expect("a report is serializable");
             let reports = exchange.allgather(&key, data).await.ok().and_then(|reports| {
                 reports.iter().map(|report| postcard::from_bytes(report).ok()).collect()
             });
@@ -294,14 +398,13 @@ impl Worker {
         let has_step_timeout = self.context.config.step_timeout.is_some();
         report.epoch = Some(cut.epoch);
         report.allows_forcing = cut.forced_at.is_none_or(|time| now >= time + cut.forcing_period)
+            && delay >= checkpoint_interval.unwrap_or_default()
             && (remedies.history.has_forced_cut || delay >= MIN_FIRST_FORCING_DELAY);
         // After refused epochs, a short stall must not discard much more work than it endangers.
         let unsaved_time = cut.requested_at.saturating_sub(self.late_cuts.committed_at);
         // Without a failure, not even a file that is not staged may get a write twice.
-        let config = &self.context.config;
         report.allows_rollback = is_interval_late
-            && config.launch_directory.is_some()
-            && config.unprotected_directories.is_empty()
+            && self.are_all_writes_staged()
             && checkpoint_interval.is_some_and(|interval| delay >= interval.max(unsaved_time / 2));
         report.allows_quiet_rollback = report.allows_rollback && delay >= MIN_QUIET_ROLLBACK_DELAY;
         for (index, (older, newer)) in samples.iter().zip(samples.range(1..)).enumerate() {
@@ -357,39 +460,72 @@ impl Worker {
                 cut.forcing_period =
                     (2 * cut.forcing_period).clamp(FORCING_DURATION, MAX_FORCING_PERIOD);
                 late_cuts.remedies.history.has_forced_cut = true;
+                if policy::is_silence_trusted(reports) {
+                    late_cuts.trust_silence(reports);
+                }
                 self.force_ranks();
             }
+            (Some(Remedy::RollBackHang { rank, duration }), _) => {
+                late_cuts.trust_silence(reports);
+                let problem =
+                    format!("has made no MPI call for {duration:.0?}, while other ranks wait");
+                if self.check_restore(reports, rank, &problem) {
+                    self.start_rollback(rank, format!("{problem}; {HANG_RESPONSE}"));
+                }
+            }
             (Some(Remedy::RollBack { stalls, suspect }), Some(_)) => {
-                self.roll_back_late_cut(&stalls, suspect);
+                self.roll_back_late_cut(reports, &stalls, suspect);
             }
             _ => {}
         }
     }
 
-    fn roll_back_late_cut(&mut self, stalls: &[Stall], suspect: Option<Rank>) {
-        let Remedies { history, guard_limits, .. } = &mut self.late_cuts.remedies;
-        history.has_cleared_suspect |= suspect.is_some();
+    fn roll_back_late_cut(&mut self, reports: &[Report], stalls: &[Stall], suspect: Option<Rank>) {
+        let (rank, problem, response) = match suspect {
+            Some(rank) => (
+                rank,
+                "has been blocked outside MPI for a whole checkpoint interval",
+                HANG_RESPONSE,
+            ),
+            None => (
+                stalls[0].rank,
+                "has found no cut for a whole checkpoint interval, because only some members have \
+                 reached one of its collectives",
+                "after this rollback they first wait for each other",
+            ),
+        };
+        self.late_cuts.remedies.history.has_cleared_suspect |= suspect.is_some();
+        if !self.check_restore(reports, rank, problem) {
+            return;
+        }
+        let Remedies { history, guard_limits } = &mut self.late_cuts.remedies;
         history.release_count += u8::from(stalls.iter().any(|stall| stall.is_guarded));
         for Stall { collective, .. } in stalls {
             let limit = &mut guard_limits[collective.guard_index as usize];
             *limit = (2 * collective.count + GUARD_MARGIN).max(*limit);
         }
+        self.start_rollback(rank, format!("{problem}; {response}"));
+    }
+
+    /// Returns whether all saved images can be restored. Otherwise a rollback could end a healthy job.
+    fn check_restore(&mut self, reports: &[Report], rank: Rank, problem: &str) -> bool {
+        let Some(path) = reports.iter().find_map(|report| report.changed_path.as_ref()) else {
+            return true;
+        };
+        if self.plan.worker_index == 0 && !std::mem::replace(&mut self.late_cuts.has_warned, true) {
+            (self.context.config.stderr_sink)(format!(
+                "respare: WARNING: rank {rank} {problem}; the job does not roll back, because \
+                 {path:?} has changed since the last saved epoch, whose restore needs it"
+            ));
+        }
+        false
+    }
+
+    fn start_rollback(&mut self, rank: Rank, description: String) {
         // No further round may force the cut before the generation ends.
         self.late_cuts.is_in_round = true;
-        let (rank, description) = match (suspect, stalls) {
-            (Some(rank), _) => (
-                rank,
-                "has been blocked outside MPI for a whole checkpoint interval; the job rolls back \
-                 once, in case that is a hang",
-            ),
-            (None, stalls) => (
-                stalls[0].rank,
-                "has found no cut for a whole checkpoint interval, because only some members have \
-                 reached one of its collectives; after this rollback they first wait for each other",
-            ),
-        };
         if self.plan.worker_index == 0 {
-            let (kind, description) = (RankFailureKind::Interrupted, description.into());
+            let kind = RankFailureKind::Interrupted;
             self.emit_failure(RankFailure { rank, kind, description, ending: None });
         }
     }

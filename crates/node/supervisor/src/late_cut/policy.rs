@@ -1,6 +1,7 @@
-//! Chooses the remedy for a late cut. Every worker has the same reports, and so chooses the same.
+//! Chooses the remedy for a late cut or a hung rank. Every worker has the same reports, and so chooses the same.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use respare_rank_ipc::CollectiveId;
 use respare_types::{Epoch, Rank};
@@ -8,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 /// A program that deadlocks in its guards, and stalls without them, is rolled back this often.
 pub(super) const MAX_RELEASE_COUNT: u8 = 3;
+/// A rank may hang once the job has been silent for this many of its longest steps.
+const STEP_FACTOR: u32 = 4;
+/// A program that is rolled back reaches the same silence again within this many epochs.
+pub(super) const TRUSTED_EPOCH_COUNT: u64 = 3;
 
 /// A collective that a rank has reported in all recent rounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +33,25 @@ pub(super) struct History {
     pub has_forced_cut: bool,
     /// The rollbacks for a stall that has followed a release of the guards.
     pub release_count: u8,
+    /// A silence is part of the program until this epoch is saved, since it has survived a rollback.
+    pub trusted_until: u64,
+    /// The longest time after which a job without any progress has continued.
+    pub longest_step: Duration,
+}
+
+impl History {
+    pub fn get_hang_timeout(&self, min_timeout: Duration) -> Duration {
+        min_timeout.max(STEP_FACTOR * self.longest_step)
+    }
+}
+
+/// A time in which the ranks of a worker have neither communicated, read nor written.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Silence {
+    pub duration: Duration,
+    /// Of the ranks that have spent it outside MPI.
+    pub silent_rank_count: usize,
+    pub first_rank: Option<Rank>,
 }
 
 /// What one worker has observed since its previous report.
@@ -37,6 +61,16 @@ pub(crate) struct Report {
     /// All ranks have made no progress for so long that they may wait for a guarded one.
     pub(super) is_idle: bool,
     pub(super) has_waited_in_guard: bool,
+    pub(super) rank_count: usize,
+    /// The number of the latest saved epoch, or 0.
+    pub(super) saved_epoch: u64,
+    /// A file that the saved images refer to, and that has changed. It is set if a rollback is near.
+    pub(super) changed_path: Option<String>,
+    /// Its duration is that at the previous report.
+    pub(super) silence: Option<Silence>,
+    /// Of this worker, whose ranks can be idle while others work.
+    pub(super) longest_step: Duration,
+    pub(super) min_hang_timeout: Duration,
     /// Of the pending cut, which the remaining fields describe.
     pub(super) epoch: Option<Epoch>,
     /// The cut is late enough to force it.
@@ -61,6 +95,11 @@ pub(crate) struct Report {
 pub(super) enum Remedy {
     ReleaseGuards,
     ForceCut,
+    /// `rank` has been silent for `duration`, and most ranks wait in MPI.
+    RollBackHang {
+        rank: Rank,
+        duration: Duration,
+    },
     /// Guards the `stalls`. `suspect` may hang, and a forced cut would save that for good.
     RollBack {
         stalls: Vec<Stall>,
@@ -69,11 +108,31 @@ pub(super) enum Remedy {
 }
 
 pub(super) fn merge_histories(reports: &[Report]) -> History {
-    reports.iter().fold(History::default(), |merged, Report { history, .. }| History {
+    let longest_step = reports.iter().map(|report| report.longest_step).min().unwrap_or_default();
+    let initial = History { longest_step, ..History::default() };
+    reports.iter().fold(initial, |merged, Report { history, .. }| History {
         has_cleared_suspect: merged.has_cleared_suspect || history.has_cleared_suspect,
         has_forced_cut: merged.has_forced_cut || history.has_forced_cut,
         release_count: merged.release_count.max(history.release_count),
+        trusted_until: merged.trusted_until.max(history.trusted_until),
+        longest_step: merged.longest_step.max(history.longest_step),
     })
+}
+
+/// Returns whether a silence has survived a rollback, or follows one that has.
+pub(super) fn is_silence_trusted(reports: &[Report]) -> bool {
+    let trusted_until = merge_histories(reports).trusted_until;
+    reports.iter().all(|report| report.saved_epoch < trusted_until)
+}
+
+/// Returns a rank for which the job may wait, and for how long. If most ranks are outside MPI, they compute.
+fn find_awaited_rank(reports: &[Report]) -> Option<(Rank, Duration)> {
+    let silences: Vec<_> = reports.iter().map(|report| report.silence).collect::<Option<_>>()?;
+    let silent_count: usize = silences.iter().map(|silence| silence.silent_rank_count).sum();
+    let rank_count: usize = reports.iter().map(|report| report.rank_count).sum();
+    let rank = silences.iter().find_map(|silence| silence.first_rank)?;
+    let duration = silences.iter().map(|silence| silence.duration).min()?;
+    (2 * silent_count <= rank_count).then_some((rank, duration))
 }
 
 /// Leaves out the collectives that all members have entered, which are only long.
@@ -100,9 +159,20 @@ pub(super) fn choose_remedy(reports: &[Report], are_guards_released: bool) -> Op
         return None;
     }
     let (history, mut stalls) = (merge_histories(reports), list_stalls(reports));
+    let is_trusted = is_silence_trusted(reports);
+    if let Some((rank, duration)) = find_awaited_rank(reports).filter(|_| !is_trusted) {
+        let is_due =
+            |report: &Report| duration >= history.get_hang_timeout(report.min_hang_timeout);
+        return reports.iter().all(is_due).then_some(Remedy::RollBackHang { rank, duration });
+    }
     let suspect = reports.iter().find_map(|report| report.suspect);
     let is_any_rank_silent = suspect.is_some() || any(|report| report.has_silent_rank);
-    let suspect = suspect.filter(|_| !history.has_cleared_suspect);
+    let has_communicated: [bool; super::RECENT_ROUND_COUNT] =
+        std::array::from_fn(|index| reports.iter().any(|report| report.has_communicated[index]));
+    // Without communication, `find_awaited_rank` has decided.
+    let suspect = suspect.filter(|_| {
+        !history.has_cleared_suspect && !is_trusted && has_communicated.contains(&true)
+    });
     if stalls.is_empty() && suspect.is_none() {
         return (is_any_rank_silent && all(|report| report.allows_forcing))
             .then_some(Remedy::ForceCut);
@@ -110,8 +180,6 @@ pub(super) fn choose_remedy(reports: &[Report], are_guards_released: bool) -> Op
     if !are_guards_released || history.release_count >= MAX_RELEASE_COUNT {
         stalls.retain(|stall| !stall.is_guarded);
     }
-    let has_communicated: [bool; super::RECENT_ROUND_COUNT] =
-        std::array::from_fn(|index| reports.iter().any(|report| report.has_communicated[index]));
     let allows_quiet_rollback = all(|report| report.allows_quiet_rollback);
     let suspect = suspect.filter(|_| allows_quiet_rollback);
     let is_due = all(|report| report.allows_rollback) && !has_communicated.contains(&false)
@@ -124,6 +192,7 @@ pub(super) fn choose_remedy(reports: &[Report], are_guards_released: bool) -> Op
 mod tests {
     use super::*;
 
+    const MINUTE: Duration = Duration::from_secs(60);
     const STALL: Stall = Stall {
         collective: CollectiveId { communicator_id: 7, count: 9, member_count: 2, guard_index: 1 },
         rank: Rank(1),
@@ -195,6 +264,56 @@ mod tests {
         reports.iter_mut().for_each(|report| report.allows_quiet_rollback = true);
         assert_eq!(choose_remedy(&reports, false), create_rollback(&[], Some(Rank(1))));
         reports[0].history.has_cleared_suspect = true;
+        assert_eq!(choose_remedy(&reports, false), Some(Remedy::ForceCut));
+    }
+
+    /// Rank 1 of 4 has been silent for `duration`, and the others wait for it.
+    fn create_silent_reports(duration: Duration) -> [Report; 2] {
+        let mut reports = create_reports(&[]).map(|report| Report {
+            rank_count: 2,
+            saved_epoch: 5,
+            silence: Some(Silence { duration, ..Silence::default() }),
+            min_hang_timeout: MINUTE,
+            has_communicated: [false; _],
+            ..report
+        });
+        reports[0].silence =
+            Some(Silence { duration, silent_rank_count: 1, first_rank: Some(Rank(1)) });
+        reports[0].has_silent_rank = true;
+        reports
+    }
+
+    #[test]
+    fn awaited_rank_is_neither_forced_nor_guarded_before_its_rollback() {
+        assert_eq!(choose_remedy(&create_silent_reports(MINUTE / 2), false), None);
+        let mut reports = create_silent_reports(MINUTE);
+        reports[1].stalls.push(STALL);
+        let expected = Remedy::RollBackHang { rank: Rank(1), duration: MINUTE };
+        assert_eq!(choose_remedy(&reports, false), Some(expected));
+    }
+
+    #[test]
+    fn hang_timeout_follows_the_steps_of_the_job_and_not_an_idle_worker() {
+        let mut reports = create_silent_reports(3 * MINUTE);
+        reports[1].longest_step = 60 * MINUTE;
+        assert!(matches!(choose_remedy(&reports, false), Some(Remedy::RollBackHang { .. })));
+        reports[0].longest_step = MINUTE;
+        assert_eq!(choose_remedy(&reports, false), None);
+    }
+
+    #[test]
+    fn silence_that_survives_a_rollback_is_forced_until_later_epochs_are_saved() {
+        let mut reports = create_silent_reports(600 * MINUTE);
+        reports[1].history.trusted_until = 6;
+        assert_eq!(choose_remedy(&reports, false), Some(Remedy::ForceCut));
+        reports[0].saved_epoch = 6;
+        assert!(matches!(choose_remedy(&reports, false), Some(Remedy::RollBackHang { .. })));
+    }
+
+    #[test]
+    fn long_step_of_most_ranks_is_no_hang() {
+        let mut reports = create_silent_reports(600 * MINUTE);
+        reports[1].silence.as_mut().unwrap().silent_rank_count = 2;
         assert_eq!(choose_remedy(&reports, false), Some(Remedy::ForceCut));
     }
 

@@ -16,6 +16,9 @@ pub(super) struct ThreadSample {
     pub activity_count: u64,
     /// The thread waits in an interruptible system call, and has no child process.
     pub is_sleeping: bool,
+    pub is_running: bool,
+    /// What the thread has read and written, or 0 if the kernel does not count that.
+    pub io_bytes: u64,
 }
 
 /// Returns the process id and the thread id.
@@ -32,6 +35,8 @@ pub(super) fn sample_thread(rank: &LocalRank) -> Option<ThreadSample> {
     Some(ThreadSample {
         activity_count: stat.utime + stat.stime + switch_count,
         is_sleeping: stat.state == 'S' && thread.children().unwrap_or_default().is_empty(),
+        is_running: stat.state == 'R',
+        io_bytes: thread.io().map_or(0, |io| io.rchar + io.wchar),
     })
 }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, fs, io};
 
 use respare_output_client::open_files::is_hidden_by_nfs;
+use respare_rank_ipc::ReferencedFile;
 use rustix::fs::{FileType, OFlags, Stat, major, minor};
 use serde::{Deserialize, Serialize};
 
@@ -206,6 +207,16 @@ impl NamedFile {
         };
         let result = descriptions.iter().try_for_each(restore_description);
         result.map_err(|error| self.path.add_to_error(error))
+    }
+
+    /// Returns `None` unless [`Self::open`] needs a certain version.
+    pub fn describe_input(&self) -> Option<ReferencedFile> {
+        let Origin::Input(version) = self.origin else { return None };
+        Some(ReferencedFile {
+            path: self.path.as_path().into(),
+            size_bytes: version.size_bytes,
+            modified_at: version.get_modification_time(),
+        })
     }
 
     pub fn open(&self, flags: OFlags) -> io::Result<OwnedFd> {

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 
 use respare_image_abi::InodeChange;
 use respare_image_abi::placeholders::{RESERVED_NUMBERS, open_placeholder};
+use respare_rank_ipc::ReferencedFile;
 use rustix::fs::OFlags;
 use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,7 @@ use crate::error::{Context, Error, Obstacle};
 use crate::locations::Locations;
 use crate::ownership::{ExclusiveAccess, borrow_descriptor, close_descriptor, install_descriptor};
 use crate::ranks::RankGroup;
-use crate::{FileUses, run_with_listed_memory_files};
+use crate::{FileUses, KernelState, run_with_listed_memory_files};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenFiles {
@@ -42,6 +43,16 @@ pub struct OpenFiles {
     pub wrapper_handles: Vec<SavedHandle>,
     /// Whether any rank has scratch files, so that all restore them together.
     is_collective: bool,
+}
+
+impl KernelState {
+    /// Returns the open files whose version a restore checks.
+    pub fn list_inputs(&self) -> impl Iterator<Item = ReferencedFile> {
+        self.files.objects.iter().filter_map(|(object, _)| match object {
+            Object::File(file) => file.describe_input(),
+            _ => None,
+        })
+    }
 }
 
 impl OpenFiles {

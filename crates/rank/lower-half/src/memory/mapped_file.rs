@@ -15,7 +15,7 @@ use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::{check_result, invoke};
 use respare_output_client::Agent;
 use respare_output_client::protocol::{Operation, PathCall, ProgramPath, Reply};
-use respare_rank_ipc::FileDigest;
+use respare_rank_ipc::{FileDigest, ReferencedFile};
 use serde::{Deserialize, Serialize};
 
 use super::maps::{MappingStatistics, MapsEntry};
@@ -139,6 +139,15 @@ impl MappedFile {
                     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
                 }
             }
+    }
+
+    /// Returns `None` for a library that the agent provides.
+    pub fn describe_reference(&self) -> Option<ReferencedFile> {
+        (!self.path.as_bytes().starts_with(PRELOAD_PREFIX)).then(|| ReferencedFile {
+            path: self.path.clone(),
+            size_bytes: self.length,
+            modified_at: self.modified_at.unwrap_or(SystemTime::UNIX_EPOCH),
+        })
     }
 
     fn is_same_file(&self, file: &File, metadata: &Metadata) -> bool {

@@ -28,6 +28,12 @@ pub(crate) struct AddressSpace {
     layout: process_layout::ProcessLayout,
 }
 
+impl AddressSpace {
+    pub fn list_files(&self) -> impl Iterator<Item = respare_rank_ipc::ReferencedFile> {
+        self.files.iter().filter_map(mapped_file::MappedFile::describe_reference)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct SavedMapping {
     range: Range<usize>,
