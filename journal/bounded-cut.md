@@ -54,9 +54,8 @@ last, they cost one useless rollback. A guard that delays their *completion* and
 
 A forced cut can meet obstacles that no MPI call would, so its refusals never end the job.
 
-A forced cut would save a hang for good. Suspecting every silent rank would roll back every program with one long step. So a rank is a
-suspect only if its thread has not run at all. A hang in a busy loop cannot be told from computing; with `--step-timeout`, which exists for
-that, no cut is forced. After one rollback for a suspect the job suspects no other, so a second hang can be saved.
+A forced cut would save a hang for good; hang-detection.md has the rule for a rank that the job waits for. While the others
+communicate, a rank is a suspect only if its thread has not run at all. After one rollback for such a suspect the job suspects no other.
 
 ## The size classes and the count of 256 stay
 The plan was to delete them with `replay.rs`, about 750 lines. They no longer decide whether a program gets epochs, only whether
@@ -92,37 +91,38 @@ The difference in `MPI_Sendrecv` is not explained.
 ## An independent tester's findings
 A model that had not written the code tested it. Forced cuts held: 32 variants with Open MPI 4 and about 115 node kills all equalled `mpiexec`.
 Three variants that loop over `popen` or `system` got no forced epoch. **The rollback broke programs that work without it, with no fault.**
-The case `late-cut-rollback-breaks-program` has the first three. It fails for the open one. Its other variants have passed once with the fixes, and have not
-been run without them.
+The case `late-cut-rollback-breaks-program` has the first three.
 
 | Symptom | Cause | State |
 |---|---|---|
-| Status 2, "cannot restore descriptor 3", after the user had rewritten an open input during a stall (2 of 2 runs) | The rollback kills the live ranks before anything knows that the restore works. So every limit of a restore applies without a failure. | **Open** (`rewritten_input`) |
+| Status 2, "cannot restore descriptor 3", after the user had rewritten an open input during a stall (2 of 2 runs) | The rollback kills the live ranks before anything knows that the restore works. So every limit of a restore applies without a failure. | See below (`rewritten_input`). |
 | A log has 746 lines instead of 600 in an `--unprotected-directory`, and 804 with `--no-stage-relative-paths` | The rollback repeats writes that are not staged. | Such a job no longer rolls back for a late cut. |
 | A silent hang: the root polls for a file that the sender creates after its guarded `MPI_Reduce` (2 of 2 runs) | The release needed all ranks in MPI. | Guards are also released after three intervals and 30 s without communication. A longer silent phase of a correct program can thus use up the three releases. |
 | A `sleep(36)` is rolled back after 30 s, so the job takes 80 s instead of 50 | It is a suspect. | By design |
 
 The wrong guess was that a rollback only costs time. That is true only within the limits of a restore, which a user accepts as the price of a failure.
 
-## Next steps
-The work is not released, because of the open finding. None of the following is built.
+## No rollback into a restore that fails
+| Option | Verdict |
+|---|---|
+| **Each rank reports the versions of its open inputs and mapped files with its image. Before a rollback, each worker compares them with the file system.** | Chosen. These are the values that a restore compares. It is stricter than a restore, which also accepts a held first version of the program. |
+| The supervisor lists `/proc/PID/fd` at each cut | It would lengthen the stall, and cannot tell the program's descriptors from MPI's. |
+| Stop the old ranks, and kill them only once the new ones have resumed | Exact for failed restores. But it doubles the memory, the restore undoes files that the old ranks need, and a program can observe SIGSTOP. |
+| Guard without a rollback, at the cut that follows a stall which has ended by itself | Always safe, but it does not cover a rank that is idle for the whole run. |
+| Cancel the collective: the absent members run a dummy one with the published arguments, and the blocked rank discards the result and tries again behind a guard | It needs no rollback, and would remove the count of 256. It works only for calls that no member can leave early, and needs a copy of each input in place. Not built. |
 
-1. **Release the parts that need no rollback.** With `allows_rollback` always false, forced cuts and nonblocking collectives remain, and a stall warns
-   instead of ending the job. Guards then never exist, so leave their code and tests out of that release.
-2. **Make the rollback tentative.**
+Left: a change in the moment between the check and the restore; a removed directory that a rank holds open; and an input that the lost
+steps have read and closed, and that someone has changed or removed since. The program then sees what it would after a failure.
 
-   | Option | Verdict |
-   |---|---|
-   | Before a rollback, each worker runs the restore's checks on its saved images: descriptors, mapped files, executables. Any failure clears `allows_rollback`. | The first step. It must share its code with the restore. It leaves a race, and misses a restore that succeeds inexactly, such as a second read of an input that has changed. |
-   | Also refuse if staging has seen an outside change, or an effect that it cannot undo, since the saved epoch | Needed for those. It would also replace the test of two options by one of real writes. |
-   | Stop the old ranks, and kill them only once the new ones have resumed | Exact for failed restores. But it doubles the memory, the restore undoes files that the old ranks need, and a program can observe SIGSTOP. |
-   | Guard a communicator without a rollback, at the cut that follows a stall which has ended by itself | Always safe, and covers recurring stalls. It does not cover a rank that is idle for the whole run. |
-3. Run the whole suite, and the new tests 20 times. The harness, most cases and most of `mpi-tests` have never run with this work. The new tests of
-   `stalls.rs` have not been run without it. The two cases have limits of 3 s and 5 s, so set `is_exclusive` for them in test-sizes.tsv.
-4. Change the shared files:
-   - expected-failures.tsv: remove `waiting-rank-prevents-all-epochs` and `idle-rank-past-unlogged-collective-saves-no-epoch`.
-   - README.md: remove the two known issues that name them. Add "No epoch is saved in a few states that docs/mpi.md lists, such as an in-place
-     nonblocking collective that only some ranks have begun."
-   - CHANGELOG.md: "A rank that waits in a collective or makes no MPI call no longer prevents epochs. The job forces the cut, or rolls back once and guards
-     the communicator. Such a rollback needs no failure, and repeats stderr."
-   - Have someone else check `collective_that_only_some_ranks_have_begun_is_neither_cut_nor_declined`, which replaces a test that required the decline.
+## A sender that was held while its receivers waited for it
+`sender_before_barrier` with MPICH 5 once saved no epoch for 58 s. A sender's hold timed out, so it passed one collective. Its peers were then
+behind, but could catch up only after it had passed all the following ones. It held before each of them, and each hold doubled its timeout and its cooldown.
+
+The model of the negotiation reproduces that with 40 seeds of 12 steps of up to 1 s:
+
+| Change | Longest delay of a cut | Seeds above 10 s |
+|---|---|---|
+| None | 16.3 s, which is the whole run | 26 |
+| A rank in its cooldown settles while it waits in MPI. This was the first guess. | 16.3 s | 27 |
+| After each timeout, a rank runs for as long as it has waited | 11.2 s | 2 |
+| **Both** | 7.4 s | 0 |

@@ -345,7 +345,7 @@ fn collective_that_only_some_ranks_have_begun_is_neither_cut_nor_declined() {
 }
 
 #[test]
-fn ranks_that_hold_and_ranks_that_wait_for_them_do_not_prolong_each_others_cooldowns() {
+fn sender_is_not_held_for_long_while_its_receivers_wait_for_it() {
     use Instruction::*;
     let delays = (0..40).map(|seed| {
         let mut model = Model::new(seed);
@@ -363,7 +363,7 @@ fn ranks_that_hold_and_ranks_that_wait_for_them_do_not_prolong_each_others_coold
         model.max_cut_delay
     });
     let delays = Vec::from_iter(delays);
-    // A step takes up to 1 s, and the cooldowns until a timeout covers that add up to 4.8 s.
+    // A step takes up to 1 s, and the cooldowns until a timeout covers that add up to 5.2 s.
     assert!(delays.iter().all(|&delay| delay < Duration::from_secs(10)), "{delays:.1?}");
 }
 
