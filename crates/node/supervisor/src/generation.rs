@@ -320,8 +320,12 @@ impl Worker {
                             .get_control()
                             .inspect(|it| self.late_cuts.publish_guards(&it.late_cut));
                         process.start_generation(&self.plan);
+                        let settings = std::mem::take(&mut process.settings);
                         let rank = &mut self.ranks[index];
                         rank.uses_images = matches!(greeting, Greeting::JoinWithImage { .. });
+                        if rank.uses_images {
+                            rank.send(&SupervisorMessage::Settings(settings), None);
+                        }
                         if let (Some(launch), Some(_)) = (rank.launch.clone(), self.plan.resume) {
                             rank.send(&SupervisorMessage::Relaunch(launch), None);
                         }

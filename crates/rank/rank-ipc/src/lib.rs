@@ -14,6 +14,7 @@ mod late_cut;
 mod mapping_cache;
 mod message;
 mod referenced_file;
+pub mod process_tree;
 mod region_table;
 mod shared_statuses;
 mod signal_gate;
