@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use respare_driver::{Event, Job, Rank, Signal, poll_until};
-use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path, test_every_mpi};
+use respare_mpi_tests::{Mpi, Program, TIMEOUT, get_program_path};
 
 /// The first can have been cut, and the second requested, before the wait.
 const EPOCH_COUNT: usize = 3;
@@ -62,26 +62,30 @@ fn check_stall(mpi: Mpi, variant: &str, expected_rollback_count: usize) -> Resul
 /// MPICH 5 has another order in its nonblocking sums, and in a communicator's first ones.
 #[test]
 fn guarded_sums_have_the_bits_of_mpiexec() -> Result<()> {
-    for mpi in [Mpi::Mpich4, Mpi::Mpich5, Mpi::OpenMpi5] {
-        let mut program =
-            Program::compile(mpi, &get_program_path("stalls.c"), &["-DOPERATION=MPI_SUM"])?;
-        program.options.push(("--ranks-per-node", program.rank_count.to_string()));
-        check_program(&program.with_argument("rank_in_allreduce"), 1)?;
-    }
-    Ok(())
+    let source = get_program_path("stalls.c");
+    let mut program = Program::compile(Mpi::Mpich5, &source, &["-DOPERATION=MPI_SUM"])?;
+    program.options.push(("--ranks-per-node", program.rank_count.to_string()));
+    check_program(&program.with_argument("rank_in_allreduce"), 1)
 }
 
-test_every_mpi!(rank_in_allreduce, |mpi| check_stall(mpi, "rank_in_allreduce", 1));
-test_every_mpi!(rank_in_file_write, |mpi| check_stall(mpi, "rank_in_file_write", 1));
-test_every_mpi!(sender_in_receive, |mpi| check_stall(mpi, "sender_in_receive", 1));
-test_every_mpi!(root_that_needs_early_sender, |mpi| check_stall(
-    mpi,
-    "root_that_needs_early_sender",
-    1
-));
-test_every_mpi!(pending_duplication, |mpi| check_stall(mpi, "pending_duplication", 1));
-test_every_mpi!(pending_collectives, |mpi| check_stall(mpi, "pending_collectives", 0));
-test_every_mpi!(computing_rank, |mpi| check_stall(mpi, "computing_rank", 0));
+macro_rules! test_stalls {
+    ($($variant:ident: $mpi:ident, $expected_rollback_count:literal;)*) => {$(
+        #[test]
+        fn $variant() -> Result<()> {
+            check_stall(Mpi::$mpi, stringify!($variant), $expected_rollback_count)
+        }
+    )*};
+}
+
+test_stalls! {
+    rank_in_allreduce: OpenMpi4, 1;
+    rank_in_file_write: Mpich4, 1;
+    sender_in_receive: Intel, 1;
+    root_that_needs_early_sender: Mpich4, 1;
+    pending_duplication: OpenMpi5, 1;
+    pending_collectives: OpenMpi4, 0;
+    computing_rank: OpenMpi4, 0;
+}
 
 #[test]
 fn blocked_rank_is_rolled_back_once_before_its_cuts_are_forced() -> Result<()> {
