@@ -67,11 +67,6 @@ pub(crate) fn is_in_call() -> bool {
     LIBRARY.get().into_iter().flatten().any(|library| library.call_count.load(Acquire) > 0)
 }
 
-/// Returns whether any thread is inside a call on a staged path.
-pub(crate) fn is_in_call() -> bool {
-    LIBRARY.get().into_iter().flatten().any(|library| library.call_count.load(Acquire) > 0)
-}
-
 /// Suspends the other threads at a time when none is inside a call on a staged path, or holds
 /// the lock of the locale.
 pub(crate) fn suspend_outside_calls() -> Suspension {

@@ -92,12 +92,6 @@ pub fn record_join(thread: usize) -> usize {
 }
 
 interpose! {
-    fn pthread_create(thread: *mut c_void, attributes: *mut c_void, start: usize, argument: usize) -> c_int
-        = |next| {
-        let result = next(thread, attributes, start, argument);
-        crate::forced_cut::refresh_handler();
-        result
-    };
     fn pthread_join(thread: usize, result: *mut c_void) -> c_int = |next| next(record_join(thread), result);
     fn pthread_tryjoin_np(thread: usize, result: *mut c_void) -> c_int = |next| next(record_join(thread), result);
     fn pthread_timedjoin_np(thread: usize, result: *mut c_void, deadline: *const libc::timespec) -> c_int
