@@ -87,7 +87,7 @@ fn get_record() -> &'static ThreadRecord {
 }
 
 #[inline]
-fn get_restore_count() -> u32 {
+pub(crate) fn get_restore_count() -> u32 {
     RESTORE_COUNT.load(Relaxed)
 }
 
