@@ -2,6 +2,7 @@
 //! not repeat the failure.
 
 use respare_types::Incarnation;
+use respare_types::event::Role;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 
 use super::Coordinator;
@@ -42,11 +43,13 @@ impl Coordinator {
         can_fence.then_some(Entry::Fence { removals, silent_spares: Vec::new() })
     }
 
-    /// Puts the spares that have lost a port or their mount among those that `entry` assigns last.
+    /// Puts the nodes that have lost a port or their mount among those that `entry` assigns last.
     pub(super) fn avoid_spares_without_port(&self, state: &JobState, mut entry: Entry) -> Entry {
         if let Entry::Fence { silent_spares, .. } = &mut entry {
-            let spares = state.get_available_spares().map(|spare| spare.peer.incarnation);
-            silent_spares.extend(spares.filter(|&spare| self.has_host_fault(spare)));
+            let successors =
+                state.members.values().filter(|it| matches!(it.role, Role::Spare | Role::Parity));
+            let successors = successors.map(|member| member.peer.incarnation);
+            silent_spares.extend(successors.filter(|&node| self.has_host_fault(node)));
         }
         entry
     }

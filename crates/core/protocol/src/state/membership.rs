@@ -214,14 +214,19 @@ impl JobState {
         events: &mut Vec<Event>,
     ) -> bool {
         let Some(position) = self.find_vacancy(stripe_index, role) else { return false };
+        let is_faulty = |node: &Incarnation| {
+            silent_spares.contains(node) && self.faulty_nodes.contains(&self.members[node].node)
+        };
         // Without a spare a parity node becomes the worker, preferably one that holds nothing yet.
         let choose_parity_node = || {
             let candidates = self.get_parity_nodes(&self.stripes[stripe_index]);
-            candidates.min_by_key(|(_, slot)| slot.intact_since.is_some()).map(|(node, _)| node)
+            candidates
+                .min_by_key(|(node, slot)| (is_faulty(node), slot.intact_since.is_some()))
+                .map(|(node, _)| node)
         };
         let spare = self.choose_spare(stripe_index, silent_spares);
-        let Some(holder) = spare.or_else(|| (role == Role::Worker).then(choose_parity_node)?)
-        else {
+        let parity_node = (role == Role::Worker).then(choose_parity_node).flatten();
+        let Some(holder) = spare.into_iter().chain(parity_node).min_by_key(is_faulty) else {
             return false;
         };
         self.stripes[stripe_index].slots[position].holder = Some(holder);
