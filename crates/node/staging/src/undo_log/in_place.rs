@@ -127,8 +127,11 @@ impl<'a> InPlaceUndo<'a> {
             return Ok(());
         };
         let entries = Vec::from_iter(names.keys().flat_map(|name| old_log.find_entry_path(name)));
+        let has_one_name = saved_names == [&path] && path.metadata()?.nlink() == 1;
         let is_restored = match version {
-            Some(version) => self.revert_content(&version, &path, &entries, deadline)?,
+            Some(version) => {
+                self.revert_content(&version, &path, has_one_name, &entries, deadline)?
+            }
             None => true,
         };
         // In a generation between the two, the rank can have changed another host's file.
@@ -145,6 +148,7 @@ impl<'a> InPlaceUndo<'a> {
         &mut self,
         version: &Path,
         path: &Path,
+        has_one_name: bool,
         entries: &[PathBuf],
         deadline: Instant,
     ) -> io::Result<bool> {
@@ -155,7 +159,7 @@ impl<'a> InPlaceUndo<'a> {
         }
         let is_logged = entries.iter().all(|it| cache_entries::has_only_logged_writes(it, epoch));
         // Only a logged write can be fenced, so the image restores a file that nobody else needs.
-        if !is_logged && path.metadata()?.nlink() == 1 && has_writer(path) == Some(false) {
+        if !is_logged && has_one_name && has_writer(path) == Some(false) {
             self.inexact_paths.push(path.into());
             return Ok(false);
         }
