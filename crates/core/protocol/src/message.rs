@@ -137,6 +137,8 @@ pub struct Queries {
     pub message_counts: Option<Epoch>,
     /// Each shard holder measures its speed once for this term and round.
     pub speed_probe: Option<(u64, u32)>,
+    /// This epoch is due; each worker echoes it once the shared file system has answered a call.
+    pub mount_check: Option<Epoch>,
 }
 
 /// The whole condition of a member, as far as the coordinator needs it.
@@ -164,6 +166,8 @@ pub struct Report {
     /// Whether this is a worker that has lost a working port, and the job has yet to advance without it.
     pub may_need_lost_port: bool,
     pub mount_fault: Option<MountFault>,
+    /// The answer to `Queries::mount_check`.
+    pub mount_check: Option<Epoch>,
     /// Whether this spare has reached all nodes in its entry of `JobState::broken_links`.
     pub has_verified_links: bool,
     pub stop_requested: bool,
@@ -209,7 +213,7 @@ pub enum EpochProgress {
 
 /// A node's time for work that is the same on every node, so that it does not depend on how much
 /// of the program's work the node has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Speed {
     /// The CPU time of a fixed computation.
     pub compute_time: Duration,
@@ -220,6 +224,26 @@ pub struct Speed {
     pub elapsed_time: Duration,
     /// The time to exchange a fixed number of bytes with the faster of two peers.
     pub link_time: Option<Duration>,
+    /// The share of the time in which the host, or its idlest rank, was stopped.
+    pub stopped_percent: u32,
+    pub networks: Vec<NetworkSample>,
+}
+
+/// The better results with two peers on a network that the ranks use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkSample {
+    pub interface_name: String,
+    /// `None` for the network of the agents.
+    pub subnet: Option<std::net::IpAddr>,
+    /// Of `DATAGRAM_COUNT`, which are spread over most of the round.
+    pub lost_count: u32,
+    /// Like `Speed::link_time`, for the other networks.
+    pub exchange_time: Option<Duration>,
+}
+
+impl NetworkSample {
+    /// The sum over both directions.
+    pub const DATAGRAM_COUNT: u32 = 384;
 }
 
 /// A member's statement that it holds its complete shard of the open epoch.
@@ -256,6 +280,8 @@ pub enum MountFault {
         /// Whether an outage of the file system or of its network causes this error.
         is_transient: bool,
     },
+    /// Output has failed, and no test write has found space since. No other node would do better.
+    DiskFull(String),
     /// A call has been pending for the failure timeout.
     Unresponsive,
 }

@@ -18,8 +18,8 @@ use respare_image_abi::system_call::{
     get_process_id, get_thread_id, invoke, wait_for_change, wake_waiters,
 };
 use respare_image_abi::{Restoration, WINDOW, thread_pointer};
-use respare_rank_ipc::MonotonicTime;
 use respare_rank_ipc::process_tree::CUT_REQUEST_CODE;
+use respare_rank_ipc::{FORCED_CUT_MARKER, MonotonicTime};
 use rustix::fs::{Mode, OFlags, RawDir};
 
 use crate::lower::set_restoration;
@@ -108,6 +108,9 @@ extern "C" fn handle_signal(signal: c_int, information: &libc::siginfo_t, contex
         crate::member::serve_cut_request(information, context);
     } else if storage.critical_depth.load(Relaxed) == 0 {
         run_on_runtime_stack(SUSPENSION_STACK_BYTES, || wait_in_handler(context));
+        if information.si_errno == FORCED_CUT_MARKER {
+            crate::forced_cut::serve_forced_cut(context);
+        }
     }
 }
 
@@ -171,6 +174,7 @@ fn run_suspended(sequence: u32, mut operation: impl FnMut(&ThreadState)) -> bool
         // The image includes the critical sections that `operation` had open.
         get_thread_storage().critical_depth.store(critical_depth, Relaxed);
         state.restore();
+        crate::forced_cut::publish_thread();
     }
     state.resume();
     is_restored
