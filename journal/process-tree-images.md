@@ -56,10 +56,43 @@ These were rejected by reasoning. None was built.
 - `system` and `pclose` wait through libc's internal call, with the old id. `os.system` then returned at once after a
   restore. The entries of `wait4` and `waitpid` are patched too.
 - `env -i sleep` had no handler. `exec` now also passes on the path of the lower half.
-- Suspending an `strace` that traces the rank stopped the rank, and the cut hung. It is refused.
+- Suspending an `strace` that traces the rank stopped the rank, and the cut hung. See [Tracers](#tracers).
 - Monitors hold state that a rank may not: `tail -f` an inotify instance, `vmstat` a partly read file of `/proc`, asyncio
   an epoll set, and `flock` an exclusive lock on a file that nobody writes. Members may hold these. The offset in a file
   of `/proc` then refers to the new host's text, and a restore fails if the lock stays taken for 5 s.
+- `tail -F` watches a directory, and the kernel reports only the inode of a watch. The runtime now records each path.
+- `pgrep -P $$` compared a saved id with the contents of `/proc/PID/stat`. After a restore, the listing of `/proc` and other
+  processes' `stat` and `status` show the application's ids. Such a descriptor is a copy, so rewinding it gives the old text.
+- A wrapper set Open MPI's backing directory to `$PALS_SPOOL_DIR`. The restore gave MPI the first launch's directory, and hung
+  before the ranks resumed. The launch record now names the variables whose paths occur in the wrapper's values, and MPI gets the new paths.
+- A program that its wrapper had copied to a temporary directory saw the shell as `/proc/self/exe`. `readlink` now returns the saved target.
+
+## Tracers
+
+A tracer must run while its tracee takes the cut, and its `ptrace` or `perf_event` state is in no image.
+
+| Option | Result |
+|---|---|
+| Refuse the cut | Built first. It ends jobs that 64bc346 protects. |
+| Execute the tracer again | Not built. It would truncate its output, and open it before the files are restored. |
+| Leave it running, and restore a placeholder that passes on the tracee's exit status | Chosen. The trace ends at the first restore, with a warning. |
+
+## Regions
+
+Regions have no image, so the wrapper and the initialization run again. They get the saved versions of the files of the first run.
+Every guess has become a stop with status 2 (`staging/src/initialization/divergence.rs`):
+
+| Before | Now |
+|---|---|
+| A new name or link target stood for the most similar first one, and the job's output was searched for it at the end (730 lines). | It stops the job, unless it is temporary or is gone when the rank resumes. |
+| Other arguments and upgraded system libraries went unnoticed. | They stop the job. A script in a system directory is held. |
+| An input that steps had updated was read in its last version. | The read stops the job. The first version would silently break a program that relies on the released behaviour. |
+| Above 4 GiB, 64 KiB at each end told an append from an edit. | Any change stops the job. |
+| The loser of a race waited 5 s for the winner, and then won. | It waits 120 s, and then stops the job. |
+
+This ends jobs that the pairing recovered, such as one with `ln -s "$(mktemp -d)" work`. Saving the tree and executing only the rank
+again would keep them. It was not built, since regions also serve static programs and other architectures, which have no lower half.
+The environment is not compared: shells and launchers put process ids and host names into it, so every job would stop.
 
 ## Where the code is
 
@@ -74,57 +107,16 @@ These were rejected by reasoning. None was built.
 Images no longer use `staging/src/initialization`. The pairing of temporary names, the repetition of a wrapper's renames,
 the count of its appends, the draining of its pipes and the digest that recognized the rank are deleted.
 
-## State: unfinished
+## Tests
 
-All runs had 4 CPUs of a host with a load of 100 to 200. Each test passed once; none has been repeated 20 times.
+`mpi-tests/tests/process_tree.rs` restores bash, dash, ksh, zsh, tcsh and Python through a killed rank and a killed node.
+`diverging-initialization-ends-job` covers the stops of regions. The first run of the whole suite failed 14 of 1,904 tests: nine were
+expected failures that passed, three relied on a repeated wrapper or a refused pipe, one had a reference whose lines `mpiexec`
+interleaved, and one was the spool directory above.
 
-- All 24 tests of `mpi-tests/tests/process_tree.rs` have passed, though not all on the last commit: bash, dash, ksh, zsh,
-  tcsh and Python, each through a killed rank and a killed node. The 12 in the shells' modules last ran before `wait4` was patched.
-- 116 of 117 selected tests of images, launch, signals, scheduling, limits, patterns and the changed libraries passed, and all
-  101 of the supervisor's `ranks` and staging's `service`. `each_obstacle_refuses_every_cut_by_name` expected the old text for
-  a socket. That is changed, and has not run again.
-- Of 101 cases with wrappers, run six at a time without the test runner, 91 passed.
-  - Three timed out in both of two runs: `process-substitution-child-refuses-cuts` (once in its `mpiexec` reference),
-    `removed-scratch-files-reappear` and `wrapper-kill-hides-node-sigterm`. The first two were still saving epochs. Load is the
-    likely cause, but no run of the old code has shown that, and the third may be a hang.
-  - In four the `mpiexec` reference failed: `wrapper-references-to-random-names-resolve`, `wrapper-directory-link-chain-eloop`,
-    `wrapper-handles-follow-earlier-steps` and `wrapper-manifest-lists-unpublished-name`. The first two have never passed with this design.
-  - Three expected failures still fail: `regions-rollback-keeps-temporary-entries` and
-    `replaced-system-script-resumes-saved-state`, which use regions, and `worker-without-wrapped-program-ends-job`.
-  - The variant `image-temporary-replace` of `replaced-code-files-keep-first-version` timed out in one of two runs, after a
-    connection error of Open MPI.
-- Not run: the other 500 cases, the C API, conformance, harness, Slurm and site tests, the campaigns, real programs, and
-  clippy outside the rank's crates.
-- **No cost is measured.** Every process now patches libc at its start, and each cut loads a lower half per member and
-  lists `/proc`. Wrapped ranks stalled for 0.05 to 0.2 s per cut on that host, with no comparison.
+## Limits
 
-Four tests were changed, and need a review that they are as strict. `clocks_continue_on_another_host` enters its time namespace
-in a preloaded library, since a wrapper no longer runs again. `changed-large-input-ends-job` expects its stop under regions, and
-the right result under images. `wrapper-references-to-random-names-resolve` expects no second name. The fourth is the socket's text.
-
-Ten rows of `expected-failures.tsv` passed and must go, with their README entries: `edited-uncopied-input-ends-job`,
-`large-temporary-removal-not-undone`, `pipe-to-wrapper-process-prevents-epochs`, `repeated-random-name-published-twice`,
-`repeated-wrapper-lists-new-outside-file`, `repeated-wrapper-reads-later-private-file`, `repeated-wrapper-rotation-overwrites-log`,
-`restore-repeats-wrappers-own-removal`, `wrapper-command-with-inherited-log-ends-job` (a race) and `wrapper-monitor-with-open-log-ends-job`.
-They use images, so those bugs can remain under regions. The other cases of the repeated view now also miss that code.
-
-## Next steps
-
-1. Run the whole suite, and the seven unsettled cases with the test runner. Measure the costs against the old code.
-2. Remove what has become worse for wrappers that a second run could handle:
-   - Refused: `tail -F`; `strace`, `setpriv` or `unshare` as a wrapper; a monitor with a socket or a device; shared memory in a
-     member; a rank that outlives its parent; a POSIX lock of the rank on a file that a member holds. The last is refused because
-     closing the duplicate would release the lock. A description that the rank shares needs no duplicate.
-   - **Silently different:** `pgrep -P` and `pkill -P` compare a saved id with the contents of `/proc/PID/stat`. They miss the
-     children, and can match those of an unrelated process. Translate `stat` and `status` in processes that have the table.
-   - **Not detected at the cut:** `MPI_Init` runs before the wrapper's temporary files and working directory are restored. An MPI
-     library, a parameter file or a `$TMPDIR` there is missing. A missing tuning file could change the order of reductions.
-     A variable that the wrapper has derived from its host keeps the first host's value. None of these is tested.
-3. Regions still repeat the wrapper, and still pair names (`aliases.rs`, `final_names.rs`, `link_targets.rs`, `name_template.rs`).
-   The stop belongs where `pair_created_name`, `pair_changed_arguments` and `pair_link_targets` now create an alias. It would end
-   jobs that recover today: `linked-scratch-directory-with-regions` uses `mktemp`. To keep those, save the tree under regions too,
-   and execute only the rank again, with its saved arguments, variables and descriptors. The record of the first initialization
-   must then hold the files that the wrapper has written.
-4. Every member is saved at every cut, in the trailer of the rank's image. One that has not run could reuse its last image. The
-   launch record has each rank's changed variables, so ranks that differ make the workers' exchange grow with the job.
-5. Check whether images still need `has_undone_appends` and the undoing of changes before `MPI_Init`.
+- `MPI_Init` runs before the wrapper's temporary files and working directory are restored. An MPI library or a parameter file there is
+  missing, which the cut does not detect. A variable that the wrapper has derived from its host keeps the first host's value.
+- `setpriv` or `unshare` as a wrapper, and a member with a stream connection, a device or shared memory, refuse the cut by name.
+- Every member is saved at every cut, although one that has not run could reuse its last image. The cost is not compared with that of 64bc346.

@@ -16,6 +16,7 @@ use respare_image_abi::signal_action::{SignalAction, replace_signal_mask};
 use respare_image_abi::system_call::{
     check_result, get_process_id, invoke, read_file_version, wait_for_kill, write_limit,
 };
+use respare_image_abi::variables::update_derived_value;
 use respare_output_client::open_files::strip_deleted_suffix;
 use respare_rank_ipc::environment::RESTORE_ROLE;
 use respare_rank_ipc::process_tree::{
@@ -80,7 +81,11 @@ fn create_lineage(launch: &TreeLaunch, mut variables: Vec<CString>) -> io::Resul
     for &(resource, limits) in &launch.limits {
         write_limit(resource, limits)?;
     }
-    apply_changes(&mut variables, &launch.environment_changes);
+    let mut changes = launch.environment_changes.clone();
+    for value in changes.iter_mut().flat_map(|(_, value)| value) {
+        update_derived_value(value, &launch.source_variables, &variables);
+    }
+    apply_changes(&mut variables, &changes);
     let links = links.into_iter().map(|link| pass_descriptor(link.into()));
     continue_as(&launch.rank, RestoreRole::Rank(links.collect::<io::Result<_>>()?), variables)
 }

@@ -54,6 +54,8 @@ pub struct TreeLaunch {
     pub has_members: bool,
     /// How the rank's variables differ from those in [`LaunchSettings`]. `None` removes one.
     pub environment_changes: Vec<(CString, Option<CString>)>,
+    /// The variables of [`LaunchSettings`] whose values are paths that occur in `environment_changes`.
+    pub source_variables: Vec<CString>,
     /// The soft and the hard limit of the resources that `exec` and `MPI_Init` depend on.
     pub limits: Vec<(u32, [u64; 2])>,
 }

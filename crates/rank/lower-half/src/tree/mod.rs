@@ -16,7 +16,7 @@ use std::os::fd::RawFd;
 use std::os::unix::net::UnixStream;
 
 use respare_image_abi::system_call::{get_process_id, read_limit};
-use respare_image_abi::variables::list_environment_changes;
+use respare_image_abi::variables::{is_source_variable, list_environment_changes};
 use respare_image_abi::{CpuSet, FileId, IdChanges, ProcessIdChange};
 use respare_kernel_state::{Obstacle, ProcessStatus, has_own_tag, has_started_processes};
 use respare_rank_ipc::process_tree::{LaunchSettings, ProcessLaunch, TreeLaunch};
@@ -162,6 +162,8 @@ impl ProcessTree {
             |&id: &i32| ProcessStatus::read(id).map(|it| it.describe_launch()).unwrap_or_default();
         let mut environment_changes = list_environment_changes(&self.settings.variables, variables);
         environment_changes.retain(|(name, _)| !LIBRARY_VARIABLES.contains(&name.as_bytes()));
+        let mut source_variables = self.settings.variables.clone();
+        source_variables.retain(|variable| is_source_variable(variable, &environment_changes));
         let read_limits = |resource| Some((resource, read_limit(0, resource).ok()?));
         self.has_members = get_process_id() != self.settings.process_id || has_started_processes();
         TreeLaunch {
@@ -169,6 +171,7 @@ impl ProcessTree {
             rank: describe_process(&get_process_id()),
             has_members: self.has_members,
             environment_changes,
+            source_variables,
             limits: LAUNCH_RESOURCES.into_iter().filter_map(read_limits).collect(),
         }
     }
