@@ -90,6 +90,10 @@ pub struct NodeConfig {
     pub previous_job: Option<JobId>,
     /// Why this node must not bootstrap a job, for example because the output directory is in use.
     pub bootstrap_error: Option<String>,
+    /// The memory that a state and its snapshots may occupy on this node.
+    pub memory_budget_bytes: u64,
+    /// The signal that asks the program to write its restart and exit.
+    pub stop_signal: Option<i32>,
     /// If this node can request spares, the time after which a request counts as failed.
     pub spare_timeout: Option<Duration>,
     /// The run time that the program loses per second of this node's data-plane CPU time.

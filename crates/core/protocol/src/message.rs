@@ -177,6 +177,11 @@ pub struct Report {
     pub has_direct_termination: bool,
     pub drain_requests: Vec<Incarnation>,
     pub speed: Option<((u64, u32), Speed)>,
+    /// `NodeConfig::memory_budget_bytes`.
+    pub memory_budget_bytes: u64,
+    pub memory_shortage: Option<respare_types::ranks::MemoryShortage>,
+    /// `NodeConfig::stop_signal`.
+    pub stop_signal: Option<i32>,
     /// `NodeConfig::spare_timeout`.
     pub spare_timeout: Option<Duration>,
     /// The open requests for spares whose command has failed on this node, with the reasons.

@@ -22,7 +22,8 @@ use crate::{Epoch, Generation, Peer, Rank, Step};
 pub enum CheckpointMode {
     /// Ranks copy their state and continue. A worker holds 3 copies.
     Background,
-    /// Ranks wait while parity is computed from live memory. A worker holds 2 copies.
+    /// Ranks wait while parity is computed from live memory. A worker holds 2 copies, of which it
+    /// packs the saved one if memory is scarce.
     Blocking,
 }
 
@@ -204,10 +205,22 @@ pub enum RankEvent<S> {
     /// or a thread panicked. Another node replaces it and its agent exits with status 2. If its
     /// stripe cannot lose it, the job ends with status 2 and this reason. Valid in any role.
     NodeFault(String),
+    /// The state does not fit this node. The next `SnapshotReady` ends that.
+    MemoryExceeded(MemoryShortage),
     /// Another job waits until this one has published its files.
     EpochRequested,
     /// An error that neither a rollback nor another node cures, such as a full output disk.
     Fatal(Outcome),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryShortage {
+    /// The least budget that another node would need.
+    pub required_bytes: u64,
+    /// Whether there is no saved work from which the job could go on.
+    pub is_fatal: bool,
+    /// Completes "node N: ...".
+    pub reason: String,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -218,6 +231,8 @@ pub struct SnapshotSummary {
     /// The bytes of protected regions and restart files of all local ranks.
     pub state_bytes: u64,
     pub snapshot: SnapshotKind,
+    /// The total length of the snapshots, which can be packed, and of the restart files.
+    pub stored_bytes: u64,
     /// The length of the largest snapshot or restart file, from which spares size their buffers.
     pub max_part_bytes: u64,
     /// How long the slowest local rank was held, up to this event.

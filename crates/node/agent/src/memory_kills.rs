@@ -3,7 +3,7 @@
 //! No budget can exclude that, since the program's own peak between two cuts is unknown.
 
 use respare_types::Generation;
-use respare_types::ranks::{RankEvent, RankFailureKind};
+use respare_types::ranks::{MemoryShortage, RankEvent, RankFailureKind};
 
 /// The generations that may end in that way without a newly saved epoch.
 const MAX_KILL_COUNT: u32 = 3;
@@ -22,8 +22,8 @@ fn read_host_kill_count() -> Option<u64> {
 }
 
 impl MemoryKillMonitor {
-    /// Returns the fault of this node that `event` shows, if any.
-    pub fn record_event<S>(&mut self, event: &RankEvent<S>) -> Option<String> {
+    /// Returns the shortage that `event` shows, if any.
+    pub fn record_event<S>(&mut self, event: &RankEvent<S>) -> Option<MemoryShortage> {
         match *event {
             RankEvent::RankStarted { generation, .. }
                 if self.start_count.is_none_or(|(started, _)| started < generation) =>
@@ -36,8 +36,7 @@ impl MemoryKillMonitor {
             {
                 let (_, start_count) = self.start_count.take()?;
                 self.kill_count += u32::from(read_host_kill_count()? > start_count);
-                return (self.kill_count >= MAX_KILL_COUNT).then(|| {
-                    format!(
+                return (self.kill_count >= MAX_KILL_COUNT).then(|| MemoryShortage { required_bytes: 0, is_fatal: true, reason: format!(
                         "not enough memory: the OOM killer has ended a rank {MAX_KILL_COUNT} times \
                          without a newly saved epoch; lower --ranks-per-node or --node-memory"
                     )

@@ -375,8 +375,12 @@ impl Worker {
                 self.finish_copy(index, table, started_at..finished_at);
             }
             (_, RankMessage::SnapshotDescribed(snapshot)) => {
-                self.store_live_snapshot(index, snapshot)
+                self.store_live_snapshot(index, snapshot, Default::default())
             }
+            (_, RankMessage::PackedSnapshotDescribed(snapshot, packing)) => {
+                self.store_live_snapshot(index, snapshot, packing)
+            }
+            (_, RankMessage::ImageUnpacked { page_bytes }) => rank.size.total_bytes = page_bytes,
             (_, RankMessage::Finalizing) => {
                 rank.final_call_count = rank.get_control().map_or(0, ControlBlock::get_next_call);
                 rank.stage = Stage::Finalized;

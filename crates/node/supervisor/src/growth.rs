@@ -88,12 +88,15 @@ impl LocalRank {
         self.growth.base_resident_bytes = self.read_resident_bytes().unwrap_or(usize::MAX);
     }
 
-    /// Reads counters that need no lock on the rank's memory map.
-    fn read_resident_bytes(&self) -> Option<usize> {
-        let pid = self.process.as_ref()?.get_rank_pid();
-        let pages = Process::new(pid as i32).and_then(|process| process.statm()).ok()?;
-        Some((pages.resident.saturating_sub(pages.shared) * procfs::page_size()) as usize)
+    pub(crate) fn read_resident_bytes(&self) -> Option<usize> {
+        read_anonymous_bytes(self.process.as_ref()?.get_rank_pid())
     }
+}
+
+/// Reads counters that need no lock on the memory map of `pid`.
+pub(crate) fn read_anonymous_bytes(pid: u32) -> Option<usize> {
+    let pages = Process::new(pid as i32).and_then(|process| process.statm()).ok()?;
+    Some((pages.resident.saturating_sub(pages.shared) * procfs::page_size()) as usize)
 }
 
 /// The allocations for the latest `HoldRanks`.
@@ -116,6 +119,7 @@ impl Worker {
         let is_sample_scheduled = self.preallocation.is_sample_scheduled;
         self.preallocation = Preallocation { is_sample_scheduled, ..Preallocation::new() };
         self.ranks.iter_mut().for_each(|rank| rank.growth.image_bytes = None);
+        self.measure_memory();
         self.schedule_growth_sample();
     }
 
@@ -177,9 +181,7 @@ impl Worker {
                 has_grown |= rank.growth.record_sample(rank.size.total_bytes, resident_bytes);
             }
         }
-        let required_bytes =
-            self.sum_required_bytes(CheckpointMode::Background, LocalRank::get_expected_bytes);
-        if required_bytes > self.context.config.memory_budget_bytes {
+        if !self.has_room_for_mode(CheckpointMode::Background, LocalRank::get_expected_bytes) {
             self.ranks.iter_mut().for_each(|rank| rank.growth.image_bytes = None);
         } else if has_grown {
             self.preallocation.last_growth_at = Instant::now();

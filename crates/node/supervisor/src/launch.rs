@@ -102,6 +102,7 @@ fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildC
     let mut child = ChildCommand::new(command);
     child.stdin = Some(File::open("/dev/null")?.into());
     child.niceness = config.rank_niceness;
+    child.oom_score_adjustment = crate::budget::choose_rank_oom_adjustment();
     child.limits.push((Resource::Locks, compute_tag(&context.socket_name, identity)));
     child.limits.extend(respare_shard::get_original_limits());
     if let current @ Some(_) = config.open_file_limit {

@@ -42,6 +42,8 @@ pub struct ChildCommand {
     pub inherited_descriptors: Vec<OwnedFd>,
     /// Relative to the calling thread.
     pub niceness: i32,
+    /// The child's `oom_score_adj`, if the kernel permits it.
+    pub oom_score_adjustment: Option<i16>,
     pub limits: Vec<(Resource, Rlimit)>,
     pub cpus: Option<CpuSet>,
     pub blocked_signals: &'static [c_int],
@@ -94,6 +96,7 @@ impl ChildCommand {
             stderr,
             inherited_descriptors,
             niceness,
+            oom_score_adjustment: None,
             limits,
             cpus,
             blocked_signals,
@@ -199,6 +202,12 @@ fn execute_program(state: &ChildState) -> io::Result<Infallible> {
         process::setrlimit(resource, limit)?;
     }
     description.cpus.iter().try_for_each(|cpus| sched_setaffinity(None, cpus))?;
+    if let Some(adjustment) = description.oom_score_adjustment
+        && let Ok(file) = rustix::fs::open(c"/proc/self/oom_score_adj", rustix::fs::OFlags::WRONLY, rustix::fs::Mode::empty())
+    {
+        // A child of `vfork` has its own value, although it shares the memory.
+        let _ = rustix::io::write(file, DecInt::new(adjustment).as_bytes());
+    }
     if description.niceness != 0 {
         process::nice(description.niceness)?;
     }

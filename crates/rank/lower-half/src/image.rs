@@ -5,14 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use respare_coding::{SegmentHasher, gather_into_slots, update_placement};
+use respare_coding::update_placement;
 use respare_image_abi::{IdChanges, SuspendedProcess};
 use respare_kernel_state::{
     FileUses, KernelState, Obstacle, ProcessAudit, Ranks, check_children, skip_capture,
 };
 use respare_output_client::OutputClient;
 use respare_rank_ipc::{
-    ImageTrailer, LaunchRecord, LiveSnapshot, MappingCache, MonotonicTime, RankMessage,
+    ImageTrailer, LaunchRecord, MappingCache, MonotonicTime, RankMessage,
     SnapshotSize, SupervisorMessage, choose_copy_thread_count,
 };
 use respare_types::Step;
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent_link::{AgentLink, Received, fail_restore, fail_unsupported, require_success};
 use crate::collectives::Collectives;
+use crate::image_bytes::ImageBytes;
 use crate::memory::{
     AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, PageReserve, capture_memory,
 };
@@ -66,7 +67,7 @@ impl Imager {
             SnapshotSize { total_bytes: page_bytes + trailer.len(), region_bytes: page_bytes };
         let (step, held_since) = (Step(process.step), process.held_since);
         self.link.send(&RankMessage::CutPrepared { step, size, held_since });
-        let iterate_pieces = || memory.iterate_pieces().chain([&trailer[..]]);
+        let mut image = ImageBytes::new(&memory, trailer);
         loop {
             let request = self.wait_for_request();
             let started_at = MonotonicTime::now();
@@ -86,7 +87,7 @@ impl Imager {
                     let buffer =
                         require_success("map a buffer", self.buffers.map_buffer(buffer, &file));
                     let thread_count = choose_copy_thread_count(size.total_bytes, thread_count);
-                    let table = gather_into_slots(iterate_pieces(), buffer, &offer, thread_count);
+                    let table = image.copy_to_slots(buffer, &offer, thread_count);
                     let finished_at = MonotonicTime::now();
                     self.link.send(&RankMessage::SnapshotCopied { table, started_at, finished_at });
                     if !must_wait {
@@ -95,17 +96,11 @@ impl Imager {
                 }
                 (SupervisorMessage::DescribeSnapshot { epoch }, _) => {
                     require_success(STAGE_OUTPUT, output.mark_cut(epoch));
-                    let mut hasher = SegmentHasher::default();
-                    iterate_pieces().for_each(|piece| hasher.update(piece));
-                    let ranges = iterate_pieces().map(|piece| {
-                        piece.as_ptr_range().start as usize..piece.as_ptr_range().end as usize
-                    });
-                    self.link.send(&RankMessage::SnapshotDescribed(LiveSnapshot {
-                        header: Vec::new(),
-                        ranges: ranges.collect(),
-                        checksums: hasher.finish(),
-                        started_at,
-                    }));
+                    self.link.send(&image.describe_live_memory(false, started_at));
+                }
+                (SupervisorMessage::DescribePackedSnapshot { epoch }, _) => {
+                    require_success(STAGE_OUTPUT, output.mark_cut(epoch));
+                    self.link.send(&image.describe_live_memory(true, started_at));
                 }
                 (message, _) => unreachable!("{message:?} is no answer in a cut"),
             }
@@ -251,7 +246,7 @@ fn receive_memory(
             unreachable!("a resumed rank receives only its snapshot");
         };
         let image = require_success("map a buffer", buffers.map_snapshot(&source, &file));
-        if let Ok(trailer) = ImageTrailer::read(&image) {
+        if let Ok((trailer, packing)) = ImageTrailer::read_with_packing(&image) {
             let description: ProcessDescription<AddressSpace> =
                 postcard::from_bytes(&trailer.process).expect("a verified trailer is well formed");
             let space = &description.space;
@@ -259,7 +254,10 @@ fn receive_memory(
                 .create_mappings(space, catalog, reserve)
                 .unwrap_or_else(|cause| fail_restore(&cause));
             let thread_count = choose_copy_thread_count(source.snapshot_bytes, source.thread_count);
-            if restorer.fill_mappings(space, &image, thread_count).is_ok() {
+            if restorer.fill_mappings(space, &image, packing.as_ref(), thread_count).is_ok() {
+                if let Some(index) = packing {
+                    link.send(&RankMessage::ImageUnpacked { page_bytes: index.get_unpacked_bytes() });
+                }
                 return description;
             }
             require_success("clear its memory", restorer.remove_mappings());

@@ -8,6 +8,7 @@ mod collectives;
 mod confinement;
 mod finalization;
 mod image;
+mod image_bytes;
 mod memory;
 mod mpi;
 mod runtime;

@@ -5,7 +5,7 @@
 
 use std::ffi::CString;
 
-use respare_coding::{ChecksumMismatch, SnapshotView};
+use respare_coding::{ChecksumMismatch, PackingIndex, SnapshotView};
 use serde::{Deserialize, Serialize};
 
 const LENGTH_BYTES: usize = size_of::<u64>();
@@ -43,13 +43,27 @@ impl ImageTrailer {
         bytes
     }
 
+    /// Adds the index of the packed pages to the `bytes` that `encode` has returned.
+    pub fn append_packing(bytes: &mut Vec<u8>, index: &PackingIndex) {
+        bytes.truncate(bytes.len() - LENGTH_BYTES);
+        bytes.extend(postcard::to_stdvec(index).expect("an index is serializable"));
+        bytes.extend((bytes.len() as u64).to_le_bytes());
+    }
+
     /// Verifies and decodes the trailer of `image`.
     pub fn read(image: &SnapshotView) -> Result<Self, ChecksumMismatch> {
+        Self::read_with_packing(image).map(|(trailer, _)| trailer)
+    }
+
+    /// Like `read`, and also returns the index of the pages if they are packed.
+    pub fn read_with_packing(image: &SnapshotView) -> Result<(Self, Option<PackingIndex>), ChecksumMismatch> {
+        const WELL_FORMED: &str = "a verified trailer is well formed";
         let end = image.get_length() - LENGTH_BYTES;
         let length = image.read_verified(end..end + LENGTH_BYTES)?;
         let length = length.try_into().expect("the range has 8 bytes");
         let bytes = image.read_verified(end - u64::from_le_bytes(length) as usize..end)?;
-        Ok(postcard::from_bytes(&bytes).expect("a verified trailer is well formed"))
+        let (trailer, index) = postcard::take_from_bytes(&bytes).expect(WELL_FORMED);
+        Ok((trailer, (!index.is_empty()).then(|| postcard::from_bytes(index).expect(WELL_FORMED))))
     }
 }
 

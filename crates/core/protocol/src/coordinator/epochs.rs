@@ -18,6 +18,9 @@ use crate::entry::{AbortCause, Commit, Entry, EpochPurpose, EpochStatistics};
 use crate::message::{Acknowledgement, EpochProgress, Report};
 use crate::state::{OpenEpoch, Stripe};
 
+/// A refused epoch is repeated at once this often.
+pub(super) const PROMPT_ATTEMPT_COUNT: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct EpochTimers {
     /// The time since the last commit or completed recovery.
@@ -103,7 +106,7 @@ impl Coordinator {
         if state.saved.is_none() && interval.is_some() {
             return Some(EpochPurpose::Periodic);
         }
-        if !is_computing {
+        if !is_computing || idle_time < self.get_shortage_delay(state, interval) {
             return None;
         }
         if state.stop_requested && !state.saved.is_some_and(|saved| saved.stop_requested) {
@@ -318,7 +321,6 @@ impl Coordinator {
 /// Returns the delay of the next periodic epoch while the program keeps refusing. The ranks that do
 /// not refuse copy their state in every attempt.
 fn get_refusal_delay(state: &JobState) -> Duration {
-    const PROMPT_ATTEMPT_COUNT: u32 = 3;
     let saved = state.saved.filter(|_| state.counters.refusal_count >= PROMPT_ATTEMPT_COUNT);
     saved.map_or(Duration::ZERO, |saved| saved.statistics.cost.mul_f64(MINIMUM_FACTOR))
 }
@@ -353,7 +355,7 @@ fn compute_statistics(
         mode,
         state_bytes: snapshots.iter().map(|snapshot| snapshot.state_bytes).sum(),
         changed_bytes: acknowledgements.clone().map(|ack| ack.changed_bytes).sum(),
-        max_node_state_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.state_bytes)),
+        max_node_state_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.stored_bytes)),
         max_part_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.max_part_bytes)),
         snapshot: snapshots[0].snapshot,
         max_node_sent_bytes: get_maximum(acknowledgements.clone().map(|ack| ack.sent_bytes)),

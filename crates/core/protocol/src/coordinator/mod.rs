@@ -7,6 +7,7 @@ mod detector;
 mod epochs;
 mod faults;
 mod handover;
+mod memory;
 mod mounts;
 mod outages;
 mod overload;
@@ -151,6 +152,7 @@ impl Coordinator {
         let decisions = [
             Self::decide_fatal_error,
             Self::decide_node_fault,
+            Self::decide_memory_shortage,
             Self::decide_lost_shard,
             Self::decide_repair,
             Self::decide_signal,

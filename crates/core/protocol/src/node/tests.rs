@@ -58,7 +58,9 @@ fn create_config() -> NodeConfig {
         known_addresses: Vec::new(),
         previous_job: None,
         bootstrap_error: None,
-        spare_timeout: None,
+        memory_budget_bytes: u64::MAX,
+stop_signal: None,
+ spare_timeout: None,
         cpu_cost_factor: 0.0,
     }
 }

@@ -102,7 +102,9 @@ impl Simulation<'_> {
             known_addresses: Vec::new(),
             previous_job: None,
             bootstrap_error: None,
-            spare_timeout: scenario.has_spare_command.then_some(scenario.job.failure_timeout * 10),
+            memory_budget_bytes: u64::MAX,
+stop_signal: None,
+ spare_timeout: scenario.has_spare_command.then_some(scenario.job.failure_timeout * 10),
             cpu_cost_factor: 0.1,
         });
         config.peer = peer;

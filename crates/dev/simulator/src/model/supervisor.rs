@@ -291,6 +291,7 @@ fn describe_snapshot(
         step: Step(step),
         manifest_digest: shard.manifest.checksum,
         state_bytes: length,
+        stored_bytes: length,
         max_part_bytes: length,
         snapshot: Default::default(),
         stall: Duration::from_millis(1),

@@ -35,9 +35,6 @@ impl Worker {
     }
 
     pub(super) fn open_epoch(&mut self, epoch: Epoch) {
-        if !self.is_within_budget(CheckpointMode::Blocking) {
-            return self.report_exceeded_budget(CheckpointMode::Blocking);
-        }
         let mut open = OpenEpoch::new(epoch, Phase::Holding, self.ranks.len());
         let background_fits = self.is_within_budget(CheckpointMode::Background);
         open.background_fits = background_fits;

@@ -19,6 +19,7 @@ use tempfile::TempDir;
 
 pub(crate) use self::cut::CutVote;
 use crate::SharedShard;
+use crate::budget::MemoryUsage;
 use crate::generation::Worker;
 
 /// The assumed time from `CallLimit` to `TakeSnapshot` until it has been measured.
@@ -41,7 +42,10 @@ pub(crate) struct Checkpoints {
     /// Its snapshots, with which the next ones share slots. Only the shard keeps them in memory.
     saved_snapshots: HashMap<Rank, Weak<SlotList>>,
     /// Whether a saved epoch holds any of the program's work.
-    has_useful_epoch: bool,
+    pub has_useful_epoch: bool,
+    pub memory: MemoryUsage,
+    /// Whether an epoch has lacked memory since the last saved one.
+    has_memory_shortage: bool,
     refusals: Option<image_cut::Refusals>,
     /// Whether the agent has stopped running ranks. No further snapshot is then reported.
     pub was_paused: bool,
@@ -60,6 +64,8 @@ impl Checkpoints {
             saved_manifest: None,
             saved_snapshots: HashMap::new(),
             has_useful_epoch: plan.resume.is_some(),
+            memory: MemoryUsage::UNMEASURED,
+            has_memory_shortage: false,
             refusals: None,
             was_paused: false,
         }

@@ -212,9 +212,15 @@ fn memory_budget_limits_the_mode() {
 
     let mut cluster = Cluster::start(&["safe"], |config| config.memory_budget_bytes = 600_000);
     cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1) });
-    let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
+    let nodes = cluster.nodes.iter_mut();
+    let calls = nodes.map(|node| wait_for!(node, RankEvent::CallLimit { call, .. } => call));
+    let (call, mode) = (calls.max().unwrap(), CheckpointMode::Blocking);
+    let cut = respare_types::ranks::Cut::AtCall { call, mode, wait: false, requests_stop: false };
+    cluster.broadcast(RankCommand::TakeSnapshot { epoch: respare_types::Epoch(1), cut });
+    let shortage = wait_for!(cluster.nodes[0], RankEvent::MemoryExceeded(shortage) => shortage);
+    let message = shortage.reason;
     assert!(
-        message.contains("not enough memory") && message.contains("--ranks-per-node"),
+        shortage.is_fatal && message.contains("not enough memory") && message.contains("--ranks-per-node"),
         "{message}"
     );
 }

@@ -9,7 +9,7 @@ use respare_shard::BufferPool;
 use respare_supervisor::{SharedShard, Supervisor, SupervisorConfig};
 use respare_types::event::Outcome;
 use respare_types::ranks::{
-    CheckpointMode, Cut, GenerationPlan, RankCommand, RankEvent, ResumePoint,
+    CheckpointMode, Cut, GenerationPlan, MemoryShortage, RankCommand, RankEvent, ResumePoint,
 };
 use respare_types::{Epoch, Generation, Step};
 
@@ -189,7 +189,7 @@ impl Job {
                     let message = "a rank died or a region changed during a checkpoint call";
                     return Err(RunError::Ended(Outcome::Failed(message.into())));
                 }
-                RankEvent::NodeFault(reason) => {
+                RankEvent::NodeFault(reason) | RankEvent::MemoryExceeded(MemoryShortage { reason, .. }) => {
                     return Err(RunError::Ended(Outcome::Misconfigured(reason)));
                 }
                 RankEvent::Fatal(outcome) => return Err(RunError::Ended(outcome)),

@@ -54,6 +54,8 @@ impl<S: Clone> Membership<S> {
             has_direct_termination: self.requests.contains(&Request::ConfirmTermination),
             drain_requests: self.requests.iter().filter_map(get_drained).collect(),
             speed: self.services.speed,
+            memory_budget_bytes: context.config.memory_budget_bytes,
+            stop_signal: context.config.stop_signal,
             spare_timeout: context.config.spare_timeout,
             failed_spare_requests: self.services.list_failed_requests(),
             fault: context.fault.clone(),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use respare_types::event::Outcome;
-use respare_types::ranks::{CheckpointMode, MessageCount, SnapshotSummary};
+use respare_types::ranks::{CheckpointMode, MemoryShortage, MessageCount, SnapshotSummary};
 use respare_types::transfer::TransferCommand;
 use respare_types::{Epoch, Generation, Incarnation, TransferId};
 
@@ -62,6 +62,7 @@ struct ActiveTransfer {
 pub(super) struct Participant<S> {
     pub fatal: Option<Outcome>,
     requested_epoch: Option<Epoch>,
+    memory_shortage: Option<MemoryShortage>,
     /// By epoch and shard index. Dropping the last handle frees a shard.
     shards: BTreeMap<(Epoch, u32), S>,
     /// The stripe of `shards`. It changes only on a spare.
@@ -100,6 +101,7 @@ impl<S> Default for Participant<S> {
         Self {
             fatal: None,
             requested_epoch: None,
+memory_shortage: None,
             shards: BTreeMap::new(),
             stripe_index: None,
             ranks: None,
@@ -189,6 +191,7 @@ impl<S: Clone> Participant<S> {
             publication_error: self.publication_error.clone(),
             fatal: self.fatal.clone(),
             requested_epoch: self.requested_epoch,
+memory_shortage: self.memory_shortage.clone(),
             ..Report::default()
         }
     }

@@ -217,6 +217,7 @@ impl<S: Clone> Participant<S> {
                 Some(snapshot),
             ) if snapshot.epoch == epoch => {
                 self.shards.insert((epoch, snapshot.shard_index), shard);
+                self.memory_shortage = None;
                 (snapshot.summary, snapshot.message_counts) =
                     (Some((summary, context.clock.real_now)), message_counts);
                 self.epoch_progress =
@@ -257,6 +258,7 @@ impl<S: Clone> Participant<S> {
             (RankEvent::EpochRequested, ..) => {
                 self.requested_epoch = Some(Epoch(state.counters.last_epoch.0 + 1))
             }
+            (RankEvent::MemoryExceeded(shortage), ..) => self.memory_shortage = Some(shortage),
             (RankEvent::Fatal(outcome), ..) => self.fatal = self.fatal.take().or(Some(outcome)),
             _ => {}
         }
