@@ -43,7 +43,11 @@ impl<'a> SnapshotView<'a> {
     }
 
     /// Like `read_verified`, but appends to `bytes`.
-    pub(crate) fn append_verified(&self, range: Range<usize>, bytes: &mut Vec<u8>) -> Result<(), ChecksumMismatch> {
+    pub(crate) fn append_verified(
+        &self,
+        range: Range<usize>,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), ChecksumMismatch> {
         for segment_index in range.start / SEGMENT_BYTES..range.end.div_ceil(SEGMENT_BYTES) {
             let (segment, start) = (self.segments[segment_index], segment_index * SEGMENT_BYTES);
             if compute_checksum(segment) != self.checksums[segment_index] {

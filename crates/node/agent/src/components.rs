@@ -252,10 +252,12 @@ impl<'a> Components<'a> {
         let (event_inbox, mount_probe) = (inbox.clone(), self.mount_probe.clone());
         let memory_kills = Mutex::new(MemoryKillMonitor::default());
         let on_event = move |event| {
-            if let Some(shortage) = memory_kills.lock().expect("no holder panics").record_event(&event)
+            if let Some(shortage) =
+                memory_kills.lock().expect("no holder panics").record_event(&event)
             {
-                event_inbox
-                    .deliver_input(Received::Input(Input::Rank(RankEvent::MemoryExceeded(shortage))));
+                event_inbox.deliver_input(Received::Input(Input::Rank(RankEvent::MemoryExceeded(
+                    shortage,
+                ))));
             }
             match &event {
                 RankEvent::RankFailed { failure, .. }

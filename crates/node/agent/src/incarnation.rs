@@ -171,8 +171,8 @@ pub(crate) async fn run_incarnation(
         previous_job: history.job,
         bootstrap_error: directory_check.err().map(|error| error.to_string()),
         memory_budget_bytes: config.resources.memory_budget_bytes,
-stop_signal: config.stop_signal,
- spare_timeout: config.spare_provider.as_ref().map(|provider| provider.get_timeout()),
+        stop_signal: config.stop_signal,
+        spare_timeout: config.spare_provider.as_ref().map(|provider| provider.get_timeout()),
         cpu_cost_factor: compute_background_cost(
             Duration::from_secs(1),
             config.resources.cpu_share,

@@ -36,10 +36,13 @@ impl MemoryKillMonitor {
             {
                 let (_, start_count) = self.start_count.take()?;
                 self.kill_count += u32::from(read_host_kill_count()? > start_count);
-                return (self.kill_count >= MAX_KILL_COUNT).then(|| MemoryShortage { required_bytes: 0, is_fatal: true, reason: format!(
+                return (self.kill_count >= MAX_KILL_COUNT).then(|| MemoryShortage {
+                    required_bytes: 0,
+                    is_fatal: true,
+                    reason: format!(
                         "not enough memory: the OOM killer has ended a rank {MAX_KILL_COUNT} times \
                          without a newly saved epoch; lower --ranks-per-node or --node-memory"
-                    )
+                    ),
                 });
             }
             _ => {}

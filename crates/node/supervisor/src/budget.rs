@@ -50,7 +50,8 @@ impl MemoryUsage {
     }
 
     fn get_reserve_bytes(self) -> u64 {
-        MIN_RESERVE_BYTES.max(self.max_buffer_bytes.saturating_add(self.process_bytes) / RESERVE_DIVISOR)
+        MIN_RESERVE_BYTES
+            .max(self.max_buffer_bytes.saturating_add(self.process_bytes) / RESERVE_DIVISOR)
     }
 }
 
@@ -62,7 +63,8 @@ impl Worker {
         let earlier_buffer_bytes = count_buffer_bytes();
         let max_buffer_bytes = read_available_memory_bytes()
             .map_or(u64::MAX, |bytes| bytes + count_buffer_bytes().max(earlier_buffer_bytes));
-        self.checkpoints.memory = MemoryUsage { process_bytes: process_bytes as u64, max_buffer_bytes };
+        self.checkpoints.memory =
+            MemoryUsage { process_bytes: process_bytes as u64, max_buffer_bytes };
     }
 
     fn sum_rank_bytes(&self, get_bytes: fn(&LocalRank) -> usize) -> u64 {
@@ -75,7 +77,12 @@ impl Worker {
     }
 
     /// Returns the memory that `state_bytes` and `buffer_bytes` need, and the memory that they may have.
-    fn compare_with_limits(&self, memory: MemoryUsage, state_bytes: u64, buffer_bytes: u64) -> (u64, u64) {
+    fn compare_with_limits(
+        &self,
+        memory: MemoryUsage,
+        state_bytes: u64,
+        buffer_bytes: u64,
+    ) -> (u64, u64) {
         // Restart files are a copy from the start, of a live state that is about as large.
         let other_bytes = state_bytes + 3 * self.sum_rank_bytes(|rank| rank.restart_file_bytes);
         let max_buffer_bytes = memory.max_buffer_bytes.saturating_sub(memory.get_reserve_bytes());
@@ -86,14 +93,19 @@ impl Worker {
     /// Returns whether `buffer_bytes` fit beside `state_bytes` with a margin, which optional buffers need.
     fn has_room(&self, state_bytes: u64, buffer_bytes: u64) -> bool {
         let memory = self.checkpoints.memory.extend_to_state(state_bytes);
-        let (required_bytes, limit_bytes) = self.compare_with_limits(memory, state_bytes, buffer_bytes);
+        let (required_bytes, limit_bytes) =
+            self.compare_with_limits(memory, state_bytes, buffer_bytes);
         required_bytes <= limit_bytes
             && memory.process_bytes + buffer_bytes <= self.context.config.memory_budget_bytes
             && buffer_bytes + 2 * memory.get_reserve_bytes() <= memory.max_buffer_bytes
     }
 
     /// Returns whether `mode` has room for unpacked snapshots of the lengths that `get_length` returns.
-    pub(crate) fn has_room_for_mode(&self, mode: CheckpointMode, get_length: fn(&LocalRank) -> usize) -> bool {
+    pub(crate) fn has_room_for_mode(
+        &self,
+        mode: CheckpointMode,
+        get_length: fn(&LocalRank) -> usize,
+    ) -> bool {
         let state_bytes = self.sum_rank_bytes(get_length);
         self.has_room(state_bytes, (mode.get_copy_count() - 1) * state_bytes)
     }
@@ -109,14 +121,21 @@ impl Worker {
     }
 
     /// Returns why an epoch in `mode` cannot have `buffer_bytes`, if so.
-    pub(crate) fn find_shortage(&self, mode: CheckpointMode, buffer_bytes: u64) -> Option<MemoryShortage> {
+    pub(crate) fn find_shortage(
+        &self,
+        mode: CheckpointMode,
+        buffer_bytes: u64,
+    ) -> Option<MemoryShortage> {
         let (state_bytes, memory) = (self.sum_state_bytes(), self.checkpoints.memory);
         let (memory, advice) = match mode {
-            CheckpointMode::Background => (memory.extend_to_state(state_bytes), "use --checkpoint-mode blocking or auto"),
+            CheckpointMode::Background => {
+                (memory.extend_to_state(state_bytes), "use --checkpoint-mode blocking or auto")
+            }
             // This measurement is from the cut itself.
             CheckpointMode::Blocking => (memory, "lower --ranks-per-node or the size of the state"),
         };
-        let (required_bytes, limit_bytes) = self.compare_with_limits(memory, state_bytes, buffer_bytes);
+        let (required_bytes, limit_bytes) =
+            self.compare_with_limits(memory, state_bytes, buffer_bytes);
         (required_bytes > limit_bytes).then(|| MemoryShortage {
             required_bytes,
             is_fatal: !self.checkpoints.has_useful_epoch,

@@ -4,7 +4,10 @@ use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
-use respare_shard::{AllocationError, BufferDescription, SlotList, SlotLoan, run_in_background, wait_for_background_drops, wait_for_superseded_shards};
+use respare_shard::{
+    AllocationError, BufferDescription, SlotList, SlotLoan, run_in_background,
+    wait_for_background_drops, wait_for_superseded_shards,
+};
 use respare_types::Rank;
 use respare_types::ranks::CheckpointMode;
 

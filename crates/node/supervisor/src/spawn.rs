@@ -203,7 +203,11 @@ fn execute_program(state: &ChildState) -> io::Result<Infallible> {
     }
     description.cpus.iter().try_for_each(|cpus| sched_setaffinity(None, cpus))?;
     if let Some(adjustment) = description.oom_score_adjustment
-        && let Ok(file) = rustix::fs::open(c"/proc/self/oom_score_adj", rustix::fs::OFlags::WRONLY, rustix::fs::Mode::empty())
+        && let Ok(file) = rustix::fs::open(
+            c"/proc/self/oom_score_adj",
+            rustix::fs::OFlags::WRONLY,
+            rustix::fs::Mode::empty(),
+        )
     {
         // A child of `vfork` has its own value, although it shares the memory.
         let _ = rustix::io::write(file, DecInt::new(adjustment).as_bytes());

@@ -12,8 +12,8 @@ use respare_kernel_state::{
 };
 use respare_output_client::OutputClient;
 use respare_rank_ipc::{
-    ImageTrailer, LaunchRecord, MappingCache, MonotonicTime, RankMessage,
-    SnapshotSize, SupervisorMessage, choose_copy_thread_count,
+    ImageTrailer, LaunchRecord, MappingCache, MonotonicTime, RankMessage, SnapshotSize,
+    SupervisorMessage, choose_copy_thread_count,
 };
 use respare_types::Step;
 use serde::{Deserialize, Serialize};
@@ -256,7 +256,9 @@ fn receive_memory(
             let thread_count = choose_copy_thread_count(source.snapshot_bytes, source.thread_count);
             if restorer.fill_mappings(space, &image, packing.as_ref(), thread_count).is_ok() {
                 if let Some(index) = packing {
-                    link.send(&RankMessage::ImageUnpacked { page_bytes: index.get_unpacked_bytes() });
+                    link.send(&RankMessage::ImageUnpacked {
+                        page_bytes: index.get_unpacked_bytes(),
+                    });
                 }
                 return description;
             }

@@ -25,8 +25,13 @@ impl<'a> ImageBytes<'a> {
     }
 
     /// Returns the message from which the agent reads the image, for as long as `self` exists.
-    pub fn describe_live_memory(&mut self, may_pack: bool, started_at: MonotonicTime) -> RankMessage {
-        let (pages, mut hasher) = (PageList::new(self.memory.iterate_pieces()), SegmentHasher::default());
+    pub fn describe_live_memory(
+        &mut self,
+        may_pack: bool,
+        started_at: MonotonicTime,
+    ) -> RankMessage {
+        let (pages, mut hasher) =
+            (PageList::new(self.memory.iterate_pieces()), SegmentHasher::default());
         if may_pack && pages.is_packable() {
             let index = self.packing.insert(pages.build_index(&mut hasher));
             ImageTrailer::append_packing(&mut self.trailer, index);
@@ -48,7 +53,12 @@ impl<'a> ImageBytes<'a> {
     }
 
     /// Stores the image in the form that `describe_live_memory` has chosen, or else unpacked.
-    pub fn copy_to_slots(&self, store: &mut [u8], offer: &SlotOffer, thread_count: usize) -> SegmentTable {
+    pub fn copy_to_slots(
+        &self,
+        store: &mut [u8],
+        offer: &SlotOffer,
+        thread_count: usize,
+    ) -> SegmentTable {
         let Some(index) = &self.packing else {
             return gather_into_slots(self.iterate_pieces(), store, offer, thread_count);
         };

@@ -56,7 +56,9 @@ impl ImageTrailer {
     }
 
     /// Like `read`, and also returns the index of the pages if they are packed.
-    pub fn read_with_packing(image: &SnapshotView) -> Result<(Self, Option<PackingIndex>), ChecksumMismatch> {
+    pub fn read_with_packing(
+        image: &SnapshotView,
+    ) -> Result<(Self, Option<PackingIndex>), ChecksumMismatch> {
         const WELL_FORMED: &str = "a verified trailer is well formed";
         let end = image.get_length() - LENGTH_BYTES;
         let length = image.read_verified(end..end + LENGTH_BYTES)?;

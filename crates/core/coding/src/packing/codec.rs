@@ -70,11 +70,15 @@ impl Line for PortableLine {
     }
 
     fn subtract_words(self, other: Self) -> Self {
-        Self(from_fn(|index| self.get_word(index).wrapping_sub(other.get_word(index)).to_le_bytes()))
+        Self(from_fn(|index| {
+            self.get_word(index).wrapping_sub(other.get_word(index)).to_le_bytes()
+        }))
     }
 
     fn convert_to_signed_digits(self) -> Self {
-        Self(from_fn(|index| (self.get_word(index).wrapping_add(DIGIT_BIAS) ^ DIGIT_BIAS).to_le_bytes()))
+        Self(from_fn(|index| {
+            (self.get_word(index).wrapping_add(DIGIT_BIAS) ^ DIGIT_BIAS).to_le_bytes()
+        }))
     }
 
     fn interleave_bytes(self, other: Self) -> [Self; 2] {

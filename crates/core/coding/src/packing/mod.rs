@@ -87,7 +87,8 @@ impl<'a> PageList<'a> {
         for page in self.iterate_from(0) {
             let (start, length) = (index.end, FASTEST_CODEC.pack_page(page, &mut record));
             hasher.update(&record[..length]);
-            index.end = RecordStart { page_index: start.page_index + 1, offset: start.offset + length };
+            index.end =
+                RecordStart { page_index: start.page_index + 1, offset: start.offset + length };
             index.starts.resize(index.end.offset.div_ceil(SEGMENT_BYTES), start);
         }
         index
@@ -117,13 +118,18 @@ impl<'a> PageList<'a> {
                 let segment = &mut scratch[..SEGMENT_BYTES.min(total_bytes - offset)];
                 let (mut packer, rest) = index.create_packer(offset, segment);
                 let pages = packer.page_indexes.clone();
-                self.iterate_from(pages.start).take(pages.len()).for_each(|page| packer.add_page(page));
+                self.iterate_from(pages.start)
+                    .take(pages.len())
+                    .for_each(|page| packer.add_page(page));
                 let trailer_offset = offset.saturating_sub(index.get_packed_bytes());
                 rest.copy_from_slice(&trailer[trailer_offset..][..rest.len()]);
                 *checksum = gather_with_checksums([&*segment], slot)[0];
             }
         });
-        SegmentTable { slots, checksums: entries.into_iter().map(|(_, checksum)| checksum).collect() }
+        SegmentTable {
+            slots,
+            checksums: entries.into_iter().map(|(_, checksum)| checksum).collect(),
+        }
     }
 }
 
@@ -174,7 +180,8 @@ impl PackingIndex {
         let mut regions = regions.into_iter().map(|region| region.as_chunks_mut().0);
         let (mut region, mut batches): (&mut [Page], _) = (&mut [], Vec::new());
         for first_index in (0..self.starts.len()).step_by(BATCH_SEGMENTS) {
-            let (start, end) = (self.starts[first_index], self.get_start(first_index + BATCH_SEGMENTS));
+            let (start, end) =
+                (self.starts[first_index], self.get_start(first_index + BATCH_SEGMENTS));
             let (mut missing_count, mut pieces) = (end.page_index - start.page_index, Vec::new());
             while missing_count > 0 {
                 if region.is_empty() {

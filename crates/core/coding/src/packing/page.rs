@@ -135,7 +135,8 @@ pub(super) fn pack_page<L: Line>(page: &Page, record: &mut Record) -> usize {
         let mut nonzero_count = 0;
         for line_index in SAMPLED_LINES {
             let lines = get_array(page, (line_index - 1) * LINE_BYTES);
-            nonzero_count += predictor.compute_residuals::<L>(lines).find_nonzero_bytes().count_ones();
+            nonzero_count +=
+                predictor.compute_residuals::<L>(lines).find_nonzero_bytes().count_ones();
         }
         best = best.min((nonzero_count, index));
     }

@@ -71,7 +71,9 @@ fn pack_naively(page: &Page, predictor: u8) -> Vec<u8> {
 #[test]
 fn every_instruction_set_matches_the_naive_code() {
     let mut used_predictors = std::collections::BTreeSet::new();
-    for (seed, codec) in (0..900).flat_map(|seed| std::iter::repeat(seed).zip(Codec::list_supported())) {
+    for (seed, codec) in
+        (0..900).flat_map(|seed| std::iter::repeat(seed).zip(Codec::list_supported()))
+    {
         let page = create_page((seed % u64::from(KIND_COUNT)) as u8, seed);
         let (mut record, mut unpacked) = ([0xa5; RECORD_CAPACITY], [0xa5; PAGE_BYTES]);
         let length = codec.pack_page(&page, &mut record);
@@ -156,17 +158,38 @@ fn temporary_rates() {
         for codec in Codec::list_supported() {
             let mut record = [0; RECORD_CAPACITY];
             let t = std::time::Instant::now();
-            let mut by = [(0,0); 6];
-            let n: usize = bytes.as_chunks().0.iter().map(|p| {let l = codec.pack_page(p, &mut record); by[record[0] as usize].0+=1;by[record[0] as usize].1+=l; l}).sum();
+            let mut by = [(0, 0); 6];
+            let n: usize = bytes
+                .as_chunks()
+                .0
+                .iter()
+                .map(|p| {
+                    let l = codec.pack_page(p, &mut record);
+                    by[record[0] as usize].0 += 1;
+                    by[record[0] as usize].1 += l;
+                    l
+                })
+                .sum();
             let e = t.elapsed().as_secs_f64();
             let mut s = Vec::new();
-            for p in bytes.as_chunks().0 { let l = codec.pack_page(p, &mut record); s.extend_from_slice(&record[..l]); }
+            for p in bytes.as_chunks().0 {
+                let l = codec.pack_page(p, &mut record);
+                s.extend_from_slice(&record[..l]);
+            }
             s.extend([0; RECORD_CAPACITY]);
             let (mut o, mut page) = (0, [0; PAGE_BYTES]);
             let t = std::time::Instant::now();
-            while o < n { o += codec.unpack_page(s[o..].first_chunk().unwrap(), &mut page); }
+            while o < n {
+                o += codec.unpack_page(s[o..].first_chunk().unwrap(), &mut page);
+            }
             let l = bytes.len() as f64;
-            println!("{path} {:.3} pack {:.1} unpack {:.1} GB/s {:?}", n as f64 / l, l / e / 1e9, l / t.elapsed().as_secs_f64() / 1e9, by.map(|(c,l)| (c, l/c.max(1))));
+            println!(
+                "{path} {:.3} pack {:.1} unpack {:.1} GB/s {:?}",
+                n as f64 / l,
+                l / e / 1e9,
+                l / t.elapsed().as_secs_f64() / 1e9,
+                by.map(|(c, l)| (c, l / c.max(1)))
+            );
         }
     }
 }

@@ -70,7 +70,10 @@ impl Line for Avx512Line {
     fn interleave_bytes(self, other: Self) -> [Self; 2] {
         // SAFETY: see the module's comment.
         unsafe {
-            [Self(_mm512_unpacklo_epi8(self.0, other.0)), Self(_mm512_unpackhi_epi8(self.0, other.0))]
+            [
+                Self(_mm512_unpacklo_epi8(self.0, other.0)),
+                Self(_mm512_unpackhi_epi8(self.0, other.0)),
+            ]
         }
     }
 

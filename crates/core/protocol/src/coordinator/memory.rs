@@ -42,11 +42,17 @@ impl Coordinator {
         })
     }
 
-    fn can_replacement_help(&self, state: &JobState, report: &Report, shortage: &MemoryShortage) -> bool {
+    fn can_replacement_help(
+        &self,
+        state: &JobState,
+        report: &Report,
+        shortage: &MemoryShortage,
+    ) -> bool {
         let own_bytes = report.memory_budget_bytes;
         // Another process may have taken memory of this node. If the shortage follows the ranks to the
         // next node, it is theirs.
-        let may_be_local = shortage.required_bytes < own_bytes - own_bytes / BUDGET_TOLERANCE_DIVISOR
+        let may_be_local = shortage.required_bytes
+            < own_bytes - own_bytes / BUDGET_TOLERANCE_DIVISOR
             && state.counters.fault_count == 0;
         let candidates = state.members.iter().filter(|(_, member)| member.role != Role::Worker);
         candidates.filter_map(|(&candidate, _)| self.get_report(candidate)).any(|candidate| {
@@ -57,7 +63,11 @@ impl Coordinator {
     }
 
     /// Returns the delay of the next epoch while a worker lacks memory. Each attempt holds all ranks.
-    pub(super) fn get_shortage_delay(&self, state: &JobState, interval: Option<Duration>) -> Duration {
+    pub(super) fn get_shortage_delay(
+        &self,
+        state: &JobState,
+        interval: Option<Duration>,
+    ) -> Duration {
         let mut reports = state.get_workers().filter_map(|worker| self.get_report(worker));
         let is_lasting = state.counters.refusal_count >= PROMPT_ATTEMPT_COUNT
             && reports.any(|report| report.memory_shortage.is_some());

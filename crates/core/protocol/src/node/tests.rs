@@ -59,8 +59,8 @@ fn create_config() -> NodeConfig {
         previous_job: None,
         bootstrap_error: None,
         memory_budget_bytes: u64::MAX,
-stop_signal: None,
- spare_timeout: None,
+        stop_signal: None,
+        spare_timeout: None,
         cpu_cost_factor: 0.0,
     }
 }

@@ -103,8 +103,8 @@ impl Simulation<'_> {
             previous_job: None,
             bootstrap_error: None,
             memory_budget_bytes: u64::MAX,
-stop_signal: None,
- spare_timeout: scenario.has_spare_command.then_some(scenario.job.failure_timeout * 10),
+            stop_signal: None,
+            spare_timeout: scenario.has_spare_command.then_some(scenario.job.failure_timeout * 10),
             cpu_cost_factor: 0.1,
         });
         config.peer = peer;

@@ -205,7 +205,8 @@ impl Worker {
 
     /// A blocking epoch allocates after its commit, when a failure would lose the shard.
     fn find_commit_shortage(&mut self) -> Option<MemoryShortage> {
-        let open = Some(self.get_open_epoch()).filter(|open| open.mode == CheckpointMode::Blocking)?;
+        let open =
+            Some(self.get_open_epoch()).filter(|open| open.mode == CheckpointMode::Blocking)?;
         let snapshots = open.ranks.iter().flat_map(|cut| &cut.snapshot);
         let buffer_bytes = snapshots.map(|part| part.get_manifest().length as u64).sum();
         self.measure_memory();
@@ -214,7 +215,8 @@ impl Worker {
 
     fn refuse_for_memory(&mut self, shortage: MemoryShortage) {
         let reason = format!("node {}: {}", self.context.config.node, shortage.reason);
-        if !std::mem::replace(&mut self.checkpoints.has_memory_shortage, true) && !shortage.is_fatal {
+        if !std::mem::replace(&mut self.checkpoints.has_memory_shortage, true) && !shortage.is_fatal
+        {
             (self.context.config.stderr_sink)(format!(
                 "respare: WARNING: protection is aging; a failure would repeat all work since the \
                  last saved epoch, and the program is asked to stop if this lasts: {reason}"
@@ -273,7 +275,12 @@ impl Worker {
         }
     }
 
-    pub(crate) fn store_live_snapshot(&mut self, index: usize, snapshot: LiveSnapshot, packing: PackingIndex) {
+    pub(crate) fn store_live_snapshot(
+        &mut self,
+        index: usize,
+        snapshot: LiveSnapshot,
+        packing: PackingIndex,
+    ) {
         let LiveSnapshot { header, ranges, checksums, started_at } = snapshot;
         let rank = &self.ranks[index];
         let pid = rank.process.as_ref().expect("the rank runs").get_rank_pid();
@@ -331,7 +338,9 @@ impl Worker {
         let ranks = self.ranks.iter().take(open.ranks.len());
         let mut controls = ranks.clone().filter_map(|rank| rank.process.as_ref()?.get_control());
         let has_left_barrier = controls.any(|control| control.has_left_barrier.load(SeqCst));
-        let part_lengths = Vec::from_iter(open.iterate_state_parts().map(|part| part.get_manifest().length as u64));
+        let part_lengths = Vec::from_iter(
+            open.iterate_state_parts().map(|part| part.get_manifest().length as u64),
+        );
         let stall = stalls.max().unwrap_or_default() + output_stall;
         let summary = SnapshotSummary {
             step: shard.get_step(),

@@ -220,7 +220,9 @@ fn memory_budget_limits_the_mode() {
     let shortage = wait_for!(cluster.nodes[0], RankEvent::MemoryExceeded(shortage) => shortage);
     let message = shortage.reason;
     assert!(
-        shortage.is_fatal && message.contains("not enough memory") && message.contains("--ranks-per-node"),
+        shortage.is_fatal
+            && message.contains("not enough memory")
+            && message.contains("--ranks-per-node"),
         "{message}"
     );
 }

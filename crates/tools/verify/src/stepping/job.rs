@@ -189,7 +189,8 @@ impl Job {
                     let message = "a rank died or a region changed during a checkpoint call";
                     return Err(RunError::Ended(Outcome::Failed(message.into())));
                 }
-                RankEvent::NodeFault(reason) | RankEvent::MemoryExceeded(MemoryShortage { reason, .. }) => {
+                RankEvent::NodeFault(reason)
+                | RankEvent::MemoryExceeded(MemoryShortage { reason, .. }) => {
                     return Err(RunError::Ended(Outcome::Misconfigured(reason)));
                 }
                 RankEvent::Fatal(outcome) => return Err(RunError::Ended(outcome)),

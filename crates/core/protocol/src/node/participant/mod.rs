@@ -101,7 +101,7 @@ impl<S> Default for Participant<S> {
         Self {
             fatal: None,
             requested_epoch: None,
-memory_shortage: None,
+            memory_shortage: None,
             shards: BTreeMap::new(),
             stripe_index: None,
             ranks: None,
@@ -191,7 +191,7 @@ impl<S: Clone> Participant<S> {
             publication_error: self.publication_error.clone(),
             fatal: self.fatal.clone(),
             requested_epoch: self.requested_epoch,
-memory_shortage: self.memory_shortage.clone(),
+            memory_shortage: self.memory_shortage.clone(),
             ..Report::default()
         }
     }
