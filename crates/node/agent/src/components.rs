@@ -234,6 +234,7 @@ impl<'a> Components<'a> {
             failure_timeout: config.job.failure_timeout,
             step_timeout: config.step_timeout,
             memory_budget_bytes: config.resources.memory_budget_bytes,
+            has_memory_kill: Default::default(),
             checkpoint_mode: config.job.checkpoint_mode,
             snapshot: config.snapshot,
             is_single_stepping: false,
@@ -250,7 +251,7 @@ impl<'a> Components<'a> {
         };
         let (inbox, pool, dialer) = (self.inbox.clone(), self.pool.clone(), self.dialer.clone());
         let (event_inbox, mount_probe) = (inbox.clone(), self.mount_probe.clone());
-        let memory_kills = Mutex::new(MemoryKillMonitor::default());
+        let memory_kills = Mutex::new(MemoryKillMonitor::new(&supervisor_config.has_memory_kill));
         let on_event = move |event| {
             if let Some(shortage) =
                 memory_kills.lock().expect("no holder panics").record_event(&event)

@@ -67,6 +67,11 @@ impl Worker {
             MemoryUsage { process_bytes: process_bytes as u64, max_buffer_bytes };
     }
 
+    /// Returns whether the program's peak between two cuts has exceeded what the snapshots left to it.
+    pub(crate) fn has_memory_kill(&self) -> bool {
+        self.context.config.has_memory_kill.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     fn sum_rank_bytes(&self, get_bytes: fn(&LocalRank) -> usize) -> u64 {
         self.ranks.iter().map(get_bytes).sum::<usize>() as u64
     }
@@ -95,7 +100,8 @@ impl Worker {
         let memory = self.checkpoints.memory.extend_to_state(state_bytes);
         let (required_bytes, limit_bytes) =
             self.compare_with_limits(memory, state_bytes, buffer_bytes);
-        required_bytes <= limit_bytes
+        !self.has_memory_kill()
+            && required_bytes <= limit_bytes
             && memory.process_bytes + buffer_bytes <= self.context.config.memory_budget_bytes
             && buffer_bytes + 2 * memory.get_reserve_bytes() <= memory.max_buffer_bytes
     }

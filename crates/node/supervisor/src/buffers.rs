@@ -152,6 +152,15 @@ impl Worker {
             Err(error) if error.length != self.get_copy_length(index) => {
                 self.ranks[index].next_buffer = NextBuffer::Absent;
             }
+            // The ranks have grown since the measurement. The next epoch measures again.
+            Err(error)
+                if error.source.kind() == io::ErrorKind::OutOfMemory
+                    && error.source.raw_os_error().is_none()
+                    && !self.is_committing() =>
+            {
+                self.ranks[index].next_buffer = NextBuffer::Absent;
+                self.refuse_missing_buffer(index, &error);
+            }
             Err(error) => self.context.emit_node_fault(format!(
                 "not enough memory for the snapshot of rank {rank}: {error}; lower \
                  --ranks-per-node, or use --checkpoint-mode blocking"
@@ -168,7 +177,8 @@ impl Worker {
             }
         }
         self.context.pool.trim(0);
-        if self.checkpoints.latest_mode == Some(CheckpointMode::Blocking) {
+        if self.checkpoints.latest_mode == Some(CheckpointMode::Blocking) || self.has_memory_kill()
+        {
             let saved = self
                 .ranks
                 .iter()

@@ -98,6 +98,7 @@ impl JobState {
             mode: statistics.mode,
             cost_seconds: statistics.cost.as_secs_f64(),
             commit_seconds: 0.0,
+            max_shard_bytes: statistics.max_node_state_bytes,
         });
         if let EpochPurpose::Drain(incarnation) = purpose {
             self.start_handover(incarnation, events);

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use respare_coding::{PackingIndex, SegmentTable};
 use respare_rank_ipc::{LiveSnapshot, MonotonicTime, SupervisorMessage};
-use respare_shard::{LiveMemory, Manifest, Part, PartLabel, Shard};
+use respare_shard::{AllocationError, LiveMemory, Manifest, Part, PartLabel, Shard};
 use respare_types::ranks::{
     CheckpointMode, MemoryShortage, RankEvent, RankFailureKind, SnapshotKind, SnapshotSummary,
 };
@@ -211,6 +211,15 @@ impl Worker {
         let buffer_bytes = snapshots.map(|part| part.get_manifest().length as u64).sum();
         self.measure_memory();
         self.find_shortage(CheckpointMode::Blocking, buffer_bytes)
+    }
+
+    /// Refuses the open epoch if the rank waits for the buffer that `error` concerns.
+    pub(crate) fn refuse_missing_buffer(&mut self, index: usize, error: &AllocationError) {
+        let is_snapshotting =
+            matches!(self.checkpoints.open, Some(OpenEpoch { phase: Phase::Snapshotting, .. }));
+        if is_snapshotting && let Some(CutProgress::AwaitingBuffer) = self.get_cut_progress(index) {
+            self.refuse_snapshot(error.to_string());
+        }
     }
 
     fn refuse_for_memory(&mut self, shortage: MemoryShortage) {
