@@ -126,6 +126,14 @@ impl Worker {
         !self.has_room(state_bytes, state_bytes + state_bytes / GROWTH_DIVISOR)
     }
 
+    /// Returns whether the state is growing, and could not triple beside two copies.
+    pub(crate) fn needs_room_for_growth(&self) -> bool {
+        let state_bytes = self.sum_state_bytes();
+        self.preallocation.is_outgrown
+            || self.ranks.iter().any(|rank| rank.growth.is_growing)
+                && !self.has_room(3 * state_bytes, 2 * state_bytes)
+    }
+
     /// Returns why an epoch in `mode` cannot have `buffer_bytes`, if so.
     pub(crate) fn find_shortage(
         &self,

@@ -56,7 +56,8 @@ impl Worker {
             false => CheckpointMode::Blocking,
         };
         let expected_mode = self.checkpoints.latest_mode.or(self.context.config.checkpoint_mode);
-        self.is_within_budget(mode)
+        !self.preallocation.is_outgrown
+            && self.is_within_budget(mode)
             && (mode == CheckpointMode::Blocking || expected_mode != Some(CheckpointMode::Blocking))
     }
 
@@ -67,7 +68,9 @@ impl Worker {
     /// Fits the stores of the saved snapshots to the recent changes, if memory allows.
     pub(crate) fn resize_stores(&mut self) {
         self.measure_memory();
-        if self.is_within_budget(CheckpointMode::Background) {
+        if self.needs_room_for_growth() {
+            self.free_unused_buffers();
+        } else if self.is_within_budget(CheckpointMode::Background) {
             let saved = self.ranks.iter().filter_map(|rank| {
                 Some((self.checkpoints.find_saved_snapshot(rank.rank)?, rank.size.total_bytes))
             });
@@ -177,7 +180,9 @@ impl Worker {
             }
         }
         self.context.pool.trim(0);
-        if self.checkpoints.latest_mode == Some(CheckpointMode::Blocking) || self.has_memory_kill()
+        if self.checkpoints.latest_mode == Some(CheckpointMode::Blocking)
+            || self.has_memory_kill()
+            || self.needs_room_for_growth()
         {
             let saved = self
                 .ranks

@@ -378,7 +378,7 @@ impl Worker {
                 self.store_live_snapshot(index, snapshot, Default::default())
             }
             (_, RankMessage::PackedSnapshotDescribed(snapshot, packing)) => {
-                self.store_live_snapshot(index, snapshot, packing)
+                self.store_live_snapshot(index, snapshot, *packing)
             }
             (_, RankMessage::ImageUnpacked { page_bytes }) => rank.size.total_bytes = page_bytes,
             (_, RankMessage::Finalizing) => {

@@ -40,6 +40,8 @@ pub(crate) struct GrowthForecast {
     image_bytes: Option<usize>,
     /// The largest amount by which a forecast has exceeded its image.
     temporary_bytes: usize,
+    /// Whether the latest image is much larger than its predecessor.
+    pub is_growing: bool,
 }
 
 impl GrowthForecast {
@@ -64,6 +66,7 @@ impl GrowthForecast {
     /// Compares the forecast with the image. The temporary memory of an initialization, before
     /// which `latest_bytes` is 0, does not recur.
     fn record_image(&mut self, latest_bytes: usize, image_bytes: usize) {
+        self.is_growing = image_bytes > latest_bytes + latest_bytes / MIN_GROWTH_DIVISOR;
         if let Some(forecast) = self.image_bytes.filter(|_| latest_bytes > 0) {
             self.temporary_bytes = self.temporary_bytes.max(forecast.saturating_sub(image_bytes));
         }
@@ -105,12 +108,20 @@ pub(crate) struct Preallocation {
     last_growth_at: Instant,
     round_count: u32,
     is_sample_scheduled: bool,
+    /// Whether the ranks have grown beyond background mode on their way to the cut.
+    pub is_outgrown: bool,
 }
 
 impl Preallocation {
     pub fn new() -> Self {
         let now = Instant::now();
-        Self { started_at: now, last_growth_at: now, round_count: 0, is_sample_scheduled: false }
+        Self {
+            started_at: now,
+            last_growth_at: now,
+            round_count: 0,
+            is_sample_scheduled: false,
+            is_outgrown: false,
+        }
     }
 }
 
@@ -182,6 +193,10 @@ impl Worker {
             }
         }
         if !self.has_room_for_mode(CheckpointMode::Background, LocalRank::get_expected_bytes) {
+            // The ranks may soon need the memory of the third copy.
+            if has_grown && !std::mem::replace(&mut self.preallocation.is_outgrown, true) {
+                self.free_unused_buffers();
+            }
             self.ranks.iter_mut().for_each(|rank| rank.growth.image_bytes = None);
         } else if has_grown {
             self.preallocation.last_growth_at = Instant::now();

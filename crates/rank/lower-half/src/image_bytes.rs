@@ -47,7 +47,7 @@ impl<'a> ImageBytes<'a> {
             started_at,
         };
         match self.packing.clone() {
-            Some(index) => RankMessage::PackedSnapshotDescribed(snapshot, index),
+            Some(index) => RankMessage::PackedSnapshotDescribed(snapshot, index.into()),
             None => RankMessage::SnapshotDescribed(snapshot),
         }
     }

@@ -123,7 +123,7 @@ pub enum RankMessage {
         is_transient: bool,
     },
     /// Images: answers `DescribePackedSnapshot`. The checksums are those of the packed image.
-    PackedSnapshotDescribed(LiveSnapshot, PackingIndex),
+    PackedSnapshotDescribed(LiveSnapshot, Box<PackingIndex>),
     /// Images: the rank has restored a packed image.
     ImageUnpacked {
         page_bytes: usize,
