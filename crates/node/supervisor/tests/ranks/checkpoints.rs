@@ -214,7 +214,7 @@ fn memory_budget_limits_the_mode() {
     cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1) });
     let nodes = cluster.nodes.iter_mut();
     let calls = nodes.map(|node| wait_for!(node, RankEvent::CallLimit { call, .. } => call));
-    let (call, mode) = (calls.max().unwrap(), CheckpointMode::Blocking);
+    let (call, mode) = (calls.max().unwrap(), respare_types::ranks::CheckpointMode::Blocking);
     let cut = respare_types::ranks::Cut::AtCall { call, mode, wait: false, requests_stop: false };
     cluster.broadcast(RankCommand::TakeSnapshot { epoch: respare_types::Epoch(1), cut });
     let shortage = wait_for!(cluster.nodes[0], RankEvent::MemoryExceeded(shortage) => shortage);
