@@ -5,7 +5,7 @@
 
 use bytesize::ByteSize;
 use respare_shard::{count_buffer_bytes, read_available_memory_bytes};
-use respare_types::ranks::{CheckpointMode, MemoryShortage};
+use respare_types::ranks::{CheckpointMode, FreeMemory, MemoryShortage};
 
 use crate::generation::Worker;
 use crate::growth::read_anonymous_bytes;
@@ -118,6 +118,23 @@ impl Worker {
 
     pub(crate) fn is_within_budget(&self, mode: CheckpointMode) -> bool {
         self.has_room_for_mode(mode, |rank| rank.size.total_bytes)
+    }
+
+    /// A packed shard is expected to be as long as the saved one.
+    pub(crate) fn compute_free_memory(&self) -> FreeMemory {
+        let state_bytes = self.sum_state_bytes();
+        let compute_bytes = |buffer_bytes| {
+            let (required_bytes, limit_bytes) =
+                self.compare_with_limits(self.checkpoints.memory, state_bytes, buffer_bytes);
+            limit_bytes.saturating_sub(required_bytes)
+        };
+        let saved = self.checkpoints.saved_manifest.as_ref().filter(|_| self.needs_packing());
+        let packed_bytes =
+            saved.map(|saved| saved.parts.iter().map(|part| part.length as u64).sum());
+        FreeMemory {
+            background_bytes: compute_bytes(2 * state_bytes),
+            blocking_bytes: compute_bytes(state_bytes.min(packed_bytes.unwrap_or(state_bytes))),
+        }
     }
 
     /// Returns whether a blocking epoch should pack its images.

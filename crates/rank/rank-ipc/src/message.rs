@@ -176,6 +176,8 @@ pub enum SupervisorMessage {
     },
     /// Images: follows a `StartGeneration` that resumes.
     Relaunch(LaunchRecord),
+    /// Follows `StartGeneration` for a rank with images.
+    Settings(crate::process_tree::LaunchSettings),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

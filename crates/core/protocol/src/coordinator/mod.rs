@@ -142,6 +142,9 @@ impl Coordinator {
             return None;
         }
         self.update_mount_timers(view);
+        if view.state.count_unreplaced_members() > 0 {
+            return self.decide_without_replacement(view);
+        }
         let urgent_decisions = [
             // No failure matters once the whole output is published.
             Self::decide_success,
@@ -166,6 +169,7 @@ impl Coordinator {
             Self::decide_startup,
             Self::decide_request,
             Self::decide_spare_request,
+            Self::decide_node_shortage,
             Self::decide_slow_node,
             Self::decide_epoch,
         ];

@@ -104,7 +104,7 @@ impl Simulation<'_> {
             bootstrap_error: None,
             memory_budget_bytes: u64::MAX,
             stop_signal: None,
-            spare_timeout: scenario.has_spare_command.then_some(scenario.job.failure_timeout * 10),
+            spare_timeout: scenario.has_spare_command.then_some(scenario.get_spare_timeout()),
             cpu_cost_factor: 0.1,
         });
         config.peer = peer;
