@@ -122,6 +122,8 @@ pub enum RankMessage {
         obstacle: String,
         is_transient: bool,
     },
+    /// Images: precedes `CutPrepared`, and the first `Computing` after a restore.
+    FilesReferenced(Vec<crate::ReferencedFile>),
     /// Images: answers `DescribePackedSnapshot`. The checksums are those of the packed image.
     PackedSnapshotDescribed(LiveSnapshot, Box<PackingIndex>),
     /// Images: the rank has restored a packed image.
