@@ -174,7 +174,6 @@ pub struct NodeSettings {
     pub expected_node_count: u32,
     pub ram_directory: PathBuf,
     pub resources: HostResources,
-    pub stop_signal: Option<i32>,
     pub program: Program,
     pub stdin: Spool,
     /// With `--join`, the environment of one of the job's first agents.
@@ -473,7 +472,7 @@ impl JobOptions {
             mpi: node.program.mpi,
             snapshot: node.program.snapshot,
             step_timeout: self.step_timeout,
-            stop_signal: node.stop_signal,
+            stop_signal: self.stop_signal,
             output_directory: std::path::absolute(&self.output_directory)?,
             allow_continuation: self.allow_continuation,
             launch_directory: (!self.no_stage_relative_paths)

@@ -145,7 +145,6 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let node_count =
         layout.get_member_count() + layout.spare_count.max(layout.get_extra_voter_count());
     let settings = NodeSettings {
-        stop_signal: arguments.node.stop_signal,
         secret,
         address,
         seeds,

@@ -74,7 +74,6 @@ impl<'a> Launcher<'a> {
         let ram_directory = temporary_directory.path().to_owned();
         let cleanup = Cleanup::spawn(temporary_directory)?;
         let settings = NodeSettings {
-            stop_signal: arguments.node.stop_signal,
             secret: Secret::generate_text().into_bytes(),
             address: (Ipv4Addr::LOCALHOST, 0).into(),
             seeds: Vec::new(),
