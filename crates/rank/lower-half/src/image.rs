@@ -5,15 +5,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use respare_coding::{SegmentHasher, gather_into_slots, update_placement};
+use respare_coding::update_placement;
 use respare_image_abi::{CpuSet, IdChanges, SuspendedProcess};
 use respare_kernel_state::{
     FileUses, KernelState, Obstacle, ProcessAudit, Ranks, check_children, skip_capture,
 };
 use respare_output_client::OutputClient;
 use respare_rank_ipc::{
-    ImageTrailer, LaunchRecord, LiveSnapshot, MappingCache, MonotonicTime, RankMessage,
-    SnapshotSize, SupervisorMessage, choose_copy_thread_count,
+    ImageTrailer, LaunchRecord, MappingCache, MonotonicTime, RankMessage, SnapshotSize,
+    SupervisorMessage, choose_copy_thread_count,
 };
 use respare_types::Step;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,7 @@ use crate::agent_link::{
     AgentLink, Received, fail_generation, fail_restore, fail_unsupported, require_success,
 };
 use crate::collectives::Collectives;
+use crate::image_bytes::ImageBytes;
 use crate::memory::{
     AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, PageReserve, capture_memory,
     find_held_path,
@@ -72,7 +73,7 @@ impl Imager {
             SnapshotSize { total_bytes: page_bytes + trailer.len(), region_bytes: page_bytes };
         let (step, held_since) = (Step(process.step), process.held_since);
         self.link.send(&RankMessage::CutPrepared { step, size, held_since });
-        let iterate_pieces = || memory.iterate_pieces().chain([&trailer[..]]);
+        let mut image = ImageBytes::new(&memory, trailer);
         loop {
             let request = self.wait_for_request();
             let started_at = MonotonicTime::now();
@@ -92,7 +93,7 @@ impl Imager {
                     let buffer =
                         require_success("map a buffer", self.buffers.map_buffer(buffer, &file));
                     let thread_count = choose_copy_thread_count(size.total_bytes, thread_count);
-                    let table = gather_into_slots(iterate_pieces(), buffer, &offer, thread_count);
+                    let table = image.copy_to_slots(buffer, &offer, thread_count);
                     let finished_at = MonotonicTime::now();
                     self.link.send(&RankMessage::SnapshotCopied { table, started_at, finished_at });
                     if !must_wait {
@@ -101,17 +102,11 @@ impl Imager {
                 }
                 (SupervisorMessage::DescribeSnapshot { epoch }, _) => {
                     require_success(STAGE_OUTPUT, output.mark_cut(epoch));
-                    let mut hasher = SegmentHasher::default();
-                    iterate_pieces().for_each(|piece| hasher.update(piece));
-                    let ranges = iterate_pieces().map(|piece| {
-                        piece.as_ptr_range().start as usize..piece.as_ptr_range().end as usize
-                    });
-                    self.link.send(&RankMessage::SnapshotDescribed(LiveSnapshot {
-                        header: Vec::new(),
-                        ranges: ranges.collect(),
-                        checksums: hasher.finish(),
-                        started_at,
-                    }));
+                    self.link.send(&image.describe_live_memory(false, started_at));
+                }
+                (SupervisorMessage::DescribePackedSnapshot { epoch }, _) => {
+                    require_success(STAGE_OUTPUT, output.mark_cut(epoch));
+                    self.link.send(&image.describe_live_memory(true, started_at));
                 }
                 (message, _) => unreachable!("{message:?} is no answer in a cut"),
             }
@@ -153,6 +148,7 @@ impl Imager {
             self.audit.capture(&files, self.find_ranks().as_deref()).map_err(create_refusal)?;
         self.placement = update_placement(&self.placement, &memory.space.extents);
         memory.space.extents.clone_from(&self.placement);
+        report_referenced_files(self.link, &memory.space, &kernel_state);
         let resume_address = process.resume as usize;
         let description =
             ProcessDescription { space: &memory.space, kernel_state, resume_address, tree };
@@ -212,6 +208,7 @@ impl Imager {
             })
         });
         let description = description.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        report_referenced_files(self.link, &description.space, &description.kernel_state);
         // The first `MPI_Init` has printed the same text, so it is discarded.
         // SAFETY: a null pointer selects all streams of the lower half.
         unsafe { libc::fflush(std::ptr::null_mut()) };
@@ -245,6 +242,11 @@ fn create_refusal(obstacle: Obstacle) -> RankMessage {
     RankMessage::CutRefused { obstacle: obstacle.to_string(), is_transient: obstacle.is_transient }
 }
 
+fn report_referenced_files(link: &AgentLink, space: &AddressSpace, kernel_state: &KernelState) {
+    let files = kernel_state.list_inputs().chain(space.list_files());
+    link.send(&RankMessage::FilesReferenced(files.collect()));
+}
+
 /// Waits for an intact image, and fills the upper half from it.
 fn receive_memory(
     link: &AgentLink,
@@ -259,7 +261,7 @@ fn receive_memory(
             unreachable!("a resumed rank receives only its snapshot");
         };
         let image = require_success("map a buffer", buffers.map_snapshot(&source, &file));
-        if let Ok(trailer) = ImageTrailer::read(&image) {
+        if let Ok((trailer, packing)) = ImageTrailer::read_with_packing(&image) {
             let description: ProcessDescription<AddressSpace> =
                 postcard::from_bytes(&trailer.process).expect("a verified trailer is well formed");
             let space = &description.space;
@@ -267,7 +269,12 @@ fn receive_memory(
                 .create_mappings(space, catalog, reserve)
                 .unwrap_or_else(|cause| fail_restore(&cause));
             let thread_count = choose_copy_thread_count(source.snapshot_bytes, source.thread_count);
-            if restorer.fill_mappings(space, &image, thread_count).is_ok() {
+            if restorer.fill_mappings(space, &image, packing.as_ref(), thread_count).is_ok() {
+                if let Some(index) = packing {
+                    link.send(&RankMessage::ImageUnpacked {
+                        page_bytes: index.get_unpacked_bytes(),
+                    });
+                }
                 return description;
             }
             require_success("clear its memory", restorer.remove_mappings());

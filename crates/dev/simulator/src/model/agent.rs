@@ -102,6 +102,8 @@ impl Simulation<'_> {
             known_addresses: Vec::new(),
             previous_job: None,
             bootstrap_error: None,
+            memory_budget_bytes: u64::MAX,
+            stop_signal: None,
             spare_timeout: scenario.has_spare_command.then_some(scenario.get_spare_timeout()),
             cpu_cost_factor: 0.1,
         });

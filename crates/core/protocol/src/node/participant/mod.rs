@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use respare_types::event::Outcome;
 use respare_types::pieces::PieceLayout;
-use respare_types::ranks::{CheckpointMode, MessageCount, SnapshotSummary};
+use respare_types::ranks::{CheckpointMode, MemoryShortage, MessageCount, SnapshotSummary};
 use respare_types::transfer::TransferCommand;
 use respare_types::{Epoch, Generation, Incarnation, TransferId};
 
@@ -64,6 +64,7 @@ struct ActiveTransfer {
 pub(super) struct Participant<S> {
     pub fatal: Option<Outcome>,
     requested_epoch: Option<Epoch>,
+    memory_shortage: Option<MemoryShortage>,
     /// By epoch and shard index. Dropping the last handle frees a shard.
     shards: BTreeMap<(Epoch, u32), S>,
     /// The same for an epoch with a `PieceLayout`. A worker's shard and piece are lost together.
@@ -104,6 +105,7 @@ impl<S> Default for Participant<S> {
         Self {
             fatal: None,
             requested_epoch: None,
+            memory_shortage: None,
             shards: BTreeMap::new(),
             pieces: BTreeMap::new(),
             stripe_index: None,
@@ -210,6 +212,7 @@ impl<S: Clone> Participant<S> {
             publication_error: self.publication_error.clone(),
             fatal: self.fatal.clone(),
             requested_epoch: self.requested_epoch,
+            memory_shortage: self.memory_shortage.clone(),
             ..Report::default()
         }
     }
