@@ -472,6 +472,7 @@ impl JobOptions {
             mpi: node.program.mpi,
             snapshot: node.program.snapshot,
             step_timeout: self.step_timeout,
+            stop_signal: self.stop_signal,
             output_directory: std::path::absolute(&self.output_directory)?,
             allow_continuation: self.allow_continuation,
             launch_directory: (!self.no_stage_relative_paths)
