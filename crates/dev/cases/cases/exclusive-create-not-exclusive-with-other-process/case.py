@@ -1,4 +1,9 @@
-from compare_file_operations import IS_CONTROL, compare_launchers, compare_lost_race, exit_with_result
+from compare_file_operations import (
+    IS_CONTROL,
+    compare_launchers,
+    compare_lost_race,
+    exit_with_result,
+)
 
 TRY_MKDIR = "if mkdir member 2> /dev/null; then echo created; else echo exists; fi > ../outside_mkdir"
 if IS_CONTROL:

@@ -1,4 +1,10 @@
-from compare_file_operations import IS_CONTROL, compare_launchers, exit_with_result, run_job, work_directory
+from compare_file_operations import (
+    IS_CONTROL,
+    compare_launchers,
+    exit_with_result,
+    run_job,
+    work_directory,
+)
 from verdict import compare_values
 
 OPERATIONS = "{0} open 0 lock wa\n{0} flock 0 6\nawait 1\nawait 2\n{0} close 0\nawait 3"

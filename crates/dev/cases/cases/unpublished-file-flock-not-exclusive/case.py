@@ -1,4 +1,9 @@
-from compare_file_operations import IS_CONTROL, compare_launchers, compare_lost_race, exit_with_result
+from compare_file_operations import (
+    IS_CONTROL,
+    compare_launchers,
+    compare_lost_race,
+    exit_with_result,
+)
 
 OPERATIONS = "wait 100\n0 open 0 lock wc\n0 flock 0 6\nawait 1\n0 close 0"
 TRY_LOCK = "if flock -n lock true; then echo acquired; else echo blocked; fi > ../outside_lock"
