@@ -5,10 +5,26 @@ use respare_simulator::{Focus, Mark, Summary, run_schedule, run_schedules};
 #[track_caller]
 fn check_scenario(summary: Summary, mark: Mark) {
     assert_eq!(summary.violations, []);
-    assert!(
-        summary.coverage.get_counts().any(|(other, count)| other == mark && count > 0),
-        "{mark:?}"
-    );
+    assert!(has_mark(&summary, mark), "{mark:?}");
+}
+
+fn has_mark(summary: &Summary, mark: Mark) -> bool {
+    summary.coverage.get_counts().any(|(other, count)| other == mark && count > 0)
+}
+
+/// Checks the schedules from `first_seed` until one reaches `mark`. A single seed would lose its scenario
+/// with any new message in the protocol.
+#[track_caller]
+fn search_scenario(first_seed: u64, focus: Focus, mark: Mark) {
+    const BATCH_SIZE: u64 = 16;
+    const MAX_BATCH_COUNT: u64 = 1500;
+    let mut seeds = (0..MAX_BATCH_COUNT).map(|index| first_seed + index * BATCH_SIZE);
+    let is_reached = seeds.any(|seed| {
+        let summary = run_schedules(seed..seed + BATCH_SIZE, focus);
+        assert_eq!(summary.violations, []);
+        has_mark(&summary, mark)
+    });
+    assert!(is_reached, "{mark:?}");
 }
 
 #[test]
