@@ -120,7 +120,7 @@ impl Worker {
         self.has_room_for_mode(mode, |rank| rank.size.total_bytes)
     }
 
-    /// A packed shard is expected to be as long as the saved one.
+    /// A packed shard is expected to be as long as the saved one and the growth since.
     pub(crate) fn compute_free_memory(&self) -> FreeMemory {
         let state_bytes = self.sum_state_bytes();
         let compute_bytes = |buffer_bytes| {
@@ -128,12 +128,19 @@ impl Worker {
                 self.compare_with_limits(self.checkpoints.memory, state_bytes, buffer_bytes);
             limit_bytes.saturating_sub(required_bytes)
         };
+        // An image's size is that of its last cut.
+        let process_bytes =
+            if self.uses_images() { self.checkpoints.memory.process_bytes } else { 0 };
+        let unpacked_bytes = state_bytes.max(process_bytes);
+        let growth_bytes = unpacked_bytes
+            .saturating_sub(self.checkpoints.saved_state_bytes.unwrap_or(state_bytes));
         let saved = self.checkpoints.saved_manifest.as_ref().filter(|_| self.needs_packing());
-        let packed_bytes =
-            saved.map(|saved| saved.parts.iter().map(|part| part.length as u64).sum());
+        let shard_bytes = saved.map_or(unpacked_bytes, |saved| {
+            growth_bytes + saved.parts.iter().map(|part| part.length as u64).sum::<u64>()
+        });
         FreeMemory {
             background_bytes: compute_bytes(2 * state_bytes),
-            blocking_bytes: compute_bytes(state_bytes.min(packed_bytes.unwrap_or(state_bytes))),
+            blocking_bytes: compute_bytes(unpacked_bytes.min(shard_bytes)),
         }
     }
 

@@ -46,18 +46,22 @@ pub(super) trait Line: Copy {
 struct Predictor {
     order: usize,
     distance_bytes: usize,
+    /// Added to the prediction.
+    increment: u64,
 }
 
-const PREDICTORS: [Predictor; 6] = [
-    Predictor { order: 0, distance_bytes: 8 },
+const PREDICTORS: [Predictor; 7] = [
+    Predictor { order: 0, distance_bytes: 8, increment: 0 },
     // Indexes and single precision.
-    Predictor { order: 1, distance_bytes: 4 },
-    Predictor { order: 1, distance_bytes: 8 },
+    Predictor { order: 1, distance_bytes: 4, increment: 0 },
+    Predictor { order: 1, distance_bytes: 8, increment: 0 },
     // Vectors of three components.
-    Predictor { order: 1, distance_bytes: 24 },
+    Predictor { order: 1, distance_bytes: 24, increment: 0 },
     // Smooth fields.
-    Predictor { order: 2, distance_bytes: 4 },
-    Predictor { order: 2, distance_bytes: 8 },
+    Predictor { order: 2, distance_bytes: 4, increment: 0 },
+    Predictor { order: 2, distance_bytes: 8, increment: 0 },
+    // Runs of consecutive indexes.
+    Predictor { order: 1, distance_bytes: 4, increment: 0x1_0000_0001 },
 ];
 
 #[inline(always)]
@@ -84,6 +88,11 @@ impl Predictor {
             let earlier = L::load_bytes(get_array(lines, LINE_BYTES - 2 * self.distance_bytes));
             residuals = residuals.subtract_words(previous.subtract_words(earlier));
         }
+        if self.increment != 0 {
+            let increments = [self.increment.to_le_bytes(); 8];
+            residuals =
+                residuals.subtract_words(L::load_bytes(get_array(increments.as_flattened(), 0)));
+        }
         residuals.convert_to_signed_digits()
     }
 
@@ -91,7 +100,7 @@ impl Predictor {
     #[inline(always)]
     fn add_predictions(self, page: &mut Page) {
         let extrapolate = |previous: u64, earlier: u64| match self.order {
-            1 => previous,
+            1 => previous.wrapping_add(self.increment),
             _ => previous.wrapping_mul(2).wrapping_sub(earlier),
         };
         // The latest word comes first.
@@ -148,7 +157,8 @@ pub(super) fn pack_page<L: Line>(page: &Page, record: &mut Record) -> usize {
         2 => pack_lines::<L>(PREDICTORS[2], page, record),
         3 => pack_lines::<L>(PREDICTORS[3], page, record),
         4 => pack_lines::<L>(PREDICTORS[4], page, record),
-        _ => pack_lines::<L>(PREDICTORS[5], page, record),
+        5 => pack_lines::<L>(PREDICTORS[5], page, record),
+        _ => pack_lines::<L>(PREDICTORS[6], page, record),
     }
 }
 
@@ -216,7 +226,8 @@ pub(super) fn unpack_page<L: Line>(record: &Record, page: &mut Page) -> usize {
         2 => PREDICTORS[2].add_predictions(page),
         3 => PREDICTORS[3].add_predictions(page),
         4 => PREDICTORS[4].add_predictions(page),
-        _ => PREDICTORS[5].add_predictions(page),
+        5 => PREDICTORS[5].add_predictions(page),
+        _ => PREDICTORS[6].add_predictions(page),
     }
     length
 }

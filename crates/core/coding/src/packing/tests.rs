@@ -6,7 +6,7 @@ use super::codec::Codec;
 use super::*;
 use crate::compute_segment_checksums;
 
-const KIND_COUNT: u8 = 9;
+const KIND_COUNT: u8 = 10;
 
 /// Each kind suits another predictor, or none.
 fn create_page(kind: u8, seed: u64) -> Page {
@@ -28,6 +28,7 @@ fn create_page(kind: u8, seed: u64) -> Page {
             5 => bases[index as usize % 3].wrapping_add(noise),
             6 => join_halves(bases[1] >> 44).wrapping_add(index * index * 200 * 0x1_0000_0001),
             7 => bases[1].wrapping_mul(index).wrapping_add(noise),
+            8 => join_halves(1),
             // Lines on both sides of the limit between sparse and verbatim.
             _ => generator.random::<u64>() & !(0xff << (8 * generator.random_range(0..8))),
         });
@@ -37,7 +38,8 @@ fn create_page(kind: u8, seed: u64) -> Page {
 
 /// Returns the record of `page` with the given predictor, computed byte by byte.
 fn pack_naively(page: &Page, predictor: u8) -> Vec<u8> {
-    let (order, distance) = [(0, 8), (1, 4), (1, 8), (1, 24), (2, 4), (2, 8)][predictor as usize];
+    let (order, distance) =
+        [(0, 8), (1, 4), (1, 8), (1, 24), (2, 4), (2, 8), (1, 4)][predictor as usize];
     let padded = [&[0; 48][..], page].concat();
     let mut lines = [[0; 64]; 64];
     for word_index in 0..PAGE_BYTES / 8 {
@@ -46,6 +48,7 @@ fn pack_naively(page: &Page, predictor: u8) -> Vec<u8> {
             i128::from(u64::from_le_bytes(bytes.try_into().unwrap()))
         };
         let mut residual = get_word(0) - [0, get_word(1), 2 * get_word(1) - get_word(2)][order];
+        residual -= if predictor == 6 { 0x1_0000_0001 } else { 0 };
         let column = word_index % 8 / 2 * 16 + word_index / 8 % 8 * 2 + word_index % 2;
         for line in &mut lines[word_index / 64 * 8..][..8] {
             line[column] = residual as u8;
@@ -85,7 +88,7 @@ fn every_instruction_set_matches_the_naive_code() {
         assert_eq!(unpacked, page, "seed {seed}");
         used_predictors.insert(record[0]);
     }
-    assert!(used_predictors.into_iter().eq(0..6));
+    assert!(used_predictors.into_iter().eq(0..7));
 }
 
 #[test]

@@ -15,6 +15,7 @@ impl Worker {
         let (shard, is_requested) = (shard.clone(), open.is_requested);
         self.checkpoints.record_saved_shard(&shard);
         self.checkpoints.has_memory_shortage = false;
+        self.checkpoints.saved_state_bytes = Some(self.sum_state_bytes());
         self.record_commit(is_requested);
         let open = self.get_open_epoch();
         if open.mode == CheckpointMode::Blocking {

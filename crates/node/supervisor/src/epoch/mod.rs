@@ -43,6 +43,8 @@ pub(crate) struct Checkpoints {
     /// Whether a saved epoch holds any of the program's work.
     pub has_useful_epoch: bool,
     pub memory: MemoryUsage,
+    /// The length of the saved snapshots before packing, if this generation has saved them.
+    pub saved_state_bytes: Option<u64>,
     /// Whether an epoch has lacked memory since the last saved one.
     has_memory_shortage: bool,
     refusals: Option<image_cut::Refusals>,
@@ -64,6 +66,7 @@ impl Checkpoints {
             saved_snapshots: HashMap::new(),
             has_useful_epoch: plan.resume.is_some(),
             memory: MemoryUsage::UNMEASURED,
+            saved_state_bytes: None,
             has_memory_shortage: false,
             refusals: None,
             was_paused: false,
