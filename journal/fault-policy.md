@@ -82,7 +82,8 @@ All factors are choices, not measurements.
 - **`io-error-in-restore-ends-job`.** A rank that got `EIO` while it reopened a file counted as unrestorable, and the job ended with status 2. An independent
   tester found it. That failure now counts like a failed seal.
 - **A crashing rank moved to a spare that was known to be faulty.** 2 of 19,000 schedules of `--focus outages` showed it: a host with a lasting `EIO` rejoined as the only
-  spare, took the ranks, and was fenced again. An optional replacement now needs a spare that reports no fault.
+  spare, took the ranks, and was fenced again. Requiring a healthy spare for an optional replacement cured neither seed, since the last attempt is not optional.
+  A node whose fault lasts now also comes after the healthy parity nodes. With both changes on 8b4422d1, seeds 1410007754 and 1410017613 pass the unchanged checker.
 - **`ignored-write-error-is-published`.** Only a full disk in `write` was reported. If a program ignored `EIO`, or an error that came in `fsync` or `close`, its incomplete
   file was published with status 0.
 

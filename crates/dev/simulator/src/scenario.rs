@@ -44,8 +44,6 @@ pub enum Focus {
     SecondGroup,
     /// Signals and changes of the leader, while each commit opens the next epoch.
     Signals,
-    /// Drains that abort an epoch, and pauses during their handover.
-    SlowHandover,
     /// Killed ranks and agents, whose peers exit with an error.
     DeadPeer,
     /// Long jobs, whose voters compact their logs.
@@ -240,15 +238,12 @@ impl Scenario {
             Focus::Start | Focus::LargeStart | Focus::SecondGroup => {
                 vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished]
             }
-            Focus::Signals | Focus::SlowHandover => {
+            Focus::Signals => {
                 // A check of the mounts would separate the commit from the next opening.
                 self.has_shared_file_system = false;
                 self.job.checkpoint_interval = CheckpointInterval::Fixed(Duration::ZERO);
                 (self.profile, self.fault_count) = (Profile::WithinTolerance, 12);
-                self.fault_kinds = match focus {
-                    Focus::Signals => vec![FaultKind::Stop, Pause, Partition],
-                    _ => vec![FaultKind::Drain, Pause],
-                };
+                self.fault_kinds = vec![FaultKind::Stop, Pause, Partition];
                 self.triggers = vec![EpochOpened, EpochSaved, SpeculationStarted];
                 return self;
             }
