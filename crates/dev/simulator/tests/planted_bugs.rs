@@ -82,7 +82,7 @@ const BUGS: &[PlantedBug] = &[
         file: "state/stripe.rs",
         original: "worker.intact_since.is_some() || slot.intact_since.is_none()",
         replacement: "ORIGINAL || PLANTED && self.repair.is_some()",
-        violation: "out of range",
+        violation: "the stripe cannot be decoded",
     },
     PlantedBug {
         name: "a spare frees the result of a speculation that is then adopted",
