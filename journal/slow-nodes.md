@@ -49,7 +49,8 @@ tester lost 26 to 74% of the speed to such faults.
 A probe can miss a flap, so these findings count in 5 of 12 rounds. The others still need 5 in a row, since the program's own phases can cause them.
 
 With the default `--slow-node-timeout`, one run each of `degraded-node-is-never-replaced` replaced the worker after 71 s for 3% loss, 71 s for 20 Mbit/s, 73 s for a
-link that is down for 0.2 s of each second, and 72 s for stops half of the time.
+link that is down for 0.2 s of each second, and 72 s for stops half of the time. A healthy job with 3 workers, on 4 CPUs that other jobs loaded for part of
+the run, replaced no node in 7 minutes.
 
 Wrong guesses: the exchange was thought to measure only the link. On a loaded host healthy nodes took 5 to 25 ms, so the thread's wait for a CPU is now subtracted.
 A throttled link was expected to show as slow, but its queue also delayed datagrams beyond their round, and it was drained as lossy.
