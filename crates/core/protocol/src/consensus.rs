@@ -226,7 +226,7 @@ fn create_configuration_change(change: VoterChange) -> ConfChange {
     let (change_type, incarnation) = match change {
         VoterChange::AddLearner(incarnation) => (ConfChangeType::AddLearnerNode, incarnation),
         VoterChange::Promote(incarnation) => (ConfChangeType::AddNode, incarnation),
-        VoterChange::Remove(incarnation) | VoterChange::CompleteHandover(incarnation, _) => {
+        VoterChange::Remove(incarnation) => {
             (ConfChangeType::RemoveNode, incarnation)
         }
     };

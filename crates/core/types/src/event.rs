@@ -151,6 +151,10 @@ pub enum Event {
         node: NodeId,
         reason: String,
     },
+    /// A drain or a take-over has changed no role, and is tried again.
+    HandoverCancelled { reason: String },
+    /// The nodes of `respare run --take-over` have replaced all others.
+    JobTakenOver { copy_seconds: f64 },
     /// The job waits for the end of a fault that no replacement cures. It is repeated if `nodes` changes.
     OutageDetected {
         cause: OutageCause,

@@ -83,6 +83,10 @@ pub enum Mark {
     SavedAfterLongCatchUp,
     DelaysAtToleranceLimit,
     CommitAndOpeningAfterSignal,
+    HandoverStarted,
+    JobTakenOver,
+    TakenOverWithoutParityNode,
+    LaunchWithVotesCancelled,
     // Those of `Focus::Outages`.
     WaitedForNetwork,
     WaitedForFileSystemErrors,

@@ -400,6 +400,7 @@ impl JobOptions {
             seeds: node.seeds,
             known_addresses: node.known_addresses,
             node: node.node,
+            take_over: None,
             failure_domain: node.failure_domain,
             program: node.program.path.into(),
             arguments: self.command[1..].to_vec(),

@@ -17,6 +17,7 @@ mod slow_nodes;
 mod spares;
 mod speculation;
 mod startup;
+mod successors;
 mod suspect_workers;
 
 use std::collections::BTreeMap;
@@ -24,7 +25,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use respare_types::event::Role;
-use respare_types::{Incarnation, TransferId};
+use respare_types::Incarnation;
 
 use crate::JobState;
 use crate::consensus::Consensus;
@@ -34,6 +35,7 @@ use crate::prober::Prober;
 use crate::state::Phase;
 use detector::Detector;
 use epochs::EpochTimers;
+use handover::HandoverTimers;
 use mounts::MountTimers;
 use outages::OutageTimers;
 use recovery::RecoveryTimers;
@@ -94,7 +96,7 @@ pub(crate) struct Coordinator {
     /// The time for which the start has waited for a quorum of the seeds.
     seed_timer: ChangeTimer<()>,
     epoch_timers: EpochTimers,
-    handover_timer: ChangeTimer<(TransferId, bool)>,
+    handover_timers: HandoverTimers,
     mount_timers: MountTimers,
     outage_timers: OutageTimers,
     recovery_timers: RecoveryTimers,
@@ -159,6 +161,7 @@ impl Coordinator {
             Self::decide_speculation,
             Self::decide_voters,
             Self::decide_handover,
+Self::decide_spare_departure,
             Self::decide_redundancy,
             Self::decide_admission,
             Self::decide_startup,

@@ -55,7 +55,7 @@ fn create_config() -> NodeConfig {
         domain: None,
         seeds: vec![get_peer(0).address],
         known_addresses: Vec::new(),
-        previous_job: None,
+        previous_job: None, launch: None,
         bootstrap_error: None,
         spare_timeout: None,
         cpu_cost_factor: 0.0,

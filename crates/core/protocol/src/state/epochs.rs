@@ -99,9 +99,6 @@ impl JobState {
             cost_seconds: statistics.cost.as_secs_f64(),
             commit_seconds: 0.0,
         });
-        if let EpochPurpose::Drain(incarnation) = purpose {
-            self.start_handover(incarnation, events);
-        }
     }
 }
 

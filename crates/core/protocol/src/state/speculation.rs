@@ -18,8 +18,6 @@ pub struct Speculation {
     /// The shard index of the silent worker.
     pub destination: u32,
     pub spare: Incarnation,
-    /// Whether the holder is not silent but draining. It can then be a parity node.
-    pub is_handover: bool,
 }
 
 impl Stripe {
@@ -48,10 +46,13 @@ impl Stripe {
 }
 
 impl JobState {
-    /// Returns the index of the stripe in which `node` has a role or is the spare of a speculation.
+    /// Returns the index of the stripe in which `node` has a role or receives a shard.
     pub fn get_working_stripe_index(&self, node: Incarnation) -> Option<usize> {
         let assigned = self.members.get(&node)?.stripe.map(|index| index as usize);
         assigned.or_else(|| {
+            if let Some((departing, _)) = self.find_handover_pair(node) {
+                return self.members[&departing].stripe.map(|index| index as usize);
+            }
             self.stripes.iter().position(|stripe| {
                 stripe.speculation.as_ref().is_some_and(|speculation| speculation.spare == node)
             })
@@ -80,7 +81,6 @@ impl JobState {
         &mut self,
         suspect: Incarnation,
         spare: Incarnation,
-        is_handover: bool,
     ) {
         let id = self.allocate_transfer();
         let stripe_index = self.get_working_stripe_index(suspect).expect("the node has a stripe");
@@ -91,7 +91,7 @@ impl JobState {
             .filter(|&index| index != destination)
             .take(stripe.worker_count as usize)
             .collect();
-        stripe.speculation = Some(Speculation { id, sources, destination, spare, is_handover });
+        stripe.speculation = Some(Speculation { id, sources, destination, spare });
     }
 
     /// Ends each speculation whose spare has been fenced or assigned elsewhere, and all of them once
