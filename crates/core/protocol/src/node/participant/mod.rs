@@ -240,6 +240,7 @@ copy_peer: self.copy_peer,
                     shard_index,
                 );
             }
+            self.send_signals(context, state);
             self.start_snapshot(context, state, shard_index);
         }
         if let Some(plan) =
