@@ -290,7 +290,7 @@ handover: None, launch: LaunchId::default(), retired_launches: Vec::new(),
     }
 
     /// Returns the stripe and the first shard index of a shard holder.
-    pub(crate) fn find_slot(&self, incarnation: Incarnation) -> Option<(u32, u32)> {
+    pub fn find_slot(&self, incarnation: Incarnation) -> Option<(u32, u32)> {
         let stripe = self.members.get(&incarnation)?.stripe?;
         Some((stripe, self.stripes[stripe as usize].get_shard_indexes(incarnation).next()?))
     }
