@@ -90,10 +90,17 @@ pub enum Entry {
     },
     Drain(Incarnation),
     /// Starts to copy the shard of each key of `successors` to its value.
-    StartHandover { launch: LaunchId, successors: BTreeMap<Incarnation, Incarnation> },
-    CancelHandover { reason: String },
+    StartHandover {
+        launch: LaunchId,
+        successors: BTreeMap<Incarnation, Incarnation>,
+    },
+    CancelHandover {
+        reason: String,
+    },
     /// Gives the successors their roles. The slowest copy has taken `duration`.
-    CompleteHandover { duration: Duration },
+    CompleteHandover {
+        duration: Duration,
+    },
     DrainSlowNode {
         incarnation: Incarnation,
         reason: String,

@@ -235,7 +235,8 @@ impl Simulation<'_> {
                 self.injector.crash_count <= MAX_CRASH_COUNT
                     && self.fail_rank(host, RankFailureKind::Crashed)
             }
-FaultKind::StartLaunch => self.start_launch(), FaultKind::CancelLaunch => self.cancel_launch(),
+            FaultKind::StartLaunch => self.start_launch(),
+            FaultKind::CancelLaunch => self.cancel_launch(),
             FaultKind::NodeFault => self.fail_node(host),
             FaultKind::FaultyHost(fault) => {
                 let is_injected = self.checker.is_job_running()

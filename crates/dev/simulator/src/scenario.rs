@@ -156,7 +156,7 @@ impl Scenario {
             fault_count: if is_long { 100 } else { choose_value(random, &[1, 2, 3, 5, 8, 16]) },
             fault_deadline,
             has_constant_partitions: focus == Focus::PartitionedStart,
-launches: Vec::new(),
+            launches: Vec::new(),
             has_host_faults: focus == Focus::Outages,
             mean_fault_interval: TIMEOUT / 4
                 + choose_time(random, (2 * run_time).min(24 * TIMEOUT)),
@@ -200,16 +200,22 @@ launches: Vec::new(),
     fn add_launches(mut self, random: &mut Rng) -> Self {
         use FaultKind::*;
         use Mark::*;
-        for _ in 0..3 {
+        self.program.step_time =
+            self.program.step_time.max(20 * TIMEOUT / self.program.step_count.max(1));
+        self.fault_deadline += 20 * TIMEOUT;
+        for _ in 0..if self.host_count < 32 { 3 } else { 0 } {
             let start = self.host_count;
             self.host_count += self.job.get_required_node_count() as usize + random.usize(..3);
             self.launches.push(start..self.host_count);
         }
-        self.fault_kinds = vec![Crash, PowerLoss, Pause, Partition, ResetTransfer, KillRank, FlipBit];
-        self.fault_kinds.extend([Drain, CancelLaunch, StartLaunch, StartLaunch, StartLaunch]);
-        (self.profile, self.fault_count) = (Profile::WithinTolerance, 10);
-        (self.has_shared_file_system, self.mean_fault_interval) = (true, TIMEOUT / 2);
-        self.triggers = vec![HandoverStarted, LearnerAdded, VoterPromoted, VoterRemoved, JobTakenOver];
+        self.fault_kinds =
+            vec![Crash, PowerLoss, Pause, Partition, ResetTransfer, KillRank, FlipBit];
+        self.fault_kinds.extend([Drain, CancelLaunch]);
+        self.fault_kinds.extend([StartLaunch; 6]);
+        (self.profile, self.fault_count) = (Profile::WithinTolerance, random.u32(2..10));
+        (self.has_shared_file_system, self.mean_fault_interval) = (true, 2 * TIMEOUT);
+        self.triggers =
+            vec![HandoverStarted, LearnerAdded, VoterPromoted, VoterRemoved, JobTakenOver];
         self
     }
 

@@ -114,7 +114,9 @@ fn a_voter_may_crash_as_the_drained_leader_leaves() {
 #[test]
 fn a_take_over_survives_faults_on_both_sides_and_its_cancellation() {
     let summary = run_schedules(1..1000, Focus::TakeOver);
-    for mark in [Mark::JobTakenOver, Mark::TakenOverWithoutParityNode, Mark::LaunchWithVotesCancelled] {
+    for mark in
+        [Mark::JobTakenOver, Mark::TakenOverWithoutParityNode, Mark::LaunchWithVotesCancelled]
+    {
         check_scenario(summary.clone(), mark);
     }
 }

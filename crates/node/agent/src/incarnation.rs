@@ -94,7 +94,8 @@ impl History {
         Ok(Self {
             claimant: Claimant::new(config)?,
             node: config.node,
-launch: config.take_over.map(|(_, launch)| launch), is_incoming: config.take_over.is_some(),
+            launch: config.take_over.map(|(_, launch)| launch),
+            is_incoming: config.take_over.is_some(),
             job: None,
             known_addresses: config.known_addresses.clone(),
             supervised_job: None,
@@ -172,7 +173,8 @@ pub(crate) async fn run_incarnation(
         domain: config.failure_domain.clone(),
         seeds: config.seeds.clone(),
         known_addresses: history.known_addresses.clone(),
-        previous_job: history.job.or(config.take_over.map(|(job, _)| job)), launch: history.launch,
+        previous_job: history.job.or(config.take_over.map(|(job, _)| job)),
+        launch: history.launch,
         bootstrap_error: directory_check.err().map(|error| error.to_string()),
         spare_timeout: config.spare_provider.as_ref().map(|provider| provider.get_timeout()),
         cpu_cost_factor: compute_background_cost(
@@ -333,8 +335,17 @@ impl EventLoop<'_> {
                 .for_each(Supervisor::report_network_outage),
             Received::ProbePlanRequest(responder) => _ = responder.send(self.plan_port_probe()),
             // The cancellation of a take-over must not reach the job, whose votes this node can hold.
-            Received::Interruption if self.history.is_incoming && self.is_running() => self.begin_termination(),
-            Received::Signal(number) if self.history.is_incoming && self.is_running() && !USER_SIGNALS.contains(&number) && number != libc::SIGURG => self.begin_termination(),
+            Received::Interruption if self.history.is_incoming && self.is_running() => {
+                self.begin_termination()
+            }
+            Received::Signal(number)
+                if self.history.is_incoming
+                    && self.is_running()
+                    && !USER_SIGNALS.contains(&number)
+                    && number != libc::SIGURG =>
+            {
+                self.begin_termination()
+            }
             Received::Interruption => return Ok(Some(Exit::Interrupted(libc::SIGINT))),
             Received::Signal(number) if self.is_signal_forwarded(number) => {
                 let max_delay = self.history.stall_detector.measure_max_delay();
@@ -364,7 +375,10 @@ impl EventLoop<'_> {
             }
             Received::Signal(number) => return Ok(Some(Exit::Interrupted(number))),
             Received::TerminationTimeout { may_drain: true } if self.history.is_incoming => {
-                self.schedule_input(DRAIN_TIMEOUT_FACTOR, Received::TerminationTimeout { may_drain: false });
+                self.schedule_input(
+                    DRAIN_TIMEOUT_FACTOR,
+                    Received::TerminationTimeout { may_drain: false },
+                );
             }
             // Unless the whole job has got the signal, it is this node that shuts down.
             Received::TerminationTimeout { .. }

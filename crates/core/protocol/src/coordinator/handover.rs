@@ -133,7 +133,8 @@ impl Coordinator {
                 && !state.voters.contains(&node)
         });
         let removals = Vec::from_iter(
-            departing.map(|(&incarnation, _)| Removal { incarnation, reason: FenceReason::Drained }),
+            departing
+                .map(|(&incarnation, _)| Removal { incarnation, reason: FenceReason::Drained }),
         );
         (state.phase == Phase::Running && !removals.is_empty())
             .then_some(Entry::Fence { removals, silent_spares: Vec::new() })
@@ -145,7 +146,8 @@ impl Coordinator {
             return self.advance_handover(view, handover);
         }
         // No epoch opens during a handover.
-        let is_saving = state.open.is_some() || state.is_epoch_overdue && state.counters.refusal_count == 0;
+        let is_saving =
+            state.open.is_some() || state.is_epoch_overdue && state.counters.refusal_count == 0;
         let due = self.find_due_handover(view).filter(|_| !is_saving)?;
         // The program repeats everything since the epoch.
         let is_recent = |(epoch, time)| {
@@ -207,7 +209,10 @@ impl Coordinator {
 
 /// Returns the next step in moving the votes, one at a time, and the leader's last. A removed voter grants
 /// votes until a later entry proves that a majority knows of its removal.
-fn choose_vote_change(View { state, leader, .. }: View, handover: &Handover) -> Option<VoterChange> {
+fn choose_vote_change(
+    View { state, leader, .. }: View,
+    handover: &Handover,
+) -> Option<VoterChange> {
     let pairs = handover.successors.iter().filter(|(node, _)| state.voters.contains(node));
     let (&node, &successor) = pairs
         .min_by_key(|&(&node, successor)| (!state.voters.contains(successor), node == leader))?;

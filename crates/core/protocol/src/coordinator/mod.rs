@@ -24,8 +24,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use respare_types::event::Role;
 use respare_types::Incarnation;
+use respare_types::event::Role;
 
 use crate::JobState;
 use crate::consensus::Consensus;
@@ -161,7 +161,7 @@ impl Coordinator {
             Self::decide_speculation,
             Self::decide_voters,
             Self::decide_handover,
-Self::decide_spare_departure,
+            Self::decide_spare_departure,
             Self::decide_redundancy,
             Self::decide_admission,
             Self::decide_startup,

@@ -49,7 +49,7 @@ impl LinkMonitor {
         } else if self.timer.take_due(now, state.config.get_heartbeat_interval()) {
             if self.queue.is_empty() {
                 self.plan_round(state, own, stall.rank_peers);
-self.queue.extend(stall.copy_peer);
+                self.queue.extend(stall.copy_peer);
             }
             for node in self.queue.drain(..self.queue.len().min(PROBE_BATCH_SIZE)) {
                 if node != own && state.members.contains_key(&node) && self.pending.insert(node) {

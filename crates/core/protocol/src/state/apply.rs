@@ -154,7 +154,9 @@ impl JobState {
                 self.counters.failed_request_count += 1;
                 events.push(Event::SpareRequestFailed { request, reason: reason.clone() });
             }
-            Entry::StartHandover { launch, ref successors } => self.start_handover(launch, successors),
+            Entry::StartHandover { launch, ref successors } => {
+                self.start_handover(launch, successors)
+            }
             Entry::CancelHandover { ref reason } => {
                 self.handover = None;
                 events.push(Event::HandoverCancelled { reason: reason.clone() });

@@ -32,7 +32,8 @@ impl JobState {
             domain,
             role: Role::Spare,
             stripe: None,
-            is_draining: self.retired_launches.contains(&launch), launch,
+            is_draining: self.retired_launches.contains(&launch),
+            launch,
         };
         self.members.insert(peer.incarnation, member);
         self.announce_role(peer.incarnation, events);
@@ -239,7 +240,7 @@ impl JobState {
             let working_stripe = self.get_working_stripe_index(spare.peer.incarnation);
             (
                 silent_spares.contains(&spare.peer.incarnation),
-spare.launch != self.launch,
+                spare.launch != self.launch,
                 working_stripe != Some(stripe_index),
                 self.faulty_nodes.contains(&spare.node),
                 working_stripe.is_some(),

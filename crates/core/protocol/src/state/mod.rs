@@ -18,7 +18,9 @@ use respare_types::interval::CostHistory;
 use respare_types::pacing::EncodingPacer;
 use respare_types::ranks::{Cut, RankFailure};
 use respare_types::signal::JobSignal;
-use respare_types::{Epoch, Generation, Incarnation, JobId, LaunchId, NodeId, Peer, Step, TransferId};
+use respare_types::{
+    Epoch, Generation, Incarnation, JobId, LaunchId, NodeId, Peer, Step, TransferId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Candidate;
@@ -196,7 +198,9 @@ impl JobState {
             learners: BTreeSet::new(),
             stripes: Vec::new(),
             extra_voters: Vec::new(),
-handover: None, launch: LaunchId::default(), retired_launches: Vec::new(),
+            handover: None,
+            launch: LaunchId::default(),
+            retired_launches: Vec::new(),
             output_token: None,
             generation: Generation(0),
             recovery: None,
@@ -304,7 +308,9 @@ handover: None, launch: LaunchId::default(), retired_launches: Vec::new(),
         // Parity nodes come first: they run no ranks, so they answer fastest.
         let holders = self.stripes.first()?.slots.iter().rev().filter_map(|slot| slot.holder);
         let extra_voters = self.extra_voters.iter().flatten().copied();
-        extra_voters.chain(holders).find(|&node| !self.voters.contains(&node) && !self.has_passed_vote(node))
+        extra_voters
+            .chain(holders)
+            .find(|&node| !self.voters.contains(&node) && !self.has_passed_vote(node))
     }
 
     /// Returns whether the Raft group is complete, and the output directory is not claimed yet.

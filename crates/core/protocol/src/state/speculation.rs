@@ -51,7 +51,7 @@ impl JobState {
         let assigned = self.members.get(&node)?.stripe.map(|index| index as usize);
         assigned.or_else(|| {
             if let Some((departing, _)) = self.find_handover_pair(node) {
-                return self.members[&departing].stripe.map(|index| index as usize);
+                return self.members.get(&departing)?.stripe.map(|index| index as usize);
             }
             self.stripes.iter().position(|stripe| {
                 stripe.speculation.as_ref().is_some_and(|speculation| speculation.spare == node)
@@ -77,11 +77,7 @@ impl JobState {
             && self.get_working_stripe_index(node).is_none()
     }
 
-    pub(super) fn start_speculation(
-        &mut self,
-        suspect: Incarnation,
-        spare: Incarnation,
-    ) {
+    pub(super) fn start_speculation(&mut self, suspect: Incarnation, spare: Incarnation) {
         let id = self.allocate_transfer();
         let stripe_index = self.get_working_stripe_index(suspect).expect("the node has a stripe");
         let stripe = &mut self.stripes[stripe_index];

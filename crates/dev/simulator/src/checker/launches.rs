@@ -10,7 +10,8 @@ pub(super) fn check_take_over(previous: &JobState, state: &JobState) {
     assert!(
         !is_retired(&state.launch)
             && state.members.iter().all(|(node, member)| {
-                !is_retired(&member.launch) || member.stripe.is_none() && !state.voters.contains(node)
+                !is_retired(&member.launch)
+                    || member.stripe.is_none() && !state.voters.contains(node)
             }),
         "take-over: a node of a retired launch has a role"
     );
@@ -29,5 +30,6 @@ pub(super) fn has_waiting_launch(state: &JobState) -> bool {
         *node_counts.entry(member.launch).or_insert(0) += 1;
     }
     !state.has_signal_number(SIGTERM)
+        && !state.is_finished()
         && node_counts.into_values().any(|count| count >= state.config.get_required_node_count())
 }

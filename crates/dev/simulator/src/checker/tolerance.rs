@@ -92,7 +92,8 @@ impl Tolerance {
             state.members.get(voter).is_some_and(|member| member.stripe != Some(0))
         };
         for state in previous.into_iter().chain([state]) {
-            self.handover_voters.extend(state.handover.iter().flat_map(|it| it.successors.values()));
+            self.handover_voters
+                .extend(state.handover.iter().flat_map(|it| it.successors.values()));
         }
         let has_drained = previous.is_some_and(|previous| {
             state

@@ -102,7 +102,9 @@ impl Simulation<'_> {
             host_name: format!("host{host}"),
             domain: scenario.domain_count.map(|count| format!("domain-{}", host % count)),
             seeds: (0..scenario.seed_count).map(get_address).collect(),
-            known_addresses: voters.map(|voter| voter.address).collect(), previous_job: joined.map(|state| state.job), launch,
+            known_addresses: voters.map(|voter| voter.address).collect(),
+            previous_job: joined.map(|state| state.job),
+            launch,
             bootstrap_error: None,
             spare_timeout: scenario.has_spare_command.then_some(scenario.job.failure_timeout * 10),
             cpu_cost_factor: 0.1,
@@ -265,7 +267,11 @@ impl Simulation<'_> {
                 if let Some(state) = node.get_state().filter(|state| state.is_established()) {
                     config.node =
                         state.members.get(&peer.incarnation).map(|own| own.node).or(config.node);
-config.launch = state.members.get(&peer.incarnation).map(|own| own.launch).or(config.launch);
+                    config.launch = state
+                        .members
+                        .get(&peer.incarnation)
+                        .map(|own| own.launch)
+                        .or(config.launch);
                     config.previous_job = Some(state.job);
                     config.known_addresses =
                         state.get_voter_peers().map(|peer| peer.address).collect();

@@ -44,7 +44,8 @@ impl Simulation<'_> {
     }
 
     pub fn find_launch(&self, host: HostIndex) -> Option<LaunchId> {
-        let index = self.context.scenario.launches.iter().position(|hosts| hosts.contains(&host))?;
+        let index =
+            self.context.scenario.launches.iter().position(|hosts| hosts.contains(&host))?;
         Some(LaunchId(index as u64 + 1))
     }
 }

@@ -113,7 +113,8 @@ impl<S> Default for Participant<S> {
             epoch_progress: None,
             transfer: None,
             last_transfer: TransferId(0),
-            has_transfer_failed: false, copy_peer: None,
+            has_transfer_failed: false,
+            copy_peer: None,
             damage_senders: Vec::new(),
             repair_result: None,
             awaited_restore: None,
@@ -157,7 +158,7 @@ impl<S: Clone> Participant<S> {
         Stall {
             is_transfer_stalled: self.has_transfer_failed
                 || self.transfer.as_ref().is_some_and(is_slow),
-copy_peer: self.copy_peer,
+            copy_peer: self.copy_peer,
             rank_peers: self.stalled_rank_peers.as_deref(),
         }
     }
@@ -246,7 +247,10 @@ copy_peer: self.copy_peer,
         if let Some(plan) =
             plan.filter(|plan| self.transfer.is_none() && plan.id > self.last_transfer)
         {
-            match state.has_handover() { true => self.start_copy(context, state, stripe, plan), false => self.start_transfer(context, state, stripe, plan), }
+            match state.has_handover() {
+                true => self.start_copy(context, state, stripe, plan),
+                false => self.start_transfer(context, state, stripe, plan),
+            }
         }
     }
 }
