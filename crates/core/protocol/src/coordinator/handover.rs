@@ -163,9 +163,12 @@ impl Coordinator {
     fn advance_handover(&mut self, view: View, handover: &Handover) -> Option<Entry> {
         let View { state, now, .. } = view;
         let Handover { id, successors, .. } = handover;
-        if self.has_assigned_suspect(state)
-            || !successors.values().all(|&successor| self.is_fit_successor(successor))
-        {
+        // A new leader has no reports yet.
+        let is_unfit = |&node| {
+            self.detector.get_suspects().contains(&node)
+                || self.get_report(node).is_some() && !self.is_fit_successor(node)
+        };
+        if self.has_assigned_suspect(state) || successors.values().any(is_unfit) {
             return Some(Entry::CancelHandover { reason: "a node fails or shuts down".to_owned() });
         }
         let elapsed = self.handover_timers.copy.get_elapsed(*id, now);
