@@ -165,7 +165,7 @@ fn run_command(matches: &clap::ArgMatches) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => monitor::print_status(&arguments),
         Command::Tail(arguments) => monitor::follow_stdout(&arguments),
         Command::Metrics(arguments) => monitor::serve_metrics(&arguments),
-        Command::Drain(arguments) => monitor::drain_node(&arguments),
+        Command::Drain(arguments) => monitor::drain_nodes(&arguments),
         Command::Stop(arguments) => monitor::request_stop(&arguments),
         Command::Report(arguments) => report::write_report(&arguments),
         Command::Completions { shell } => {

@@ -23,6 +23,7 @@ const MAX_DOUBLING_COUNT: u32 = 6;
 pub(super) struct HandoverTimers {
     copy: ChangeTimer<TransferId>,
     incoming_count: ChangeTimer<usize>,
+    draining_count: ChangeTimer<usize>,
     /// The last epoch that was saved for a handover, with the time of its commit.
     pub commit: Option<(Epoch, Duration)>,
     failure_count: u32,
@@ -107,11 +108,15 @@ impl Coordinator {
 
     pub(super) fn find_due_handover<'a>(&mut self, view: View<'a>) -> Option<DueHandover<'a>> {
         let View { state, now, .. } = view;
+        // The requests of one command arrive one by one.
+        let draining_count = state.members.values().filter(|member| member.is_draining).count();
+        let is_complete = self.handover_timers.draining_count.get_elapsed(draining_count, now)
+            >= state.config.get_tick_interval();
         let due = self.find_due_take_over(view).or_else(|| {
             let due = self.collect_handover_nodes(state, state.launch, |member| {
                 member.is_draining && state.can_drain(member.peer.incarnation)
             });
-            (!due.departing.is_empty() && !due.spares.is_empty()).then_some(due)
+            (is_complete && !due.departing.is_empty() && !due.spares.is_empty()).then_some(due)
         })?;
         let is_ready = now >= self.handover_timers.retry_at
             && state.can_hand_over()

@@ -137,6 +137,14 @@ pub fn run_job(
             stdout_result.err().inspect(|error| tracing::warn!("{error:#}"));
             return Ok(take_over::end_superseded_launch());
         }
+        // The job and its directory still belong to another launch.
+        Ending::Finished(outcome) if is_take_over && job.is_none() => {
+            return Ok(crate::console::report_outcome(outcome));
+        }
+        Ending::Interrupted(signal) if is_take_over && job.is_none() => {
+            crate::console::print_diagnostic("the take-over is cancelled");
+            return Ok(crate::console::get_signal_exit_code(*signal));
+        }
         Ending::MissedJob => return Ok(take_over::report_missing_job()),
         Ending::Detached(signal) => {
             crate::console::print_diagnostic("the job continues on the nodes that have joined it");
@@ -181,10 +189,7 @@ pub fn run_job(
     {
         outcome = Outcome::Failed(format!("{error:#}"));
     }
-    // A take-over that fails does not end the job.
-    if job.is_some() || take_over.is_none() {
-        events.write_event(&EventRecord::create_now(outcome.to_event(), None));
-    }
+    events.write_event(&EventRecord::create_now(outcome.to_event(), None));
     if job.is_some() {
         crate::console::report_unpublished_output(&options.output_directory, &outcome);
     }

@@ -85,6 +85,7 @@ pub struct JobObserver<'a> {
     is_job_unreachable: bool,
     /// Whether an agent has exited with an error of its own.
     pub has_agent_failed: bool,
+    pub has_drained_node: bool,
     /// For the report if no agent survives.
     pub cluster: Cluster,
     exit_deadline: Option<Instant>,
@@ -121,6 +122,7 @@ impl<'a> JobObserver<'a> {
             fallback_outcome: None,
             is_job_unreachable: false,
             has_agent_failed: false,
+            has_drained_node: false,
             cluster: Cluster::default(),
             exit_deadline: None,
         })
@@ -201,6 +203,7 @@ impl<'a> JobObserver<'a> {
             AgentMessage::Exit(AgentExit::GaveUp(outcome)) => {
                 self.fallback_outcome.get_or_insert(outcome);
             }
+            AgentMessage::Exit(AgentExit::Drained) => self.has_drained_node = true,
             AgentMessage::Claimed(_) | AgentMessage::Exit(_) | AgentMessage::TookOver(..) => {}
         }
         Ok(Observation::Progress)
@@ -311,7 +314,9 @@ impl<'a> JobObserver<'a> {
             self.write_event(Event::JobHandedOver);
             return Some(Ending::Superseded);
         }
-        signal.filter(|_| self.signal_relay.is_detached).map(Ending::Detached)
+        signal
+            .filter(|_| self.signal_relay.is_detached && !self.has_outcome())
+            .map(Ending::Detached)
     }
 
     fn describe_loss(&self) -> Outcome {

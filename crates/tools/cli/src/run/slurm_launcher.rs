@@ -264,7 +264,7 @@ pub async fn run_in_allocation(
                 .is_err()
         {}
     }
-    if !observer.signal_relay.is_detached {
+    if !observer.signal_relay.is_detached || observer.has_outcome() {
         observer.links.interrupt_agents(options.failure_timeout).await;
     }
     end_steps(&mut steps).await;
@@ -287,20 +287,32 @@ async fn follow_steps(
         let spool = observer.spool.clone().filter(|_| observer.outcome.is_none());
         let silence = OptionFuture::from(spool.as_deref().map(SpoolReader::wait_until_silent));
         tokio::select! {
-                    _ = silence, if is_alone => break,
-                    statuses = &mut exits, if has_steps => {
-                        has_steps = false;
-        observer.signal_relay.is_detached = !requests_spares && observer.links.has_links();
-                        observer.has_agent_failed = statuses.iter().flatten().any(|status| !status.success());
-                    }
-                    observation = observer.observe_job() => match observation? {
-                        Observation::Interrupted(number) => return Ok(Some(number)),
-                        Observation::ExitTimeout => break,
-                        _ => {}
-                    }
+            _ = silence, if is_alone => break,
+            statuses = &mut exits, if has_steps => {
+                has_steps = false;
+                observer.has_agent_failed = statuses.iter().flatten().any(|status| !status.success());
+                if !requests_spares {
+                    detach_from_drained_job(observer);
                 }
+            }
+            observation = observer.observe_job() => match observation? {
+                Observation::Interrupted(number) => return Ok(Some(number)),
+                Observation::ExitTimeout => break,
+                _ => {}
+            }
+        }
     }
     Ok(None)
+}
+
+/// Call it once the steps have ended.
+fn detach_from_drained_job(observer: &mut JobObserver) {
+    if observer.has_drained_node && !observer.has_outcome() && observer.links.has_links() {
+        observer.signal_relay.is_detached = true;
+        print_diagnostic(
+            "the job runs only on nodes that have joined it, and outlives this Slurm job",
+        );
+    }
 }
 
 async fn end_steps(steps: &mut [Child]) {
