@@ -12,7 +12,7 @@ use super::successors::assign_successors;
 use super::{ChangeTimer, Coordinator, View};
 use crate::JobState;
 use crate::entry::{Entry, FenceReason, Removal, VoterChange};
-use crate::state::{Handover, Member, Phase};
+use crate::state::{Handover, Member, Phase, Stripe};
 
 /// In failure timeouts: how long a launch that lacks nodes for some parity shards waits for another.
 const MISSING_NODE_FACTOR: u32 = 5;
@@ -38,9 +38,9 @@ pub(super) struct DueHandover<'a> {
 }
 
 impl DueHandover<'_> {
-    /// Returns whether ranks move, so that the job continues from the saved epoch.
-    pub fn needs_epoch(&self) -> bool {
-        self.departing.iter().any(|member| member.role == Role::Worker)
+    /// Returns whether a new epoch must precede the copies, as it must if ranks move.
+    pub fn needs_epoch(&self, state: &JobState) -> bool {
+state.has_empty_parity_node() ||        self.departing.iter().any(|member| member.role == Role::Worker)
     }
 }
 
@@ -114,7 +114,9 @@ impl Coordinator {
             >= state.config.get_tick_interval();
         let due = self.find_due_take_over(view).or_else(|| {
             let due = self.collect_handover_nodes(state, state.launch, |member| {
-                member.is_draining && state.can_drain(member.peer.incarnation)
+                let node = member.peer.incarnation;
+let holds_pieces = |stripe: &Stripe| stripe.pieces.is_some() && !state.has_empty_parity_node();
+member.is_draining && state.can_drain(node) && !state.get_stripe_of(node).is_some_and(holds_pieces)
             });
             (is_complete && !due.departing.is_empty() && !due.spares.is_empty()).then_some(due)
         })?;
@@ -158,7 +160,7 @@ impl Coordinator {
         let is_recent = |(epoch, time)| {
             Some(epoch) == state.get_saved_epoch() && now - time < state.config.failure_timeout
         };
-        if due.needs_epoch() && !self.handover_timers.commit.take().is_some_and(is_recent) {
+        if due.needs_epoch(state) && !self.handover_timers.commit.take().is_some_and(is_recent) {
             return None;
         }
         let successors = assign_successors(state, due.departing, due.spares);

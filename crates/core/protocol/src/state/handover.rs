@@ -72,6 +72,11 @@ impl JobState {
             && self.stripes.iter().all(is_idle)
     }
 
+    /// Returns whether a parity node has no shard to copy, because the workers still hold its row.
+    pub(crate) fn has_empty_parity_node(&self) -> bool {
+        self.stripes.iter().any(|stripe| stripe.get_parity_shard_indexes().any(|row| stripe.is_row_on_workers(row)))
+    }
+
     pub(super) fn start_handover(
         &mut self,
         launch: LaunchId,
@@ -128,6 +133,12 @@ impl JobState {
             self.assign_role(successor, role, stripe, events);
         }
         self.reconfigure(&removals, &[], events);
+        // Pieces exist only without a spare, so only a take-over finds them. Its other nodes get those rows.
+        for index in 0..self.stripes.len() {
+            if is_take_over && self.stripes[index].pieces.take().is_some() {
+                self.restart_repair(index, events);
+            }
+        }
         if is_take_over {
             events.push(self.describe_voters());
         }

@@ -5,6 +5,7 @@ pub mod data_plane;
 pub mod host_faults;
 mod launches;
 pub mod network;
+pub mod pieces;
 pub mod program;
 pub mod ranks;
 pub mod services;

@@ -104,7 +104,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         let watcher = lifetime::TimeLimitWatcher {
             slurm_job_id: step.job_id,
             margin: arguments.node.stop_margin,
-            signal: arguments.node.stop_signal,
+            signal: options.stop_signal,
             is_spare_job: arguments.join && take_over.is_none(),
             secret: Secret::from_bytes(&secret),
             address,

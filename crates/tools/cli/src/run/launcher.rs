@@ -99,15 +99,9 @@ impl<'a> Launcher<'a> {
         process::set_child_subreaper(Some(process::getpid()))?;
         let (secret, listener) =
             (Secret::from_bytes(&settings.secret), bind_listener(settings.address)?);
-        let observer = JobObserver::start(
-            &arguments.job,
-            events,
-            stdout,
-            secret,
-            listener,
-            take_over.map(|it| it.launch),
-        )?;
-        let NodeOptions { stop_margin, stop_signal, .. } = arguments.node;
+        let observer = JobObserver::start(&arguments.job, events, stdout, secret, listener, take_over.map(|it| it.launch))?;
+        let NodeOptions { stop_margin, .. } = arguments.node;
+        let stop_signal = arguments.job.stop_signal;
         // A container can have the variables of a Slurm job without its commands.
         let has_default_margin = || stop_signal.is_some() || which::which("squeue").is_ok();
         if let Some(slurm_job_id) = respare_slurm::read_job_id()
@@ -210,10 +204,7 @@ impl<'a> Launcher<'a> {
 
     async fn start_agents(&mut self) -> anyhow::Result<()> {
         let node_count = self.settings.expected_node_count;
-        crate::console::print_diagnostic(&super::describe_start(
-            &self.arguments.get_layout(),
-            node_count,
-        ));
+        super::report_start(self.arguments, self.arguments.get_layout(), node_count);
         let seed_count = if self.settings.take_over.is_some() { 0 } else { SEED_COUNT };
         let seed_listeners =
             (0..node_count.min(seed_count)).map(|_| bind_listener(self.settings.address));

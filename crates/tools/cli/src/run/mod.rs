@@ -7,10 +7,12 @@ mod launcher;
 mod local_agent;
 mod observer;
 mod printer;
+mod risk;
 mod signal_relay;
 mod signal_step;
 mod slurm_launcher;
 mod spare_jobs;
+mod stdout_succession;
 mod take_over;
 
 use std::process::ExitCode;
@@ -104,7 +106,7 @@ pub fn run_job(
     let worker_count = options.get_layout().get_worker_count();
     let is_take_over = take_over.is_some();
     let printer = std::thread::spawn(move || {
-        printer::print_stdout(worker_count, is_take_over, stdout_updates)
+        stdout_succession::print_stdout(worker_count, is_take_over, stdout_updates)
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let JobResult { ending, job, final_outcome } = runtime.block_on(async {
@@ -131,10 +133,10 @@ pub fn run_job(
         .await
     })?;
 
-    let stdout_result = printer.join().expect("the printer does not panic");
+    let mut printer = printer.join().expect("the printer does not panic");
     let mut outcome = match &ending {
         Ending::Superseded => {
-            stdout_result.err().inspect(|error| tracing::warn!("{error:#}"));
+            printer.wait_for_reader().err().inspect(|error| tracing::warn!("{error:#}"));
             return Ok(take_over::end_superseded_launch());
         }
         // The job and its directory still belong to another launch.
@@ -147,6 +149,7 @@ pub fn run_job(
         }
         Ending::MissedJob => return Ok(take_over::report_missing_job()),
         Ending::Detached(signal) => {
+printer.wait_for_reader()?;
             crate::console::print_diagnostic("the job continues on the nodes that have joined it");
             return Ok(crate::console::get_signal_exit_code(*signal));
         }
@@ -155,7 +158,7 @@ pub fn run_job(
     };
     // A worker sends the end of its stdout last, so the nodes were lost after they had published
     // everything. The staged output remains if no coordinator has recorded another result.
-    if matches!((&outcome, &stdout_result), (Outcome::Unrecoverable(_), Ok(true)))
+    if matches!(outcome, Outcome::Unrecoverable(_)) && printer.is_complete()
         && job
             .is_some_and(|job| respare_publisher::has_staged_output(&options.output_directory, job))
     {
@@ -163,7 +166,7 @@ pub fn run_job(
     }
     // A spare that starts late reads the end of the job from its directory.
     let mut is_directory_needed = job.is_some()
-        && (!outcome.has_complete_output() || stdout_result.is_err() || spare_commands.is_some());
+        && (!outcome.has_complete_output() || spare_commands.is_some());
     if let Some(job) = job {
         // Every agent that knew of the commit may have died.
         if let Some(epoch) = events.saved_epoch.filter(|_| !outcome.has_complete_output()) {
@@ -178,12 +181,18 @@ pub fn run_job(
             }
             result => result.unwrap_or_else(|error| tracing::warn!("{error}")),
         }
+        if !outcome.has_complete_output() {
+            let directory = respare_publisher::directory::OutputDirectory::new(&options.output_directory, job);
+            printer.print_saved_stdout(&directory, events.saved_epoch.unwrap_or_default());
+        }
         respare_supervisor::remove_undo_log(job);
         // The logs have the same stdout, and what remains does no harm.
         let _ = std::fs::remove_dir_all(get_spool_directory(&options.output_directory, job));
         // The launcher has already ended the commands that were still running.
         spare_commands.inspect(|commands| commands.withdraw_requests(job, Duration::ZERO));
     }
+    let stdout_result = printer.finish_printing();
+    is_directory_needed |= job.is_some() && stdout_result.is_err();
     if let Err(error) = stdout_result
         && outcome == Outcome::Succeeded
     {
@@ -222,13 +231,16 @@ fn report_export_restriction() {
     }
 }
 
-fn describe_start(layout: &Layout, node_count: u32) -> String {
-    format!(
+fn report_start(arguments: &RunArguments, layout: Layout, node_count: u32) {
+    crate::console::print_diagnostic(&format!(
         "starting {} ranks on {node_count} nodes: {} workers, {} parity nodes in {} stripes, {} spares",
         layout.rank_count,
         layout.get_worker_count(),
         layout.get_stripe_count() * layout.parity_count,
         layout.get_stripe_count(),
         layout.spare_count,
-    )
+    ));
+    if let Some(risk) = risk::describe_risk(arguments, layout) {
+        crate::console::print_diagnostic(&risk);
+    }
 }

@@ -59,7 +59,7 @@ impl<S: Clone> Participant<S> {
             local_shard,
             base_shards: Vec::new(),
             expected_digest: (shard_index > 0).then_some(stripe.digest),
-            paced_duration: None,
+            paced_duration: None, pieces: None,
         })));
         self.transfer = Some(ActiveTransfer {
             plan,
