@@ -205,7 +205,7 @@ impl Scenario {
     fn add_launches(mut self, random: &mut Rng) -> Self {
         use FaultKind::*;
         use Mark::*;
-self.program.step_count = random.u64(60..120);
+        self.program.step_count = random.u64(60..120);
         self.fault_deadline += 20 * TIMEOUT;
         for _ in 0..if self.host_count < 32 { 3 } else { 0 } {
             let start = self.host_count;
@@ -220,8 +220,8 @@ self.program.step_count = random.u64(60..120);
         (self.has_shared_file_system, self.mean_fault_interval) = (true, 2 * TIMEOUT);
         self.triggers =
             vec![HandoverStarted, LearnerAdded, VoterPromoted, VoterRemoved, JobTakenOver];
-self
-}
+        self
+    }
 
     pub(crate) fn get_spare_timeout(&self) -> Duration {
         Duration::from_micros(self.max_queue_time / 4 * 5)

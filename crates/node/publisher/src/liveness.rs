@@ -119,14 +119,21 @@ impl JobLock {
         let lock_path = get_lock_path(path, job_id);
         let open = || {
             fs::create_dir_all(lock_path.parent().unwrap_or(path))?;
-            let file = File::options().read(true).write(true).create(true).truncate(false).open(&lock_path)?;
+            let file = File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(&lock_path)?;
             file.set_len(node_count.into()).map(|()| file)
         };
         let file =
             Arc::new(nfs::use_current_entry(&lock_path, open).context("create", &lock_path)?);
         let offset = rand::random_range(LOCK_RANGE);
         // Whoever tests the lock gets the same error, and then relies on the heartbeat.
-        let is_locked = run_lock_command(&file, libc::F_OFD_SETLK, libc::F_RDLCK, &(offset..offset + 1)).is_ok();
+        let is_locked =
+            run_lock_command(&file, libc::F_OFD_SETLK, libc::F_RDLCK, &(offset..offset + 1))
+                .is_ok();
         let (sender, receiver) = mpsc::channel();
         if !is_locked || is_shareable(path)? {
             let file = file.clone();

@@ -28,7 +28,9 @@ use crate::merger::StdoutPosition;
 use crate::nfs;
 use crate::order::FileTime;
 use crate::plans::stdout::complete_logs;
-use crate::plans::{PlanFile, commit_plans, list_plans, mark_plan_verified, remove_plan, write_plan};
+use crate::plans::{
+    PlanFile, commit_plans, list_plans, mark_plan_verified, remove_plan, write_plan,
+};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Batch, OutputRecord};
 use crate::sealed_content::verify_files;

@@ -23,7 +23,9 @@ use crate::last_stdout::EpochStage;
 use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
 use crate::nfs;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
-pub use crate::plans::stdout::{get_prepared_stdout_path, prepare_stdout, remove_prepared_stdout, take_unprinted_stdout};
+pub use crate::plans::stdout::{
+    get_prepared_stdout_path, prepare_stdout, remove_prepared_stdout, take_unprinted_stdout,
+};
 use crate::publisher::reach_fault_point;
 use crate::record::{Batch, OutputRecord, RankState};
 
@@ -170,7 +172,11 @@ fn open_log(directory: &OutputDirectory, path: &Path) -> io::Result<File> {
 }
 
 /// Returns the update that announces the watermark of `record`, which `epoch` is about to save.
-pub fn create_sealed_update(worker_index: u32, epoch: Epoch, record: &OutputRecord) -> StdoutUpdate {
+pub fn create_sealed_update(
+    worker_index: u32,
+    epoch: Epoch,
+    record: &OutputRecord,
+) -> StdoutUpdate {
     StdoutUpdate {
         stage: EpochStage::Sealed(epoch),
         worker_index,

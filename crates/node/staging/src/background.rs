@@ -18,7 +18,9 @@ use respare_publisher::error::{OutputError, Result};
 use respare_publisher::parallel::{SYNCS_PER_THREAD, process_slices};
 use respare_publisher::publisher::Publisher;
 use respare_publisher::record::{OutputRecord, encode};
-use respare_publisher::stdout_publisher::{create_sealed_update, get_prepared_stdout_path, prepare_stdout, remove_prepared_stdout};
+use respare_publisher::stdout_publisher::{
+    create_sealed_update, get_prepared_stdout_path, prepare_stdout, remove_prepared_stdout,
+};
 use respare_publisher::{StdoutPosition, StdoutSink, prepare_plans};
 use respare_types::{Epoch, Generation};
 
@@ -141,7 +143,8 @@ impl Background {
                 let result = queue.iter().try_for_each(|queue| queue.finish_epoch(epoch, is_final));
                 result.map_err(report_forwarding_error)?;
                 if queue.is_none_or(|queue| queue.get_forwarded_epoch() >= epoch)
-                    && let Some(path) = get_prepared_stdout_path(&directory, worker_index, epoch, &record)
+                    && let Some(path) =
+                        get_prepared_stdout_path(&directory, worker_index, epoch, &record)
                 {
                     remove_prepared_stdout(&directory, path);
                 }

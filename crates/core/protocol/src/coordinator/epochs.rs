@@ -119,8 +119,11 @@ impl Coordinator {
         if idle_time < get_refusal_delay(state) || self.is_cut_postponed(view) {
             return None;
         }
-        (is_requested || interval_time >= interval? || state.is_epoch_overdue || state.is_awaiting_pieces())
-            .then_some(EpochPurpose::Periodic)
+        (is_requested
+            || interval_time >= interval?
+            || state.is_epoch_overdue
+            || state.is_awaiting_pieces())
+        .then_some(EpochPurpose::Periodic)
     }
 
     fn get_progress(&self, holder: Incarnation, epoch: Epoch) -> Option<&EpochProgress> {

@@ -40,7 +40,8 @@ pub(super) struct DueHandover<'a> {
 impl DueHandover<'_> {
     /// Returns whether a new epoch must precede the copies, as it must if ranks move.
     pub fn needs_epoch(&self, state: &JobState) -> bool {
-state.has_empty_parity_node() ||        self.departing.iter().any(|member| member.role == Role::Worker)
+        state.has_empty_parity_node()
+            || self.departing.iter().any(|member| member.role == Role::Worker)
     }
 }
 
@@ -115,8 +116,11 @@ impl Coordinator {
         let due = self.find_due_take_over(view).or_else(|| {
             let due = self.collect_handover_nodes(state, state.launch, |member| {
                 let node = member.peer.incarnation;
-let holds_pieces = |stripe: &Stripe| stripe.pieces.is_some() && !state.has_empty_parity_node();
-member.is_draining && state.can_drain(node) && !state.get_stripe_of(node).is_some_and(holds_pieces)
+                let holds_pieces =
+                    |stripe: &Stripe| stripe.pieces.is_some() && !state.has_empty_parity_node();
+                member.is_draining
+                    && state.can_drain(node)
+                    && !state.get_stripe_of(node).is_some_and(holds_pieces)
             });
             (is_complete && !due.departing.is_empty() && !due.spares.is_empty()).then_some(due)
         })?;

@@ -74,7 +74,9 @@ impl JobState {
 
     /// Returns whether a parity node has no shard to copy, because the workers still hold its row.
     pub(crate) fn has_empty_parity_node(&self) -> bool {
-        self.stripes.iter().any(|stripe| stripe.get_parity_shard_indexes().any(|row| stripe.is_row_on_workers(row)))
+        self.stripes.iter().any(|stripe| {
+            stripe.get_parity_shard_indexes().any(|row| stripe.is_row_on_workers(row))
+        })
     }
 
     pub(super) fn start_handover(

@@ -15,7 +15,8 @@ use respare_types::Epoch;
 use super::{FORMAT_PREFIX, PLANS_DIRECTORY, parse_plan_name, write_synced_file};
 use crate::attributes::open_for_reading;
 use crate::directory::{
-    OutputDirectory, create_private_directory, is_absent, is_present, list_directory, remove_file_if_present, remove_tree_if_present, report_damage,
+    OutputDirectory, create_private_directory, is_absent, is_present, list_directory,
+    remove_file_if_present, remove_tree_if_present, report_damage,
 };
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::last_stdout::EpochStage;

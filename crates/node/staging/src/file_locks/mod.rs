@@ -120,7 +120,11 @@ impl Workspace {
     }
 
     /// Gives `entry` a proxy of the inode that is published now.
-    fn update_proxy(&self, entry: &mut TableEntry, retained_proxies: &mut RetainedProxies) -> Result<Option<LockTarget>> {
+    fn update_proxy(
+        &self,
+        entry: &mut TableEntry,
+        retained_proxies: &mut RetainedProxies,
+    ) -> Result<Option<LockTarget>> {
         let target = entry.descriptors.first().map(|&descriptor| self.find_lock_target(descriptor));
         let Some(target) = target.transpose()?.flatten() else { return Ok(None) };
         let inode = target.published.as_ref().map(|entry| entry.metadata.ino());
@@ -224,7 +228,8 @@ impl LockTable {
             } else if call.arrival_time.elapsed() < RESTORE_TIMEOUT {
                 return Err(OutputError::Locked);
             }
-            let name = workspace.find_lock_target(descriptor)?.map(|it| it.name).unwrap_or_default();
+            let name =
+                workspace.find_lock_target(descriptor)?.map(|it| it.name).unwrap_or_default();
             return Err(OutputError::Other(format!(
                 "another process has locked \"{name}\" while rank {} was down, and has kept that lock \
                  for {RESTORE_TIMEOUT:?}; the job stops, since the rank would resume as a second holder",

@@ -99,7 +99,14 @@ impl<'a> Launcher<'a> {
         process::set_child_subreaper(Some(process::getpid()))?;
         let (secret, listener) =
             (Secret::from_bytes(&settings.secret), bind_listener(settings.address)?);
-        let observer = JobObserver::start(&arguments.job, events, stdout, secret, listener, take_over.map(|it| it.launch))?;
+        let observer = JobObserver::start(
+            &arguments.job,
+            events,
+            stdout,
+            secret,
+            listener,
+            take_over.map(|it| it.launch),
+        )?;
         let NodeOptions { stop_margin, .. } = arguments.node;
         let stop_signal = arguments.job.stop_signal;
         // A container can have the variables of a Slurm job without its commands.

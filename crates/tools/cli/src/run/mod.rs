@@ -149,7 +149,7 @@ pub fn run_job(
         }
         Ending::MissedJob => return Ok(take_over::report_missing_job()),
         Ending::Detached(signal) => {
-printer.wait_for_reader()?;
+            printer.wait_for_reader()?;
             crate::console::print_diagnostic("the job continues on the nodes that have joined it");
             return Ok(crate::console::get_signal_exit_code(*signal));
         }
@@ -158,15 +158,16 @@ printer.wait_for_reader()?;
     };
     // A worker sends the end of its stdout last, so the nodes were lost after they had published
     // everything. The staged output remains if no coordinator has recorded another result.
-    if matches!(outcome, Outcome::Unrecoverable(_)) && printer.is_complete()
+    if matches!(outcome, Outcome::Unrecoverable(_))
+        && printer.is_complete()
         && job
             .is_some_and(|job| respare_publisher::has_staged_output(&options.output_directory, job))
     {
         outcome = final_outcome.unwrap_or(outcome);
     }
     // A spare that starts late reads the end of the job from its directory.
-    let mut is_directory_needed = job.is_some()
-        && (!outcome.has_complete_output() || spare_commands.is_some());
+    let mut is_directory_needed =
+        job.is_some() && (!outcome.has_complete_output() || spare_commands.is_some());
     if let Some(job) = job {
         // Every agent that knew of the commit may have died.
         if let Some(epoch) = events.saved_epoch.filter(|_| !outcome.has_complete_output()) {
@@ -182,7 +183,8 @@ printer.wait_for_reader()?;
             result => result.unwrap_or_else(|error| tracing::warn!("{error}")),
         }
         if !outcome.has_complete_output() {
-            let directory = respare_publisher::directory::OutputDirectory::new(&options.output_directory, job);
+            let directory =
+                respare_publisher::directory::OutputDirectory::new(&options.output_directory, job);
             printer.print_saved_stdout(&directory, events.saved_epoch.unwrap_or_default());
         }
         respare_supervisor::remove_undo_log(job);

@@ -78,7 +78,9 @@ impl Printer {
         match self.copy_thread.join().expect("the printer does not panic").and(result) {
             // The reader has seen enough, as `head` has.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
-            result => result.map(|()| true).context("cannot write to stdout; the output directory has the ranks' logs"),
+            result => result
+                .map(|()| true)
+                .context("cannot write to stdout; the output directory has the ranks' logs"),
         }
     }
 

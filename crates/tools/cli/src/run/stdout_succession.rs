@@ -54,21 +54,29 @@ fn resume_merger(
             Err(_) => return None,
         }
     };
-    if let Some(Ok(merger)) = state.as_deref().map(StdoutMerger::decode_state) { return Some(merger); }
+    if let Some(Ok(merger)) = state.as_deref().map(StdoutMerger::decode_state) {
+        return Some(merger);
+    }
     crate::console::print_diagnostic(
         "WARNING: the previous `respare run` is lost, so stdout can omit or repeat lines here; the ranks' \
          logs are complete",
     );
     pending.extend(inputs.try_iter());
     let updates = pending.iter().filter_map(|input| match input {
-        PrinterInput::Update(update) if matches!(update.stage, EpochStage::Saved(_)) => Some(update),
+        PrinterInput::Update(update) if matches!(update.stage, EpochStage::Saved(_)) => {
+            Some(update)
+        }
         _ => None,
     });
     Some(StdoutMerger::resume_after_gaps(worker_count, updates.collect()))
 }
 
 /// Returns once `inputs` is closed.
-pub fn print_stdout(worker_count: u32, is_take_over: bool, inputs: mpsc::Receiver<PrinterInput>) -> Printer {
+pub fn print_stdout(
+    worker_count: u32,
+    is_take_over: bool,
+    inputs: mpsc::Receiver<PrinterInput>,
+) -> Printer {
     let mut pending = Vec::new();
     let merger = match is_take_over {
         true => resume_merger(worker_count, &inputs, &mut pending),

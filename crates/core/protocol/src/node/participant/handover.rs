@@ -19,6 +19,7 @@ pub(super) fn plan_copy(state: &JobState, own: Incarnation) -> Option<TransferPl
         epoch: state.get_saved_epoch().unwrap_or_default(),
         is_repair: true,
         is_speculative: false,
+        pieces: None,
         sources: shard_indexes.clone(),
         destinations: shard_indexes,
     })
@@ -59,7 +60,8 @@ impl<S: Clone> Participant<S> {
             local_shard,
             base_shards: Vec::new(),
             expected_digest: (shard_index > 0).then_some(stripe.digest),
-            paced_duration: None, pieces: None,
+            paced_duration: None,
+            pieces: None,
         })));
         self.transfer = Some(ActiveTransfer {
             plan,
