@@ -100,6 +100,7 @@ pub enum Mark {
     RestartedDuringOutage,
     LeaderElectedDuringOutage,
     OutageEnded,
+    TerminatedDuringOutage,
     OutageTimedOut,
     WorkerWithoutPortReplaced,
     WorkerWithoutMountReplaced,

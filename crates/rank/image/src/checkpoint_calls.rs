@@ -107,6 +107,7 @@ extern "C" fn checkpoint(step: u64) {
 #[inline]
 fn wait_for_cut(step: u64) -> Option<MonotonicTime> {
     let _section = CriticalSection::enter();
+    crate::lease::wait_for_lease();
     let call = NEXT_CALL.load(Relaxed);
     NEXT_CALL.store(call + 1, Relaxed);
     if get_control_block().enter_call(call) {

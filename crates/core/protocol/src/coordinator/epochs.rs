@@ -55,7 +55,8 @@ impl Coordinator {
             Some(open) => self.decide_open_epoch(view, open, run_time),
             None => {
                 let purpose = self.choose_purpose(view, interval_time, run_time)?;
-                Some(Entry::OpenEpoch { generation: state.generation, purpose })
+                (purpose == EpochPurpose::Final || self.check_mounts(state))
+                    .then_some(Entry::OpenEpoch { generation: state.generation, purpose })
             }
         }
     }
@@ -116,7 +117,7 @@ impl Coordinator {
             .get_workers()
             .filter_map(|worker| self.get_report(worker))
             .any(|report| report.requested_epoch > state.get_saved_epoch());
-        if idle_time < get_refusal_delay(state) || self.is_cut_postponed(view) {
+        if idle_time < get_refusal_delay(state) {
             return None;
         }
         (is_requested
