@@ -178,6 +178,8 @@ pub(crate) async fn run_incarnation(
         previous_job: history.job.or(config.take_over.map(|(job, _)| job)),
         launch: history.launch,
         bootstrap_error: directory_check.err().map(|error| error.to_string()),
+        memory_budget_bytes: config.resources.memory_budget_bytes,
+        stop_signal: config.stop_signal,
         spare_timeout: config.spare_provider.as_ref().map(|provider| provider.get_timeout()),
         cpu_cost_factor: compute_background_cost(
             Duration::from_secs(1),

@@ -61,6 +61,8 @@ fn create_config() -> NodeConfig {
         previous_job: None,
         launch: None,
         bootstrap_error: None,
+        memory_budget_bytes: u64::MAX,
+        stop_signal: None,
         spare_timeout: None,
         cpu_cost_factor: 0.0,
     }

@@ -106,6 +106,8 @@ impl Simulation<'_> {
             previous_job: joined.map(|state| state.job),
             launch,
             bootstrap_error: None,
+            memory_budget_bytes: u64::MAX,
+            stop_signal: None,
             spare_timeout: scenario.has_spare_command.then_some(scenario.get_spare_timeout()),
             cpu_cost_factor: 0.1,
         });
