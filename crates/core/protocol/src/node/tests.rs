@@ -18,7 +18,13 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 fn create_candidate(index: u32) -> Candidate {
     let address = ([127, 0, 0, 1], index as u16).into();
     let peer = Peer { incarnation: Incarnation(100 + u64::from(index)), address };
-    Candidate { peer, node: Some(NodeId(index)), host_name: "host".into(), domain: None }
+    Candidate {
+        peer,
+        node: Some(NodeId(index)),
+        host_name: "host".into(),
+        domain: None,
+        launch: None,
+    }
 }
 
 fn get_peer(index: u32) -> Peer {

@@ -1,1 +1,246 @@
+//! `respare run`: a whole job, in a Slurm allocation or on this host.
 
+mod arguments;
+mod batch_script;
+mod cleanup;
+mod launcher;
+mod local_agent;
+mod observer;
+mod printer;
+mod risk;
+mod signal_relay;
+mod signal_step;
+mod slurm_launcher;
+mod spare_jobs;
+mod take_over;
+
+use std::process::ExitCode;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use respare_publisher::directory::{OutputDirectory, generate_unique_name};
+use respare_publisher::last_stdout::LastStdout;
+use respare_slurm::Allocation;
+use respare_types::Layout;
+use respare_types::event::{EventRecord, Outcome};
+
+use crate::events::EventWriter;
+use crate::finish_command::{claim_finish_command, run_finish_command};
+use crate::message_spool::get_spool_directory;
+pub use arguments::RunArguments;
+pub use batch_script::{TRACER_SUBCOMMAND, run_tracer};
+pub use cleanup::{
+    CLEANUP_SUBCOMMAND, Cleanup, LAUNCH_VARIABLE, clean_up_after_launcher, kill_descendants,
+};
+use launcher::Launcher;
+pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
+use observer::{Ending, JobResult};
+pub use signal_step::{SIGNAL_TASK_SUBCOMMAND, run_signal_task};
+pub use spare_jobs::{REQUEST_SUBCOMMAND, RequestArguments, request_spare};
+use take_over::TakeOver;
+
+pub fn run_job(
+    mut arguments: RunArguments,
+    matches: &clap::ArgMatches,
+) -> anyhow::Result<ExitCode> {
+    let has_ranks_per_node = arguments::is_option_given(matches, "ranks_per_node");
+    if arguments.join {
+        return slurm_launcher::run_spares(has_ranks_per_node);
+    }
+    let mut take_over = None;
+    if arguments.take_over {
+        let Some(found) = TakeOver::find_job(&mut arguments.job)? else {
+            return Ok(take_over::report_missing_job());
+        };
+        if !has_ranks_per_node {
+            arguments.job.layout.ranks_per_node = found.ranks_per_node;
+        }
+        take_over = Some(found);
+    }
+    let take_over = take_over.as_ref();
+    let mut allocation = if arguments.local { None } else { Allocation::from_environment(2)? };
+    match &mut allocation {
+        Some(allocation) => slurm_launcher::fit_layout(
+            &mut arguments,
+            allocation,
+            has_ranks_per_node || take_over.is_some(),
+        )?,
+        None => arguments.check_local_options(matches)?,
+    }
+    // Under Slurm, each agent adopts the launch.
+    let adopted_job = take_over.filter(|_| allocation.is_none()).map(|it| it.job);
+    let launch = adopted_job.map(|job| arguments.job.adopt_launch(job)).transpose()?.flatten();
+    let program = arguments.job.validate()?;
+    if take_over.is_none() {
+        arguments.job.complete_killed_publications()?;
+        arguments.job.choose_output_directory(&generate_unique_name("run"))?;
+        let options = &arguments.job;
+        options.release_output_directory(crate::job_directory::AGENT_EXIT_TIMEOUT)?;
+        respare_publisher::check_output_directory(
+            &options.output_directory,
+            options.allow_continuation,
+        )?;
+    }
+    if arguments.node.spares_on_demand {
+        spare_jobs::set_spare_commands(&mut arguments, has_ranks_per_node)?;
+    }
+    let options = &arguments.job;
+    let spare_commands = options.create_spare_commands()?;
+    let mut events = EventWriter::open(options.events.as_deref())?;
+    if take_over.is_none() {
+        events.truncate_log()?;
+    }
+    let script_pid = batch_script::find_batch_script().map(|script| script.pid);
+    let batch_step_lock = script_pid
+        .filter(|&pid| pid as u32 != std::process::id())
+        .map(batch_script::hold_batch_step);
+    if let (Some(Err(error)), None) = (&batch_step_lock, &allocation) {
+        crate::console::print_diagnostic(&format!(
+            "WARNING: cannot trace the batch script: {error:#}; begin it with `trap : TERM`, or Slurm \
+             kills the ranks directly after SIGTERM"
+        ));
+    }
+
+    // A reader that pauses must not stop the job, so stdout has its own thread.
+    let (stdout_sender, stdout_updates) = mpsc::channel();
+    let worker_count = options.get_layout().get_worker_count();
+    let is_take_over = take_over.is_some();
+    let printer = std::thread::spawn(move || {
+        let mut last_stdout = LastStdout::default();
+        (
+            printer::print_stdout(worker_count, is_take_over, stdout_updates, &mut last_stdout),
+            last_stdout,
+        )
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let JobResult { ending, job, final_outcome } = runtime.block_on(async {
+        let Some(allocation) = &allocation else {
+            return Launcher::new(
+                &arguments,
+                program,
+                &mut events,
+                stdout_sender,
+                take_over,
+                launch.map(|it| it.variables),
+            )?
+            .run_cluster()
+            .await;
+        };
+        slurm_launcher::run_in_allocation(
+            &arguments,
+            allocation,
+            has_ranks_per_node,
+            &mut events,
+            stdout_sender,
+            take_over,
+        )
+        .await
+    })?;
+
+    let (stdout_result, last_stdout) = printer.join().expect("the printer does not panic");
+    let mut outcome = match &ending {
+        Ending::Superseded => {
+            stdout_result.err().inspect(|error| tracing::warn!("{error:#}"));
+            return Ok(take_over::end_superseded_launch());
+        }
+        // The job and its directory still belong to another launch.
+        Ending::Finished(outcome) if is_take_over && job.is_none() => {
+            return Ok(crate::console::report_outcome(outcome));
+        }
+        Ending::Interrupted(signal) if is_take_over && job.is_none() => {
+            crate::console::print_diagnostic("the take-over is cancelled");
+            return Ok(crate::console::get_signal_exit_code(*signal));
+        }
+        Ending::MissedJob => return Ok(take_over::report_missing_job()),
+        Ending::Detached(signal) => {
+            crate::console::print_diagnostic("the job continues on the nodes that have joined it");
+            return Ok(crate::console::get_signal_exit_code(*signal));
+        }
+        Ending::Finished(outcome) => outcome.clone(),
+        Ending::Interrupted(signal) => Outcome::describe_interruption(*signal),
+    };
+    // A worker sends the end of its stdout last, so the nodes were lost after they had published
+    // everything. The staged output remains if no coordinator has recorded another result.
+    if matches!((&outcome, &stdout_result), (Outcome::Unrecoverable(_), Ok(true)))
+        && job
+            .is_some_and(|job| respare_publisher::has_staged_output(&options.output_directory, job))
+    {
+        outcome = final_outcome.unwrap_or(outcome);
+    }
+    // A spare that starts late reads the end of the job from its directory.
+    let mut is_directory_needed = job.is_some()
+        && (!outcome.has_complete_output() || stdout_result.is_err() || spare_commands.is_some());
+    if let Some(job) = job {
+        let directory = OutputDirectory::new(&options.output_directory, job);
+        // Every agent that knew of the commit may have died.
+        if let Some(epoch) = events.saved_epoch.filter(|_| !outcome.has_complete_output()) {
+            respare_publisher::commit_plans(&directory, epoch)
+                .unwrap_or_else(|error| tracing::warn!("{error}"));
+        }
+        match respare_publisher::mark_job_finished(&options.output_directory, job, &outcome) {
+            Err(error) if outcome.has_complete_output() => {
+                (outcome, is_directory_needed) = (Outcome::Failed(error.to_string()), true);
+            }
+            result => result.unwrap_or_else(|error| tracing::warn!("{error}")),
+        }
+        let saved_epoch = events.saved_epoch.unwrap_or_default();
+        last_stdout
+            .print_saved_stdout(&directory, saved_epoch, &mut BlockingWriter(std::io::stdout()))
+            .unwrap_or_else(|error| tracing::warn!("cannot print the last saved stdout: {error}"));
+        respare_supervisor::remove_undo_log(job);
+        // The logs have the same stdout, and what remains does no harm.
+        let _ = std::fs::remove_dir_all(get_spool_directory(&options.output_directory, job));
+        // The launcher has already ended the commands that were still running.
+        spare_commands.inspect(|commands| commands.withdraw_requests(job, Duration::ZERO));
+    }
+    if let Err(error) = stdout_result
+        && outcome == Outcome::Succeeded
+    {
+        outcome = Outcome::Failed(format!("{error:#}"));
+    }
+    events.write_event(&EventRecord::create_now(outcome.to_event(), None));
+    if job.is_some() {
+        crate::console::report_unpublished_output(&options.output_directory, &outcome);
+    }
+    let finish_script = arguments.node.on_finish.as_deref().filter(|_| {
+        matches!(ending, Ending::Finished(_))
+            && job.is_some_and(|job| claim_finish_command(&options.output_directory, job))
+    });
+    if !is_directory_needed && options.requested_output_directory.is_none() {
+        crate::job_directory::remove_job_directory(&options.output_directory);
+    }
+    let exit_code = crate::console::report_outcome(&outcome);
+    if let Some(script) = finish_script {
+        let outputs = [(); 2].map(|()| std::io::stderr().into());
+        run_finish_command(script, outcome.get_exit_status(), outputs, |record| {
+            events.write_event(&record)
+        });
+    }
+    Ok(match ending {
+        Ending::Interrupted(signal) => crate::console::get_signal_exit_code(signal),
+        _ => exit_code,
+    })
+}
+
+/// A script that has used `mpiexec` may rely on variables that `srun` does not export.
+fn report_export_restriction() {
+    if let Some(name) = respare_slurm::variables::find_export_restriction() {
+        crate::console::print_diagnostic(&format!(
+            "as under srun, {name} limits the variables of the ranks; set it to ALL to pass them all"
+        ));
+    }
+}
+
+fn report_start(arguments: &RunArguments, layout: Layout, node_count: u32) {
+    crate::console::print_diagnostic(&format!(
+        "starting {} ranks on {node_count} nodes: {} workers, {} parity nodes in {} stripes, {} spares",
+        layout.rank_count,
+        layout.get_worker_count(),
+        layout.get_stripe_count() * layout.parity_count,
+        layout.get_stripe_count(),
+        layout.spare_count,
+    ));
+    if let Some(risk) = risk::describe_risk(arguments, layout) {
+        crate::console::print_diagnostic(&risk);
+    }
+}

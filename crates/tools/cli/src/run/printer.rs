@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use respare_publisher::last_stdout::{EpochStage, LastStdout};
 use respare_publisher::{BlockingWriter, StdoutMerger, StdoutUpdate, create_spooled_pipe};
 use respare_types::JobId;
 
@@ -64,7 +65,9 @@ fn resume_merger(
     );
     pending.extend(inputs.try_iter());
     let updates = pending.iter().filter_map(|input| match input {
-        PrinterInput::Update(update) => Some(update),
+        PrinterInput::Update(update) if matches!(update.stage, EpochStage::Saved(_)) => {
+            Some(update)
+        }
         _ => None,
     });
     Ok(Some(StdoutMerger::resume_after_gaps(worker_count, updates.collect())))
@@ -76,6 +79,7 @@ pub fn print_stdout(
     worker_count: u32,
     is_take_over: bool,
     inputs: mpsc::Receiver<PrinterInput>,
+    last_stdout: &mut LastStdout,
 ) -> anyhow::Result<bool> {
     let mut pending = Vec::new();
     let merger = match is_take_over {
@@ -88,7 +92,9 @@ pub fn print_stdout(
     let mut writer = std::io::BufWriter::with_capacity(STDOUT_BUFFER_BYTES, writer);
     let mut is_suspended = false;
     let result = pending.into_iter().chain(inputs).try_for_each(|input| match input {
-        PrinterInput::Update(update) => merger.add_update(update, &mut writer),
+        PrinterInput::Update(update) => last_stdout
+            .filter_update(update)
+            .map_or(Ok(()), |update| merger.add_update(update, &mut writer)),
         PrinterInput::Resume { .. } => Ok(()),
         PrinterInput::Suspend { state_path } => {
             is_suspended = true;
@@ -104,8 +110,9 @@ pub fn print_stdout(
             result.context("cannot write to stdout; the output directory has the ranks' logs")?
         }
     }
+    last_stdout.merger = (!merger.is_complete() && !is_suspended).then_some(merger);
     anyhow::ensure!(
-        merger.is_complete() || is_suspended,
+        last_stdout.merger.is_none(),
         "stdout is incomplete; the output directory has the ranks' logs"
     );
     Ok(!is_suspended)
