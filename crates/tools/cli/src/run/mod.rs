@@ -18,6 +18,7 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
 
+use respare_publisher::BlockingWriter;
 use respare_publisher::directory::{OutputDirectory, generate_unique_name};
 use respare_publisher::last_stdout::LastStdout;
 use respare_slurm::Allocation;
