@@ -31,6 +31,7 @@ mod imports;
 mod initialization;
 mod journal;
 mod launch_attributes;
+mod linked_inputs;
 mod linked_writes;
 mod listener;
 mod location;
