@@ -126,3 +126,8 @@ The model of the negotiation reproduces that with 40 seeds of 12 steps of up to 
 | A rank in its cooldown settles while it waits in MPI. This was the first guess. | 16.3 s | 27 |
 | After each timeout, a rank runs for as long as it has waited | 11.2 s | 2 |
 | **Both** | 7.4 s | 0 |
+
+## A forced cut between a file and its line
+`interruption-during-recovery-loses-saved-stdout` failed once under load, with 1,113 files and 1,111 lines. Its two ranks write 2,000 files without
+an MPI call, so only a forced cut can have published a part, and each rank can then have created a file whose line it has not printed. That is an
+inference from the counts. The case now passes `--step-timeout`, under which no cut is forced, and keeps its exact comparison.
