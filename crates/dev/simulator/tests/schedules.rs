@@ -51,8 +51,8 @@ fn a_voter_is_replaced_after_the_log_is_compacted() {
 
 #[test]
 fn a_late_report_of_a_corrupt_shard_spares_its_replacement() {
-    let summary = run_schedules(60_397_551..60_397_552, Focus::Everything);
-    check_scenario(summary, Mark::RebuiltShardReportedLost);
+    assert_eq!(run_schedule(60_397_551, Focus::Everything, false).violations, []);
+    check_scenario(run_schedules(600..1200, Focus::NoSpares), Mark::RebuiltShardReportedLost);
 }
 
 #[test]
@@ -113,14 +113,8 @@ fn a_voter_may_crash_as_the_drained_leader_leaves() {
 
 #[test]
 fn a_job_without_spares_stays_protected_and_waits_for_requested_nodes() {
-    let summary = run_schedules(1..800, Focus::NoSpares);
-    for mark in [
-        Mark::ParityNodeChangedStripe,
-        Mark::AwaitedReplacementJoined,
-        Mark::RebuiltShardReportedLost,
-    ] {
-        check_scenario(summary.clone(), mark);
-    }
+    check_scenario(run_schedules(1..300, Focus::NoSpares), Mark::ParityNodeChangedStripe);
+    check_scenario(run_schedules(300..600, Focus::NoSpares), Mark::AwaitedReplacementJoined);
 }
 
 #[test]

@@ -87,24 +87,8 @@ impl FailureModel {
                 let move_share = compute_tail(&streams, window, spare_count.into());
                 move_share * compute_rate(move_time)
                     + (1.0 - move_share) * compute_rate(self.repair_time)
-                    + self.compute_donation_rate(window, move_time)
             }
         }
-    }
-
-    /// Returns the further overlaps that a stripe without parity nodes causes. Each of its failures
-    /// also takes a parity node of another stripe, like a failure of one more node.
-    fn compute_donation_rate(&self, window: f64, move_time: f64) -> f64 {
-        let Layout { spare_count, parity_count, .. } = self.layout;
-        let stripe_count = self.layout.get_stripe_count();
-        if stripe_count == 1 {
-            return 0.0;
-        }
-        let hazard = self.compute_hazards(spare_count, parity_count - 1, window)[STEP_COUNT];
-        let stripe_share = -(-hazard).exp_m1() / f64::from(stripe_count);
-        let model = Self { multiple_failure_size: self.multiple_failure_size + 1, ..*self };
-        let rate = get_final_rate(&model.compute_hazards(0, parity_count, move_time), move_time);
-        f64::from(self.multiple_failure_size.min(stripe_count)) * stripe_share * rate
     }
 
     fn estimate_losses(&self, run_seconds: f64) -> Risk {

@@ -70,7 +70,7 @@ impl Cluster<'_> {
     }
 
     /// Fails the node at `position`, if there is one. The members go to the stripes in turn.
-    fn fail_node(&mut self, position: u32, struck_stripes: &[usize]) {
+    fn fail_node(&mut self, position: u32) {
         let layout = self.model.layout;
         let (index, member) =
             (position as usize % self.stripes.len(), position / layout.get_stripe_count());
@@ -85,23 +85,30 @@ impl Cluster<'_> {
             return;
         }
         self.arrival_times.extend(self.model.replacement_time.map(|wait| self.time + wait));
-        let donors = (0..self.stripes.len()).filter(|&it| self.stripes[it].parity_node_count > 0);
-        let count_losses = |&index: &usize| {
-            let repaired = self.repairs.iter().map(|(_, stripe)| stripe);
-            repaired.chain(struck_stripes).filter(|&&stripe| stripe == index).count()
-        };
         if self.idle_count > 0 {
             self.idle_count -= 1;
             self.repairs
                 .extend(spare.is_none().then_some((self.time + self.model.repair_time, index)));
         } else if parity_node_count > 0 {
             self.remove_parity_node(index);
-        } else if let Some(donor) = donors.min_by_key(count_losses) {
-            self.remove_parity_node(donor);
-            self.repairs.push((self.time + self.model.repair_time, index));
         } else {
             self.stripes[index].missing_worker_count += 1;
             self.awaited_stripes.push_back(index);
+        }
+    }
+
+    /// Gives the missing workers the parity nodes of the stripes with the fewest lost shards.
+    fn promote_other_parity_nodes(&mut self) {
+        while let Some(&index) = self.awaited_stripes.front() {
+            let donors =
+                (0..self.stripes.len()).filter(|&it| self.stripes[it].parity_node_count > 0);
+            let count_losses =
+                |&donor: &usize| self.repairs.iter().filter(|it| it.1 == donor).count();
+            let Some(donor) = donors.min_by_key(count_losses) else { return };
+            self.remove_parity_node(donor);
+            self.awaited_stripes.pop_front();
+            self.stripes[index].missing_worker_count -= 1;
+            self.repairs.push((self.time + self.model.repair_time, index));
         }
     }
 
@@ -136,7 +143,6 @@ fn simulate_run(model: &FailureModel, random: &mut Rng) -> Result<f64, f64> {
     };
     let position_count = layout.get_member_count() + layout.spare_count;
     let failure_rate = model.node_failure_rate * f64::from(position_count);
-    let mut struck_stripes = Vec::new();
     loop {
         cluster.advance_to(cluster.time - (1.0 - random.f64()).ln() / failure_rate);
         if cluster.time > RUN_SECONDS + cluster.waiting_seconds {
@@ -146,10 +152,9 @@ fn simulate_run(model: &FailureModel, random: &mut Rng) -> Result<f64, f64> {
         let first = random.u32(..position_count);
         let size = if is_multiple { model.multiple_failure_size } else { 1 };
         let positions = (first..first + size).map(|position| position % position_count);
-        struck_stripes.clear();
-        struck_stripes.extend(positions.clone().map(|it| it as usize % cluster.stripes.len()));
         // The idle spares and the parity nodes of a stripe vanish from the highest position down.
-        positions.rev().for_each(|position| cluster.fail_node(position, &struck_stripes));
+        positions.rev().for_each(|position| cluster.fail_node(position));
+        cluster.promote_other_parity_nodes();
         if cluster.is_lost() {
             return Err(cluster.time);
         }

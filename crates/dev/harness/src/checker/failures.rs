@@ -71,8 +71,9 @@ impl FailureLedger {
 
     /// Returns whether the nodes without a fault are too few for the ranks.
     fn lacks_workers(&self) -> bool {
-        let nodes = self.cluster.list_nodes(|node| node.role.is_some()).into_iter();
-        nodes.filter(|&node| !self.is_impaired(node)).count()
+        let nodes = self.cluster.nodes.iter();
+        let unfailed = nodes.filter(|(id, node)| node.role.is_some() || !self.faulted.contains(id));
+        unfailed.filter(|&(&id, _)| !self.is_impaired(id)).count()
             < self.cluster.list_nodes(|node| !node.ranks.is_empty()).len()
     }
 

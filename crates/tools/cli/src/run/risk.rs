@@ -26,7 +26,7 @@ pub(super) fn describe_risk(arguments: &RunArguments, layout: Layout) -> Option<
         arguments.node.spares_on_demand || job.spare_requests.spare_command.is_some();
     let replacement_time = match arguments.replace_nodes {
         true => Some(0.0),
-        false => requests_nodes.then(|| job.spare_requests.spare_timeout.as_secs_f64()),
+        false => requests_nodes.then_some(job.spare_requests.spare_timeout.as_secs_f64()),
     };
     let detection_seconds = job.failure_timeout.as_secs_f64();
     let model = FailureModel {
