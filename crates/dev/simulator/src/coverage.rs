@@ -96,6 +96,7 @@ pub enum Mark {
     RestartedDuringOutage,
     LeaderElectedDuringOutage,
     OutageEnded,
+    TerminatedDuringOutage,
     OutageTimedOut,
     WorkerWithoutPortReplaced,
     WorkerWithoutMountReplaced,

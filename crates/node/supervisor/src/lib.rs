@@ -21,6 +21,7 @@ mod images;
 mod interception;
 mod late_cut;
 mod launch;
+mod lease;
 mod output;
 mod pause;
 mod program_end;

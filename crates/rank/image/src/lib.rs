@@ -10,6 +10,7 @@ mod cut;
 mod environment;
 mod forced_cut;
 pub mod interpose;
+mod lease;
 mod libraries;
 mod loader;
 mod loader_mappings;

@@ -17,9 +17,9 @@ use respare_image_abi::signal_action::{SUSPENSION_SIGNAL, SignalAction, replace_
 use respare_image_abi::system_call::{
     get_process_id, get_thread_id, invoke, wait_for_change, wake_waiters,
 };
-use respare_rank_ipc::{FORCED_CUT_MARKER, MonotonicTime};
 use respare_image_abi::{Restoration, WINDOW, thread_pointer};
 use respare_rank_ipc::process_tree::CUT_REQUEST_CODE;
+use respare_rank_ipc::{FORCED_CUT_MARKER, MonotonicTime};
 use rustix::fs::{Mode, OFlags, RawDir};
 
 use crate::lower::set_restoration;

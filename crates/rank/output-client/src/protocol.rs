@@ -92,8 +92,8 @@ pub enum Operation {
     MpiPath(PathCall),
     /// The caller is a member of the rank's process tree, whose writes to its open files have no log.
     AnnounceMember,
-    /// The rank saves regions, so no restore rolls back its temporary files.
-    AnnounceRegions,
+    /// The rank saves regions, so no restore brings back its temporary files.
+    AnnounceRegions { can_roll_back_in_place: bool },
     /// Answered with `path` if a rank of this generation has changed that temporary file, or else with
     /// [`Reply::Done`].
     FindScratchFile { path: Vec<u8> },
@@ -206,8 +206,8 @@ pub enum PathCall {
     CloseWriter {
         path: ProgramPath,
     },
-    /// Ends the job, because a write to the working copy `path` has failed for lack of space.
-    ReportFullDisk {
+    /// Ends the generation, because a write to the working copy `path` has met a full disk or an outage.
+    ReportFailedWrite {
         path: ProgramPath,
         errno: u32,
     },
@@ -227,7 +227,7 @@ impl PathCall {
             Self::Open { path, .. }
             | Self::Inspect { path, .. }
             | Self::ChangeAttributes { path, .. }
-            | Self::ReportFullDisk { path, .. }
+            | Self::ReportFailedWrite { path, .. }
             | Self::ChangeDirectory { path }
             | Self::Resolve { path }
             | Self::ChangeExtendedAttribute { path }
@@ -261,7 +261,7 @@ impl PathCall {
             | Self::CloseReader { path }
             | Self::CloseWriter { path }
             | Self::RefreshCopy { path }
-            | Self::ReportFullDisk { path, .. }
+            | Self::ReportFailedWrite { path, .. }
             | Self::ChangeInput { path }
             | Self::MissLibrary { path }
             | Self::RunStatic { path } => (path, true),

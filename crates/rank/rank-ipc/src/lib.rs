@@ -11,10 +11,11 @@ pub mod finalization;
 mod image;
 mod image_functions;
 mod late_cut;
+mod lease;
 mod mapping_cache;
 mod message;
-mod referenced_file;
 pub mod process_tree;
+mod referenced_file;
 mod region_table;
 mod shared_statuses;
 mod signal_gate;
@@ -29,6 +30,7 @@ pub use file_digest::FileDigest;
 pub use image::{ImageTrailer, LaunchRecord, MpiLaunch};
 pub use image_functions::ImageFunctions;
 pub use late_cut::{CollectiveId, FORCED_CUT_MARKER, GUARD_COUNT, LateCutState};
+pub use lease::Lease;
 pub use mapping_cache::{MappingCache, choose_copy_thread_count};
 pub use message::{
     CallArrival, Greeting, LINK_VERSION, LiveSnapshot, MonotonicTime, RankIdentity, RankMessage,
