@@ -47,7 +47,7 @@ Two workers ran two ranks each, with two parity nodes. No run's output was compa
 |---|---|
 | S = 336 MiB, `--node-memory 512MiB`, no cgroup, 8 faults | Succeeded. A parity node peaked at 1.02 S, and a worker at 1.84 S. In a second run, a worker stayed within 1.59 S until the final `write_restart`. |
 | S = 239 MiB in cgroups of 400 MiB, with `write_restart` | Failed with 10 OOM kills, probably in `write_restart`, whose buffer takes the program itself to about 75%. Two epochs were refused, for 2 and 4 MiB. |
-| The same size without `write_restart`, seven predictors | Succeeded through 4 recoveries without an OOM kill. Peaks: worker 387 MiB, parity node 218 MiB. |
+| The same size without `write_restart`, seven predictors | Succeeded through 4 recoveries without an OOM kill. Peaks: worker 387 MiB, parity node 218 MiB. But replacement workers lacked 0.4 to 1.9 MiB: one was fenced, and three epochs were refused. |
 
 ## The budget
 
@@ -57,6 +57,6 @@ memory plus the agent's own buffers. A blocking epoch checks it before the commi
 ## Open
 
 - The checkpoint cost was not compared with 64bc346's, nor that of a packed epoch with an unpacked one.
-- In a cgroup of 400 MiB, the reserves leave almost no margin at 60%.
+- 60% of a cgroup of 400 MiB is not reached. A promoted parity node peaks 28 MiB above an original worker; the cause is unknown.
 - The checksum pass does not overlap the transfer. Regions are not packed, and `respare plan` assumes two unpacked copies.
 - The check before a commit counts a worker's parity pieces as free buffers. Only the estimate in `compute_free_memory` leaves room for them.
