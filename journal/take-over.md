@@ -52,3 +52,6 @@ command. If it is lost, the new one starts after the last gap in the spool.
   least 25 of 600 schedules. Four traces suggest that the checkers' fixed limits ignore such steps, which is not proven. The focus now
   has 60 to 120 ordinary steps. Repeat the long steps with limits that include the step time.
 - The new cases have not had 20 runs under load.
+- The expected failure `a_job_survives_a_second_crash_before_the_draining_node_votes_again` no longer reproduces with its three
+  seeds, so that test fails. Votes move as before, so the bug is presumably still there, and the test needs new seeds.
+- The planted bugs, the harness, the tests of the command and of the other crates, and the linters have not run on this change.
