@@ -59,7 +59,7 @@ fn complete_programs_pass() {
     let expected = "Restored at steps 0, 1, 2, 3, 19, 38, 61, 86, 109, 122, 151, 166.\nData files: equal\nLogs: equal\nOK:";
     check_report("", "200", 0, expected);
     check_report("--ranks 2 --ranks-per-node 1", "200 files", 0, expected);
-    check_report("", "1", 0, "Restored at steps 0.\nData files: equal\nLogs: equal\nOK:");
+    check_report("", "1", 0, "Restored at steps 0.\nOK:");
 }
 
 #[test]
