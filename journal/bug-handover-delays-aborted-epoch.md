@@ -15,4 +15,4 @@ Open; none was attempted. Either the open epoch must finish before the handover,
 The checker is unchanged.
 
 ## Test
-`an_epoch_that_a_drain_has_aborted_is_retried_without_delay` in the simulator's `schedules.rs` is expected to fail.
+None. Seed 810000208 shows it on 8b4422d1, but later messages have changed every schedule. 3,000 schedules of drains and pauses did not reproduce it.

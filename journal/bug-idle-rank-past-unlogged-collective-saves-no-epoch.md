@@ -1,4 +1,4 @@
-# `idle-rank-past-unlogged-collective-saves-no-epoch` (open)
+# `idle-rank-past-unlogged-collective-saves-no-epoch`
 
 ## Found by
 
@@ -15,7 +15,7 @@ The log now retains a call's derived datatype and user operation beyond the prog
 since the gaps of a buffer can be unreadable. A call with a user operation is logged only if the library has not run the callback on this
 rank, as on a leaf: a repeated callback could have side effects, or read variables that have changed.
 
-Open, and not attempted: the calls that docs/mpi.md lists as not repeatable, intercommunicators, and the waits without an offer. A rank that waits in a receive or on another communicator could block in the repeated call while others wait
+A rollback and a guard (bounded-cut.md) cover the rest: the calls that docs/mpi.md lists as not repeatable, intercommunicators, and the waits without an offer. A rank that waits in a receive or on another communicator could block in the repeated call while others wait
 for it; that deadlock was `repeated-reduction-deadlocks-restore`.
 
 ## Cost
@@ -25,4 +25,4 @@ A pack and an unpack of up to 64 KiB per rooted collective with a derived dataty
 ## Test
 
 `idle_rank_past_user_objects` in `mpi-tests/tests/cuts.rs`.
-Case `idle-rank-past-unlogged-collective-saves-no-epoch`, which is expected to fail. It stops at its first failing variant.
+Case `idle-rank-past-unlogged-collective-saves-no-epoch`. It stops at its first failing variant.

@@ -15,12 +15,12 @@ The job ends with status 1: "the program has created ... beside the path".
 
 ## Fix
 
-Open; nothing was built. Three designs were rejected:
+Each call on `PATH.idx` now leads to a segment of `NAME.idx` with the same call and index, so nothing is left to adopt. Rejected: a path to
+`NAME.idx` itself, which a truncating open would replace; a link at one node's cut, or a move during the seal, which race with slower nodes.
 
-- Leading `PATH.idx` to `NAME.idx` at once makes a truncating open replace the index, which is appended to today.
-- A hard link at one node's cut publishes a file that a slower node then removes or replaces.
-- Moving the file during the seal races with the node that seals `NAME.idx`, which need not be the one that seals `NAME`.
+Replacing all segments with ordinary staged paths was not built. The released `APPEND` path is an empty file that a program may open with
+`O_TRUNC`, ranks at different steps may share a `CREATE`, and both work without the preloaded library. A staged path has none of these properties.
 
 ## Test
 
-The case `index-beside-shared-append-ends-job`, which is expected to fail.
+The case `index-beside-shared-append-ends-job`.

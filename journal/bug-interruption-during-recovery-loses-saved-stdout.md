@@ -20,8 +20,7 @@ If an epoch has plans, each worker with stdout also writes that to `plans/stdout
 removes the file once its logs have the text. Whoever completes the plans then completes `stdout/rank-N.log`. This also covers the loss
 of more nodes than the parity count.
 
-Left: the text is in the logs, and is not printed. An epoch that changes no file stores nothing, so its stdout is lost if its worker
-dies between the commit and the write of the log, and the job ends before a successor has the shard.
+`last-saved-stdout.md` extends this to the merged stdout, and to epochs without file changes.
 
 ## Cost
 

@@ -17,7 +17,8 @@ the killed job first, and removes its staged files in the background after 1 s. 
 
 ## Cost
 There, a job whose agents are all paused for 15 s is fenced by the next job with `--continue`. Until the lease ends, the file
-server shows such a job and one whose hosts have crashed alike: held locks and no heartbeat.
+server shows such a job and one whose hosts have crashed alike: held locks and no heartbeat. `exclusive-names-and-locks.md`
+tells them apart by the number of locks.
 
 ## Test
 The case `nfs-lock-of-crashed-host-refuses-next-job`.

@@ -14,7 +14,7 @@ A wrapper made a working copy with `cp -al`. A restore undid another process's a
 
 ## Fix
 
-030076b0 is undone; see bug-restore-splits-temporary-hard-link.md.
+030076b0 is undone; see temporary-files.md.
 
 ## Cost
 

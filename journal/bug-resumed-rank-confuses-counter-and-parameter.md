@@ -1,4 +1,4 @@
-# A resumed rank reads the wrong version of a file that the job has rewritten (open)
+# A resumed rank reads the wrong version of a file that the job has rewritten
 
 ## Found by
 
@@ -15,18 +15,18 @@ rewrite and the published one after several, an append or a binary update. The o
 |---|---|---|---|---|
 | Without a failure | 6 | 5 | 7 | 5 |
 | 0.3.0 | 6 | **6** | 7 | **7** |
-| Now | **5** | 5 | 7 | **7** |
+| 64bc346 | **5** | 5 | 7 | **7** |
 
 ## Fix
 
-None is possible with regions. In the case, a counter and a parameter have the same calls, the same file contents and the same
+No rule serves both programs. In the case, a counter and a parameter have the same calls, the same file contents and the same
 registered state up to the failure. They differ in one assignment to unregistered memory, which is lost with the node. Any rule
 therefore gives both the same version, and one of them a wrong result.
 
-Undoing the earlier fix would only move the error to the parameter, as the table shows. That is worse: that program registers
-all its state, whereas the counter breaks the first condition of regions. A refusal would end the two programs that are right
-now. Images save that variable, and so does `respare_protect`.
+The repeated read therefore gets what the first one got, or the job stops. After one rewrite it gets the first version, which is right
+for every program that registers its state; the counter breaks the first condition of regions. Where it used to get the published
+version, the job ends with status 2 and names the file. Images save the counter, and so does `respare_protect`.
 
 ## Test
 
-Case `resumed-rank-confuses-counter-and-parameter`, which is expected to fail.
+Case `resumed-rank-confuses-counter-and-parameter`.

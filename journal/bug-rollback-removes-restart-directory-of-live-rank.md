@@ -15,8 +15,8 @@ and its result is right.
 
 ## Fix
 
-Open; no fix has been attempted. The directory could stay until the rank is killed or has rolled back.
+The rank's process owns the directory, like its lent buffer, until it has answered, has rolled back or is gone.
 
 ## Test
 
-The case `rollback-removes-restart-directory-of-live-rank`, which is expected to fail.
+The case `rollback-removes-restart-directory-of-live-rank`.

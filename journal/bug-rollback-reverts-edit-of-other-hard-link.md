@@ -14,7 +14,7 @@ A lost step ran `touch` on a temporary hard link to an input. The rollback undid
 
 ## Fix
 
-030076b0 is undone; see bug-restore-splits-temporary-hard-link.md.
+030076b0 is undone; see temporary-files.md.
 
 ## Cost
 

@@ -15,7 +15,7 @@ had the content from before the write.
 
 ## Fix
 
-030076b0 is undone; see bug-restore-splits-temporary-hard-link.md.
+030076b0 is undone; see temporary-files.md.
 
 ## Cost
 

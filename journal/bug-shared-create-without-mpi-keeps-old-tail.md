@@ -1,4 +1,4 @@
-# Outside respare and without MPI, a shared `CREATE` keeps an older file's tail (open)
+# Outside respare and without MPI, a shared `CREATE` keeps an older file's tail
 
 ## Found by
 
@@ -10,9 +10,11 @@ The ranks overwrite the older file, since none of them removes it.
 
 ## Fix
 
-Open; nothing was built. Without `MPI_Finalize`, one rank can exit before another starts. That rank cannot tell its peer's file from
-an earlier run's, so a removal could lose the peer's data. It would need an identifier of the run, which differs by launcher.
+Without `MPI_Finalize`, one rank can exit before another starts, so no marker file could be removed. The file's own extended attribute now holds
+the run and the call that have truncated it. The run's identifier comes from PMIx, Open MPI or `srun`.
+
+Left: Hydra has no such variable, and a file system can lack `flock` or extended attributes.
 
 ## Test
 
-Case `shared-create-without-mpi-keeps-old-tail`, which is expected to fail.
+Case `shared-create-without-mpi-keeps-old-tail`.

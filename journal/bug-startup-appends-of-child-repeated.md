@@ -22,7 +22,7 @@ Left, by the code: such lines are repeated if the process that has opened the fi
 
 ## Cost
 
-bug-idle-opener-loses-foreign-appends.md and bug-inline-appends-repeated.md are open again.
+temporary-files.md and temporary-files.md are open again.
 
 ## Test
 

@@ -19,8 +19,7 @@ renames the plans and releases its share of the job's liveness lock. The first t
 Two attempts failed. An agent that applied the plans at once could take the publishing lock from a job that was still running. Leaving
 them to the next command made `restarted_agents_leave_the_output_of_a_lost_job_alone` fail, in 49 of 60 runs under load.
 
-Left: a dead worker's stdout of that epoch is lost, since writing it before the commit would write all stdout twice. If no process that knows of the
-commit survives, the files are those of the epoch before.
+`last-saved-stdout.md` covers that epoch's stdout, and the loss of every process that knows of the commit.
 
 ## Cost
 The write and sync of one file per worker move from after the commit to before it, so in blocking mode the ranks wait for them. One

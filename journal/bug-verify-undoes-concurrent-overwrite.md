@@ -20,9 +20,9 @@ Left: both writes are still undone, and that version stays in the store, if
   or writes over 16 MiB per rank and epoch;
 - the other process writes the same bytes, shortens the file, or both overwrites and lengthens it. An editor's insertion moves the run's
   bytes, so no offset finds them;
-- the other write falls between the resumed cut and a rollback of the run (bug-rollback-undoes-concurrent-overwrite.md).
+- the other write falls between the resumed cut and a rollback of the run (temporary-files.md).
 
-A write inside glibc invalidates the log. An inline write is not recorded (bug-inline-appends-repeated.md), so by the code it stays
+A write inside glibc invalidates the log. An inline write is not recorded (temporary-files.md), so by the code it stays
 if the run also has a recorded write to that file.
 
 ## Cost

@@ -1,4 +1,4 @@
-# `waiting-rank-prevents-all-epochs` (open)
+# `waiting-rank-prevents-all-epochs`
 
 ## Found by
 
@@ -15,10 +15,10 @@ Journal; reproduced by a tester.
 
 ## Fix
 
-None has been attempted. By the code, renewing the count at each cut would not help: the idle rank makes its 300 exchanges and enters
+Guards and forced cuts; see bounded-cut.md. By the code, renewing the count at each cut would not help: the idle rank makes its 300 exchanges and enters
 the last one with no cut in between. Only a barrier before every exchange closes that gap (see waiting-in-collectives.md). The other two
 variants need a cut outside MPI calls, and the restore of a nonblocking collective that only some members have begun.
 
 ## Test
 
-Case `waiting-rank-prevents-all-epochs`, which is expected to fail.
+Case `waiting-rank-prevents-all-epochs`.

@@ -46,6 +46,16 @@ The supervisor and the probes only report, so the simulator runs every one of th
 | | **Wait without a limit, and start no epoch** | A cut would hold the ranks. |
 | A mount that blocks on one worker | Replace after `--unrecoverable-timeout`, as before | 30 minutes with the new default. |
 | | **After 15 failure timeouts** | It stays 60 after a fence or a server's outage, since NFS blocks single clients for its lease of 90 s. |
+| A mount that blocks before the outage is known | Abort the open epoch | It releases only ranks that wait for the commit. A rank's own cut makes calls that block. |
+| | Each worker probes before it holds its ranks | One slow answer would hold the other workers' ranks in every epoch. |
+| | **All workers probe before the epoch opens, and abort** | One more round of reports per epoch. Before, epochs opened until the outage was recorded, after 4 to 12 failure timeouts. |
+| A full disk | Restart after doubling delays, like other errors | The first restart discards the working copies. If nobody frees space, `unpublished` then lacks the result that it had before (`full-disk-names-no-unpublished-directory`). |
+| | `statvfs` | It does not show a quota. |
+| | **After a failed write, wait until a test file of 1 MiB fits** | The restarts remain for output that needs more. |
+| `ESTALE` in a rank's call | Always an outage | A plain run gets it too if another host removes the file, and programs ignore that. |
+| | **Only if the file works again, or its mount is stale too** | |
+| SIGTERM in an outage | End at once | A short outage would cost the program its restart files. |
+| | **End after 5 failure timeouts, if the program cannot respond** | A file system that only blocks does not count while the ranks live, since their own restart files can be the cause. |
 
 All factors are choices, not measurements.
 
@@ -71,18 +81,21 @@ All factors are choices, not measurements.
   `the_automatic_stripe_width_waits_for_a_late_agent_but_not_for_an_absent_one`.
 - **`io-error-in-restore-ends-job`.** A rank that got `EIO` while it reopened a file counted as unrestorable, and the job ended with status 2. An independent
   tester found it. That failure now counts like a failed seal.
+- **A crashing rank moved to a spare that was known to be faulty.** 2 of 19,000 schedules of `--focus outages` showed it: a host with a lasting `EIO` rejoined as the only
+  spare, took the ranks, and was fenced again. Requiring a healthy spare for an optional replacement cured neither seed, since the last attempt is not optional.
+  A node whose fault lasts now also comes after the healthy parity nodes. With both changes on 8b4422d1, seeds 1410007754 and 1410017613 pass the unchanged checker.
+- **`ignored-write-error-is-published`.** Only a full disk in `write` was reported. If a program ignored `EIO`, or an error that came in `fsync` or `close`, its incomplete
+  file was published with status 0.
 
-## Open
+## Real outages
 
-Seeds 1410007754 and 1410017613 of `--focus outages`, 2 of 19,000, report a fence without a fault. In both, a host with a lasting `EIO` rejoins as the only spare,
-replaces the node of a crashing rank, and is fenced again. That fence is right: the checker knows the fault only by its first incarnation, and should know it by host.
-But the replacement was useless. `find_failing_worker` should require a spare that reports no fault.
+A guest's NFS 4.1 server was stopped for 600 s under a job with the default timeouts. The job fenced no node, saved its next epoch 1.7 s after the outage had
+ended, and gave the stdout and the file of `mpiexec`.
 
 ## Not built
 
-- An epoch that has started when the file system blocks still holds the ranks.
-- A full disk ends the job at once. `OutputError::is_outage` could include it; the tests of a full disk then need a short timeout. `ESTALE` is no outage either.
+- A rank stays in a cut if the file system starts to block between the probe and the end of its capture.
+- No epoch is saved while the file system is out, even if the program uses no file. A call on a path outside the launch directory also blocks, since it opens
+  a flag in the staging directory.
 - Replacements can put more than m members of a stripe on neighboring hosts. Spreading the spares cannot prevent that: with two alternating stripes and m = 2, any
   4 neighbors that include a spare already have 2 members of one stripe. A member has to move back, by a handover, once a host has returned.
-- A link that is slow or flaps but makes no rank fail, and one rank that hangs while the others spin, need `--step-timeout`.
-- Parity does not move to the workers when the spares run out.

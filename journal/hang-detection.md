@@ -18,3 +18,16 @@ instant. A rank with a second running thread counts as computing.
 The first timeout is 15 failure timeouts, 30 s by default. It doubles with each hang, so that a slow collective
 eventually gets its time. The third hang in a row ends the job with a diagnosis. These factors are choices, not
 measurements.
+
+## One rank outside MPI
+A rank that hung outside MPI counted as computing, so its job waited for ever. Nothing tells a busy loop from a long step, except that a
+long step comes again after a rollback. So the job rolls back once, and then trusts the silence (`supervisor/src/late_cut`).
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who is a suspect? | A rank without MPI calls, I/O or children, while no rank communicates and at least half wait. | Every silent rank: each program with one long step would roll back. Only a thread that does not run: it misses a busy loop. |
+| Which step is the longest? | The minimum over the workers of each one's longest pause | The maximum: a worker with idle I/O servers would give hours. |
+| When does the trust end? | Three epochs after the last forced one, and only once one is saved | After a time, or a count of opened epochs: with refused epochs, one long step would be rolled back for ever. Never: a second hang would be saved. |
+| Is a suspect's cut forced? | No. A known long step of one rank therefore delays an epoch by its length. | Yes: only one epoch is kept, so a saved hang loses the run, and a missing cut only one step. |
+
+The factors are choices, not measurements. Regions have no such rollback, since nothing can check beforehand that their repeated initialization succeeds.

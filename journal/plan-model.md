@@ -49,3 +49,20 @@ late in a run, so the time for restarts integrates the survival instead of assum
 
 Idle spares fail too. With a failure every 3 hours as the default for any job, one worker needed 629 reserved spares,
 so the default is now a rate per node.
+
+## With parity on the workers
+
+The tables above are from before [that design](parity-on-workers.md), and still hold for workers that are too full for it. The same
+integral now counts the parity nodes among the spares. After them, a job with requests tolerates m missing workers per stripe, and
+waits meanwhile; any other job is lost. A repair without a spare lasts until the next epoch is saved, here 17 s instead of 7.
+
+| Layout | Replacement | Failures of several nodes | Simulated | Model over simulation |
+|---|---|---|---|---|
+| 1 stripe, m = 3, no spare | 1 h | 5% take 2 | 0.043% | 1.08 |
+| 2 stripes, m = 2, no spare | 1 h | 5% take 2 | 0.0092% | 1.23 |
+| The same with 0; 1; 2 spares | 6 h | none | 7.5%; 2.3%; 0.52% | 1.30; 1.19; 1.31 |
+| The same with 20; 28 spares | never | none | 34%; 3.3% | 0.97; 0.97 |
+| 16 stripes, m = 1, 1 spare | 1 h | 5% take 2 | 0.16% | 0.93 |
+
+The second row was 0.70 at first. A stripe without parity nodes takes one from another stripe, so its failure costs two shards.
+The model now treats such a failure as one of a further node.

@@ -72,3 +72,11 @@ and a sixth save exceeds its timeout of 100 s. Its passes took 91 s; it fails be
 | 5 | 93c0d2f2 | As run 3 | Killed by mistake after 714 tests | 2. `remount-lets-old-rank-write-published-file` slept instead of waiting for a publication. `blocking-save-counts-as-mpi-hang` had a fixed step count, so slow steps added a save of 17 s. Both now wait for events. |
 | 6 | 8127acaa | Dependencies built; factor 1.4; beside a few other jobs | 884 s, the queue 771 s | 1 of 1,876. In `wrong_submissions_are_reported`, Slurm dropped the agent's error ([slurm-launch.md](slurm-launch.md)). |
 | 7 | 05dd7e08 | A fresh clone; idle host | 976 s, the queue 721 s | 2 of 1,876. Slurm's SIGTERM replaced a refusal's status ([slurm-launch.md](slurm-launch.md)). `sender_before_barrier::mpich5` saved no epoch for 58 s: each of its steps passed through a state without cuts, as in the open case `idle-rank-past-unlogged-collective-saves-no-epoch`. It now enters that state once, after its last restore. |
+
+## Later full runs
+| Run | Commit | Host | Result |
+|---|---|---|---|
+| 8, 9 | 8b4422d1 | Warm build, one build on 4 CPUs beside it | Both passed, in 814 and 832 s. |
+| 10 | 8b4422d1 | Beside eight builds | Cancelled at its first tests. |
+| 11 | f801134e, process trees | Load of 100 to 190 | 14 of 1,904 tests and the linters failed, in 1,432 s. Nine were expected failures that now passed. |
+| 12 | 27726a56, six designs merged | The same | 27 of 1,987 tests and the linters failed, in 1,352 s. Most repeated run 11 or were expected failures that now passed; five were simulator tests with pinned seeds or messages. |

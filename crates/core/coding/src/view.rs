@@ -39,6 +39,15 @@ impl<'a> SnapshotView<'a> {
     /// Returns the bytes in `range`, after verifying the segments that hold them.
     pub fn read_verified(&self, range: Range<usize>) -> Result<Vec<u8>, ChecksumMismatch> {
         let mut bytes = Vec::new();
+        self.append_verified(range, &mut bytes).map(|()| bytes)
+    }
+
+    /// Like `read_verified`, but appends to `bytes`.
+    pub(crate) fn append_verified(
+        &self,
+        range: Range<usize>,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), ChecksumMismatch> {
         for segment_index in range.start / SEGMENT_BYTES..range.end.div_ceil(SEGMENT_BYTES) {
             let (segment, start) = (self.segments[segment_index], segment_index * SEGMENT_BYTES);
             if compute_checksum(segment) != self.checksums[segment_index] {
@@ -47,7 +56,7 @@ impl<'a> SnapshotView<'a> {
             let end = SEGMENT_BYTES.min(range.end - start);
             bytes.extend_from_slice(&segment[range.start.saturating_sub(start)..end]);
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// Like `scatter_verified` for disjoint `regions`, on up to `thread_count` threads. Each calls

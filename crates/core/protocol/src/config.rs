@@ -37,6 +37,10 @@ pub struct JobConfig {
     pub slow_node_timeout: Option<Duration>,
     /// The job starts at once with this many nodes, and after a delay with fewer spares.
     pub expected_node_count: u32,
+    /// The program is asked to stop once a loss leaves fewer nodes than this beyond the workers.
+    pub min_extra_node_count: u32,
+    /// The signal that the ranks get with that request.
+    pub stop_signal: Option<i32>,
     /// The variables that describe this host's processor to MPI, which may differ between nodes. They decide
     /// the order of reductions, so all ranks get those of the job state, which are the bootstrap node's.
     pub processor_variables: Vec<(String, String)>,
@@ -90,6 +94,10 @@ pub struct NodeConfig {
     pub previous_job: Option<JobId>,
     /// Why this node must not bootstrap a job, for example because the output directory is in use.
     pub bootstrap_error: Option<String>,
+    /// The memory that a state and its snapshots may occupy on this node.
+    pub memory_budget_bytes: u64,
+    /// The signal that asks the program to write its restart and exit.
+    pub stop_signal: Option<i32>,
     /// If this node can request spares, the time after which a request counts as failed.
     pub spare_timeout: Option<Duration>,
     /// The run time that the program loses per second of this node's data-plane CPU time.

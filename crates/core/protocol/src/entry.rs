@@ -31,7 +31,7 @@ pub enum Entry {
     /// Fences nodes, assigns spares and raises the generation if a worker changed.
     Fence {
         removals: Vec<Removal>,
-        /// Spares that have not answered lately, and are assigned last.
+        /// Nodes that have not answered lately, and are assigned last.
         silent_spares: Vec<Incarnation>,
     },
     /// The spare has reached the nodes to which its predecessor had a broken link.
@@ -80,6 +80,8 @@ pub enum Entry {
     SetCut {
         epoch: Epoch,
         cut: Cut,
+        /// The memory that every worker has for parity in the mode of `cut`.
+        free_bytes: u64,
     },
     /// The only definition of "saved".
     CommitEpoch(Commit),

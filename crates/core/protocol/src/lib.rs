@@ -26,7 +26,7 @@ pub mod state;
 pub use config::{CheckpointInterval, JobConfig, NodeConfig};
 pub use entry::Entry;
 pub use fingerprint::Fingerprint;
-pub use message::{LostPort, MountFault};
+pub use message::{LostPort, MountFault, NetworkSample};
 pub use message::{MemberMessage, Message, Report, Speed};
 pub use node::{Action, AddressFailure, Input, Node, Request, SpeedProbe, Termination};
 pub use seeds::{SeedSet, get_bootstrap_seed_limit};

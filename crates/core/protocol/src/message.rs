@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use respare_types::event::Outcome;
-use respare_types::ranks::{MessageCount, RankFailure, SnapshotSummary};
+use respare_types::ranks::{FreeMemory, MessageCount, RankFailure, SnapshotSummary};
 use respare_types::signal::JobSignal;
 use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, TransferId};
 use serde::{Deserialize, Serialize};
@@ -137,6 +137,8 @@ pub struct Queries {
     pub message_counts: Option<Epoch>,
     /// Each shard holder measures its speed once for this term and round.
     pub speed_probe: Option<(u64, u32)>,
+    /// This epoch is due; each worker echoes it once the shared file system has answered a call.
+    pub mount_check: Option<Epoch>,
 }
 
 /// The whole condition of a member, as far as the coordinator needs it.
@@ -164,6 +166,8 @@ pub struct Report {
     /// Whether this is a worker that has lost a working port, and the job has yet to advance without it.
     pub may_need_lost_port: bool,
     pub mount_fault: Option<MountFault>,
+    /// The answer to `Queries::mount_check`.
+    pub mount_check: Option<Epoch>,
     /// Whether this spare has reached all nodes in its entry of `JobState::broken_links`.
     pub has_verified_links: bool,
     pub stop_requested: bool,
@@ -177,6 +181,11 @@ pub struct Report {
     pub has_direct_termination: bool,
     pub drain_requests: Vec<Incarnation>,
     pub speed: Option<((u64, u32), Speed)>,
+    /// `NodeConfig::memory_budget_bytes`.
+    pub memory_budget_bytes: u64,
+    pub memory_shortage: Option<respare_types::ranks::MemoryShortage>,
+    /// `NodeConfig::stop_signal`.
+    pub stop_signal: Option<i32>,
     /// `NodeConfig::spare_timeout`.
     pub spare_timeout: Option<Duration>,
     /// The open requests for spares whose command has failed on this node, with the reasons.
@@ -200,7 +209,7 @@ pub struct RanksReport {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum EpochProgress {
-    Held { call: u64, background_fits: bool },
+    Held { call: u64, background_fits: bool, free_memory: FreeMemory },
     Encoding { state_bytes: u64 },
     Acknowledged(Acknowledgement),
     Refused(String),
@@ -209,7 +218,7 @@ pub enum EpochProgress {
 
 /// A node's time for work that is the same on every node, so that it does not depend on how much
 /// of the program's work the node has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Speed {
     /// The CPU time of a fixed computation.
     pub compute_time: Duration,
@@ -220,6 +229,26 @@ pub struct Speed {
     pub elapsed_time: Duration,
     /// The time to exchange a fixed number of bytes with the faster of two peers.
     pub link_time: Option<Duration>,
+    /// The share of the time in which the host, or its idlest rank, was stopped.
+    pub stopped_percent: u32,
+    pub networks: Vec<NetworkSample>,
+}
+
+/// The better results with two peers on a network that the ranks use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkSample {
+    pub interface_name: String,
+    /// `None` for the network of the agents.
+    pub subnet: Option<std::net::IpAddr>,
+    /// Of `DATAGRAM_COUNT`, which are spread over most of the round.
+    pub lost_count: u32,
+    /// Like `Speed::link_time`, for the other networks.
+    pub exchange_time: Option<Duration>,
+}
+
+impl NetworkSample {
+    /// The sum over both directions.
+    pub const DATAGRAM_COUNT: u32 = 384;
 }
 
 /// A member's statement that it holds its complete shard of the open epoch.
@@ -229,7 +258,7 @@ pub struct Acknowledgement {
     pub snapshot: Option<SnapshotSummary>,
     /// The sum of a worker's hashed message counts. Over all workers it is 0 for a consistent cut.
     pub message_hash: u64,
-    /// `None` in a stripe without parity nodes.
+    /// `None` in a stripe without parity.
     pub stripe_digest: Option<u64>,
     pub sent_bytes: u64,
     /// The part of a worker's `state_bytes` that differs from the saved epoch; all without parity.
@@ -256,6 +285,8 @@ pub enum MountFault {
         /// Whether an outage of the file system or of its network causes this error.
         is_transient: bool,
     },
+    /// Output has failed, and no test write has found space since. No other node would do better.
+    DiskFull(String),
     /// A call has been pending for the failure timeout.
     Unresponsive,
 }

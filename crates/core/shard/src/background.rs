@@ -54,7 +54,7 @@ pub fn drop_in_background(value: impl Send + 'static) {
 }
 
 /// Waits until every value of `drop_in_background` is freed.
-pub(crate) fn wait_for_background_drops() {
+pub fn wait_for_background_drops() {
     let count = PENDING_DROP_COUNT.lock().expect(POISONED);
     drop(DROP_FINISHED.wait_while(count, |count| *count > 0).expect(POISONED));
 }

@@ -1,7 +1,17 @@
 //! A snapshot that is read from the address space of a waiting rank, for blocking mode.
 
+use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
+
+use respare_coding::{PAGE_BYTES, PackingIndex, Page};
+
+/// The pages that are read at once, and packed while they are in the cache.
+const BATCH_PAGE_COUNT: usize = 64;
+
+thread_local! {
+    static PAGE_BATCH: RefCell<Vec<Page>> = RefCell::new(vec![[0; PAGE_BYTES]; BATCH_PAGE_COUNT]);
+}
 
 /// The concatenation of `header` and address ranges of another process.
 #[derive(Debug)]
@@ -10,6 +20,8 @@ pub struct LiveMemory {
     header: Vec<u8>,
     /// Each nonempty address range, after the offset at which it ends in the concatenation.
     ranges: Vec<(usize, Range<usize>)>,
+    /// Describes the pages at the start of the concatenation, which are read in their packed form.
+    packing: PackingIndex,
 }
 
 impl LiveMemory {
@@ -20,14 +32,35 @@ impl LiveMemory {
             *end_offset += range.len();
             Some((*end_offset, range))
         });
-        Self { pid, ranges: ranges.collect(), header }
+        Self { pid, ranges: ranges.collect(), header, packing: PackingIndex::default() }
+    }
+
+    /// Replaces the leading pages by the packed stream that `packing` describes.
+    pub fn with_packing(self, packing: PackingIndex) -> Self {
+        Self { packing, ..self }
     }
 
     pub fn get_length(&self) -> usize {
-        self.ranges.last().map_or(self.header.len(), |(end_offset, _)| *end_offset)
+        let length = self.ranges.last().map_or(self.header.len(), |(end_offset, _)| *end_offset);
+        length - self.packing.get_unpacked_bytes() + self.packing.get_packed_bytes()
     }
 
-    pub(crate) fn read_exact_at(&self, mut output: &mut [u8], mut offset: usize) -> io::Result<()> {
+    pub(crate) fn read_exact_at(&self, output: &mut [u8], offset: usize) -> io::Result<()> {
+        let (mut packer, rest) = self.packing.create_packer(offset, output);
+        let indexes = packer.page_indexes.clone();
+        for first_index in indexes.clone().step_by(BATCH_PAGE_COUNT) {
+            PAGE_BATCH.with_borrow_mut(|batch| {
+                let pages = &mut batch[..BATCH_PAGE_COUNT.min(indexes.end - first_index)];
+                self.read_unpacked_at(pages.as_flattened_mut(), first_index * PAGE_BYTES)?;
+                pages.iter().for_each(|page| packer.add_page(page));
+                io::Result::Ok(())
+            })?;
+        }
+        let rest_offset = offset.saturating_sub(self.packing.get_packed_bytes());
+        self.read_unpacked_at(rest, self.packing.get_unpacked_bytes() + rest_offset)
+    }
+
+    fn read_unpacked_at(&self, mut output: &mut [u8], mut offset: usize) -> io::Result<()> {
         let header = self.header.get(offset..).unwrap_or_default();
         let mut read_bytes = header.len().min(output.len());
         output[..read_bytes].copy_from_slice(&header[..read_bytes]);

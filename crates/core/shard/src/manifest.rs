@@ -24,6 +24,8 @@ pub enum PartLabel {
     /// An empty part. Each item has a rank, a signal number, and how often the rank had received
     /// that signal at its snapshot.
     SignalCounts(Vec<(Rank, i32, u32)>),
+    /// A part of a `respare_types::pieces::Slice`.
+    Slice,
 }
 
 impl fmt::Display for PartLabel {
@@ -36,6 +38,7 @@ impl fmt::Display for PartLabel {
             Self::Output => formatter.write_str("the output record"),
             Self::Parity => formatter.write_str("the parity"),
             Self::SignalCounts(_) => formatter.write_str("the signal counts"),
+            Self::Slice => formatter.write_str("a slice of the shard"),
         }
     }
 }

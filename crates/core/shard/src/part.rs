@@ -32,6 +32,12 @@ pub enum Storage {
         offset: usize,
     },
     Live(Arc<LiveMemory>),
+    /// Every `stride`-th segment of `part`.
+    Strided {
+        part: Arc<Part>,
+        first_segment: usize,
+        stride: usize,
+    },
 }
 
 /// Bytes that cannot be read or that are corrupt. In both cases the shard is an erasure.
@@ -111,6 +117,21 @@ impl Part {
         Ok(Self::new(PartManifest { label, length, checksums }, Storage::File(Arc::new(file))))
     }
 
+    /// Returns every `stride`-th of `segments`, which must not be empty, without copying them.
+    pub fn select_segments(&self, segments: Range<usize>, stride: usize) -> Self {
+        let PartManifest { length, checksums, .. } = &*self.manifest;
+        let first_segment = segments.start;
+        let indexes = segments.step_by(stride);
+        let lengths =
+            indexes.clone().map(|index| SEGMENT_BYTES.min(length - index * SEGMENT_BYTES));
+        let checksums = indexes.map(|index| checksums[index]).collect();
+        let manifest = PartManifest { label: PartLabel::Slice, length: lengths.sum(), checksums };
+        Self::new(
+            manifest,
+            Storage::Strided { part: Arc::new(self.clone()), first_segment, stride },
+        )
+    }
+
     pub fn get_manifest(&self) -> &PartManifest {
         &self.manifest
     }
@@ -143,6 +164,9 @@ impl Part {
             Storage::Slots(slots) => slots.locate_segment(offset / SEGMENT_BYTES),
             Storage::File(file) => Some((file.as_fd(), offset)),
             Storage::Heap(_) | Storage::Anonymous { .. } | Storage::Live(_) => None,
+            Storage::Strided { part, first_segment, stride } => {
+                part.locate_in_file(convert_strided_offset(offset, *first_segment, *stride))
+            }
         }
     }
 
@@ -177,6 +201,12 @@ impl Part {
             Storage::Live(memory) => {
                 scratch.resize(range.len(), 0);
                 memory.read_exact_at(scratch, range.start)
+            }
+            Storage::Strided { part, first_segment, stride } => {
+                let end_in_segment = range.start % SEGMENT_BYTES + range.len();
+                assert!(end_in_segment <= SEGMENT_BYTES, "{range:?} spans strided segments");
+                let start = convert_strided_offset(range.start, *first_segment, *stride);
+                return part.read_range(start..start + range.len(), scratch);
             }
         };
         result.map_err(|source| ReadError::Io { label: self.manifest.label.clone(), source })?;
@@ -213,4 +243,9 @@ impl Part {
         let mut bytes = Vec::with_capacity(self.manifest.length);
         self.write_verified(&mut bytes).map(|()| bytes)
     }
+}
+
+/// Converts an offset in `Storage::Strided` to one in its underlying part.
+fn convert_strided_offset(offset: usize, first_segment: usize, stride: usize) -> usize {
+    (first_segment + offset / SEGMENT_BYTES * stride) * SEGMENT_BYTES + offset % SEGMENT_BYTES
 }

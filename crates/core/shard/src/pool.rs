@@ -193,6 +193,16 @@ impl BufferPool {
 
 const POISONED: &str = "a thread panicked while it held the buffer pool";
 
+/// The memfds of all pools.
+static BUFFER_FILES: Mutex<Vec<Weak<OwnedFd>>> = Mutex::new(Vec::new());
+
+/// Returns the memory that all buffers of this process occupy, with the slots of their stores.
+pub fn count_buffer_bytes() -> u64 {
+    let files = BUFFER_FILES.lock().expect(POISONED);
+    let statuses = files.iter().filter_map(|file| rustix::fs::fstat(file.upgrade()?).ok());
+    statuses.map(|status| status.st_blocks as u64 * 512).sum()
+}
+
 impl SharedPool {
     fn lock_state(&self) -> MutexGuard<'_, PoolState> {
         self.state.lock().expect(POISONED)
@@ -307,7 +317,7 @@ impl Drop for Buffer {
 #[derive(Debug)]
 struct Allocation {
     id: BufferId,
-    file: OwnedFd,
+    file: Arc<OwnedFd>,
     mapping: Mapping,
     last_rank: Option<Rank>,
     numa_node: Option<u32>,
@@ -345,7 +355,11 @@ impl Allocation {
 
     fn create(length: usize, numa_node: Option<u32>) -> io::Result<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let file = memfd_create("respare-buffer", MemfdFlags::CLOEXEC)?;
+        let file = Arc::new(memfd_create("respare-buffer", MemfdFlags::CLOEXEC)?);
+        let mut files = BUFFER_FILES.lock().expect(POISONED);
+        files.retain(|file| file.strong_count() > 0);
+        files.push(Arc::downgrade(&file));
+        drop(files);
         let mapping = Self::allocate_pages(file.as_fd(), 0, length, numa_node)?;
         let id = BufferId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
         Ok(Self { id, file, mapping, last_rank: None, numa_node })

@@ -85,6 +85,9 @@ pub enum Event {
         /// The part of `state_bytes` that differs from the previous epoch, or is not known to equal it.
         #[serde(default)]
         changed_bytes: u64,
+        /// The longest shard of a worker, which is shorter than its state if it is packed.
+        #[serde(default)]
+        max_shard_bytes: u64,
         #[serde(default)]
         snapshot: SnapshotKind,
         stall_seconds: f64,

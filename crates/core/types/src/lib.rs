@@ -7,6 +7,7 @@ mod identifiers;
 pub mod interval;
 mod layout;
 pub mod pacing;
+pub mod pieces;
 pub mod ranks;
 pub mod signal;
 pub mod transfer;

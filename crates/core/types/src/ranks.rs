@@ -22,7 +22,8 @@ use crate::{Epoch, Generation, Peer, Rank, Step};
 pub enum CheckpointMode {
     /// Ranks copy their state and continue. A worker holds 3 copies.
     Background,
-    /// Ranks wait while parity is computed from live memory. A worker holds 2 copies.
+    /// Ranks wait while parity is computed from live memory. A worker holds 2 copies, of which it
+    /// packs the saved one if memory is scarce.
     Blocking,
 }
 
@@ -61,6 +62,8 @@ pub enum RankCommand<S> {
     /// Stops every rank from passing a checkpoint call that the supervisor chooses and reports.
     HoldRanks {
         epoch: Epoch,
+        /// The current checkpoint interval, which bounds the delay of the cut.
+        interval: Option<Duration>,
     },
     TakeSnapshot {
         epoch: Epoch,
@@ -153,6 +156,7 @@ pub enum RankEvent<S> {
         epoch: Epoch,
         call: u64,
         background_fits: bool,
+        free_memory: FreeMemory,
     },
     /// The snapshots are complete, and the output is sealed and synced.
     SnapshotReady {
@@ -204,10 +208,22 @@ pub enum RankEvent<S> {
     /// or a thread panicked. Another node replaces it and its agent exits with status 2. If its
     /// stripe cannot lose it, the job ends with status 2 and this reason. Valid in any role.
     NodeFault(String),
+    /// The state does not fit this node. The next `SnapshotReady` ends that.
+    MemoryExceeded(MemoryShortage),
     /// Another job waits until this one has published its files.
     EpochRequested,
     /// An error that neither a rollback nor another node cures, such as a full output disk.
     Fatal(Outcome),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryShortage {
+    /// The least budget that another node would need.
+    pub required_bytes: u64,
+    /// Whether there is no saved work from which the job could go on.
+    pub is_fatal: bool,
+    /// Completes "node N: ...".
+    pub reason: String,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -218,6 +234,8 @@ pub struct SnapshotSummary {
     /// The bytes of protected regions and restart files of all local ranks.
     pub state_bytes: u64,
     pub snapshot: SnapshotKind,
+    /// The total length of the snapshots, which can be packed, and of the restart files.
+    pub stored_bytes: u64,
     /// The length of the largest snapshot or restart file, from which spares size their buffers.
     pub max_part_bytes: u64,
     /// How long the slowest local rank was held, up to this event.
@@ -322,4 +340,11 @@ pub enum RankFailureKind {
     /// An error exit, an exit without `finalize`, an abort or a misuse of the API. The job fails
     /// once every worker has answered a probe and none reports an earlier kind.
     Errored,
+}
+
+/// What a worker's ranks and checkpoints leave of its memory budget, by checkpoint mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FreeMemory {
+    pub background_bytes: u64,
+    pub blocking_bytes: u64,
 }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use crate::pieces::PieceLayout;
 use crate::{Epoch, Peer, TransferId};
 
 #[derive(Clone, Debug)]
@@ -33,6 +34,19 @@ pub struct TransferRequest<S> {
     /// For an encoding beside the running program, the least time over which to spread its
     /// traffic. `None` is full speed.
     pub paced_duration: Option<Duration>,
+    /// Present if the workers hold parity rows of `epoch`.
+    pub pieces: Option<PieceRequest<S>>,
+}
+
+/// Divides a transfer into the codewords of `layout`, which has d rows. A parity node then has pieces
+/// and no shard. An encoding can lack destinations, and a rebuild has k - d sources.
+#[derive(Clone, Debug)]
+pub struct PieceRequest<S> {
+    pub layout: PieceLayout,
+    /// This node's pieces, if it is a source of a rebuild.
+    pub local_pieces: Vec<S>,
+    /// For an encoding, this node's pieces of the saved epoch, if that has the same layout.
+    pub base_pieces: Vec<S>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +65,10 @@ pub struct TransferEnded<S> {
 pub struct TransferOutcome<S> {
     /// The verified result, if this node is a destination.
     pub shard: Option<S>,
-    /// `combine_manifest_digests` over the k worker manifests that the transfer used.
+    /// The pieces that this node has received.
+    pub pieces: Vec<S>,
+    /// `combine_manifest_digests` over the k worker manifests that the transfer used, or with pieces
+    /// over that digest of each codeword.
     pub stripe_digest: u64,
     pub sent_bytes: u64,
     /// The bytes of the local shard's segments that differ from its base shard; all without one.

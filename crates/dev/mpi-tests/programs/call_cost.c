@@ -36,6 +36,8 @@ int main(void) {
     MEASURE("Type_size", 1, MPI_Type_size(MPI_INT, &result));
     MEASURE("Iprobe", 1, MPI_Iprobe(rank, 0, world, &flag, statuses));
     MEASURE("Allreduce", 1, MPI_Allreduce(&value, &result, 1, MPI_INT, MPI_SUM, world));
+    MEASURE("Iallreduce,Wait", 2, MPI_Iallreduce(&value, &result, 1, MPI_INT, MPI_SUM, world, requests),
+            MPI_Wait(requests, statuses));
     MEASURE("Bcast", 1, MPI_Bcast(&value, 1, MPI_INT, 0, world));
     MEASURE("Sendrecv", 1, MPI_Sendrecv(&value, 1, MPI_INT, rank, 0, &result, 1, MPI_INT, rank, 0, world, statuses));
     MEASURE("Irecv,Send,Wait", 3, MPI_Irecv(&result, 1, MPI_INT, rank, 0, world, requests),

@@ -29,14 +29,10 @@ static void run_sender_before_barrier(void) {
     }
     FOR_EACH_STEP {
         delay_rank();
-        MPI_Barrier(MPI_COMM_WORLD);
+        if (rank != rank_count - 1) MPI_Barrier(MPI_COMM_WORLD);
+        for (int kind = 0; kind < KIND_COUNT; kind++) call_collective(kind, communicators[kind]);
+        if (rank == rank_count - 1) MPI_Barrier(MPI_COMM_WORLD);
     }
-    /* These are the first calls on `communicators` after the last restore. They follow the kills, because no epoch is
-     * saved while a sender waits on another communicator after a rooted collective. */
-    if (rank != rank_count - 1) MPI_Barrier(MPI_COMM_WORLD);
-    for (int kind = 0; kind < KIND_COUNT; kind++) call_collective(kind, communicators[kind]);
-    if (rank == rank_count - 1) MPI_Barrier(MPI_COMM_WORLD);
-    printf("rank %d final digest %016lx\n", rank, digest);
 }
 
 MAIN(VARIANT(sender_before_barrier))

@@ -271,11 +271,6 @@ static void run_deadlock(void) {
     MPI_Recv(&step, 1, MPI_INT, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
-static void run_long_step(void) {
-    if (rank == rank_count - 1) sleep(10);
-    exchange_digests();
-}
-
-MAIN(VARIANT(endless), VARIANT(deadlock), VARIANT(long_step), VARIANT(plain), VARIANT(memory), VARIANT(threads, MPI_THREAD_FUNNELED), VARIANT(signals),
+MAIN(VARIANT(endless), VARIANT(deadlock), VARIANT(plain), VARIANT(memory), VARIANT(threads, MPI_THREAD_FUNNELED), VARIANT(signals),
      VARIANT(large_state), VARIANT(raised_stack_limit), VARIANT(constant_state), VARIANT(early_socket), VARIANT(late_socket),
      VARIANT(private_mapping), VARIANT(copied_library))

@@ -20,6 +20,7 @@ macro_rules! test_variants {
 test_variants!("objects.c": communicators, topologies, datatypes, user_operations,
     keyvals, info, error_handlers);
 test_variants!("queries.c": queries, node_windows);
+test_variants!("tool_interface.c": control_variable);
 test_variants!("messages.c": nonblocking_requests, persistent_requests, nonblocking_collectives,
     special_requests, preposted_receives, messages_in_flight, buffered_sends,
     io_server, threads);

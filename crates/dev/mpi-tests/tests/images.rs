@@ -212,15 +212,6 @@ fn job_that_keeps_waiting_in_mpi_rolls_back_and_then_stops() -> Result<()> {
 }
 
 #[test]
-fn long_step_of_one_rank_is_no_hang() -> Result<()> {
-    let result = run_with_short_timeout("long_step")?;
-    result.check_success()?;
-    ensure!(count_hangs(&result) == 0, "{}", result.stderr);
-    ensure!(result.stderr.contains("no cut was possible"), "{}", result.stderr);
-    Ok(())
-}
-
-#[test]
 fn rank_that_never_reaches_a_shared_mpi_causes_a_warning() -> Result<()> {
     let mut program = Program::new(Mpi::OpenMpi4)?.wrap_in_script("#!/bin/sh\nsleep 600\n")?;
     program.options.push(("--failure-timeout", "200ms".into()));

@@ -80,12 +80,12 @@ fn inode_numbers_continue_without_staging() -> Result<()> {
 /// Each generation sees the clocks of a host with another uptime.
 #[test]
 fn clocks_continue_on_another_host() -> Result<()> {
-    let script = r#"#!/bin/sh
-offset=$(( ${RESPARE_GENERATION:-0} % 2 == 0 ? 100000 : 0 ))
-exec unshare --time --monotonic $offset --boottime $offset --fork "$0.wrapped" clocks waits timers
-"#;
-    let program = compile_patterns(Mpi::OpenMpi4, "kernel_state.c", &["-fopenmp"])?;
-    program.wrap_in_script(script)?.check_restores()
+    let mut program = compile_patterns(Mpi::OpenMpi4, "kernel_state.c", &["-fopenmp"])?;
+    let options = ["-shared", "-fPIC", "-Wl,-z,initfirst,--as-needed"];
+    let library = Program::compile(Mpi::OpenMpi4, &get_program_path("time_namespace.c"), &options)?;
+    program.variables.push(("LD_PRELOAD", library.get_path("program").into()));
+    program.arguments = ["clocks", "waits", "timers"].map(Into::into).into();
+    program.check_restores()
 }
 
 #[test]
@@ -243,7 +243,7 @@ fn each_obstacle_refuses_every_cut_by_name() -> Result<()> {
         ("named_pipe", "a named pipe"),
         ("partial_listing", "/usr/bin), a directory that it has partly read"),
         ("stale_epoll_target", "watches a closed descriptor"),
-        ("unread_datagram", "a socket with a shutdown, packets or ancillary data"),
+        ("unread_datagram", "a socket with an error, packets or ancillary data"),
         ("kernel_aio", "[aio]"),
         ("foreign_mapping", "shared mapping of /memfd:mapping"),
         ("shared_hard_link", "with several names that ranks share"),

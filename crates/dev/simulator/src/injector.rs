@@ -243,7 +243,14 @@ impl Simulation<'_> {
             FaultKind::SlowNode => {
                 // Beyond one, the slow hosts can be the majority, or both peers of a healthy one.
                 let is_first = self.hosts.iter().all(|host| host.slowness.is_none());
-                let kinds = [Slowness::Processor, Slowness::Contention, Slowness::Link];
+                let kinds = [
+                    Slowness::Processor,
+                    Slowness::Contention,
+                    Slowness::Link,
+                    Slowness::MpiLink,
+                    Slowness::FlappingMpiLink,
+                    Slowness::Stops,
+                ];
                 self.hosts[host].slowness = self.hosts[host]
                     .slowness
                     .or(is_first.then(|| choose_value(&mut self.context.random, &kinds)));
@@ -295,6 +302,14 @@ impl Simulation<'_> {
         let spread = choose_time(random, 5 * TIMEOUT);
         for host in &mut self.hosts {
             host.faults.add_fault(fault, ends_at - random.u64(..=spread));
+        }
+        if is_permanent && random.bool() {
+            let time = now + 10 * TIMEOUT + choose_time(random, 30 * TIMEOUT);
+            let signal = JobSignal::create_shared(respare_types::signal::SIGTERM, false);
+            for agent in self.hosts.iter().flat_map(|host| &host.agent) {
+                let input = Input::Request(Request::Signal(signal));
+                self.context.schedule_input(time, agent.peer.incarnation, input);
+            }
         }
         self.injector.next_outage_at = ends_at + 10 * TIMEOUT;
         self.checker.record_outage(fault, now, ends_at);

@@ -42,6 +42,8 @@ pub enum Focus {
     Drain,
     /// Starts without a shared directory, with enough late agents for a second group.
     SecondGroup,
+    /// Signals and changes of the leader, while each commit opens the next epoch.
+    Signals,
     /// Killed ranks and agents, whose peers exit with an error.
     DeadPeer,
     /// Long jobs, whose voters compact their logs.
@@ -50,6 +52,8 @@ pub enum Focus {
     LongCatchUp,
     /// Faults of MPI's network, the file system and the ranks, on one live host or on all.
     Outages,
+    /// Long jobs with more losses than spares, whose requested nodes come late or never.
+    NoSpares,
 }
 
 #[derive(Clone, Debug)]
@@ -61,6 +65,8 @@ pub struct Scenario {
     pub(crate) host_count: usize,
     /// Whether the nodes have a spare command, which starts the hosts that join late.
     pub(crate) has_spare_command: bool,
+    /// The longest time until a requested host starts.
+    pub(crate) max_queue_time: Time,
     pub(crate) seed_count: usize,
     pub(crate) domain_count: Option<usize>,
     /// Whether agents bring their node numbers, as under `respare run`.
@@ -136,6 +142,7 @@ impl Scenario {
         let host_count = node_count + choose_value(random, &late_counts);
         let scenario = Self {
             has_spare_command,
+            max_queue_time: 8 * TIMEOUT,
             profile,
             host_count,
             seed_count: choose_value(random, &[1, 2, 3, node_count]).min(node_count),
@@ -192,6 +199,28 @@ impl Scenario {
         self
     }
 
+    pub(crate) fn get_spare_timeout(&self) -> Duration {
+        Duration::from_micros(self.max_queue_time / 4 * 5)
+    }
+
+    fn exhaust_spares(mut self, random: &mut Rng) -> Self {
+        self.profile = choose_value(random, &[Profile::WithinTolerance, Profile::Unrestricted]);
+        self.fault_kinds.truncate(random.usize(..4));
+        self.fault_kinds.extend([FaultKind::Crash, FaultKind::PowerLoss]);
+        self.program.step_count = random.u64(60..120);
+        self.fault_count = random.u32(4..24);
+        self.fault_deadline = 100 * TIMEOUT;
+        self.mean_fault_interval = random.u64(2 * TIMEOUT..8 * TIMEOUT);
+        self.triggers.truncate(1);
+        self.triggers.push(Mark::RedundancyRestored);
+        self.has_spare_command = random.u32(..4) != 0;
+        self.max_queue_time = 120 * TIMEOUT;
+        self.host_count += if self.has_spare_command { 12 } else { 0 };
+        self.job.min_extra_node_count = choose_value(random, &[0, 0, 0, 0, 1, 2]);
+        self.job.stop_signal = random.bool().then_some(10);
+        self
+    }
+
     fn apply_focus(mut self, focus: Focus, random: &mut Rng) -> Self {
         use FaultKind::{Crash, Partition, Pause, PowerLoss};
         use Mark::*;
@@ -205,8 +234,18 @@ impl Scenario {
                 return self;
             }
             Focus::Outages => return self.add_host_faults(random),
+            Focus::NoSpares => return self.exhaust_spares(random),
             Focus::Start | Focus::LargeStart | Focus::SecondGroup => {
                 vec![NodesPlaced, LearnerAdded, VoterPromoted, JobEstablished]
+            }
+            Focus::Signals => {
+                // A check of the mounts would separate the commit from the next opening.
+                self.has_shared_file_system = false;
+                self.job.checkpoint_interval = CheckpointInterval::Fixed(Duration::ZERO);
+                (self.profile, self.fault_count) = (Profile::WithinTolerance, 12);
+                self.fault_kinds = vec![FaultKind::Stop, Pause, Partition];
+                self.triggers = vec![EpochOpened, EpochSaved, SpeculationStarted];
+                return self;
             }
             Focus::DeadPeer => {
                 self.program.is_coupled = true;
@@ -261,6 +300,7 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
     }
     let worker_count = match random.u32(..1000) {
         _ if focus == Focus::LargeStart => random.u32(17..=80),
+        _ if focus == Focus::NoSpares => random.u32(3..=12),
         0 => random.u32(33..=128),
         1..=30 => random.u32(9..=32),
         _ => random.u32(1..=8),
@@ -274,6 +314,10 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
         parity_count: choose_value(random, &[0, 1, 1, 1, 1, 2, 2, 2, 2, 3]),
         spare_count: choose_value(random, &[0, 1, 1, 2, 2, 4]),
     };
+    if focus == Focus::NoSpares {
+        layout.stripe_width = layout.stripe_width.max(worker_count.div_ceil(random.u32(1..=3)));
+        layout.spare_count /= 4;
+    }
     layout.spare_count = layout.spare_count.max(3u32.saturating_sub(layout.get_member_count()));
     layout
 }
@@ -301,6 +345,8 @@ fn generate_job(random: &mut Rng, layout: Layout) -> JobConfig {
         expected_node_count: layout.get_member_count()
             + layout.get_extra_voter_count()
             + layout.spare_count,
+        min_extra_node_count: 0,
+        stop_signal: None,
         processor_variables: Vec::new(),
     };
     JobConfig { start_timeout: job.unrecoverable_timeout, ..job }

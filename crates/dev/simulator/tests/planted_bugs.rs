@@ -82,7 +82,7 @@ const BUGS: &[PlantedBug] = &[
         file: "state/stripe.rs",
         original: "worker.intact_since.is_some() || slot.intact_since.is_none()",
         replacement: "ORIGINAL || PLANTED && self.repair.is_some()",
-        violation: "out of range",
+        violation: "the stripe cannot be decoded",
     },
     PlantedBug {
         name: "a spare frees the result of a speculation that is then adopted",
@@ -193,6 +193,46 @@ const BUGS: &[PlantedBug] = &[
 
 /// Bugs that only a `--focus` reaches often enough.
 const FOCUSED_BUGS: &[(&str, PlantedBug)] = &[
+    (
+        "no-spares",
+        PlantedBug {
+            name: "the workers hold at most one parity row",
+            file: "state/pieces.rs",
+            original: "take(max_row_count as usize)",
+            replacement: "ORIGINAL.take(if PLANTED { 1 } else { 256 })",
+            violation: "lacks a parity row",
+        },
+    ),
+    (
+        "no-spares",
+        PlantedBug {
+            name: "pieces are freed when the next epoch opens",
+            file: "node/participant/mod.rs",
+            original: "self.pieces.retain(|key, _| is_needed(key)",
+            replacement: "ORIGINAL && !(PLANTED && live_epochs[1] > Some(key.0))",
+            violation: "P1: host",
+        },
+    ),
+    (
+        "no-spares",
+        PlantedBug {
+            name: "the job does not wait for a requested node",
+            file: "coordinator/detector.rs",
+            original: "state.is_awaiting_replacement()",
+            replacement: "ORIGINAL && !PLANTED",
+            violation: "although a node is requested",
+        },
+    ),
+    (
+        "no-spares",
+        PlantedBug {
+            name: "--min-extra-nodes is ignored",
+            file: "coordinator/spares.rs",
+            original: "config.min_extra_node_count == 0",
+            replacement: "ORIGINAL || PLANTED",
+            violation: "below --min-extra-nodes",
+        },
+    ),
     (
         "second-group",
         PlantedBug {

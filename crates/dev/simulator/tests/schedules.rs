@@ -5,10 +5,26 @@ use respare_simulator::{Focus, Mark, Summary, run_schedule, run_schedules};
 #[track_caller]
 fn check_scenario(summary: Summary, mark: Mark) {
     assert_eq!(summary.violations, []);
-    assert!(
-        summary.coverage.get_counts().any(|(other, count)| other == mark && count > 0),
-        "{mark:?}"
-    );
+    assert!(has_mark(&summary, mark), "{mark:?}");
+}
+
+fn has_mark(summary: &Summary, mark: Mark) -> bool {
+    summary.coverage.get_counts().any(|(other, count)| other == mark && count > 0)
+}
+
+/// Checks the schedules from `first_seed` until one reaches `mark`. A single seed would lose its scenario
+/// with any new message in the protocol.
+#[track_caller]
+fn search_scenario(first_seed: u64, focus: Focus, mark: Mark) {
+    const BATCH_SIZE: u64 = 16;
+    const MAX_BATCH_COUNT: u64 = 1500;
+    let mut seeds = (0..MAX_BATCH_COUNT).map(|index| first_seed + index * BATCH_SIZE);
+    let is_reached = seeds.any(|seed| {
+        let summary = run_schedules(seed..seed + BATCH_SIZE, focus);
+        assert_eq!(summary.violations, []);
+        has_mark(&summary, mark)
+    });
+    assert!(is_reached, "{mark:?}");
 }
 
 #[test]
@@ -51,15 +67,14 @@ fn a_voter_is_replaced_after_the_log_is_compacted() {
 
 #[test]
 fn a_late_report_of_a_corrupt_shard_spares_its_replacement() {
-    let summary = run_schedules(60_397_551..60_397_552, Focus::Everything);
-    check_scenario(summary, Mark::RebuiltShardReportedLost);
+    assert_eq!(run_schedule(60_397_551, Focus::Everything, false).violations, []);
+    search_scenario(600, Focus::NoSpares, Mark::RebuiltShardReportedLost);
 }
 
 #[test]
 fn no_epoch_supersedes_one_whose_publication_has_failed() {
     for seed in [70_445_951, 70_839_905] {
-        let summary = run_schedules(seed..seed + 1, Focus::Everything);
-        check_scenario(summary, Mark::ShardLostOnLiveNode);
+        search_scenario(seed, Focus::Everything, Mark::ShardLostOnLiveNode);
     }
 }
 
@@ -75,8 +90,7 @@ fn a_large_job_starts_although_the_nodes_that_relay_its_updates_fail() {
 
 #[test]
 fn a_broken_link_is_fenced_if_the_last_publisher_is_faulty() {
-    let summary = run_schedules(92_573_529..92_573_530, Focus::Everything);
-    check_scenario(summary, Mark::FaultyNodeLeft);
+    search_scenario(92_573_529, Focus::Everything, Mark::FaultyNodeLeft);
 }
 
 #[test]
@@ -93,8 +107,7 @@ fn a_job_at_its_tolerance_limit_outlasts_an_unreliable_network() {
 
 #[test]
 fn a_signal_may_follow_the_cut_of_an_epoch_whose_commit_opens_the_next() {
-    let summary = run_schedules(97_062_665..97_062_666, Focus::Everything);
-    check_scenario(summary, Mark::CommitAndOpeningAfterSignal);
+    search_scenario(1, Focus::Signals, Mark::CommitAndOpeningAfterSignal);
 }
 
 #[test]
@@ -106,9 +119,15 @@ fn a_job_starts_although_constant_partitions_keep_its_agents_apart() {
 #[test]
 fn a_voter_may_crash_as_the_drained_leader_leaves() {
     for seed in [120_028_119, 120_047_748, 120_089_573, 120_093_229] {
-        check_scenario(run_schedules(seed..seed + 1, Focus::Everything), Mark::NodeDrained);
+        search_scenario(seed, Focus::Everything, Mark::NodeDrained);
     }
     check_scenario(run_schedules(1..1500, Focus::Drain), Mark::HandoverCancelled);
+}
+
+#[test]
+fn a_job_without_spares_stays_protected_and_waits_for_requested_nodes() {
+    check_scenario(run_schedules(1..300, Focus::NoSpares), Mark::ParityNodeChangedStripe);
+    check_scenario(run_schedules(300..600, Focus::NoSpares), Mark::AwaitedReplacementJoined);
 }
 
 #[test]
@@ -127,11 +146,4 @@ fn a_job_survives_a_second_crash_before_the_draining_node_votes_again() {
     for seed in [124_009_511, 124_012_655, 124_018_837] {
         assert_eq!(run_schedules(seed..seed + 1, Focus::Drain).violations, []);
     }
-}
-
-/// An expected failure: journal/bug-handover-delays-aborted-epoch.md.
-#[test]
-#[should_panic(expected = "P5: an aborted epoch is retried")]
-fn an_epoch_that_a_drain_has_aborted_is_retried_without_delay() {
-    assert_eq!(run_schedule(810_000_208, Focus::Everything, false).violations, []);
 }

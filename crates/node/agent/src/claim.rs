@@ -20,6 +20,7 @@ use crate::earlier_job::get_voters_path;
 pub(crate) struct Claimant {
     path: PathBuf,
     allow_continuation: bool,
+    node_count: u32,
     launch_directory: Option<PathBuf>,
     unprotected_directories: Vec<PathBuf>,
     /// The jobs that had claimed `path` when this process started.
@@ -35,6 +36,7 @@ impl Claimant {
         Ok(Self {
             path,
             allow_continuation: config.allow_continuation,
+            node_count: config.job.layout.get_member_count() + config.job.layout.spare_count,
             launch_directory: config.launch_directory.clone(),
             unprotected_directories: config.unprotected_directories.clone(),
             earlier_jobs,
@@ -52,7 +54,8 @@ impl Claimant {
                 self.path.display()
             ));
         }
-        let lock = JobLock::acquire(&self.path, job).map_err(|error| error.to_string())?;
+        let lock = JobLock::acquire(&self.path, job, self.node_count)
+            .map_err(|error| error.to_string())?;
         self.locks.lock().expect("no claimant panics").insert(job, lock);
         // The voters that an earlier agent of this host knew may all have been replaced.
         if get_voters_path(&self.path, job).exists() {

@@ -113,11 +113,12 @@ impl<'a> Components<'a> {
         self.early_commands.push(command);
     }
 
-    /// Pauses the ranks while their successors may be running.
+    /// Pauses the ranks while their successors may be running. Call it after every poll of the node,
+    /// because the ranks also suspend themselves if the calls cease.
     pub fn set_cut_off(&mut self, is_cut_off: bool) {
-        if let Some(supervisor) = &self.supervisor
-            && std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off
-        {
+        let Some(supervisor) = &mut self.supervisor else { return };
+        supervisor.renew_leases();
+        if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off {
             supervisor.set_ranks_paused(is_cut_off);
         }
     }
@@ -174,7 +175,10 @@ impl<'a> Components<'a> {
             && state.recovery.is_none()
             && !state.has_handover()
             && state.stripes.iter().all(|stripe| stripe.repair.is_none());
+        // The buffers of superseded pieces already have the lengths of the next ones.
+        let stripe = state.get_stripe_of(member.peer.incarnation);
         if !matches!(member.role, Role::Spare | Role::Parity)
+            || stripe.is_some_and(|stripe| stripe.pieces.is_some())
             || self.reserved_for == key
             || !is_idle
         {
@@ -234,6 +238,7 @@ impl<'a> Components<'a> {
             failure_timeout: config.job.failure_timeout,
             step_timeout: config.step_timeout,
             memory_budget_bytes: config.resources.memory_budget_bytes,
+            has_memory_kill: Default::default(),
             checkpoint_mode: config.job.checkpoint_mode,
             snapshot: config.snapshot,
             is_single_stepping: false,
@@ -250,16 +255,24 @@ impl<'a> Components<'a> {
         };
         let (inbox, pool, dialer) = (self.inbox.clone(), self.pool.clone(), self.dialer.clone());
         let (event_inbox, mount_probe) = (inbox.clone(), self.mount_probe.clone());
-        let memory_kills = Mutex::new(MemoryKillMonitor::default());
+        let memory_kills = Mutex::new(MemoryKillMonitor::new(&supervisor_config.has_memory_kill));
         let on_event = move |event| {
-            if let Some(fault) = memory_kills.lock().expect("no holder panics").record_event(&event)
+            if let Some(shortage) =
+                memory_kills.lock().expect("no holder panics").record_event(&event)
             {
-                event_inbox
-                    .deliver_input(Received::Input(Input::Rank(RankEvent::NodeFault(fault))));
+                event_inbox.deliver_input(Received::Input(Input::Rank(RankEvent::MemoryExceeded(
+                    shortage,
+                ))));
             }
             match &event {
                 RankEvent::RankFailed { failure, .. }
                     if failure.kind == RankFailureKind::Killed => {}
+                RankEvent::RankFailed { failure, .. }
+                    if failure.kind == RankFailureKind::OutputFailed =>
+                {
+                    mount_probe.suspect_full_disk();
+                    mount_probe.probe_before_error()
+                }
                 RankEvent::RankFailed { .. } | RankEvent::Fatal(_) => {
                     mount_probe.probe_before_error()
                 }

@@ -54,6 +54,8 @@ pub struct AgentConfig {
     /// `None` lets the program decide.
     pub snapshot: Option<respare_types::ranks::SnapshotKind>,
     pub step_timeout: Option<Duration>,
+    /// `NodeConfig::stop_signal`.
+    pub stop_signal: Option<i32>,
     /// An absolute path.
     pub output_directory: PathBuf,
     /// Whether the job may add to the output of a job that has ended.

@@ -35,6 +35,7 @@ use crate::ending::{commit_saved_plans, finish_output};
 use crate::event_queue::EventQueue;
 use crate::inbox::{Inbox, Received};
 use crate::inspection::serve_inspection;
+use crate::link_probe::serve_link_probe;
 use crate::loss_probe::serve_loss_probe;
 use crate::mount_probe::find_hung_mount;
 use crate::outcome_notice::OutcomeNotices;
@@ -171,6 +172,8 @@ pub(crate) async fn run_incarnation(
         known_addresses: history.known_addresses.clone(),
         previous_job: history.job,
         bootstrap_error: directory_check.err().map(|error| error.to_string()),
+        memory_budget_bytes: config.resources.memory_budget_bytes,
+        stop_signal: config.stop_signal,
         spare_timeout: config.spare_provider.as_ref().map(|provider| provider.get_timeout()),
         cpu_cost_factor: compute_background_cost(
             Duration::from_secs(1),
@@ -260,6 +263,10 @@ impl EventLoop<'_> {
                 Service::SpeedProbe => {
                     let deadline = self.config.job.unrecoverable_timeout;
                     tokio::spawn(timeout(deadline, serve_exchange(accepted.stream)));
+                }
+                Service::LinkProbe => {
+                    let deadline = self.config.job.slow_node_timeout.unwrap_or_default();
+                    tokio::spawn(timeout(deadline, serve_link_probe(accepted.stream)));
                 }
                 Service::LossProbe => {
                     let deadline = 2 * self.config.job.failure_timeout;
@@ -469,6 +476,7 @@ impl EventLoop<'_> {
                     self.components.send_transfer_command(state, command);
                 }
                 Action::RequestSpare { job, request } => self.request_spare(job, request),
+                Action::CheckMount(epoch) => self.components.mount_probe.check_mount(epoch),
                 Action::MeasureSpeed(probe) => self.measure_speed(probe),
                 Action::Emit { event, sequence } => {
                     // On an oversubscribed host, the job's own ranks make each other wait.

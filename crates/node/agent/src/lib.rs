@@ -15,6 +15,7 @@ mod event_queue;
 mod inbox;
 mod incarnation;
 pub mod inspection;
+mod link_probe;
 mod loss_probe;
 mod memory_kills;
 mod mount_probe;

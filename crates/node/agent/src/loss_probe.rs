@@ -10,7 +10,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use if_addrs::IfAddr;
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{Dialer, Service};
 use respare_types::Peer;
@@ -54,10 +53,7 @@ impl ProbeSockets {
             // A tentative IPv6 address cannot be bound.
             let socket = std::net::UdpSocket::bind((interface.ip(), 0)).ok()?;
             socket.set_nonblocking(true).ok()?;
-            let subnet = match interface.addr {
-                IfAddr::V4(address) => (address.ip & address.netmask).into(),
-                IfAddr::V6(address) => (address.ip & address.netmask).into(),
-            };
+            let subnet = crate::ports::get_subnet(&interface);
             let (interface_name, address) = (interface.name, socket.local_addr().ok()?);
             Some((Endpoint { interface_name, subnet, address }, UdpSocket::from_std(socket).ok()?))
         };

@@ -2,17 +2,20 @@
 //!
 //! No budget can exclude that, since the program's own peak between two cuts is unknown.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use respare_types::Generation;
-use respare_types::ranks::{RankEvent, RankFailureKind};
+use respare_types::ranks::{MemoryShortage, RankEvent, RankFailureKind};
 
 /// The generations that may end in that way without a newly saved epoch.
 const MAX_KILL_COUNT: u32 = 3;
 
-#[derive(Default)]
 pub(crate) struct MemoryKillMonitor {
     /// The host's count of OOM kills at the start of the current generation, until that has failed.
     start_count: Option<(Generation, u64)>,
     kill_count: u32,
+    has_memory_kill: Arc<AtomicBool>,
 }
 
 /// The count includes the kills at the limit of any cgroup.
@@ -22,8 +25,13 @@ fn read_host_kill_count() -> Option<u64> {
 }
 
 impl MemoryKillMonitor {
-    /// Returns the fault of this node that `event` shows, if any.
-    pub fn record_event<S>(&mut self, event: &RankEvent<S>) -> Option<String> {
+    /// The monitor sets `has_memory_kill` at the first kill.
+    pub fn new(has_memory_kill: &Arc<AtomicBool>) -> Self {
+        Self { start_count: None, kill_count: 0, has_memory_kill: Arc::clone(has_memory_kill) }
+    }
+
+    /// Returns the shortage that `event` shows, if any.
+    pub fn record_event<S>(&mut self, event: &RankEvent<S>) -> Option<MemoryShortage> {
         match *event {
             RankEvent::RankStarted { generation, .. }
                 if self.start_count.is_none_or(|(started, _)| started < generation) =>
@@ -36,11 +44,14 @@ impl MemoryKillMonitor {
             {
                 let (_, start_count) = self.start_count.take()?;
                 self.kill_count += u32::from(read_host_kill_count()? > start_count);
-                return (self.kill_count >= MAX_KILL_COUNT).then(|| {
-                    format!(
+                self.has_memory_kill.fetch_or(self.kill_count > 0, Ordering::Relaxed);
+                return (self.kill_count >= MAX_KILL_COUNT).then(|| MemoryShortage {
+                    required_bytes: 0,
+                    is_fatal: true,
+                    reason: format!(
                         "not enough memory: the OOM killer has ended a rank {MAX_KILL_COUNT} times \
                          without a newly saved epoch; lower --ranks-per-node or --node-memory"
-                    )
+                    ),
                 });
             }
             _ => {}

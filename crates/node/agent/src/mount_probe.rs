@@ -1,14 +1,15 @@
 //! Tells the coordinator whether this node can change the job's staging directory.
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use respare_protocol::{Input, MountFault};
 use respare_publisher::directory::get_staging_path;
-use respare_publisher::error::is_outage_error;
+use respare_publisher::error::{is_disk_full, is_outage_error};
 use respare_shard::run_in_background;
-use respare_types::JobId;
+use respare_types::{Epoch, JobId};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use rustix::io::Errno;
 use tokio::sync::oneshot;
@@ -21,12 +22,21 @@ use crate::inbox::{Inbox, Received};
 const INTERVAL_FACTOR: u64 = 8;
 /// The failure timeouts for which a fault that has caused an error stays reported. The coordinator needs 3.
 const RETENTION_FACTOR: u32 = 5;
+const TEST_FILE_BYTES: usize = 1 << 20;
 
 /// No client can answer a change from its cache.
 fn touch_directory(directory: &Path) -> Result<(), Errno> {
     let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
     let times = Timestamps { last_access: now, last_modification: now };
     utimensat(CWD, directory, &times, AtFlags::empty())
+}
+
+/// `statvfs` does not show a quota. The bytes are random, since a file system can compress them.
+fn write_test_file(directory: &Path) -> io::Result<()> {
+    let mut bytes = vec![0_u8; TEST_FILE_BYTES];
+    rand::fill(&mut bytes[..]);
+    let mut file = tempfile::tempfile_in(directory)?;
+    file.write_all(&bytes).and_then(|()| file.sync_data())
 }
 
 /// Returns this node's fault if the staging directory of `job` gives no answer within the timeout.
@@ -49,6 +59,8 @@ struct ProbeState {
     is_urgent: bool,
     fault: Option<MountFault>,
     retained_until: Option<Instant>,
+    /// The time of the last error, until a test write has found space.
+    full_disk_suspected_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -89,7 +101,7 @@ impl MountProbe {
         let probe = self.clone();
         run_in_background(move || {
             probe.report_fault(match touch_directory(&directory) {
-                Ok(()) | Err(Errno::NOSPC | Errno::DQUOT) => None,
+                Ok(()) | Err(Errno::NOSPC | Errno::DQUOT) => probe.find_full_disk(&directory),
                 Err(error) => Some(MountFault::Failed {
                     error: error.to_string(),
                     is_transient: is_outage_error(&error.into()),
@@ -97,6 +109,22 @@ impl MountProbe {
             });
             on_end();
         });
+    }
+
+    /// Makes the probes also test for free space, until they find it.
+    pub fn suspect_full_disk(&self) {
+        self.lock_state().full_disk_suspected_at = Some(Instant::now());
+    }
+
+    fn find_full_disk(&self, directory: &Path) -> Option<MountFault> {
+        let suspected_at = self.lock_state().full_disk_suspected_at?;
+        let error = write_test_file(directory).err().filter(|error| is_disk_full(error.kind()));
+        self.lock_state()
+            .full_disk_suspected_at
+            .take_if(|time| error.is_none() && *time == suspected_at);
+        error.map(|error| {
+            MountFault::DiskFull(format!("{error}; the output disk is full: free some space"))
+        })
     }
 
     /// Call it before an error is reported that a lost mount can cause. It blocks for a limited time.
@@ -110,6 +138,24 @@ impl MountProbe {
         }
     }
 
+    /// Executes `Action::CheckMount`.
+    pub fn check_mount(&self, epoch: Epoch) {
+        let probe = self.clone();
+        tokio::spawn(async move {
+            probe.wait_for_answer().await;
+            probe.inbox.deliver_input(Received::Input(Input::MountChecked(epoch)));
+        });
+    }
+
+    async fn wait_for_answer(&self) {
+        let (sender, mut end) = oneshot::channel::<()>();
+        self.start_probe(move || drop(sender));
+        if timeout(self.failure_timeout, &mut end).await.is_err() {
+            self.report_fault(Some(MountFault::Unresponsive));
+            let _ = end.await;
+        }
+    }
+
     async fn probe_periodically(self) {
         for tick in 1_u64.. {
             sleep(self.failure_timeout).await;
@@ -118,12 +164,7 @@ impl MountProbe {
                 state.is_urgent || state.fault.is_some()
             };
             if is_urgent || tick.is_multiple_of(INTERVAL_FACTOR) {
-                let (sender, mut end) = oneshot::channel::<()>();
-                self.start_probe(move || drop(sender));
-                if timeout(self.failure_timeout, &mut end).await.is_err() {
-                    self.report_fault(Some(MountFault::Unresponsive));
-                    let _ = end.await;
-                }
+                self.wait_for_answer().await;
             }
         }
     }

@@ -1,11 +1,13 @@
 //! Notices the network ports of this host that lose their link or their packets. MPI may use any of them.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
 use std::{fs, io};
 
+use if_addrs::IfAddr;
 use rand::seq::IteratorRandom;
 use respare_net::Dialer;
 use respare_protocol::{Input, LostPort};
@@ -116,6 +118,13 @@ pub(crate) async fn watch_ports(inbox: Inbox) {
 pub(crate) fn list_active_interfaces() -> io::Result<impl Iterator<Item = if_addrs::Interface>> {
     let interfaces = if_addrs::get_if_addrs()?.into_iter();
     Ok(interfaces.filter(|interface| interface.is_oper_up() && !interface.is_link_local()))
+}
+
+pub(crate) fn get_subnet(interface: &if_addrs::Interface) -> IpAddr {
+    match &interface.addr {
+        IfAddr::V4(address) => (address.ip & address.netmask).into(),
+        IfAddr::V6(address) => (address.ip & address.netmask).into(),
+    }
 }
 
 fn list_lost_ports() -> io::Result<Vec<LostPort>> {

@@ -3,9 +3,11 @@
 mod host;
 
 use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::process::Command;
 
 use respare_preload::PreloadLibrary;
+use respare_rank_ipc::process_tree::RestoreRole;
 use respare_rank_ipc::{LaunchRecord, RUST_API_MARKER, environment};
 
 pub use crate::host::describe_host;
@@ -47,16 +49,21 @@ impl ImageRuntime {
         Ok(Self { upper_half, lower_half: PreloadLibrary::create(LOWER_HALF)?, is_required })
     }
 
-    /// `launch` is the record of a rank that resumes from an image.
-    pub fn configure_rank(&self, command: &mut Command, launch: Option<&LaunchRecord>) {
+    /// `launch` is the record of a rank that resumes from an image. Its process must inherit the result.
+    pub fn configure_rank(
+        &self,
+        command: &mut Command,
+        launch: Option<&LaunchRecord>,
+    ) -> io::Result<Option<OwnedFd>> {
         self.upper_half.add_to_command(command);
         command.env(environment::LOWER_HALF, self.lower_half.get_path());
         command.env(environment::SNAPSHOT, if self.is_required { "image" } else { "auto" });
-        match launch {
-            Some(launch) => {
-                command.env(environment::RESTORED_PROCESS, launch.process_digest.to_string())
-            }
-            None => command.env_remove(environment::RESTORED_PROCESS),
+        command.env_remove(environment::PROCESS_IDS);
+        let file = launch.map(|launch| launch.tree.create_file()).transpose()?;
+        match file.as_ref().map(|file| RestoreRole::Outermost(file.as_raw_fd())) {
+            Some(role) => command.env(environment::RESTORE_ROLE, role.encode()),
+            None => command.env_remove(environment::RESTORE_ROLE),
         };
+        Ok(file)
     }
 }

@@ -36,6 +36,8 @@ pub enum Service {
     SignalClock,
     /// An operator's request for the details of the node's host, or a rank's latest stdout.
     Inspection,
+    /// A measurement of the loss and the rate of the networks that the ranks use.
+    LinkProbe,
 }
 
 /// An incoming connection that has passed the handshake.

@@ -64,20 +64,20 @@ impl OutputError {
             || matches!(self, Self::Io { cause, .. } if cause.raw_os_error() == Some(libc::EEXIST))
     }
 
+    /// Returns whether the job waits for this error to end. The user can free space meanwhile.
     pub fn is_outage(&self) -> bool {
-        matches!(self, Self::Io { cause, .. } if is_outage_error(cause))
-    }
-
-    pub fn is_disk_full(&self) -> bool {
-        self.get_io_kind().is_some_and(is_disk_full)
+        matches!(self, Self::Io { cause, .. } if is_outage_error(cause) || is_disk_full(cause.kind()))
     }
 }
 
 /// Returns whether a client gives `error` while it has lost its server: a soft NFS mount, an evicted
-/// Lustre client, or FUSE without its daemon.
+/// Lustre client, FUSE without its daemon, or a server that has yet to export the file system again.
 pub fn is_outage_error(error: &io::Error) -> bool {
-    use libc::{EHOSTDOWN, EIO, ENOTCONN, ESHUTDOWN, ETIMEDOUT};
-    matches!(error.raw_os_error(), Some(EIO | ETIMEDOUT | ENOTCONN | ESHUTDOWN | EHOSTDOWN))
+    use libc::{EHOSTDOWN, EIO, ENOTCONN, ESHUTDOWN, ESTALE, ETIMEDOUT};
+    matches!(
+        error.raw_os_error(),
+        Some(EIO | ETIMEDOUT | ENOTCONN | ESHUTDOWN | EHOSTDOWN | ESTALE)
+    )
 }
 
 fn describe_unfinished_job(path: &Path, job_id: JobId, allow_continuation: bool) -> String {
@@ -95,7 +95,7 @@ fn describe_unfinished_job(path: &Path, job_id: JobId, allow_continuation: bool)
     )
 }
 
-fn is_disk_full(kind: ErrorKind) -> bool {
+pub fn is_disk_full(kind: ErrorKind) -> bool {
     matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 

@@ -7,7 +7,7 @@
 //! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `directory_attributes`, `identity`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `late_publication` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
-//! | Stdout is published | `stdout_publisher`, `merger`, `spool`, `blocking_writer` |
+//! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `spool`, `blocking_writer` |
 //! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `nfs`, `change_time`, `shared_log` |
 
 pub mod appends;
@@ -35,6 +35,7 @@ mod input_directories;
 pub mod input_fingerprint;
 pub mod journal;
 mod last_message;
+pub mod last_stdout;
 mod late_publication;
 pub mod launch_record;
 pub mod link_search;

@@ -1,10 +1,12 @@
 //! Tells a job that runs from one that was killed, so that the next job can use its directory.
 //!
-//! Every agent holds a shared lock on `.respare/lock-JOB`, which the kernel releases when it dies. A
+//! Every agent locks a random byte of `.respare/lock-JOB`, which the kernel releases when it dies. A
 //! network file system may keep locks local to each host, so there the agents also touch that file.
+//! Its length is the number of nodes that the job was started with.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -22,7 +24,7 @@ use crate::claim::{
     read_complete_outcome, remove_discarded_lock, remove_discarded_staging, retire_job,
 };
 use crate::directory::{OutputDirectory, find_metadata, remove_file_if_present};
-use crate::error::{IoContext, IoTolerance, Result};
+use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_system::is_shareable;
 use crate::nfs;
 use crate::plans::PLANS_DIRECTORY;
@@ -31,6 +33,10 @@ use crate::plans::PLANS_DIRECTORY;
 pub const AGENT_EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(15);
+/// Within this time, a file server with leases drops the locks of a crashed host. That of NFS 4 takes 90 s.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The offsets that agents lock.
+const LOCK_RANGE: Range<i64> = 0..i32::MAX as i64;
 const KILLED_REASON: &str = "it was killed";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -45,29 +51,89 @@ fn get_lock_path(path: &Path, job_id: JobId) -> PathBuf {
     OutputDirectory::new(path, job_id).get_hidden_path(format!("lock-{job_id}"))
 }
 
-/// Runs `command` for a lock of the whole `file` with `lock_type`, and returns the resulting type.
-fn run_lock_command(file: &File, command: i32, lock_type: i32) -> io::Result<i32> {
-    // SAFETY: `flock` is plain data, and its zeros stand for the whole file.
-    let mut lock = libc::flock { l_type: lock_type as _, ..unsafe { std::mem::zeroed() } };
+/// Runs `command` for a lock of `range` in `file` with `lock_type`, and returns the resulting lock.
+fn run_lock_command(
+    file: &File,
+    command: i32,
+    lock_type: i32,
+    range: &Range<i64>,
+) -> io::Result<libc::flock> {
+    let mut lock = libc::flock {
+        l_type: lock_type as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: range.start,
+        l_len: range.end - range.start,
+        l_pid: 0,
+    };
     // SAFETY: the lock commands access only `lock`.
     match unsafe { libc::fcntl(file.as_raw_fd(), command, &mut lock) } {
-        0 => Ok(lock.l_type.into()),
+        0 => Ok(lock),
         _ => Err(io::Error::last_os_error()),
     }
 }
 
+fn find_lock(file: &File, range: &Range<i64>) -> io::Result<Option<libc::flock>> {
+    let lock = run_lock_command(file, libc::F_OFD_GETLK, libc::F_WRLCK, range)?;
+    Ok((i32::from(lock.l_type) != libc::F_UNLCK).then_some(lock))
+}
+
+/// Returns whether more than half of the job's nodes hold their lock on `file`.
+fn is_locked_by_majority(file: &File) -> io::Result<bool> {
+    let (mut ranges, mut lock_count) = (vec![LOCK_RANGE], 0);
+    while let Some(range) = ranges.pop() {
+        // The agents of earlier releases lock the whole file.
+        if !range.is_empty()
+            && let Some(lock) = find_lock(file, &range)?
+            && lock.l_len == 1
+            && range.contains(&lock.l_start)
+        {
+            lock_count += 1;
+            ranges.extend([range.start..lock.l_start, lock.l_start + 1..range.end]);
+        }
+    }
+    Ok((1..2 * lock_count).contains(&file.metadata()?.len()))
+}
+
+/// Fails if `job_id`, which sends no heartbeat, may only be suspended.
+fn check_not_suspended(path: &Path, job_id: JobId, timeout: Duration) -> Result<()> {
+    let lock_path = get_lock_path(path, job_id);
+    let file = open_for_reading(&lock_path).context("open", &lock_path)?;
+    let deadline = Instant::now() + timeout;
+    // Without locks, the heartbeat decides.
+    while !has_job_ended(path, job_id) && is_locked_by_majority(&file).unwrap_or(false) {
+        if Instant::now() >= deadline {
+            return Err(OutputError::Other(format!(
+                "job {job_id} is silent, but most of its agents still hold their locks, so it may be \
+                 suspended; end it first, or if its hosts have crashed, empty the file {}",
+                lock_path.display()
+            )));
+        }
+        thread::sleep(HEARTBEAT_INTERVAL);
+    }
+    Ok(())
+}
+
 impl JobLock {
-    /// Call it before `job_id` claims the output directory or job directory `path`.
-    pub fn acquire(path: &Path, job_id: JobId) -> Result<Self> {
+    /// Call it before `job_id`, which has `node_count` nodes, claims the output directory or job directory `path`.
+    pub fn acquire(path: &Path, job_id: JobId, node_count: u32) -> Result<Self> {
         let lock_path = get_lock_path(path, job_id);
         let open = || {
             fs::create_dir_all(lock_path.parent().unwrap_or(path))?;
-            File::options().read(true).write(true).create(true).truncate(false).open(&lock_path)
+            let file = File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(&lock_path)?;
+            file.set_len(node_count.into()).map(|()| file)
         };
         let file =
             Arc::new(nfs::use_current_entry(&lock_path, open).context("create", &lock_path)?);
+        let offset = rand::random_range(LOCK_RANGE);
         // Whoever tests the lock gets the same error, and then relies on the heartbeat.
-        let is_locked = run_lock_command(&file, libc::F_OFD_SETLK, libc::F_RDLCK).is_ok();
+        let is_locked =
+            run_lock_command(&file, libc::F_OFD_SETLK, libc::F_RDLCK, &(offset..offset + 1))
+                .is_ok();
         let (sender, receiver) = mpsc::channel();
         if !is_locked || is_shareable(path)? {
             let file = file.clone();
@@ -90,9 +156,7 @@ fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<boo
     let file = open_for_reading(&lock_path).tolerate(ErrorKind::NotFound);
     // The agents of release 0.2.0 hold no lock.
     let Some(file) = file.context("open", &lock_path)? else { return Ok(false) };
-    let is_locked = || {
-        run_lock_command(&file, libc::F_OFD_GETLK, libc::F_WRLCK).map(|kind| kind != libc::F_UNLCK)
-    };
+    let is_locked = || find_lock(&file, &LOCK_RANGE).map(|lock| lock.is_some());
     let deadline = Instant::now() + exit_timeout;
     loop {
         match is_locked() {
@@ -106,10 +170,14 @@ fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<boo
     }
     let read_time =
         || find_metadata(&lock_path).map(|file| file.map(|file| (file.mtime(), file.mtime_nsec())));
-    let (first_time, deadline) = (read_time()?, Instant::now() + HEARTBEAT_TIMEOUT);
-    // Another agent of the next job may have waited for long enough.
-    while Instant::now() < deadline && !has_job_ended(path, job_id) {
-        thread::sleep(HEARTBEAT_INTERVAL / 4);
+    let (first_time, interval) = (read_time()?, HEARTBEAT_INTERVAL / 4);
+    // A poll that an outage of the file system blocks counts once, since it blocks the heartbeats too.
+    for _ in 0..HEARTBEAT_TIMEOUT.div_duration_f32(interval) as u32 {
+        // Another agent of the next job may have waited for long enough.
+        if has_job_ended(path, job_id) {
+            break;
+        }
+        thread::sleep(interval);
         if read_time()? != first_time {
             return Ok(false);
         }
@@ -146,6 +214,7 @@ pub fn release_killed_job(path: &Path, exit_timeout: Duration) -> Result<()> {
     if is_finished || !is_job_dead(path, job_id, exit_timeout)? {
         job_ids.pop();
     } else {
+        check_not_suspended(path, job_id, LEASE_TIMEOUT)?;
         let (directory, outcome) =
             (OutputDirectory::new(path, job_id), read_complete_outcome(path, job_id));
         let end_time = estimate_end_time(&directory, job_ids.len() - 1)?;
@@ -177,4 +246,22 @@ pub fn revive_released_job(path: &Path, job_id: JobId) -> Result<()> {
         remove_file_if_present(&marker_path)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silent_job_counts_as_suspended_while_most_of_its_nodes_hold_locks() {
+        let (root, job_id) = (tempfile::tempdir().unwrap(), JobId(1));
+        let is_suspended = || check_not_suspended(root.path(), job_id, Duration::ZERO).is_err();
+        let mut locks = Vec::new();
+        for lock_count in 1..=6 {
+            locks.push(JobLock::acquire(root.path(), job_id, 6).unwrap());
+            assert_eq!(is_suspended(), lock_count > 3, "{lock_count} locks");
+        }
+        File::create(get_lock_path(root.path(), job_id)).unwrap();
+        assert!(!is_suspended());
+    }
 }

@@ -9,6 +9,7 @@ use std::io::{self, Write};
 use respare_types::{Rank, Step};
 use serde::{Deserialize, Serialize};
 
+use crate::last_stdout::EpochStage;
 use crate::spool::{Spool, SpooledBytes};
 
 /// A longer line, such as binary data, is divided into lines of this length.
@@ -41,6 +42,7 @@ pub struct StdoutChunk {
 /// Published stdout of one worker, serialized in at most 1 MiB. Another node can repeat it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StdoutUpdate {
+    pub stage: EpochStage,
     pub worker_index: u32,
     /// The number of bytes in all of the worker's chunks that precede `chunks`.
     pub preceding_bytes: u64,

@@ -105,10 +105,9 @@ pub fn commit_plans(directory: &OutputDirectory, saved_epoch: Epoch) -> Result<(
         has_renamed |= rename_prepared_plan(directory, epoch, worker_index)?;
     }
     if has_renamed {
-        sync_path_if_present(&directory.staging.join(PLANS_DIRECTORY))
-    } else {
-        Ok(())
+        sync_path_if_present(&directory.staging.join(PLANS_DIRECTORY))?;
     }
+    stdout::commit_stdout(directory, saved_epoch, &paths)
 }
 
 fn parse_plan_name(name: &str) -> Option<(Epoch, u32)> {

@@ -28,7 +28,9 @@ use crate::merger::StdoutPosition;
 use crate::nfs;
 use crate::order::FileTime;
 use crate::plans::stdout::complete_logs;
-use crate::plans::{PlanFile, list_plans, mark_plan_verified, remove_plan, write_plan};
+use crate::plans::{
+    PlanFile, commit_plans, list_plans, mark_plan_verified, remove_plan, write_plan,
+};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Batch, OutputRecord};
 use crate::sealed_content::verify_files;
@@ -100,7 +102,7 @@ impl Publisher {
             result => result?,
         }
         if let Some(sink) = &self.sink {
-            send_to_sink(sink, self.worker_index, record, batches)?;
+            send_to_sink(sink, self.worker_index, epoch, record, batches)?;
         }
         self.published_epoch = self.published_epoch.max(epoch);
         Ok(())
@@ -319,6 +321,8 @@ impl Publisher {
 pub fn complete_publication(directory: &OutputDirectory) -> Result<()> {
     let mut publisher = Publisher::new(directory.clone(), 0, None, Arc::default());
     let result = list_plans(directory)?.into_keys().try_for_each(|epoch| {
+        // One committed plan proves that the epoch is saved, although the other workers died unaware.
+        commit_plans(directory, epoch)?;
         publisher.repeat_until_published(epoch, |this| this.complete_epoch(epoch))
     });
     let result = result.and_then(|()| complete_logs(directory));

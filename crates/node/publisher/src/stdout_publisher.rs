@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use respare_types::Rank;
+use respare_types::{Epoch, Rank};
 
 use crate::attributes::copy_file;
 use crate::claim::{list_claiming_jobs, read_complete_outcome};
@@ -19,10 +19,11 @@ use crate::directory::{
     remove_file_if_present,
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::last_stdout::EpochStage;
 use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
 use crate::nfs;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
-pub use crate::plans::stdout::{prepare_stdout, remove_prepared_stdout};
+pub use crate::plans::stdout::{get_prepared_stdout_path, prepare_stdout, remove_prepared_stdout};
 use crate::publisher::reach_fault_point;
 use crate::record::{Batch, OutputRecord, RankState};
 
@@ -168,18 +169,40 @@ fn open_log(directory: &OutputDirectory, path: &Path) -> io::Result<File> {
     open()
 }
 
+/// Returns the update that announces the watermark of `record`, which `epoch` is about to save.
+pub fn create_sealed_update(
+    worker_index: u32,
+    epoch: Epoch,
+    record: &OutputRecord,
+) -> StdoutUpdate {
+    StdoutUpdate {
+        stage: EpochStage::Sealed(epoch),
+        worker_index,
+        preceding_bytes: count_stdout_bytes(record),
+        chunks: Vec::new(),
+        watermark: record.watermark,
+    }
+}
+
+/// Counts all bytes that the ranks of `record` have printed in this job.
+pub(crate) fn count_stdout_bytes(record: &OutputRecord) -> u64 {
+    record.ranks.iter().map(|state| state.stdout_length).sum()
+}
+
 pub fn send_to_sink(
     sink: &StdoutSink,
     worker_index: u32,
+    epoch: Epoch,
     record: &OutputRecord,
     batches: &[Arc<Batch>],
 ) -> Result<()> {
     let send = |preceding_bytes, chunks, watermark| {
         reach_fault_point()?;
-        sink(StdoutUpdate { worker_index, preceding_bytes, chunks, watermark })
+        let stage = EpochStage::Saved(epoch);
+        sink(StdoutUpdate { stage, worker_index, preceding_bytes, chunks, watermark })
             .map_err(|error| OutputError::Other(format!("cannot forward stdout: {error}")))
     };
-    let total_bytes = record.ranks.iter().map(|state| state.stdout_length).sum();
+    let total_bytes = count_stdout_bytes(record);
     let mut preceding_bytes = batches.first().map_or(total_bytes, |batch| batch.preceding_bytes);
     let (mut chunks, mut byte_count) = (Vec::new(), 0);
     for chunk in batches.iter().flat_map(|batch| &batch.chunks) {

@@ -1,8 +1,9 @@
 //! Merged stdout does not depend on epochs, repeats or the order in which nodes deliver it.
 
 use proptest::prelude::*;
+use respare_publisher::last_stdout::EpochStage;
 use respare_publisher::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
-use respare_types::{Rank, Step};
+use respare_types::{Epoch, Rank, Step};
 
 const WORKER_COUNT: u32 = 3;
 const STEP_COUNT: u64 = 6;
@@ -25,6 +26,7 @@ fn create_updates(rank: u32, cut_mask: u8) -> Vec<StdoutUpdate> {
         if step == STEP_COUNT || cut_mask >> step & 1 == 1 {
             let chunks = std::mem::take(&mut chunks);
             updates.push(StdoutUpdate {
+                stage: EpochStage::Saved(Epoch(step)),
                 worker_index: rank,
                 preceding_bytes,
                 chunks,
@@ -85,6 +87,7 @@ fn saved_steps_are_printed_before_the_job_ends() {
 fn merge_steps(steps: &[[&[u8]; 2]], interval: usize) -> [Vec<u8>; 2] {
     let (mut merger, mut printed, mut offsets) = (StdoutMerger::new(1), Vec::new(), [0; 2]);
     let create_update = |offsets: [u64; 2], chunks, watermark| StdoutUpdate {
+        stage: EpochStage::Saved(Epoch(1)),
         worker_index: 0,
         preceding_bytes: offsets.iter().sum(),
         chunks,

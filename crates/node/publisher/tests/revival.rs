@@ -11,7 +11,7 @@ fn only_a_released_job_is_revived() {
     let directory = tempfile::tempdir().unwrap();
     let (path, job) = (directory.path(), JobId(1));
     let get_state = || (has_job_ended(path, job), has_staged_output(path, job));
-    drop(JobLock::acquire(path, job).unwrap());
+    drop(JobLock::acquire(path, job, 1).unwrap());
     claim_output_directory(path, job, true).unwrap();
     release_killed_job(path, std::time::Duration::from_secs(10)).unwrap();
     assert_eq!(get_state(), (true, false));

@@ -1,5 +1,5 @@
-/* Records what this process appends to an unstaged file, and under `respare verify` also what it overwrites, so that
- * an undo can spare what other processes have written. src/append_log.rs creates and reads the logs. */
+/* Records what this process appends to an unstaged file, and what it overwrites in one that the job has not created, so
+ * that an undo can spare what other processes have written. src/append_log.rs creates and reads the logs. */
 #include "appends.h"
 #include "wrap.h"
 
@@ -17,7 +17,10 @@
 #include <unistd.h>
 
 enum { MAX_LOG_BYTES = 16 << 20, MAX_PART_COUNT = 16, MAX_THREAD_COUNT = 2, APPEND_OFFSET = -1 };
-#define OFFSET_FLAG (UINT64_C(1) << 63)
+enum record_kind { DUPLICATE_RECORD = 2, CLOSE_RECORD, SEEK_RECORD, APPEND_RECORD, OVERWRITE_RECORD };
+
+/* Whether a descriptor without O_APPEND can have a log. Until then, its writes need not look for one. */
+static _Atomic bool has_overwrite_logs;
 
 static _Atomic unsigned appending_thread_count;
 /* Set once that count has exceeded MAX_THREAD_COUNT, since a cut needs a time at which it is 0. */
@@ -29,18 +32,42 @@ static uint64_t hash_text(uint64_t hash, text bytes) {
     return hash;
 }
 
+/* Writes the path of the entry `name` in the directory of the links to the logs. */
+static bool format_entry_path(text name, char path[PATH_MAX]) {
+    text job = strstr(get_outside_flag_path(), STAGING_MARKER);
+    if (!job) return false;
+    job += strlen(STAGING_MARKER);
+    return snprintf(path, PATH_MAX, "%s/.respare-undo-%.*s/links/%s", get_temporary_directory(), (int)strcspn(job, "/"), job,
+                    name) < PATH_MAX;
+}
+
 /* Writes the path of the link to the log of `descriptor`, which need not exist. */
 static bool format_link_path(int descriptor, char path[PATH_MAX]) {
     read_descriptor_path(descriptor, path);
-    text job = strstr(get_outside_flag_path(), STAGING_MARKER);
-    if (*path != '/' || !job || strstr(path, STAGING_MARKER)) return false;
-    job += strlen(STAGING_MARKER);
+    if (*path != '/' || strstr(path, STAGING_MARKER)) return false;
     uint64_t key = hash_text(hash_text(0xcbf29ce484222325u, get_socket_name()), path);
-    return snprintf(path, PATH_MAX, "%s/.respare-undo-%.*s/links/%u-%016llx", get_temporary_directory(),
-                    (int)strcspn(job, "/"), job, get_client_id(), (unsigned long long)key) < PATH_MAX;
+    char name[32];
+    snprintf(name, sizeof name, "%u-%016llx", get_client_id(), (unsigned long long)key);
+    return format_entry_path(name, path);
 }
 
-static bool write_record(int log, int descriptor, int64_t offset, const struct iovec *parts, int count, bool *is_fenced) {
+__attribute__((noinline)) void detect_overwrite_logs(void) {
+    int saved_errno = errno;
+    char path[PATH_MAX];
+    if (!has_overwrite_logs && has_agent() && format_entry_path("overwrites", path) &&
+        call_unstaged(SYS_faccessat, AT_FDCWD, path, F_OK) == 0)
+        has_overwrite_logs = true;
+    errno = saved_errno;
+}
+
+/* Returns the offset of `descriptor` if only appends and seeks move it, or else 0. */
+static uint64_t read_append_offset(int descriptor) {
+    long flags = call_unstaged(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_APPEND);
+    return flags == (O_WRONLY | O_APPEND) ? call_unstaged(SYS_lseek, descriptor, 0L, SEEK_CUR) : 0;
+}
+
+static bool write_record(int log, int descriptor, enum record_kind kind, int64_t offset, const struct iovec *parts, int count,
+                         bool *is_fenced) {
     struct stat file, log_file;
     struct rlimit limit;
     if (!parts || count < 0 || count > MAX_PART_COUNT || call_unstaged(SYS_fstat, descriptor, &file) != 0 ||
@@ -48,8 +75,10 @@ static bool write_record(int log, int descriptor, int64_t offset, const struct i
         return false;
     if ((*is_fenced = log_file.st_mode & S_ISVTX)) return true;
     struct {
-        uint64_t process_id, position, byte_count;
-    } header = {call_unstaged(SYS_getpid, 0), offset == APPEND_OFFSET ? (uint64_t)file.st_size : offset | OFFSET_FLAG, 0};
+        uint32_t process_id, kind;
+        uint64_t position, descriptor_offset, byte_count;
+    } header = {call_unstaged(SYS_getpid, 0), kind, kind == APPEND_RECORD ? file.st_size : offset,
+                read_append_offset(descriptor), 0};
     struct iovec record[MAX_PART_COUNT + 1] = {{&header, sizeof header}};
     for (int index = 0; index < count; index++) header.byte_count += (record[index + 1] = parts[index]).iov_len;
     uint64_t size = sizeof header + header.byte_count, end = log_file.st_size + size;
@@ -60,14 +89,14 @@ static bool write_record(int log, int descriptor, int64_t offset, const struct i
 }
 
 /* Returns whether it has recorded `parts`. Its buffer stays off the stack of a caller that does not append. */
-__attribute__((noinline)) static bool update_log(int descriptor, int64_t offset, const struct iovec *parts, int count,
-                                                 bool *is_fenced) {
+__attribute__((noinline)) static bool update_log(int descriptor, enum record_kind kind, int64_t offset,
+                                                 const struct iovec *parts, int count, bool *is_fenced) {
     char path[PATH_MAX];
     if (!format_link_path(descriptor, path)) return false;
     int log = call_unstaged(SYS_openat, AT_FDCWD, path, O_WRONLY | O_APPEND | O_CLOEXEC);
     if (log < 0 && errno == ENOENT) return false;
     if (++appending_thread_count > MAX_THREAD_COUNT) is_recording_disabled = true;
-    bool is_recorded = log >= 0 && write_record(log, descriptor, offset, parts, count, is_fenced);
+    bool is_recorded = log >= 0 && write_record(log, descriptor, kind, offset, parts, count, is_fenced);
     /* An empty log is invalid. */
     if (!is_recorded) call_unstaged(SYS_truncate, path, 0);
     if (log >= 0) call_unstaged(SYS_close, log);
@@ -88,21 +117,68 @@ __attribute__((noinline)) static void truncate_log(int descriptor) {
     if (format_link_path(descriptor, path)) call_unstaged(SYS_truncate, path, 0);
 }
 
+static bool may_have_log(int descriptor, long flags) {
+    return flags > 0 && (flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND || has_overwrite_logs || is_verify_run()) &&
+           has_link(descriptor);
+}
+
+static void record_event(int descriptor, enum record_kind kind) {
+    int saved_errno = errno;
+    bool is_fenced, has_log = has_agent() && may_have_log(descriptor, call_unstaged(SYS_fcntl, descriptor, F_GETFL));
+    if (has_log && is_recording_disabled) {
+        truncate_log(descriptor);
+    } else if (has_log) {
+        respare_staging_call_count++;
+        if (update_log(descriptor, kind, 0, &(struct iovec){0}, 0, &is_fenced)) appending_thread_count--;
+        respare_staging_call_count--;
+    }
+    errno = saved_errno;
+}
+
+void record_duplicate(int descriptor) { record_event(descriptor, DUPLICATE_RECORD); }
+
+void record_close(int descriptor) { record_event(descriptor, CLOSE_RECORD); }
+
+/* Returns `result`, that of a seek. */
+static off_t record_seek(int descriptor, off_t offset, int origin, off_t result) {
+    if (result > 0 && (offset || origin != SEEK_CUR)) record_event(descriptor, SEEK_RECORD);
+    return result;
+}
+
+#define WRAP_SEEK(name)                                                                            \
+    DEFINE(off_t, name, (int descriptor, off_t offset, int origin)) {                              \
+        return record_seek(descriptor, offset, origin, NEXT(name)(descriptor, offset, origin));    \
+    }
+WRAP_SEEK(lseek)
+WRAP_SEEK(lseek64)
+
+static off_t (*next_stream_seek)(FILE *stream, off_t offset, int origin);
+
+static off_t seek_stream(FILE *stream, off_t offset, int origin) {
+    return record_seek(stream->_fileno, offset, origin, next_stream_seek(stream, offset, origin));
+}
+
+void start_append_records(void) {
+    next_stream_seek = dlsym(RTLD_NEXT, "_IO_file_seek");
+    replace_stream_function(next_stream_seek, seek_stream);
+    detect_overwrite_logs();
+}
+
 /* No cut may separate a record from its write, and a cancelled thread would prevent all cuts. */
 struct append start_write(int descriptor, int64_t offset, const struct iovec *parts, int count) {
     int saved_errno = errno;
     struct append append = {0};
     long flags = has_agent() ? call_unstaged(SYS_fcntl, descriptor, F_GETFL) : 0;
-    bool may_have_log = flags > 0 && (flags & O_APPEND || is_verify_run()) && has_link(descriptor);
-    if (may_have_log && is_recording_disabled) {
+    bool has_log = may_have_log(descriptor, flags);
+    if (has_log && is_recording_disabled) {
         append.is_untracked = true;
         truncate_log(descriptor);
-    } else if (may_have_log) {
+    } else if (has_log) {
         respare_staging_call_count++;
-        if (flags & O_APPEND) offset = APPEND_OFFSET;
+        enum record_kind kind = flags & O_APPEND ? APPEND_RECORD : OVERWRITE_RECORD;
         /* The position of this write is unknown. */
-        else if (offset == APPEND_OFFSET) parts = NULL;
-        append.is_recorded = update_log(descriptor, offset, parts, count, &append.is_fenced);
+        if (kind == OVERWRITE_RECORD && offset == APPEND_OFFSET) parts = NULL;
+        append.is_recorded = update_log(descriptor, kind, offset, parts, count, &append.is_fenced);
         if (append.is_recorded) pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &append.cancel_state);
         else respare_staging_call_count--;
     }

@@ -7,8 +7,15 @@
 #include <stdint.h>
 
 #pragma GCC visibility push(hidden)
-/* Like `start_append`. Under `respare verify` it also records a write without O_APPEND at `offset`. */
+/* Like `start_append`. It also records a write without O_APPEND at `offset`. */
 struct append start_write(int descriptor, int64_t offset, const struct iovec *parts, int count);
+/* Call it once, at the start of the process. */
+void start_append_records(void);
+/* Call it after an existing file was opened for writing without O_TRUNC. */
+void detect_overwrite_logs(void);
+/* Call the first after `descriptor` was created as a duplicate, and the second before it is closed. */
+void record_duplicate(int descriptor);
+void record_close(int descriptor);
 
 /* The descriptor of the write that writes.c has passed to glibc on this thread, or -1. */
 extern __thread int logged_descriptor __attribute__((tls_model("initial-exec")));

@@ -63,5 +63,5 @@ __attribute__((constructor)) static void report_program(int argument_count, char
     is_interpreter = is_listed(name, strcspn(name, "0123456789"), interpreters);
     int index = 1;
     while (index < argument_count && arguments[index][0] == '-') index++;
-    if (is_interpreter && index < argument_count) report_file(AT_FDCWD, arguments[index], 0);
+    if (is_interpreter && index < argument_count) report_file(AT_FDCWD, arguments[index], MAIN_SCRIPT_FLAG);
 }

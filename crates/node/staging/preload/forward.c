@@ -91,6 +91,7 @@ __attribute__((constructor)) static void read_environment(void) {
     has_regions = strcmp(getenv("RESPARE_SNAPSHOT") ?: "", "image") != 0;
     write_log_path = getenv("RESPARE_WRITE_LOG") ? read_variable("RESPARE_WRITE_LOG=") : NULL;
     read_variable(PRELOAD_PREFIX);
+    read_variable("RESPARE_LOWER_HALF=");
     connect_to_agent(getenv("RESPARE_OUTPUT_SOCKET"), getenv("RESPARE_OUTPUT_CLIENT") ?: "");
 }
 
@@ -513,8 +514,11 @@ static enum forward_result resolve_call(struct message *message, const char **pa
     /* With regions, the agent checks which step wrote a temporary file. */
     int is_candidate = put_path(message, directory, *path, is_change, kind == CALL_OPEN,
                                 kind == CALL_OPEN && has_regions, is_code);
+    /* Of the system's files, the agent holds only scripts. */
+    if (is_candidate == 0 && is_code && is_installed(*path))
+        is_candidate = (kind == CALL_INSPECT && flags & MAIN_SCRIPT_FLAG) || strstr(replaced_code, *path);
     if (is_candidate <= 0) return is_candidate ? fail_for_length() : FORWARD_PROCEED;
-    if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES || kind == CALL_REPORT_FULL_DISK)
+    if (kind == CALL_OPEN || kind == CALL_INSPECT || kind == CALL_CHANGE_ATTRIBUTES || kind == CALL_REPORT_FAILED_WRITE)
         put_integer(message, flags);
     return call_agent(message, path);
 }
@@ -600,41 +604,77 @@ __attribute__((noinline)) static void report_file_close(int descriptor, bool is_
     resolve_call(&message, &path, is_writable ? CALL_CLOSE_WRITER : CALL_CLOSE_READER, AT_FDCWD, 0);
 }
 
-void report_close(int descriptor) {
+bool report_close(int descriptor) {
     drop_identity(descriptor);
     int saved_errno = errno;
     struct stat status;
     int flags = has_agent() ? syscall(SYS_fcntl, descriptor, F_GETFL) : O_PATH;
-    if (!(flags & O_PATH) && syscall(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode))
-        report_file_close(descriptor, (flags & O_ACCMODE) != O_RDONLY);
+    bool is_file = !(flags & O_PATH) && syscall(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode);
+    bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
+    if (is_file) report_file_close(descriptor, is_writable);
     errno = saved_errno;
+    return is_file && is_writable;
 }
 
-/* Its buffers stay off the stack of a caller whose write has failed for another reason. */
-__attribute__((noinline)) static void report_failed_change(int descriptor, enum call_kind kind, int error) {
-    char own_path[PATH_MAX];
-    read_descriptor_path(descriptor, own_path);
+/* The errors of `OutputError::is_outage`. */
+static bool is_outage_error(int error) {
+    return error == ENOSPC || error == EDQUOT || error == EIO || error == ESTALE || error == ETIMEDOUT ||
+           error == ENOTCONN || error == ESHUTDOWN || error == EHOSTDOWN;
+}
+
+/* Returns whether `descriptor` is stale or closed, while the launch directory in its `path` works. Another host
+ * has then removed the file, which gives ESTALE in a plain run too. */
+static bool is_only_file_stale(int descriptor, char *path) {
+    struct statfs space;
+    char *end = strstr(path, STAGING_MARKER) + 1, replaced = *end;
+    *end = 0;
+    bool result = syscall(SYS_fstatfs, descriptor, &space) != 0 && call_unstaged(SYS_statfs, path, &space) == 0;
+    *end = replaced;
+    return result;
+}
+
+static void report_failed_path(int descriptor, char *own_path, enum call_kind kind, int error) {
     const char *path = own_path;
-    if (kind == CALL_REPORT_FULL_DISK && !strstr(path, STAGING_MARKER)) return;
+    if (kind == CALL_REPORT_FAILED_WRITE &&
+        (!strstr(path, STAGING_MARKER) || (error == ESTALE && is_only_file_stale(descriptor, own_path))))
+        return;
     DECLARE_MESSAGE(message);
     resolve_call(&message, &path, kind, AT_FDCWD, error);
 }
 
+/* Its buffers stay off the stack of a caller whose write has failed for another reason. */
+__attribute__((noinline)) static void report_failed_change(int descriptor, enum call_kind kind, int error) {
+    char path[PATH_MAX];
+    read_descriptor_path(descriptor, path);
+    report_failed_path(descriptor, path, kind, error);
+}
+
+void check_failed_close(char *path) {
+    int error = errno;
+    if (is_outage_error(error)) report_failed_path(-1, path, CALL_REPORT_FAILED_WRITE, error);
+    errno = error;
+}
+
 void check_failed_change(int descriptor) {
     int saved_errno = errno;
-    if (errno == ENOSPC || errno == EDQUOT)
-        report_failed_change(descriptor, CALL_REPORT_FULL_DISK, errno);
+    if (is_outage_error(errno))
+        report_failed_change(descriptor, CALL_REPORT_FAILED_WRITE, errno);
     else if (errno != EAGAIN && errno != EINTR &&
              (syscall(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_SYNC)) == INPUT_FLAG)
         report_failed_change(descriptor, CALL_CHANGE_INPUT, 0);
     errno = saved_errno;
 }
 
+int check_sync_result(int descriptor, int result) {
+    if (result != 0 && is_outage_error(errno)) check_failed_change(descriptor);
+    return result;
+}
+
 void check_short_write(int descriptor) {
     int saved_errno = errno;
     struct statfs space;
     if (syscall(SYS_fstatfs, descriptor, &space) == 0 && space.f_blocks > 0 && space.f_bavail == 0)
-        report_failed_change(descriptor, CALL_REPORT_FULL_DISK, ENOSPC);
+        report_failed_change(descriptor, CALL_REPORT_FAILED_WRITE, ENOSPC);
     errno = saved_errno;
 }
 

@@ -29,7 +29,7 @@ enum call_kind {
     CALL_CHANGE_INPUT,
     CALL_MISS_LIBRARY,
     CALL_CLOSE_WRITER,
-    CALL_REPORT_FULL_DISK,
+    CALL_REPORT_FAILED_WRITE,
     CALL_REFRESH_COPY,
 };
 
@@ -100,14 +100,27 @@ enum forward_result forward_pair(enum call_kind kind, int source_directory, cons
 enum forward_result forward_descriptor(struct message *message, const char **path,
                                        enum call_kind kind, int descriptor);
 /* Lets the agent check that `descriptor`, if it reads an input, has missed no write, and record when a
- * working copy is complete. */
-void report_close(int descriptor);
+ * working copy is complete. Returns whether it is a regular file that is open for writing. */
+bool report_close(int descriptor);
+void check_failed_close(char *path);
+/* Evaluates `call`, which closes `descriptor`, and can return the error of an earlier write. */
+#define CLOSE_FILE(descriptor, call)                                                               \
+    ({                                                                                             \
+        bool is_writable_file = report_close(descriptor);                                          \
+        char closed_path[is_writable_file ? PATH_MAX : 1];                                         \
+        if (is_writable_file) read_descriptor_path(descriptor, closed_path);                       \
+        int close_result = call;                                                                   \
+        if (close_result != 0 && is_writable_file) check_failed_close(closed_path);                \
+        close_result;                                                                              \
+    })
+/* Returns the `result` of a sync, which can be such an error too. */
+int check_sync_result(int descriptor, int result);
 /* Makes `descriptor` one of `path` with `open_flags`, at the same offset. */
 bool move_descriptor(int descriptor, const char *path, int open_flags);
 /* Makes `descriptor` read-only, since `path` is outside the staged directories. */
 void protect_input(int descriptor, const char *path);
-/* Call it if a change through `descriptor` has failed. It ends the job for a protected input, and for
- * a working copy on a full disk: the program may ignore an error that a plain run would not have had. */
+/* Call it if a change through `descriptor` has failed. It ends the job for a protected input. For a working
+ * copy on a full or failing file system the job rolls back, since the program may ignore the error. */
 void check_failed_change(int descriptor);
 /* The same for a write that has stored only some of its bytes, and may have left errno unchanged. */
 void check_short_write(int descriptor);
@@ -181,6 +194,8 @@ void check_new_libraries(void);
 
 /* Defined in code_files.c. The flags are those of protocol.rs. */
 enum { CODE_FILE_FLAG = 1 << 29, LIBRARY_FLAG = 1 << 28, INPUT_READ_FLAG = 1 << 27, INPUT_STATUS_FLAG = 1 << 26 };
+/* Marks the script that an interpreter has started with. The agent ignores it. */
+enum { MAIN_SCRIPT_FLAG = 1 << 25 };
 void report_library(const char *path);
 /* Reports `path` if this process is an interpreter, and the name is that of a script. */
 void report_included_script(int directory, const char *path);

@@ -204,8 +204,12 @@ static void store_record(int descriptor, struct descriptor_record record) {
     while (count <= descriptor && !atomic_compare_exchange_weak(&record_count, &count, descriptor + 1)) continue;
 }
 
+/* The library for process images defines it. */
+__attribute__((weak)) void respare_convert_process_file(int descriptor);
+
 void keep_identity(int descriptor, bool is_staged, struct file_id staged_id) {
     drop_identity(descriptor);
+    if (descriptor >= 0 && respare_convert_process_file) respare_convert_process_file(descriptor);
     if (descriptor < 0 || !is_staged || respare_staging_shows_kernel_ids) return;
     int saved_errno = errno;
     struct kernel_status status = inspect_descriptor(descriptor);

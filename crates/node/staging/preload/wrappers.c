@@ -1,4 +1,5 @@
 /* Replaces the glibc functions that take a path. */
+#include "appends.h"
 #include "wrap.h"
 
 #include <dirent.h>
@@ -24,6 +25,7 @@
     keep_identity(descriptor, path != original_path, message.staged_id);                           \
     if (message.is_input) protect_input(descriptor, path);                                         \
     watch_reads(descriptor, path != original_path && !((flags) & (O_TRUNC | O_EXCL)));             \
+    if ((flags) & O_ACCMODE && !((flags) & (O_TRUNC | O_EXCL))) detect_overwrite_logs();           \
     return result
 
 #define WRAP_OPEN(name, parameters, arguments, directory)                                          \
@@ -193,21 +195,31 @@ DEFINE(char *, get_current_dir_name, (void)) {
 }
 
 DEFINE(int, close, (int descriptor)) {
-    report_close(descriptor);
-    return NEXT(close)(descriptor);
+    return CLOSE_FILE(descriptor, (record_close(descriptor), NEXT(close)(descriptor)));
 }
+
+DEFINE(int, fsync, (int file)) { return check_sync_result(file, NEXT(fsync)(file)); }
+
+DEFINE(int, fdatasync, (int file)) { return check_sync_result(file, NEXT(fdatasync)(file)); }
 
 static int track_duplicate(int file, int duplicate) {
     /* After vfork, this changes the state of the parent's descriptor, which may need the watch. */
     watch_reads(duplicate, true);
+    record_duplicate(duplicate);
     return copy_identity(file, duplicate);
 }
 
 DEFINE(int, dup, (int file)) { return track_duplicate(file, NEXT(dup)(file)); }
 
-DEFINE(int, dup2, (int file, int number)) { return track_duplicate(file, NEXT(dup2)(file, number)); }
+DEFINE(int, dup2, (int file, int number)) {
+    record_close(number);
+    return track_duplicate(file, NEXT(dup2)(file, number));
+}
 
-DEFINE(int, dup3, (int file, int number, int flags)) { return track_duplicate(file, NEXT(dup3)(file, number, flags)); }
+DEFINE(int, dup3, (int file, int number, int flags)) {
+    record_close(number);
+    return track_duplicate(file, NEXT(dup3)(file, number, flags));
+}
 
 #define WRAP_CONTROL(name)                                                                         \
     DEFINE(int, name, (int file, int command, long argument)) {                                    \
@@ -219,16 +231,15 @@ WRAP_CONTROL(fcntl)
 WRAP_CONTROL(fcntl64)
 
 DEFINE(int, fclose, (FILE *stream)) {
-    int saved_errno = errno;
-    report_close(fileno(stream));
+    int saved_errno = errno, descriptor = fileno(stream);
     errno = saved_errno;
-    return NEXT(fclose)(stream);
+    return CLOSE_FILE(descriptor, (record_close(descriptor), NEXT(fclose)(stream)));
 }
 
 __attribute__((destructor)) static void report_open_files(void) {
     DIR *descriptors = NEXT(opendir)("/proc/self/fd");
     for (struct dirent *entry; descriptors && (entry = readdir(descriptors));)
-        if (entry->d_name[0] != '.') report_close(atoi(entry->d_name));
+        if (entry->d_name[0] != '.') report_close(atoi(entry->d_name)), record_close(atoi(entry->d_name));
     if (descriptors) closedir(descriptors);
 }
 

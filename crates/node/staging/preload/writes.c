@@ -280,6 +280,7 @@ __attribute__((constructor)) static void start_logging(void) {
     (void)NEXT(write);
     next_stream_write = dlsym(RTLD_NEXT, "_IO_file_write");
     replace_stream_function(next_stream_write, write_stream);
+    start_append_records();
     /* A child inherits descriptors. */
     pthread_atfork(note_unlogged_writes, NULL, NULL);
     announce_write_log(false);

@@ -2,20 +2,19 @@
 //!
 //! Before a process of the job writes through a descriptor with `O_APPEND`, `preload/appends.c` copies the
 //! bytes to a log, which it finds through a link in `$TMPDIR`. A file has a directory of logs, each named
-//! `EPOCH-ID` after the cut that its writes follow. A log holds native 64-bit numbers:
+//! `EPOCH-ID` after the cut that its writes follow. A log starts with [`MAGIC`] and the file's length at that
+//! cut. Each record is a [`RecordHeader`] and its bytes. A write without `O_APPEND` has a record too, if the
+//! job has not created the file.
 //!
-//! ```text
-//! MAGIC, the file's length at that cut
-//! per record: process id, the file's length before the write, byte count; then the bytes
-//! ```
+//! A process can write without glibc, so the logs count only with evidence that none has:
 //!
-//! Under `respare verify`, a write without `O_APPEND` has a record too, with its offset and [`OFFSET_FLAG`] in
-//! place of the length.
+//! - Each process that has opened the file has recorded a write, or has closed all its descriptors of it.
+//! - An append moves the offset of its descriptor, which another process's does not. So each recorded offset
+//!   follows a recorded write, or is the result of a recorded seek.
 //!
-//! A record without bytes stands for an `open`. If its process has no other record, it may write without
-//! glibc, and the logs prove nothing. Neither does a log that was emptied, as after a change of another kind.
+//! A log that was emptied, as after a change of another kind, proves nothing either.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
 use std::hash::Hasher;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
@@ -23,14 +22,43 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
+use bytemuck::{Pod, Zeroable};
 use respare_output_client::protocol::PathCall;
 use respare_publisher::error::IoTolerance;
 use respare_types::Epoch;
 
 const MAGIC: u64 = u64::from_ne_bytes(*b"appends\n");
-const OFFSET_FLAG: u64 = 1 << 63;
 /// SIGKILL can end a write at a multiple of this file offset.
 const PAGE_BYTES: u64 = 4096;
+
+/// The values of `enum record_kind` in `appends.c`.
+const OPEN_RECORD: u32 = 0;
+/// A descriptor that is open at a cut, and may have been written without a record.
+const HELD_RECORD: u32 = 1;
+const DUPLICATE_RECORD: u32 = 2;
+const CLOSE_RECORD: u32 = 3;
+const SEEK_RECORD: u32 = 4;
+const APPEND_RECORD: u32 = 5;
+const OVERWRITE_RECORD: u32 = 6;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct RecordHeader {
+    process_id: u32,
+    kind: u32,
+    /// The file's length before an append, or the offset of another write.
+    position: u64,
+    /// That of a write-only descriptor with `O_APPEND`, or else 0.
+    descriptor_offset: u64,
+    byte_count: u64,
+}
+
+/// A process whose writes a log may lack.
+#[derive(Clone, Copy)]
+pub enum Opener {
+    New(u32),
+    Holder(u32),
+}
 
 pub fn is_append_open(call: &PathCall) -> bool {
     matches!(call, PathCall::Open { flags, .. }
@@ -43,19 +71,22 @@ pub fn may_open_input(call: &PathCall) -> bool {
         if *flags as i32 & (libc::O_ACCMODE | libc::O_APPEND | libc::O_TRUNC) == libc::O_RDWR)
 }
 
-/// Returns whether the logs at `log_paths` exist and have only their headers.
+/// Returns whether the logs at `log_paths` exist and prove that the job has written nothing.
 pub fn are_logs_unused(log_paths: &[PathBuf]) -> bool {
-    let is_unused = |mut log: &[u8]| take_header(&mut log).is_some() && log.is_empty();
     !log_paths.is_empty()
-        && log_paths.iter().all(|it| fs::read(it).is_ok_and(|log| is_unused(&log)))
+        && read_logs(log_paths).as_deref().and_then(parse_records).is_some_and(|it| it.is_empty())
 }
 
 struct CurrentLog {
     path: PathBuf,
-    /// Its length without the records of writes.
-    idle_length: u64,
-    /// Whether an earlier log of the file has the record of a write.
-    follows_write: bool,
+    /// What the earlier logs of the file have recorded.
+    earlier: LogSummary,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct LogSummary {
+    pub has_write: bool,
+    pub last_seek_offset: u64,
 }
 
 /// Creates the logs of one launch of a rank.
@@ -84,11 +115,20 @@ impl AppendLogs {
         Self { socket_name: socket_name.into(), client_id, ..Self::default() }
     }
 
-    /// Returns whether a log of `path` has recorded a write.
-    pub fn has_recorded_write(&self, path: &Path) -> bool {
-        self.logs.get(path).is_some_and(|log| {
-            log.follows_write || log.path.metadata().is_ok_and(|file| file.len() > log.idle_length)
-        })
+    /// Returns what all logs of `path` have recorded.
+    pub fn summarize_logs(&self, path: &Path) -> LogSummary {
+        let Some(log) = self.logs.get(path) else { return LogSummary::default() };
+        let mut summary = log.earlier;
+        if !summary.has_write {
+            let bytes = fs::read(&log.path).unwrap_or_default();
+            for (header, _) in split_records(&bytes).unwrap_or_default() {
+                summary.has_write |= header.byte_count > 0;
+                if header.kind == SEEK_RECORD {
+                    summary.last_seek_offset = header.descriptor_offset;
+                }
+            }
+        }
+        summary
     }
 
     pub fn forget_path(&mut self, path: &Path, link_directory: &Path) {
@@ -112,17 +152,17 @@ impl AppendLogs {
         format!("{}-{:016x}", self.client_id, hasher.finish())
     }
 
-    /// Makes the log at `start` the current one of `path`, and records an `open` by `process_id`.
+    /// Makes the log at `start` the current one of `path`, and records `opener`.
     pub fn select_log(
         &mut self,
         path: &Path,
         start: &LogStart<'_>,
-        process_id: Option<u32>,
+        opener: Option<Opener>,
     ) -> io::Result<()> {
         let link_name = self.format_link_name(path);
         let log_path = start.directory.join(format!("{}-{link_name}", start.epoch.0));
         if !self.logs.contains_key(path) || !log_path.exists() {
-            let follows_write = self.has_recorded_write(path);
+            let earlier = self.summarize_logs(path);
             fs::create_dir_all(start.directory)?;
             let mut file = File::create(&log_path)?;
             if !start.is_read_by_verify {
@@ -134,19 +174,18 @@ impl AppendLogs {
             fs::remove_file(&link).tolerate(ErrorKind::NotFound)?;
             symlink(&log_path, link)?;
             file.write_all(bytemuck::cast_slice(&[MAGIC, start.file_length]))?;
-            let idle_length = file.stream_position()?;
-            let log = CurrentLog { path: log_path.clone(), idle_length, follows_write };
+            let log = CurrentLog { path: log_path.clone(), earlier };
             self.logs.insert(path.into(), log);
         }
         // If the log at `log_path` has stayed empty, `logs` has that of an earlier epoch, which can have expired.
         let log = self.logs.get_mut(path).filter(|log| log.path == log_path);
-        if let Some((log, process_id)) = log.zip(process_id) {
-            let record = [u64::from(process_id), 0, 0];
-            File::options()
-                .append(true)
-                .open(&log.path)?
-                .write_all(bytemuck::cast_slice(&record))?;
-            log.idle_length += size_of_val(&record) as u64;
+        if let Some((log, opener)) = log.zip(opener) {
+            let (kind, process_id) = match opener {
+                Opener::New(process_id) => (OPEN_RECORD, process_id),
+                Opener::Holder(process_id) => (HELD_RECORD, process_id),
+            };
+            let header = RecordHeader { process_id, kind, ..RecordHeader::zeroed() };
+            File::options().append(true).open(&log.path)?.write_all(bytemuck::bytes_of(&header))?;
         }
         Ok(())
     }
@@ -214,9 +253,15 @@ pub struct Overwrite<'a> {
 pub struct Writes<'a> {
     appends: Vec<Record<'a>>,
     pub overwrites: Vec<Overwrite<'a>>,
+    /// The offsets at which an append of the job has ended, with or without a record.
+    end_offsets: Vec<u64>,
 }
 
 impl Writes<'_> {
+    pub fn is_empty(&self) -> bool {
+        self.appends.is_empty() && self.overwrites.is_empty() && self.end_offsets.is_empty()
+    }
+
     /// Returns `tail`, a file's content from the offset `start` on, without the appends. With
     /// `requires_all`, it must also contain the last append of each process.
     pub fn subtract_appends(
@@ -226,7 +271,7 @@ impl Writes<'_> {
         requires_all: bool,
     ) -> Option<Vec<u8>> {
         self.appends.iter_mut().for_each(|record| record.is_last &= !requires_all);
-        subtract_records(tail, start, self.appends)
+        subtract_records(tail, start, self.appends, &self.end_offsets)
     }
 }
 
@@ -234,36 +279,88 @@ pub fn read_logs(log_paths: &[PathBuf]) -> Option<Vec<Vec<u8>>> {
     log_paths.iter().map(|path| fs::read(path).ok()).collect()
 }
 
+fn split_records(mut log: &[u8]) -> Option<Vec<(RecordHeader, &[u8])>> {
+    take_header(&mut log)?;
+    let mut records = Vec::new();
+    while !log.is_empty() {
+        let header: RecordHeader =
+            bytemuck::pod_read_unaligned(log.split_off(..size_of::<RecordHeader>())?);
+        records.push((header, log.split_off(..usize::try_from(header.byte_count).ok()?)?));
+    }
+    Some(records)
+}
+
+/// What the logs tell about one process.
+#[derive(Default)]
+struct ProcessRecords {
+    is_opener: bool,
+    is_holder: bool,
+    descriptor_count: u64,
+    has_closed_all: bool,
+    has_write: bool,
+    last_append_index: Option<usize>,
+}
+
 /// Returns the records of writes, or `None` if `logs` may lack some.
 pub fn parse_records(logs: &[Vec<u8>]) -> Option<Writes<'_>> {
-    let (mut records, mut overwrites, mut last_indices) = (Vec::new(), Vec::new(), HashMap::new());
-    for mut log in logs.iter().map(Vec::as_slice) {
-        take_header(&mut log)?;
-        while !log.is_empty() {
-            let last_index = last_indices.entry(take_number(&mut log)?).or_insert(None);
-            let (file_length, byte_count) = (take_number(&mut log)?, take_number(&mut log)?);
-            let bytes = log.split_off(..usize::try_from(byte_count).ok()?)?;
-            if file_length & OFFSET_FLAG != 0 {
-                overwrites.push(Overwrite { offset: file_length & !OFFSET_FLAG, bytes });
-            } else if !bytes.is_empty() {
-                *last_index = Some(records.len());
-                records.push(Record { file_length, bytes, is_last: false });
+    let mut writes =
+        Writes { appends: Vec::new(), overwrites: Vec::new(), end_offsets: Vec::new() };
+    let mut processes = HashMap::<u32, ProcessRecords>::new();
+    let mut seek_offsets = HashSet::new();
+    let start = logs.iter().map(|log| take_header(&mut &log[..])).min().unwrap_or(Some(0))?;
+    for log in logs {
+        for (header, bytes) in split_records(log)? {
+            let process = processes.entry(header.process_id).or_default();
+            process.has_write |= !bytes.is_empty();
+            match header.kind {
+                OPEN_RECORD | DUPLICATE_RECORD => {
+                    process.is_opener |= header.kind == OPEN_RECORD;
+                    process.descriptor_count += 1;
+                }
+                HELD_RECORD => process.is_holder = true,
+                CLOSE_RECORD => {
+                    process.has_closed_all |= process.descriptor_count == 1;
+                    process.descriptor_count = process.descriptor_count.saturating_sub(1);
+                }
+                SEEK_RECORD => _ = seek_offsets.insert(header.descriptor_offset),
+                APPEND_RECORD | OVERWRITE_RECORD if bytes.is_empty() => {}
+                APPEND_RECORD => {
+                    process.last_append_index = Some(writes.appends.len());
+                    writes.appends.push(Record {
+                        file_length: header.position,
+                        bytes,
+                        is_last: false,
+                    });
+                }
+                OVERWRITE_RECORD => {
+                    writes.overwrites.push(Overwrite { offset: header.position, bytes })
+                }
+                _ => return None,
+            }
+            let offset = header.descriptor_offset;
+            if offset > start && !seek_offsets.contains(&offset) {
+                writes.end_offsets.push(offset);
             }
         }
     }
-    for last_index in last_indices.into_values() {
-        match last_index {
-            Some(index) => records[index].is_last = true,
-            // A restored rank opens each of its files with `O_APPEND`, also one that it overwrites.
-            None if !overwrites.is_empty() => {}
-            None => return None,
+    for process in processes.into_values() {
+        if !process.has_write && (process.is_holder || process.is_opener && !process.has_closed_all)
+        {
+            return None;
         }
+        process.last_append_index.inspect(|&index| writes.appends[index].is_last = true);
     }
-    Some(Writes { appends: records, overwrites })
+    Some(writes)
 }
 
-/// Returns `tail`, a file's content from the offset `start` on, without the bytes of `records`.
-fn subtract_records(tail: &[u8], start: u64, mut records: Vec<Record<'_>>) -> Option<Vec<u8>> {
+/// Returns `tail`, a file's content from the offset `start` on, without the bytes of `records`. These must
+/// precede each of `end_offsets`.
+fn subtract_records(
+    tail: &[u8],
+    start: u64,
+    mut records: Vec<Record<'_>>,
+    end_offsets: &[u64],
+) -> Option<Vec<u8>> {
     // The start and the end of the bytes of each record.
     let mut ranges = BTreeMap::<usize, usize>::new();
     let is_free = |ranges: &BTreeMap<usize, usize>, index: usize, length: usize| {
@@ -290,6 +387,10 @@ fn subtract_records(tail: &[u8], start: u64, mut records: Vec<Record<'_>>) -> Op
         if (first..tail.len()).any(is_partial_write) {
             return None;
         }
+    }
+    let mut last_indices = end_offsets.iter().filter_map(|offset| offset.checked_sub(start + 1));
+    if last_indices.any(|index| index < tail.len() as u64 && is_free(&ranges, index as usize, 1)) {
+        return None;
     }
     let gap_starts = [0].into_iter().chain(ranges.values().copied());
     let gaps = gap_starts.zip(ranges.keys().copied().chain([tail.len()]));
@@ -330,25 +431,55 @@ mod tests {
     #[test]
     fn foreign_bytes_remain_wherever_they_precede_a_write() {
         let records = vec![create_record(9, b"own\n", false), create_record(13, b"own\n", true)];
-        assert_eq!(subtract_records(b"own\nother\nown\nend", 9, records).unwrap(), b"other\nend");
+        assert_eq!(
+            subtract_records(b"own\nother\nown\nend", 9, records, &[13]).unwrap(),
+            b"other\nend"
+        );
     }
 
     #[test]
     fn only_the_last_write_of_a_process_may_be_missing() {
         let subtract =
-            |is_last| subtract_records(b"other", 0, vec![create_record(0, b"a", is_last)]);
+            |is_last| subtract_records(b"other", 0, vec![create_record(0, b"a", is_last)], &[]);
         assert_eq!([subtract(true), subtract(false)], [Some(b"other".into()), None]);
     }
 
     #[test]
     fn partial_write_is_not_foreign() {
         let records = vec![create_record(PAGE_BYTES - 2, b"own\n", true)];
-        assert_eq!(subtract_records(b"ow", PAGE_BYTES - 2, records), None);
+        assert_eq!(subtract_records(b"ow", PAGE_BYTES - 2, records, &[]), None);
+    }
+
+    /// Returns the foreign bytes of the file "own\nother\n", given the kinds and descriptor offsets of its records.
+    fn find_foreign_bytes(records: &[(u32, u64)]) -> Option<String> {
+        let mut log = bytemuck::cast_slice(&[MAGIC, 0]).to_vec();
+        for &(kind, descriptor_offset) in records {
+            let bytes: &[u8] = if kind == APPEND_RECORD { b"own\n" } else { b"" };
+            let byte_count = bytes.len() as u64;
+            let header =
+                RecordHeader { kind, descriptor_offset, byte_count, ..RecordHeader::zeroed() };
+            log.extend([bytemuck::bytes_of(&header), bytes].concat());
+        }
+        String::from_utf8(parse_records(&[log])?.subtract_appends(b"own\nother\n", 0, false)?).ok()
     }
 
     #[test]
-    fn open_without_a_recorded_write_proves_nothing() {
-        assert!(parse_records(&[bytemuck::cast_slice(&[MAGIC, 0]).into()]).is_some());
-        assert!(parse_records(&[bytemuck::cast_slice(&[MAGIC, 0, 7, 0, 0]).into()]).is_none());
+    fn opener_needs_a_recorded_write_or_close() {
+        let (open, close) = ((OPEN_RECORD, 0), (CLOSE_RECORD, 0));
+        assert_eq!(find_foreign_bytes(&[]).unwrap(), "own\nother\n");
+        assert_eq!(find_foreign_bytes(&[open, close]).unwrap(), "own\nother\n");
+        assert_eq!(find_foreign_bytes(&[open, (APPEND_RECORD, 0)]).unwrap(), "other\n");
+        assert_eq!(find_foreign_bytes(&[open]), None);
+        assert_eq!(find_foreign_bytes(&[open, (DUPLICATE_RECORD, 0), close]), None);
+        assert_eq!(find_foreign_bytes(&[open, close, (HELD_RECORD, 0)]), None);
+    }
+
+    #[test]
+    fn offset_reveals_an_append_without_a_record() {
+        let (append, seek, close) = ((APPEND_RECORD, 0), (SEEK_RECORD, 10), (CLOSE_RECORD, 10));
+        assert_eq!(find_foreign_bytes(&[append, (CLOSE_RECORD, 4)]).unwrap(), "other\n");
+        assert_eq!(find_foreign_bytes(&[append, seek, close]).unwrap(), "other\n");
+        assert_eq!(find_foreign_bytes(&[append, close]), None);
+        assert_eq!(find_foreign_bytes(&[append, close, seek]), None);
     }
 }

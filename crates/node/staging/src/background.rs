@@ -2,8 +2,9 @@
 
 mod stdout_queue;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -16,14 +17,17 @@ use respare_publisher::durability::sync_path_if_present;
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::parallel::{SYNCS_PER_THREAD, process_slices};
 use respare_publisher::publisher::Publisher;
-use respare_publisher::record::{Batch, OutputRecord, encode};
-use respare_publisher::stdout_publisher::{prepare_stdout, remove_prepared_stdout};
+use respare_publisher::record::{OutputRecord, encode};
+use respare_publisher::stdout_publisher::{
+    create_sealed_update, get_prepared_stdout_path, prepare_stdout, remove_prepared_stdout,
+};
 use respare_publisher::{StdoutPosition, StdoutSink, prepare_plans};
 use respare_types::{Epoch, Generation};
 
 use self::stdout_queue::StdoutQueue;
 use crate::server::Command;
 use crate::service::{CommandSender, OutputEvent};
+use crate::workspace::Workspace;
 
 const PUBLICATION_RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -49,6 +53,8 @@ pub struct Background {
     unanswered_epochs: Vec<Epoch>,
     published: Option<(Epoch, Arc<OutputRecord>)>,
     oldest_generation: Generation,
+    /// The files that this worker has stored stdout in, with the last epoch that wrote each.
+    stdout_files: BTreeMap<PathBuf, Epoch>,
 }
 
 impl Background {
@@ -69,6 +75,7 @@ impl Background {
             unanswered_epochs: Vec::new(),
             published: None,
             oldest_generation: Generation(0),
+            stdout_files: BTreeMap::new(),
         }
     }
 
@@ -88,17 +95,21 @@ impl Background {
         self.start_publishing()
     }
 
+    fn get_stdout_queue(&mut self) -> Result<Option<StdoutQueue>> {
+        if let Some((queue, forward_entries)) = self.sink.take().map(StdoutQueue::new) {
+            self.stdout_queue = Some(queue);
+            spawn_thread(&self.sender, |_| forward_entries())?;
+        }
+        Ok(self.stdout_queue.clone())
+    }
+
     fn start_publishing(&mut self) -> Result<()> {
         let Some((epoch, worker_index, bytes)) = self.queued.take_if(|_| !self.is_publishing)
         else {
             return Ok(());
         };
         self.is_publishing = true;
-        if let Some((queue, forward_entries)) = self.sink.take().map(StdoutQueue::new) {
-            self.stdout_queue = Some(queue);
-            spawn_thread(&self.sender, |_| forward_entries())?;
-        }
-        let queue = self.stdout_queue.clone();
+        let queue = self.get_stdout_queue()?;
         let create = || {
             Box::new(Publisher::new(
                 self.directory.clone(),
@@ -128,12 +139,15 @@ impl Background {
                         return Err(error);
                     }
                 }
-                remove_prepared_stdout(&directory, worker_index, &record.batches);
                 let is_final = record.watermark == StdoutPosition::End;
                 let result = queue.iter().try_for_each(|queue| queue.finish_epoch(epoch, is_final));
-                result.map_err(|error| {
-                    OutputError::Other(format!("cannot forward stdout: {error}"))
-                })?;
+                result.map_err(report_forwarding_error)?;
+                if queue.is_none_or(|queue| queue.get_forwarded_epoch() >= epoch)
+                    && let Some(path) =
+                        get_prepared_stdout_path(&directory, worker_index, epoch, &record)
+                {
+                    remove_prepared_stdout(&directory, path);
+                }
                 Ok(Arc::new(record))
             });
             sender.send(Command::FinishPublishing(PublishResult { publisher, epoch, record }));
@@ -151,25 +165,33 @@ impl Background {
 
     /// Reports `record` once its plans, their sealed files and their stdout would survive the loss of this node.
     pub fn finish_sealing(
-        &self,
+        &mut self,
         epoch: Epoch,
-        worker_index: u32,
+        &Workspace { worker_index, is_shared_file_system, .. }: &Workspace,
         record: &OutputRecord,
         stall: Duration,
     ) -> Result<()> {
+        if let Some(queue) = self.get_stdout_queue()? {
+            let update = create_sealed_update(worker_index, epoch, record);
+            queue.push_update(update).map_err(report_forwarding_error)?;
+        }
         let sealed = self.directory.get_sealed_path();
         let names = record.batches.iter().flat_map(|batch| batch.list_sealed_file_names());
         let paths = Vec::from_iter(names.map(|name| sealed.join(name)));
         let event = OutputEvent::Sealed { epoch, stall, record: encode(record) };
-        let has_changed_files = record.batches.iter().any(|batch| batch.plan_count > 0);
-        let needs_file =
-            |batch: &Batch| batch.has_plan() || has_changed_files && !batch.chunks.is_empty();
-        if !record.batches.iter().any(|batch| needs_file(batch)) {
+        let stdout_path = get_prepared_stdout_path(&self.directory, worker_index, epoch, record)
+            .filter(|_| is_shared_file_system);
+        if stdout_path.is_none() && !record.batches.iter().any(|batch| batch.has_plan()) {
             self.sender.send(Command::FinishSealing(Ok(event)));
             return Ok(());
         }
         let (directory, batches) = (self.directory.clone(), record.batches.clone());
         let ranks = record.ranks.clone();
+        self.stdout_files.extend(stdout_path.clone().map(|path| (path, epoch)));
+        let needed_epochs = [Some(epoch), self.get_published().map(|(epoch, _)| epoch)];
+        let outdated_files = Vec::from_iter(
+            self.stdout_files.extract_if(.., |_, epoch| !needed_epochs.contains(&Some(*epoch))),
+        );
         spawn_thread(&self.sender, move |sender| {
             let result = process_slices(&paths, SYNCS_PER_THREAD, |paths| {
                 paths.iter().try_for_each(|path| sync_path_if_present(path))
@@ -178,9 +200,16 @@ impl Background {
             let result = result.and_then(|_| parents.into_iter().try_for_each(sync_path));
             let result =
                 result.and_then(|()| prepare_plans(&directory, worker_index, epoch, &batches));
-            let result =
-                result.and_then(|()| prepare_stdout(&directory, worker_index, &ranks, &batches));
+            // The record has the text too, so a failing file system does not cost the epoch.
+            if let Some(path) = stdout_path
+                && let Err(error) = prepare_stdout(&directory, &path, &ranks, &batches)
+            {
+                tracing::debug!("{error}");
+            }
             sender.send(Command::FinishSealing(result.map(|()| event)));
+            for (path, _) in outdated_files {
+                remove_prepared_stdout(&directory, path);
+            }
         })
     }
 
@@ -207,6 +236,10 @@ impl Drop for Background {
     fn drop(&mut self) {
         self.is_stopped.store(true, Ordering::Relaxed);
     }
+}
+
+fn report_forwarding_error(error: std::io::Error) -> OutputError {
+    OutputError::Other(format!("cannot forward stdout: {error}"))
 }
 
 fn spawn_thread(

@@ -4,9 +4,9 @@
 //! followed. If they all precede the resumed epoch, the file already has that epoch's state, apart from
 //! what other processes have written. Neither the undo log nor an image then overwrites it.
 //!
-//! A repeated wrapper script expects the original of any other temporary file, so that is spared only if
-//! it is older than the job and another process has changed its length. For this, a cut leaves a marker
-//! with the file's revision, which the job's next change removes.
+//! Any other temporary file without a usable `inode_history` is spared only if it is older than the job and
+//! another process has changed its length. For this, a cut leaves a marker with the file's revision, which
+//! the job's next change removes.
 //!
 //! A file to which both the job and another process have only appended loses just the job's appends.
 
@@ -28,15 +28,15 @@ pub fn get_append_logs_path(entry_path: &Path) -> PathBuf {
     get_marker_path(entry_path, "appends")
 }
 
-/// Records a change other than an append after the cut of `epoch`.
+/// Records a change that has no log, after the cut of `epoch`.
 pub fn add_rewrite(entry_path: &Path, epoch: Epoch) -> io::Result<()> {
     let marker = get_marker_path(entry_path, "rewrites");
     fs::create_dir_all(marker.parent().unwrap_or(&marker))?;
     File::options().append(true).create(true).open(marker)?.write_all(&epoch.0.to_ne_bytes())
 }
 
-/// Returns whether the job has at most appended to the file since the cut of `epoch`.
-pub fn has_only_appends(entry_path: &Path, epoch: Epoch) -> bool {
+/// Returns whether the job has changed the file only through logged descriptors since the cut of `epoch`.
+pub fn has_only_logged_writes(entry_path: &Path, epoch: Epoch) -> bool {
     let marker =
         fs::read(get_marker_path(entry_path, "rewrites")).tolerate(io::ErrorKind::NotFound);
     marker.is_ok_and(|bytes| {

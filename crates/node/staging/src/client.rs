@@ -9,6 +9,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::{Duration, Instant};
 
 use respare_output_client::open_files::{list_descriptors, list_open_files, parse_path};
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage};
@@ -26,13 +27,15 @@ use self::process_set::ProcessSet;
 use crate::readers::tolerate_exit;
 use crate::renamed_inputs::{HeldInputs, list_held_files};
 use crate::rounds::{Usage, Usages, add_usage};
-use crate::script_processes::ScriptProcesses;
 use crate::unstaged::UnstagedFiles;
 use crate::workspace::{Access, Workspace};
 use crate::write_log::{ChangedBlocks, WriteLogs};
 
 /// The default capacity of a pipe.
 const PIPE_BYTES: usize = 64 << 10;
+/// A seal waits this long for a monitor to close a staged file.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Client {
     pub rank: Rank,
@@ -47,9 +50,10 @@ pub struct Client {
     recent_stdout: RecentStdout,
     marks: VecDeque<Mark>,
     pub unstaged_files: UnstagedFiles,
-    pub script_processes: ScriptProcesses,
     /// The process that makes the checkpoint calls.
     pub rank_process_id: Option<u32>,
+    /// Those of `processes` that preceded it.
+    early_process_ids: Vec<u32>,
     write_logs: WriteLogs,
     held_inputs: HeldInputs,
     /// Whether the rank can have written a staged file in the current interval of `write_logs`.
@@ -81,6 +85,12 @@ fn read_parent_id(process_id: u32) -> Option<u32> {
     read_status_field(process_id, "PPid:")?.parse().ok()
 }
 
+/// Lists the staged files that a process holds open for writing.
+pub fn list_written_names(process_id: u32) -> impl Iterator<Item = PathBuf> {
+    let files = list_open_files(process_id).into_iter().flatten();
+    files.filter(|file| file.is_writable).map(|file| file.name)
+}
+
 impl Client {
     /// Returns the client and the process's stdout.
     pub fn create(
@@ -106,7 +116,7 @@ impl Client {
             recent_stdout: RecentStdout::register(rank, generation),
             marks: VecDeque::new(),
             unstaged_files: UnstagedFiles::default(),
-            script_processes: ScriptProcesses::default(),
+            early_process_ids: Vec::new(),
             rank_process_id: None,
             write_logs: WriteLogs::default(),
             held_inputs: HeldInputs::default(),
@@ -114,6 +124,15 @@ impl Client {
             processes: ProcessSet::default(),
         };
         Ok((client, writer))
+    }
+
+    pub fn set_rank_process(&mut self, process_id: u32) {
+        self.rank_process_id = Some(process_id);
+        self.early_process_ids = self.processes.iterate_ids().collect();
+    }
+
+    pub fn uses_images(&self) -> bool {
+        self.unstaged_files.temporary_paths.is_imaged
     }
 
     pub fn get_generation(&self) -> Generation {
@@ -143,14 +162,6 @@ impl Client {
         self.recent_stdout.append_bytes(&self.unsealed_bytes[old_length..]);
     }
 
-    /// Returns the stdout that no seal has taken, after the last part that is discarded.
-    pub fn read_unsealed_stdout(&mut self) -> &[u8] {
-        self.drain_stdout();
-        let mark = self.marks.iter().rfind(|mark| mark.label == DISCARD_LABEL);
-        let start = mark.map_or(0, |mark| mark.end_offset.saturating_sub(self.unsealed_offset));
-        self.unsealed_bytes.get(start as usize..).unwrap_or_default()
-    }
-
     /// Returns the rank's last cut, or if `is_final` the end of all that it has written.
     pub fn read_cut(&mut self, is_final: bool) -> ClientCut {
         let (cut_offset, cut_label) =
@@ -165,12 +176,8 @@ impl Client {
 
     /// Returns a file that the process `id` holds open for writing, unless that is the rank or one of
     /// its wrapper scripts. Inherited files are the rank's.
-    pub fn find_background_file(&self, id: u32) -> Option<PathBuf> {
+    fn find_background_file(&self, id: u32) -> Option<PathBuf> {
         let rank_id = self.rank_process_id.filter(|&rank_id| rank_id != id)?;
-        let list_written_names = |id| {
-            let files = list_open_files(id).into_iter().flatten();
-            files.filter(|file| file.is_writable).map(|file| file.name)
-        };
         let name = list_written_names(id)
             .find(|name| list_written_names(rank_id).all(|other| other != *name))?;
         let mut ancestors = std::iter::successors(Some(rank_id), |&id| read_parent_id(id));
@@ -179,8 +186,24 @@ impl Client {
             .then_some(name)
     }
 
-    /// Fails if [`Self::find_background_file`] finds any, since no restore resumes its process.
+    /// Like [`Self::find_background_file`], but lets a wrapper script's monitor close its file.
+    fn wait_for_background_file(&self, process_id: u32) -> Option<PathBuf> {
+        let started_at = Instant::now();
+        loop {
+            let name = self.find_background_file(process_id)?;
+            if started_at.elapsed() > CLOSE_TIMEOUT || !self.early_process_ids.contains(&process_id)
+            {
+                return Some(name);
+            }
+            std::thread::sleep(CLOSE_POLL_INTERVAL);
+        }
+    }
+
+    /// Fails if [`Self::find_background_file`] finds any, since no restore of regions resumes its process.
     pub fn check_background_files(&self) -> Result<()> {
+        if self.uses_images() {
+            return Ok(());
+        }
         match self.processes.iterate_ids().find_map(|id| self.wait_for_background_file(id)) {
             None => Ok(()),
             Some(name) => Err(OutputError::Unprotected(format!(

@@ -28,8 +28,8 @@ use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_types::Generation;
 use respare_types::ranks::{GenerationPlan, SnapshotKind};
 
-pub use self::held::hold_code_files;
-use self::held::{CodeFile, HeldFile, LISTS_DIRECTORY, get_held_files, open_version};
+use self::held::{CodeFile, HeldFile, LISTS_DIRECTORY, get_held_files};
+pub use self::held::{FileVersion, hold_code_files, open_version};
 use crate::client::Client;
 use crate::initialization::is_input_report;
 use crate::location::{LocatedCall, Location, Policy, ResolvedPath};

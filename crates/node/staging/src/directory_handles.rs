@@ -26,7 +26,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::io::Errno;
 
 use crate::client::Client;
-use crate::location::{LocatedCall, VIEW_PREFIX};
+use crate::location::VIEW_PREFIX;
 use crate::path_calls::is_write_open;
 use crate::timeline::Clients;
 use crate::workspace::Workspace;
@@ -155,38 +155,6 @@ impl Workspace {
             }
             self.directory_handles.next_index += 1;
         }
-    }
-
-    /// Serves `call` if the rank of `client`, during its restore, repeats with it the rename of a directory
-    /// that its wrapper scripts hold. The resumed epoch has the entries, so only those handles move.
-    pub fn rename_wrapper_directory(
-        &mut self,
-        client: &Client,
-        call: &PathCall,
-        LocatedCall { source, target }: &LocatedCall,
-    ) -> Result<bool> {
-        let paths = &client.unstaged_files.temporary_paths;
-        let is_restore = client.is_reinitializing() && paths.is_imaged && paths.is_rank_call;
-        let source = source.as_ref().filter(|source| {
-            is_restore
-                && matches!(call, PathCall::Rename { .. })
-                && source.entry.as_ref().is_some_and(|entry| entry.metadata.is_dir())
-        });
-        let names = source.and_then(|it| it.location.get_name()).zip(target.location.get_name());
-        let Some((source, target)) = names else { return Ok(false) };
-        // If the epoch has another directory `source`, the staged one stands for that.
-        let reused_id =
-            self.find_lower(source)?.and_then(|_| find_directory_id(&self.get_staged_path(source)));
-        for (id, link) in self.list_held_directories([client].into_iter()) {
-            let name = fs::read_link(&link).ok().and_then(|path| self.find_kernel_path_name(&path));
-            if name.as_ref() == Some(source)
-                && reused_id != Some(id)
-                && self.directory_handles.find_new_name(&link).is_none()
-            {
-                self.move_handle(id, &link, source, target)?;
-            }
-        }
-        Ok(true)
     }
 
     fn move_handle(

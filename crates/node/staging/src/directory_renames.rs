@@ -92,7 +92,6 @@ impl Workspace {
         for (child, entry) in self.list_entries(source)? {
             let moved = target.as_path().join(child.as_path().file_name().unwrap_or_default());
             let moved = OutputName::from_path(&moved).ok_or(refuse(libc::EINVAL))?;
-            self.move_alias(&child, &moved)?;
             if entry.metadata.is_dir() {
                 self.move_tree(&child, &moved)?;
                 continue;

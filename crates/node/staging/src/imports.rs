@@ -5,6 +5,7 @@
 //! imports/generation-G/ID/file    a copy, until an epoch with the rename is published
 //!     source                      a link to the old path; it is made last
 //!     created                     if the job created that file: the last epoch that was sealed before
+//!     linked                      if the job has then made the old path a symbolic link
 //!     sealed                      the first epoch with the rename
 //! ```
 
@@ -13,6 +14,7 @@ use std::fs::Metadata;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use respare_output_client::protocol::PathCall;
 use respare_publisher::attributes::copy_file;
@@ -34,6 +36,7 @@ const IMPORTS_DIRECTORY: &str = "imports";
 const FILE_NAME: &str = "file";
 const SOURCE_NAME: &str = "source";
 const CREATED_NAME: &str = "created";
+const LINKED_NAME: &str = "linked";
 const SEALED_NAME: &str = "sealed";
 
 /// One worker's renames in the current generation.
@@ -45,10 +48,19 @@ pub struct Imports {
     created_paths: HashMap<PathBuf, Epoch>,
     /// The directory of each rename, and its epoch once it is sealed.
     entries: Vec<(PathBuf, Option<Epoch>)>,
+    /// The directory of the last rename of each old path of a directory.
+    entries_by_source: HashMap<PathBuf, PathBuf>,
 }
 
 /// Undoes the renames of `entries`, in that order. Several workers may do so at once.
 fn undo_imports(entries: &[PathBuf], epoch: Epoch) -> Result<()> {
+    // No copy may return through a link that the job has left in its place.
+    for entry in entries.iter().filter(|entry| !is_absent(&entry.join(LINKED_NAME))) {
+        if let Some(source) = find_undone_source(entry, epoch)?.filter(|it| it.is_symlink()) {
+            let result = std::fs::remove_file(&source).tolerate(ErrorKind::IsADirectory);
+            result.tolerate(ErrorKind::NotFound).context("remove", &source)?;
+        }
+    }
     let mut directories = Vec::new();
     for entry in entries {
         match undo_import(entry, epoch)? {
@@ -73,14 +85,19 @@ fn undo_imports(entries: &[PathBuf], epoch: Epoch) -> Result<()> {
     Ok(())
 }
 
-/// Moves the copy in `entry` back, unless a restore of `epoch` has the rename or repeats the creation.
-/// For a directory, it returns the path and the metadata of the copy.
-fn undo_import(entry: &Path, epoch: Epoch) -> Result<Option<(PathBuf, Metadata)>> {
-    let file = entry.join(FILE_NAME);
+/// Returns the old path of `entry`, unless a restore of `epoch` has the rename or repeats the creation.
+fn find_undone_source(entry: &Path, epoch: Epoch) -> Result<Option<PathBuf>> {
     let read_epoch = |name| read_number_marker(&entry.join(name)).map(|number| number.map(Epoch));
     let is_obsolete = read_epoch(SEALED_NAME)?.is_some_and(|sealed| sealed <= epoch)
         || read_epoch(CREATED_NAME)?.is_some_and(|created| created >= epoch);
-    if let Some(source) = read_marker(&entry.join(SOURCE_NAME))?.filter(|_| !is_obsolete)
+    Ok(read_marker(&entry.join(SOURCE_NAME))?.filter(|_| !is_obsolete))
+}
+
+/// Moves the copy in `entry` back if a restore of `epoch` needs that. For a directory, it returns the path
+/// and the metadata of the copy.
+fn undo_import(entry: &Path, epoch: Epoch) -> Result<Option<(PathBuf, Metadata)>> {
+    let file = entry.join(FILE_NAME);
+    if let Some(source) = find_undone_source(entry, epoch)?
         && let Some(copy) = find_metadata(&file)?
     {
         let target = match find_metadata(&source)? {
@@ -148,11 +165,15 @@ impl Workspace {
     }
 
     /// Runs before a rank makes `call`.
-    pub fn record_unstaged_creation(&mut self, call: &PathCall, located: &LocatedCall) {
+    pub fn record_unstaged_creation(
+        &mut self,
+        call: &PathCall,
+        located: &LocatedCall,
+    ) -> Result<()> {
         let (Some(imports), Location::Unstaged(path, _)) =
             (&mut self.imports, &located.target.location)
         else {
-            return;
+            return Ok(());
         };
         match (call, located.source.as_ref().map(|source| &source.location)) {
             (PathCall::Open { flags, .. }, _)
@@ -178,6 +199,14 @@ impl Workspace {
             }
             _ => {}
         }
+        match imports.entries_by_source.get(path).map(|entry| entry.join(LINKED_NAME)) {
+            Some(marker)
+                if matches!(call, PathCall::MakeSymbolicLink { .. }) && is_absent(path) =>
+            {
+                self.create_marker(&marker, path)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Renames the unstaged file `source` to the working copy `target`.
@@ -188,6 +217,13 @@ impl Workspace {
             && (self.is_capturing() || has_writer(source) != Some(true));
         match self.save_import(source, None)? {
             true if needs_copy => {
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| {
+                    tracing::warn!(
+                        "the program moves {} to a staged name, which separates it from its other hard links",
+                        source.display()
+                    )
+                });
                 let copy = self.root.join(generate_unique_name("copy"));
                 copy_import(source, &copy).and_then(|()| self.move_file(&copy, target))?;
                 std::fs::remove_file(source).context("remove", source)
@@ -223,6 +259,10 @@ impl Workspace {
         let directory = directory.join(self.root.file_name().unwrap_or_default());
         let entry = directory.join(generate_unique_name(&format!("{ticket:020}")));
         imports.entries.push((entry.clone(), None));
+        // Of two workers that undo the rename of a file, one could remove what the other has moved back.
+        if modification_time.is_some() {
+            imports.entries_by_source.insert(source.into(), entry.clone());
+        }
         if let Some(epoch) = created_epoch {
             self.create_marker(&entry.join(CREATED_NAME), epoch.to_string())?;
         }
@@ -260,5 +300,6 @@ impl Workspace {
         imports.entries.retain(|(path, sealed)| {
             sealed.is_none_or(|epoch| epoch > published_epoch) || remove_import(path).is_err()
         });
+        imports.entries_by_source.retain(|_, entry| !is_absent(entry));
     }
 }

@@ -8,7 +8,7 @@
 //! | Calls that bypass glibc are trapped | `preload/filter.c` |
 //! | A repeated initialization sees its first files | `initialization`, `code_files` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `linked_writes`, `published_entries`, `origins` |
-//! | Images save temporary files | `temporary`, `undo_log`, `cache_entries`, `append_log`, `script_processes` |
+//! | Images save temporary files | `temporary`, `undo_log`, `inode_history`, `cache_entries`, `append_log` |
 //! | `respare verify` restores unstaged files | `originals`, `write_reversal` |
 //! | A saved epoch is published | `background` |
 
@@ -29,6 +29,7 @@ mod histories;
 mod identities;
 mod imports;
 mod initialization;
+mod inode_history;
 mod journal;
 mod launch_attributes;
 mod linked_writes;
@@ -37,6 +38,7 @@ mod location;
 mod lost_mount;
 mod mpi_scratch_files;
 mod name_locks;
+mod new_names;
 mod nfs_holders;
 mod originals;
 mod origins;
@@ -50,7 +52,6 @@ mod read_only_directories;
 mod readers;
 mod renamed_inputs;
 mod rounds;
-mod script_processes;
 mod sealed_copies;
 mod sealer;
 mod segments;

@@ -339,7 +339,6 @@ impl Workspace {
             [&path.base, &path.path].map(|bytes| Path::new(OsStr::from_bytes(bytes)));
         let (mut entry, mut location, mut has_followed_staged_link) = (None, None, false);
         let (program_path, is_translated) = (path, Cell::new(false));
-        let mut is_in_first_target = false;
         let anchor_entry_name = self.directory.get_anchor_entry_name();
         let mut find_target = |path: &Path, is_last: bool| {
             let roots = [self.get_launch_directory(), &self.directory.root];
@@ -363,20 +362,12 @@ impl Workspace {
                     || is_base_staged && program_path.is_relative()
                     || is_translated.get(),
             };
-            if let Some(first_path) = self.find_path_in_first_target(path)? {
-                is_in_first_target = true;
-                return Ok(Some(first_path));
-            }
             let found = match self.classify_path(path.into()) {
                 Location::Unstaged(path, policy) => {
                     self.classify_outside_path(path, policy, usage)?
                 }
                 staged => staged,
             };
-            if let Some(first_name) = self.find_alias(&found)? {
-                is_translated.set(true);
-                return Ok(Some(first_name));
-            }
             let Location::Staged { ref name, is_in_output_directory } = *location.insert(found)
             else {
                 let target = if follows_link { read_link(path)? } else { None };
@@ -410,9 +401,7 @@ impl Workspace {
         };
         let base =
             moved_base.or_else(|| self.translate_staging_path(base)).unwrap_or_else(|| base.into());
-        let first_base = self.find_path_in_first_target(&base)?;
-        let mut resolved =
-            resolve_path(first_base.clone().unwrap_or(base), path, &mut find_target)?;
+        let mut resolved = resolve_path(base, path, &mut find_target)?;
         if let Some(known_path) = self.translate_staging_path(&resolved)
             // The paths from `respare_get_output_path` need no translation.
             && !matches!(self.classify_path(known_path.clone()), Location::Staged { name, .. } if self.segment_states.contains_key(&name))
@@ -430,11 +419,7 @@ impl Workspace {
         Ok(ResolvedPath {
             location,
             entry,
-            is_redirected: is_base_staged
-                || has_followed_staged_link
-                || is_translated.get()
-                || is_in_first_target
-                || first_base.is_some() && path.is_relative(),
+            is_redirected: is_base_staged || has_followed_staged_link || is_translated.get(),
         })
     }
 

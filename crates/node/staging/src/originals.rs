@@ -40,7 +40,7 @@ use crate::readers::compare_content;
 use crate::temporary::is_restored_file;
 use crate::undo_log::run_with_writable_parent;
 use crate::workspace::Workspace;
-use crate::write_reversal::revert_writes;
+use crate::write_reversal::{Reversal, revert_writes};
 
 const STORE_LINK_NAME: &str = "originals";
 const PATH_NAME: &str = "path";
@@ -104,7 +104,8 @@ fn remove_own_writes(saved: &Path, path: &Path, writer: &File) -> io::Result<boo
     }
     let logs = read_logs(&list_logs(&saved.join(APPEND_LOGS_NAME), |_| true)?);
     let writes = logs.as_deref().and_then(parse_records);
-    writes.map_or(Ok(false), |writes| revert_writes(writes, &original, &file, writer))
+    writes
+        .map_or(Ok(false), |it| Ok(revert_writes(it, &original, &file, writer)? == Reversal::Done))
 }
 
 /// Takes what another process has made of `path` since its last restore as the new original.
@@ -211,14 +212,12 @@ impl Originals {
         Ok(())
     }
 
-    /// Returns whether `entry` is the program's own, or a file that another process is writing. A new mode, hard
-    /// link or directory entry does not count, if the file system has birth times.
+    /// Returns whether `entry` was created after the store. Without birth times, any later change counts too.
     fn is_newer_than_store(&self, entry: &Metadata) -> io::Result<bool> {
         let link = self.link.symlink_metadata()?;
         let store_time = link.modified()?;
-        let has_older_content = entry.created().is_ok_and(|time| time <= store_time)
-            && (entry.is_dir() || entry.modified()? <= store_time);
-        Ok(get_change_time(entry) > get_change_time(&link) && !has_older_content)
+        let is_older = entry.created().is_ok_and(|time| time <= store_time);
+        Ok(get_change_time(entry) > get_change_time(&link) && !is_older)
     }
 
     fn copy_original(&self, path: &Path, is_recursive: bool) -> io::Result<()> {

@@ -36,6 +36,10 @@ const INSTALLATION_DIRECTORIES: [&str; 12] = [
     "/usr/share",
 ];
 
+pub fn is_installed(path: &Path) -> bool {
+    INSTALLATION_DIRECTORIES.iter().any(|directory| path.starts_with(directory))
+}
+
 /// How a call uses one component of its path.
 #[derive(Clone, Copy)]
 pub struct ComponentUse {
@@ -57,7 +61,7 @@ impl Workspace {
             && self.launch_directory.is_some()
             && self.is_shared_file_system
             && !path.starts_with(&self.directory.root)
-            && !INSTALLATION_DIRECTORIES.iter().any(|directory| path.starts_with(directory));
+            && !is_installed(&path);
         // The program takes the target of a link in its own directory for part of its results.
         let policy = if policy == Policy::Temporary && usage.follows_staged_link {
             Policy::ReadOnly

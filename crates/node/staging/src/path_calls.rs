@@ -32,6 +32,19 @@ pub fn is_write_open(flags: i32) -> bool {
     flags & libc::O_ACCMODE != libc::O_RDONLY || flags & libc::O_TRUNC != 0
 }
 
+pub fn is_change(call: &PathCall) -> bool {
+    match call {
+        PathCall::Open { flags, .. } => is_write_open(*flags as i32),
+        PathCall::MakeDirectory { .. }
+        | PathCall::RemoveFile { .. }
+        | PathCall::RemoveDirectory { .. }
+        | PathCall::MakeSymbolicLink { .. }
+        | PathCall::Rename { .. }
+        | PathCall::Link { .. } => true,
+        _ => false,
+    }
+}
+
 /// Returns whether `open` with `flags` discards the content of an existing file.
 fn is_truncating(flags: i32) -> bool {
     flags & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC
@@ -417,9 +430,8 @@ impl Workspace {
         let prefix = if hides_inputs { OUTPUT_VIEW_PREFIX } else { VIEW_PREFIX };
         // The listings of outside directories are no entries of the launch directory's listing.
         let suffix = if name.is_outside() { "-outside" } else { "" };
-        let mut entries = self.list_entries(name)?;
-        let variant = if self.apply_new_names(&mut entries)? { "-aliased" } else { "" };
-        let view_root = self.root.join(format!("{prefix}{}{variant}{suffix}", self.worker_index));
+        let entries = self.list_entries(name)?;
+        let view_root = self.root.join(format!("{prefix}{}{suffix}", self.worker_index));
         let view = view_root.join(name.to_staged_path());
         // An earlier listing has an entry for a file or a link that has since become a directory.
         let mut ancestors = Vec::from_iter(view.ancestors().take_while(|path| *path != view_root));

@@ -26,9 +26,9 @@ use respare_types::ranks::{GenerationPlan, RankFailureKind};
 use respare_types::{Epoch, Generation, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::append_log::{AppendLogs, is_append_open};
+use crate::append_log::{AppendLogs, Opener, is_append_open};
 use crate::background::{Background, PublishResult};
-use crate::client::Client;
+use crate::client::{Client, list_written_names};
 use crate::code_files::{CodeFiles, is_code_report};
 use crate::file_locks::LockTable;
 use crate::identities::IdentifiedTarget;
@@ -37,6 +37,7 @@ use crate::location::{Location, UnstagedDirectories};
 use crate::lost_mount::{
     has_unreachable_base, is_working_directory_detached, was_working_directory_reattached,
 };
+use crate::new_names::NewNames;
 use crate::other_jobs::OtherJobs;
 use crate::path_calls::{is_write_open, reply_with_path};
 use crate::service::{CommandSender, OutputEvent};
@@ -85,6 +86,7 @@ pub struct Server {
     code_files: CodeFiles,
     file_locks: LockTable,
     other_jobs: OtherJobs,
+    new_names: NewNames,
     /// The requests that are not answered yet; each blocks one thread of a rank.
     calls: Vec<Call>,
     /// Set while a call waits for a lock.
@@ -119,6 +121,7 @@ impl Server {
             code_files: CodeFiles::default(),
             file_locks: LockTable::default(),
             other_jobs: OtherJobs::default(),
+            new_names: NewNames::default(),
             calls: Vec::new(),
             lock_retry_delay: None,
             has_failed: false,
@@ -241,9 +244,10 @@ impl Server {
                     plan.worker_index,
                     plan.shared_file_system,
                 );
+                self.file_locks.start_generation(plan.resume.map_or(0..0, |_| ranks.clone()));
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
-                self.file_locks = LockTable::default();
+                self.new_names = NewNames::default();
                 let sender = self.sender.clone();
                 self.other_jobs = OtherJobs::start(&timeline.workspace, move || {
                     sender.send(Command::RequestEpoch)
@@ -297,6 +301,17 @@ impl Server {
             }
             (Command::FinishSealing(result), _) => (self.on_event)(result?),
             (Command::Seal { epoch, is_final }, Some(timeline)) => {
+                if let Some(name) = self.new_names.find_collision(&timeline.workspace, is_final)? {
+                    self.has_round_failed = true;
+                    (self.on_event)(OutputEvent::RoundFailed {
+                        generation: timeline.generation,
+                        message: format!(
+                            "another process has created \"{name}\" too, so the program repeats its call"
+                        ),
+                        kind: RankFailureKind::Interrupted,
+                    });
+                    return Ok(());
+                }
                 if !is_final {
                     self.code_files.save_list(&self.directory)?;
                 }
@@ -345,6 +360,9 @@ impl Server {
             return Ok(());
         };
         if let result @ Err(_) = timeline.advance_rounds(&mut self.clients) {
+            if matches!(result, Err(OutputError::Unprotected(_))) {
+                return result;
+            }
             self.report_round_failure(result);
             return Ok(());
         }
@@ -352,12 +370,10 @@ impl Server {
         if let Some((epoch, record)) = timeline.sealed_epoch.take().zip(timeline.record.as_ref()) {
             let waits = self.calls.iter().map(|call| call.arrival_time.elapsed());
             let stall = waits.max().unwrap_or_default();
-            self.background.finish_sealing(
-                epoch,
-                timeline.workspace.worker_index,
-                record,
-                stall,
-            )?;
+            self.background.finish_sealing(epoch, &timeline.workspace, record, stall)?;
+        }
+        if timeline.has_superseded_predecessors {
+            self.file_locks.release_retained_locks(&self.clients);
         }
         if timeline.has_superseded_predecessors && timeline.workspace.worker_index == 0 {
             self.background.remove_generations_before(timeline.generation);
@@ -392,8 +408,13 @@ impl Server {
                 ),
                 Err(error) => (libc::EIO, error),
             };
-            let is_fatal = error.is_disk_full()
-                || error.is_outage()
+            // A plain run gets `ESTALE` too if another host removes the file during the call.
+            let may_be_removal = errno == libc::ESTALE
+                && !matches!(
+                    call.request.operation,
+                    Operation::Path(PathCall::ReportFailedWrite { .. })
+                );
+            let is_fatal = error.is_outage() && !may_be_removal
                 || !matches!(error, OutputError::Refused { .. } | OutputError::Io { .. });
             // For a forwarded call, the program itself reports an ordinary `errno`.
             let is_ordinary = matches!(
@@ -462,13 +483,8 @@ impl Server {
             is_current && !timeline.rounds.may_use_files(is_reinitializing, client.get_cut_epoch());
         if let Operation::AnnounceWriteLog { address, is_restored } = call.request.operation {
             client.add_write_log(call.process_id, address, is_restored);
-            client.note_program_start(call.process_id);
             if is_restored && is_current {
-                self.file_locks.extend_restored_locks(
-                    &timeline.workspace,
-                    client,
-                    call.process_id,
-                )?;
+                self.file_locks.extend_restored_locks(&timeline.workspace, client, call)?;
             }
             call.reply(&Reply::Done, &[]);
             return Ok(());
@@ -512,9 +528,8 @@ impl Server {
         let mut identified_target = None;
         let reply = match &call.request.operation {
             Operation::Attach => {
-                client.rank_process_id = Some(call.process_id);
+                client.set_rank_process(call.process_id);
                 self.file_locks.add_rank(call.process_id, &client.iterate_process_ids().collect());
-                client.note_rank_start(call.process_id);
                 workspace.note_rank_arguments(call.process_id)?;
                 call.reply(&Reply::Done, &[&client.page_file, &client.pipe]);
                 return Ok(());
@@ -535,12 +550,10 @@ impl Server {
                 Reply::Path(paths.encode_paths_after(OsStr::from_bytes(previous_path).as_ref()))
             }
             Operation::FinishCut => {
-                client.unstaged_files.temporary_paths.start_held_append_logs(call.process_id)?;
+                let process_ids = Vec::from_iter(client.iterate_process_ids());
+                client.unstaged_files.temporary_paths.finish_cut(&process_ids)?;
                 Reply::Done
             }
-            Operation::ListCreatedPaths { start_index } => Reply::Path(
-                client.unstaged_files.temporary_paths.encode_created_paths(*start_index),
-            ),
             Operation::ListKeptPaths { start_index } => {
                 Reply::Path(client.unstaged_files.temporary_paths.encode_kept_paths(*start_index))
             }
@@ -551,19 +564,17 @@ impl Server {
                     false => Reply::Done,
                 }
             }
-            Operation::FindBackgroundWriter => {
-                let name = client.find_background_writer(call.process_id);
-                name.map_or(Reply::Done, |name| Reply::Path(name.into()))
-            }
-            Operation::CountBackgroundProcesses => {
-                Reply::Background(client.count_background_processes(call.process_id))
-            }
-            Operation::ExpectBackgroundProcesses { saved } => {
-                client.expect_background_processes(call.process_id, saved);
+            Operation::AnnounceMember => {
+                for name in
+                    list_written_names(call.process_id).flat_map(|it| OutputName::from_path(&it))
+                {
+                    workspace.unlogged_writers.entry(name).or_default().insert(call.process_id);
+                }
                 Reply::Done
             }
-            Operation::AnnounceRegions => {
-                client.unstaged_files.temporary_paths.discard_undo_entries();
+            Operation::AnnounceRegions { can_roll_back_in_place } => {
+                let paths = &mut client.unstaged_files.temporary_paths;
+                paths.switch_to_regions(call.process_id, *can_roll_back_in_place)?;
                 Reply::Done
             }
             Operation::FindProtectedPath { paths } => {
@@ -577,6 +588,7 @@ impl Server {
             Operation::Lock { descriptor, call: lock_call } => {
                 let (reply, name) =
                     self.file_locks.serve_call(workspace, client, call, *descriptor, lock_call)?;
+                self.new_names.record_lock(call.process_id, *descriptor);
                 if let Some(name) = name.filter(|_| !is_reinitializing) {
                     workspace.refresh_open_copy(&name, !must_wait)?;
                 }
@@ -603,7 +615,8 @@ impl Server {
                 }
                 Reply::Unchanged
             }
-            Operation::Path(PathCall::ReportFullDisk { path, errno }) => {
+            Operation::Path(PathCall::ReportFailedWrite { .. }) if !is_current => Reply::Unchanged,
+            Operation::Path(PathCall::ReportFailedWrite { path, errno }) => {
                 let file = parse_path(&path.path, None, true);
                 let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
                 let cause = io::Error::from_raw_os_error(*errno as i32);
@@ -626,29 +639,21 @@ impl Server {
             // A call that concerns no staged name does not wait for a round.
             Operation::Path(path_call) => {
                 let temporary_paths = &client.unstaged_files.temporary_paths;
-                if !temporary_paths.is_imaged && !must_wait {
-                    workspace.move_to_first_targets(temporary_paths)?;
-                }
                 let redirected_call = workspace
                     .redirect_output_path(path_call, must_wait)?
                     .or(workspace.redirect_orphan_path(path_call, must_wait)?);
                 let path_call = redirected_call.as_ref().unwrap_or(path_call);
                 let mut located =
                     workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
-                if temporary_paths.is_imaged
-                    && temporary_paths.is_rank_call
-                    && !call.is_from_mpi
+                if !call.is_from_mpi
                     && let Location::Unstaged(path, _) = &located.target.location
                     && self.unstaged_directories.is_mpi_session_root(path)
+                    && temporary_paths.is_program_call(path_call, call.process_id)
                     && temporary_paths.may_create_path(path_call, path)
                 {
                     self.unstaged_directories.add_program_path(path.clone());
                     located =
                         workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
-                }
-                if workspace.rename_wrapper_directory(client, path_call, &located)? {
-                    call.reply(&Reply::Done, &[]);
-                    return Ok(());
                 }
                 located.target.is_redirected |= redirected_call.is_some();
                 // The working copies of a repeated initialization need not match the published files.
@@ -663,14 +668,11 @@ impl Server {
                         &located,
                         call.arrival_time.elapsed(),
                     )?;
+                    self.new_names.record_call(path_call, &located);
                 }
                 workspace.order_racing_call(path_call, &located, call.arrival_time.elapsed())?;
                 if workspace.prepare_initial_call(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
-                }
-                if client.is_repeated_append(call.process_id, path_call, &located) {
-                    call.reply(&reply_with_path("/dev/null".into()), &[]);
-                    return Ok(());
                 }
                 let is_repeatable =
                     is_reinitializing && workspace.is_creation_repeatable(&located)?;
@@ -697,29 +699,36 @@ impl Server {
                     }
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
+                let mut logs_overwrites = false;
                 for located in [&located].into_iter().chain(&implied_renames) {
-                    temporary_paths.record_call(path_call, located, &self.unstaged_directories)?;
+                    logs_overwrites |= temporary_paths
+                        .record_call(path_call, located, &self.unstaged_directories)
+                        .map_err(refuse_old_lock)?;
                 }
                 self.code_files.forget_changed_files(path_call, &located);
                 let verify_directory = workspace.save_originals(path_call, &located)?;
                 if let Location::Unstaged(path, _) = &located.target.location
                     && is_append_open(path_call)
                 {
-                    if temporary_paths.undo_log.iter().any(|log| log.has_undone_appends(path)) {
+                    if temporary_paths.undo_log.iter().any(|log| log.is_kept_by_successor(path)) {
                         call.reply(&reply_with_path("/dev/null".into()), &[]);
                         return Ok(());
                     }
                     temporary_paths
-                        .start_append_log(path, Some(call.process_id), verify_directory)
+                        .start_append_log(
+                            path,
+                            Some(Opener::New(call.process_id)),
+                            verify_directory,
+                        )
                         .context("log the appends to", path)?;
                 } else if let Location::Unstaged(path, _) = &located.target.location
-                    && verify_directory.is_some()
+                    && (logs_overwrites || verify_directory.is_some())
                 {
-                    let result = temporary_paths.start_append_log(path, None, verify_directory);
+                    let opener = verify_directory.is_none().then_some(Opener::New(call.process_id));
+                    let result = temporary_paths.start_append_log(path, opener, verify_directory);
                     result.context("log the writes to", path)?;
                 }
-                workspace.record_unstaged_creation(path_call, &located);
-                client.note_path_call(call.process_id, path_call, &located);
+                workspace.record_unstaged_creation(path_call, &located)?;
                 identified_target = IdentifiedTarget::find(path_call, &located);
                 let published = workspace.bypass_outdated_copy(path_call, &located)?;
                 let reply = published.map(|entry| reply_with_path(entry.path));

@@ -3,19 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use respare_output_client::maps::iterate_entries;
-use respare_output_client::open_files::list_descriptors;
+use respare_output_client::open_files::{list_descriptors, list_writable_paths};
 use respare_output_client::protocol::{PathCall, RESTORED_FILE_PREFIX, TEMPORARY_LIST_BYTES};
-use respare_publisher::error::{IoContext, IoTolerance, Result};
+use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_types::Epoch;
 
-use crate::append_log::{AppendLogs, LogStart, invalidate_logs, is_append_open};
+use crate::append_log::{AppendLogs, LogStart, Opener, invalidate_logs, is_append_open};
 use crate::cache_entries;
 use crate::disk_space::get_available_bytes;
+use crate::inode_history::InodeHistory;
 use crate::location::{LocatedCall, Location, Policy, UnstagedDirectories};
 use crate::path_calls::is_write_open;
 use crate::path_status::is_absent;
@@ -32,6 +33,9 @@ const MIN_EARLY_UNDO_BYTES: u64 = 4 << 20;
 const AVAILABLE_SPACE_DIVISOR: u64 = 8;
 /// The limit for a call that discards the content, which a repeated call rarely needs.
 const MAX_DISCARDED_UNDO_BYTES: u64 = 256 << 20;
+/// This file among the links to the logs tells `preload/appends.c` that writes without `O_APPEND` can have one.
+const OVERWRITES_MARKER: &str = "overwrites";
+const MPI_LIBRARY_PREFIXES: [&str; 3] = ["libmpi", "libopen-pal", "libpmix"];
 /// No resumed epoch follows it.
 const LAST_EPOCH: Epoch = Epoch(u64::MAX);
 
@@ -39,9 +43,8 @@ const LAST_EPOCH: Epoch = Epoch(u64::MAX);
 struct Change {
     /// Whether the path did not exist before the rank's first change.
     is_new: bool,
-    is_before_images: bool,
-    /// Whether a repeated wrapper script can bring the path back, so that its absence must stay listed.
-    is_repeated: bool,
+    /// Whether a process has opened it since it has a history, and so records what it overwrites.
+    logs_overwrites: bool,
     has_undo_entry: bool,
     /// The last epoch that `cache_entries` has for it.
     cache_epoch: Option<Epoch>,
@@ -49,9 +52,22 @@ struct Change {
     rewrite_epoch: Option<Epoch>,
     /// The length of the file at the rank's last cut.
     cut_length: Option<u64>,
-    /// The numbers of the rank's first and last call on it.
-    first_call_index: u64,
+    /// The number of the rank's last call on it.
     call_index: u64,
+}
+
+/// A descriptor or a shared mapping through which a process can write a changed path after a cut.
+struct HeldFile {
+    path: PathBuf,
+    process_id: u32,
+    access: HeldAccess,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum HeldAccess {
+    Append { offset: u64 },
+    Overwrite,
+    Unlogged,
 }
 
 #[derive(Default)]
@@ -60,6 +76,10 @@ pub struct TemporaryPaths {
     pub is_imaged: bool,
     /// Whether the rank was launched for images, and has not chosen regions.
     pub may_use_images: bool,
+    /// Whether the rank has announced regions.
+    uses_regions: bool,
+    /// Whether the rank saves regions, and every rollback replaces its process.
+    undoes_creations: bool,
     /// The last cut that the rank has passed.
     pub cut_epoch: Epoch,
     /// Whether the rank itself makes the call, after the point at which its image replaces a new process.
@@ -68,12 +88,8 @@ pub struct TemporaryPaths {
     /// No rollback goes to an earlier epoch.
     pub published_epoch: Epoch,
     pub append_logs: AppendLogs,
-    /// The files that the rank held for appending at its last cut, until they have the logs of that epoch.
-    held_append_paths: Vec<PathBuf>,
-    /// Whether the rank has continued after a cut or a restore.
-    has_continued: bool,
-    /// Whether the call that is being recorded leaves the bytes that the file has had since the last cut.
-    is_append_call: bool,
+    /// Whether the call that is being recorded changes no bytes without a record.
+    is_logged_call: bool,
     changes: BTreeMap<PathBuf, Change>,
     /// The paths outside caches that the rank has changed since its last cut.
     recent_paths: BTreeSet<PathBuf>,
@@ -100,10 +116,19 @@ fn read_length(path: &Path) -> u64 {
     path.symlink_metadata().map_or(0, |entry| entry.len())
 }
 
-fn has_append_flag(process_id: u32, descriptor: i32) -> bool {
-    let details = fs::read_to_string(format!("/proc/{process_id}/fdinfo/{descriptor}"));
-    let flags = details.iter().flat_map(|it| it.lines()).find_map(|it| it.strip_prefix("flags:"));
-    flags.and_then(|it| i32::from_str_radix(it.trim(), 8).ok()).unwrap_or(0) & libc::O_APPEND != 0
+/// Returns `None` for a descriptor without `O_APPEND`.
+fn read_append_offset(process_id: u32, descriptor: i32) -> Option<u64> {
+    let details = fs::read_to_string(format!("/proc/{process_id}/fdinfo/{descriptor}")).ok()?;
+    let get_field = |name| details.lines().find_map(|it| Some(it.strip_prefix(name)?.trim()));
+    let flags = i32::from_str_radix(get_field("flags:")?, 8).ok()?;
+    get_field("pos:")?.parse().ok().filter(|_| flags & libc::O_APPEND != 0)
+}
+
+/// Returns whether `call` opens a file to overwrite parts of it. `truncate` arrives with only `O_WRONLY`.
+fn is_overwrite_open(call: &PathCall) -> bool {
+    matches!(*call, PathCall::Open { flags, .. } if flags as i32 != libc::O_WRONLY
+        && flags as i32 & (libc::O_APPEND | libc::O_TRUNC) == 0
+        && is_write_open(flags as i32))
 }
 
 impl TemporaryPaths {
@@ -111,18 +136,22 @@ impl TemporaryPaths {
         self.changes.is_empty()
     }
 
-    /// Runs before the rank makes `call`.
+    /// Runs before the rank makes `call`. Returns whether that opens a file whose overwrites need a log.
     pub fn record_call(
         &mut self,
         call: &PathCall,
         LocatedCall { source, target }: &LocatedCall,
         directories: &UnstagedDirectories,
-    ) -> Result<()> {
+    ) -> Result<bool> {
+        let unstaged_source = source.as_ref().and_then(|end| match &end.location {
+            Location::Unstaged(path, _) => Some(&**path),
+            Location::Staged { .. } => None,
+        });
         let source = source.as_ref().and_then(|end| directories.find_saved_path(&end.location));
+        let is_temporary = find_temporary_path(&target.location).is_some();
         let target = directories.find_saved_path(&target.location);
         self.is_update_call = matches!(call, PathCall::Open { flags, .. }
             if *flags as i32 & libc::O_TRUNC == 0 && *flags as i32 & (libc::O_RDWR | libc::O_APPEND) != 0);
-        self.is_append_call = is_append_open(call) || source.is_some_and(is_restored_file);
         let is_change = match call {
             PathCall::Open { flags, .. } => {
                 let is_file = |path: &Path| path.metadata().map_or(true, |entry| entry.is_file());
@@ -130,32 +159,138 @@ impl TemporaryPaths {
                     && target.is_some_and(is_file)
             }
             PathCall::MakeDirectory { .. } => target.is_some_and(|path| self.is_new(path)),
-            PathCall::Rename { .. } => {
-                source.map_or(Ok(()), |source| self.record_rename(source, target))?;
-                true
-            }
-            PathCall::ChangeAttributes { .. }
+            PathCall::Rename { .. }
+            | PathCall::ChangeAttributes { .. }
             | PathCall::RemoveFile { .. }
             | PathCall::RemoveDirectory { .. }
             | PathCall::MakeSymbolicLink { .. }
             | PathCall::Link { .. } => true,
             _ => false,
         };
-        if let Some(source) = source.filter(|_| matches!(call, PathCall::Link { .. })) {
+        let target = target.filter(|_| is_change);
+        // No image would overwrite the change, and this rank is about to be killed.
+        if !is_append_open(call)
+            && self.undo_log.iter().zip(target).any(|(log, path)| log.is_kept_by_successor(path))
+        {
+            return Err(OutputError::Locked);
+        }
+        if self.undoes_creations {
+            return self
+                .record_creation(call, source, target.filter(|_| is_temporary))
+                .map(|()| false);
+        }
+        let is_restore = source.is_some_and(is_restored_file);
+        let has_history = match target.filter(|_| !is_restore) {
+            Some(path) => self
+                .update_history(call, unstaged_source, path)
+                .context("record a change of", path)?,
+            None => false,
+        };
+        let logs_overwrites = has_history && is_overwrite_open(call);
+        self.is_logged_call = is_append_open(call)
+            || is_restore
+            || logs_overwrites
+            || has_history && !matches!(call, PathCall::Open { .. } | PathCall::RemoveFile { .. });
+        if matches!(call, PathCall::Rename { .. }) {
+            self.record_rename(source, target)?;
+        } else if let Some(source) = source.filter(|_| !has_history) {
             self.undo_log.iter().try_for_each(|log| log.add_cache_change(source, LAST_EPOCH))?;
             self.record_rewrite(source, LAST_EPOCH)?;
         }
-        target.filter(|_| is_change).map_or(Ok(()), |path| self.record_change(path))?;
+        if let Some(path) = target {
+            self.record_change(path)?;
+            self.changes.entry(path.into()).and_modify(|it| it.logs_overwrites |= logs_overwrites);
+        }
         if self.changes.len() > 2 * self.pruned_count + 4 * MAX_ABSENT_COUNT {
             self.prune_absent_paths();
         }
-        Ok(())
+        Ok(logs_overwrites)
+    }
+
+    /// Returns the history of the file at `path`. If the job has not used that path yet, it starts one, in
+    /// the part of the undo log that covers `saved_path`.
+    fn find_history(&self, path: &Path, saved_path: &Path) -> io::Result<Option<InodeHistory>> {
+        let undo_log = self.undo_log.as_ref().filter(|_| self.is_imaged || self.may_use_images);
+        let file =
+            path.symlink_metadata().ok().filter(|it| it.is_file() && !is_restored_file(path));
+        let Some((undo_log, file)) = undo_log.zip(file) else { return Ok(None) };
+        // Another agent starts a history before it adds the entry.
+        let has_entry = undo_log.has_entry(path);
+        match undo_log.find_history(&file) {
+            None if !has_entry => undo_log.start_history(saved_path, &file),
+            history => Ok(history),
+        }
+    }
+
+    /// Runs before `call` changes `path`. Returns whether the file has a history, unless `call` is a rename.
+    fn update_history(
+        &self,
+        call: &PathCall,
+        source: Option<&Path>,
+        path: &Path,
+    ) -> io::Result<bool> {
+        let is_link_change = match call {
+            PathCall::Link { .. } | PathCall::RemoveFile { .. } => true,
+            PathCall::Open { .. } | PathCall::ChangeAttributes { .. } => false,
+            _ => return Ok(false),
+        };
+        let Some(history) = self.find_history(source.unwrap_or(path), path)? else {
+            return Ok(false);
+        };
+        if !is_link_change {
+            history.add_name(path)?;
+            history.add_version(path, self.get_last_epoch(), self.published_epoch)?;
+        } else if matches!(call, PathCall::Link { .. }) {
+            source.map_or(Ok(()), |source| history.add_name(source))?;
+            history.add_link_change(path, self.get_last_epoch())?;
+        } else {
+            self.record_name_removal(&history, path)?;
+        }
+        Ok(true)
+    }
+
+    fn record_name_removal(&self, history: &InodeHistory, path: &Path) -> io::Result<()> {
+        match path.symlink_metadata().is_ok_and(|file| file.nlink() == 1) {
+            true => history.remove_history(),
+            false => history.add_link_change(path, self.get_last_epoch()),
+        }
+    }
+
+    /// A path is `None` if images do not save it.
+    fn rename_in_histories(&self, source: Option<&Path>, target: Option<&Path>) -> io::Result<()> {
+        if let Some(target) = target.filter(|_| !source.is_some_and(is_restored_file))
+            && let Some(history) = self.find_history(target, target)?
+        {
+            self.record_name_removal(&history, target)?;
+        }
+        let Some(source) = source else { return Ok(()) };
+        match (self.find_history(source, source)?, target) {
+            (Some(history), Some(target)) => [source, target]
+                .into_iter()
+                .try_for_each(|path| history.add_link_change(path, self.get_last_epoch())),
+            (Some(history), None) => self.record_name_removal(&history, source),
+            (None, _) => Ok(()),
+        }
     }
 
     /// The scripts of all ranks that ask for one new directory count as its creators.
     fn is_new(&self, path: &Path) -> bool {
         let undo_log = self.undo_log.as_ref().filter(|_| !self.is_imaged && self.may_use_images);
         is_absent(path) || undo_log.is_some_and(|log| path.is_dir() && log.was_absent(path))
+    }
+
+    /// Returns whether `call`, which does not come from a rank's lower half, cannot be that of an MPI library. A
+    /// child can start an MPI of its own, and a wrapper script can prepare a directory for the rank's.
+    pub fn is_program_call(&self, call: &PathCall, process_id: u32) -> bool {
+        let is_mpi_library = |path: &Path| {
+            let name = path.file_name().unwrap_or_default().as_bytes();
+            MPI_LIBRARY_PREFIXES.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+        };
+        let lacks_mpi =
+            |maps: Vec<u8>| !iterate_entries(&maps).any(|it| is_mpi_library(it.get_path()));
+        self.is_imaged && self.is_rank_call
+            || (self.is_imaged || self.may_use_images && matches!(call, PathCall::Open { .. }))
+                && fs::read(format!("/proc/{process_id}/maps")).is_ok_and(lacks_mpi)
     }
 
     /// Returns whether `call` can create or write `path`. `mkdir -p` does not create MPI's directory.
@@ -183,20 +318,18 @@ impl TemporaryPaths {
         let is_before_images = !self.is_imaged;
         let change = self.changes.get(path).copied().unwrap_or_else(|| Change {
             is_new: self.is_new(path),
-            is_before_images,
-            is_repeated: is_before_images,
+            logs_overwrites: false,
             has_undo_entry: false,
             cache_epoch: None,
             rewrite_epoch: None,
             cut_length: None,
-            first_call_index: self.call_count,
             call_index: 0,
         });
         let change = self.changes.entry(path.into()).or_insert(change);
         change.call_index = self.call_count;
-        if let Some(undo_log) =
-            self.undo_log.as_ref().filter(|_| self.is_imaged || self.may_use_images)
-            && !change.has_undo_entry
+        if let Some(undo_log) = self.undo_log.as_ref().filter(|_| {
+            self.is_imaged || self.may_use_images || change.is_new && !self.uses_regions
+        }) && !change.has_undo_entry
         {
             let entry = is_before_images.then(|| path.symlink_metadata().ok()).flatten();
             let length = entry.filter(|entry| entry.is_file()).map_or(0, |entry| entry.len());
@@ -212,15 +345,10 @@ impl TemporaryPaths {
                 change.has_undo_entry = undo_log.add_uncopied_file(path)?;
             }
         }
-        // A repeated wrapper script needs the original.
-        let is_repeated = is_before_images && !self.is_rank_call;
-        if is_repeated || !self.is_append_call {
-            self.record_rewrite(
-                path,
-                if is_repeated { LAST_EPOCH } else { self.get_last_epoch() },
-            )?;
+        if !self.is_logged_call {
+            self.record_rewrite(path, self.get_last_epoch())?;
         }
-        self.record_cache_change(path, if is_repeated { LAST_EPOCH } else { self.cut_epoch })
+        self.record_cache_change(path, self.cut_epoch)
     }
 
     /// Returns the epoch of the last cut that the rank has passed or resumed.
@@ -247,12 +375,12 @@ impl TemporaryPaths {
         Ok(())
     }
 
-    /// Runs after [`Self::record_call`] if `process_id` opens `path` to append to it. `respare verify` reads
-    /// the logs in `verify_directory`.
+    /// Runs after [`Self::record_call`] if `opener` opens `path` to append to it or to overwrite it.
+    /// `respare verify` reads the logs in `verify_directory`.
     pub fn start_append_log(
         &mut self,
         path: &Path,
-        mut process_id: Option<u32>,
+        mut opener: Option<Opener>,
         verify_directory: Option<PathBuf>,
     ) -> io::Result<()> {
         let Some(undo_log) = &self.undo_log else { return Ok(()) };
@@ -269,7 +397,7 @@ impl TemporaryPaths {
                 // The last generation has shown that the rank's writes are recorded.
                 let marker =
                     cache_entries::get_shared_marker_path(&entry_path, undo_log.resumed_epoch);
-                process_id.take_if(|_| self.is_rank_call && marker.exists());
+                opener.take_if(|_| self.is_rank_call && marker.exists());
                 directory
             }
         };
@@ -286,18 +414,33 @@ impl TemporaryPaths {
             epoch,
             file_length: cut_length.unwrap_or_else(|| read_length(path)),
         };
-        self.append_logs.select_log(path, &start, process_id)
+        if let Some(directory) = &link_directory
+            && self.changes.get(path).is_some_and(|change| change.logs_overwrites)
+        {
+            fs::write(directory.join(OVERWRITES_MARKER), "")?;
+        }
+        self.append_logs.select_log(path, &start, opener)
     }
 
-    /// Runs after a cut or a restore, before the rank `process_id` continues.
-    pub fn start_held_append_logs(&mut self, process_id: u32) -> Result<()> {
-        // The first call can follow a restore, which opens and maps files without a call on their paths.
-        if !std::mem::replace(&mut self.has_continued, true) {
-            self.record_held_files(process_id)?;
-        }
-        for path in std::mem::take(&mut self.held_append_paths) {
-            let process_id = (!self.append_logs.has_recorded_write(&path)).then_some(process_id);
-            self.start_append_log(&path, process_id, None).context("log the appends to", &path)?;
+    /// Runs after a cut or a restore, before the rank's processes continue.
+    pub fn finish_cut(&mut self, process_ids: &[u32]) -> Result<()> {
+        // A restore opens and maps files without a call on their paths.
+        for HeldFile { path, process_id, access } in self.record_held_files(process_ids)? {
+            if let Some(history) = self.find_history(&path, &path).context("inspect", &path)? {
+                let result =
+                    history.add_version(&path, self.get_last_epoch(), self.published_epoch);
+                result.context("record a change of", &path)?;
+            }
+            let logs = self.append_logs.summarize_logs(&path);
+            let is_recorded = match access {
+                HeldAccess::Append { offset } => {
+                    logs.has_write || [0, logs.last_seek_offset].contains(&offset)
+                }
+                HeldAccess::Overwrite => true,
+                HeldAccess::Unlogged => continue,
+            };
+            let opener = (!is_recorded).then_some(Opener::Holder(process_id));
+            self.start_append_log(&path, opener, None).context("log the writes to", &path)?;
         }
         self.append_logs.remove_expired_logs(self.published_epoch);
         Ok(())
@@ -319,25 +462,31 @@ impl TemporaryPaths {
         Ok(())
     }
 
-    /// A file that `process_id` holds open or maps can change without a call on its path.
-    fn record_held_files(&mut self, process_id: u32) -> Result<()> {
-        self.held_append_paths.clear();
-        let descriptors = tolerate_exit(list_descriptors(process_id), process_id)?;
-        let writers = descriptors.iter().filter(|descriptor| descriptor.is_writable);
-        let maps = tolerate_exit(fs::read(format!("/proc/{process_id}/maps")), process_id)?;
-        let mapped_paths = iterate_entries(&maps).filter(|it| it.is_shared).map(|it| it.get_path());
-        let writers = writers.map(|descriptor| (&*descriptor.path, Some(descriptor.number)));
-        for (path, descriptor) in writers.chain(mapped_paths.map(|path| (path, None))) {
-            self.record_cache_change(path, LAST_EPOCH)?;
-            if self.changes.contains_key(path)
-                && descriptor.is_some_and(|number| has_append_flag(process_id, number))
-            {
-                self.held_append_paths.push(path.into());
-            } else {
-                self.record_rewrite(path, LAST_EPOCH)?;
+    /// A file that a process holds open or maps can change without a call on its path.
+    fn record_held_files(&mut self, process_ids: &[u32]) -> Result<Vec<HeldFile>> {
+        let mut files = Vec::new();
+        for &process_id in process_ids {
+            let descriptors = tolerate_exit(list_descriptors(process_id), process_id)?;
+            let writers = descriptors.iter().filter(|descriptor| descriptor.is_writable);
+            let maps = tolerate_exit(fs::read(format!("/proc/{process_id}/maps")), process_id)?;
+            let mapped_paths =
+                iterate_entries(&maps).filter(|it| it.is_shared).map(|it| it.get_path());
+            let writers = writers.map(|descriptor| (&*descriptor.path, Some(descriptor.number)));
+            for (path, descriptor) in writers.chain(mapped_paths.map(|path| (path, None))) {
+                let Some(change) = self.changes.get(path) else { continue };
+                let access = match descriptor.map(|number| read_append_offset(process_id, number)) {
+                    Some(Some(offset)) => HeldAccess::Append { offset },
+                    Some(None) if change.logs_overwrites => HeldAccess::Overwrite,
+                    _ => HeldAccess::Unlogged,
+                };
+                self.record_cache_change(path, LAST_EPOCH)?;
+                if access == HeldAccess::Unlogged {
+                    self.record_rewrite(path, LAST_EPOCH)?;
+                }
+                files.push(HeldFile { path: path.into(), process_id, access });
             }
         }
-        Ok(())
+        Ok(files)
     }
 
     /// Runs at a cut.
@@ -346,7 +495,7 @@ impl TemporaryPaths {
             return Ok(());
         }
         self.changes.iter_mut().for_each(|(path, it)| it.cut_length = Some(read_length(path)));
-        self.record_held_files(process_id)?;
+        self.record_held_files(&[process_id])?;
         for path in std::mem::take(&mut self.recent_paths) {
             if let Some(entry_path) =
                 self.undo_log.as_ref().and_then(|log| log.find_entry_path(&path))
@@ -365,32 +514,17 @@ impl TemporaryPaths {
     }
 
     /// A directory moves with all its entries, also those that the rank has not changed.
-    fn record_rename(&mut self, source: &Path, target: Option<&Path>) -> Result<()> {
-        self.record_change(source)?;
-        if let Some(target) = target {
-            self.record_change(target)?;
-            // A restore renames what the repeated script has created under a new name.
-            let is_repeated =
-                self.changes.get(source).is_some_and(|change| change.is_before_images);
-            self.changes
-                .entry(target.into())
-                .and_modify(|change| change.is_repeated |= is_repeated);
-        }
-        if source.symlink_metadata().is_ok_and(|entry| entry.is_dir()) {
-            for entry in fs::read_dir(source).into_iter().flatten().flatten() {
+    fn record_rename(&mut self, source: Option<&Path>, target: Option<&Path>) -> Result<()> {
+        let Some(path) = source.or(target) else { return Ok(()) };
+        self.rename_in_histories(source, target).context("record a change of", path)?;
+        source.into_iter().chain(target).try_for_each(|path| self.record_change(path))?;
+        if source.is_some() && path.symlink_metadata().is_ok_and(|entry| entry.is_dir()) {
+            for entry in fs::read_dir(path).into_iter().flatten().flatten() {
                 let target = target.map(|target| target.join(entry.file_name()));
-                self.record_rename(&entry.path(), target.as_deref())?;
+                self.record_rename(Some(&entry.path()), target.as_deref())?;
             }
         }
         Ok(())
-    }
-
-    /// Lists the paths below `directory` that the rank's processes have changed, if they have created it.
-    pub fn list_paths_in_new_directory(&self, directory: &Path) -> Vec<&PathBuf> {
-        let is_new = self.changes.get(directory).is_some_and(|change| change.is_new);
-        self.iterate_paths_after(directory)
-            .take_while(|path| is_new && path.starts_with(directory))
-            .collect()
     }
 
     pub fn iterate_paths_after(&self, start: &Path) -> impl Iterator<Item = &PathBuf> {
@@ -400,9 +534,10 @@ impl TemporaryPaths {
     }
 
     fn prune_absent_paths(&mut self) {
-        let absent_changes = self.changes.iter().filter(|(path, change)| {
-            !change.is_repeated && (change.is_new || !change.has_undo_entry) && is_absent(path)
-        });
+        let absent_changes = self
+            .changes
+            .iter()
+            .filter(|(path, change)| (change.is_new || !change.has_undo_entry) && is_absent(path));
         let mut call_indices: Vec<_> =
             absent_changes.map(|(_, change)| change.call_index).collect();
         call_indices.sort_unstable();
@@ -430,22 +565,61 @@ impl TemporaryPaths {
         encode_paths(self.iterate_paths_after(start))
     }
 
-    /// Answers `Operation::ListCreatedPaths`.
-    pub fn encode_created_paths(&self, start_index: usize) -> Vec<u8> {
-        let mut changes = Vec::from_iter(&self.changes);
-        changes.retain(|(_, change)| change.is_new && change.is_before_images);
-        changes.sort_unstable_by_key(|(_, change)| change.first_call_index);
-        encode_paths(changes.into_iter().skip(start_index).map(|(path, _)| path))
-    }
-
-    /// Answers `Operation::AnnounceRegions`. Such a rank can roll back in place, and keeps its files.
-    pub fn discard_undo_entries(&mut self) {
+    /// Answers `Operation::AnnounceRegions`. No snapshot holds the rank's files, so a rollback only removes the
+    /// paths that the job creates again. A rank that can roll back in place keeps all.
+    pub fn switch_to_regions(
+        &mut self,
+        process_id: u32,
+        can_roll_back_in_place: bool,
+    ) -> Result<()> {
         self.may_use_images = false;
+        self.uses_regions = true;
+        self.undoes_creations = !can_roll_back_in_place;
+        let Some(undo_log) = &self.undo_log else { return Ok(()) };
+        let held_paths = tolerate_exit(list_writable_paths(process_id), process_id)?;
         for (path, change) in &mut self.changes {
-            if std::mem::take(&mut change.has_undo_entry) {
-                self.undo_log.iter().for_each(|undo_log| undo_log.remove_entry(path));
+            if let Some(history) =
+                path.symlink_metadata().ok().and_then(|it| undo_log.find_history(&it))
+            {
+                history.remove_history().context("remove the history of", path)?;
+            }
+            // Other processes can share a file to which the job has only appended.
+            let is_created_again = self.undoes_creations
+                && change.is_new
+                && change.rewrite_epoch.is_some()
+                && !held_paths.contains(path);
+            if !is_created_again && std::mem::take(&mut change.has_undo_entry) {
+                undo_log.remove_entry(path);
             }
         }
+        Ok(())
+    }
+
+    /// Replaces the rest of [`Self::record_call`] for a rank with regions.
+    fn record_creation(
+        &self,
+        call: &PathCall,
+        source: Option<&Path>,
+        target: Option<&Path>,
+    ) -> Result<()> {
+        let Some(undo_log) = &self.undo_log else { return Ok(()) };
+        if let (PathCall::Rename { .. }, Some(source)) = (call, source) {
+            undo_log.remove_entry(source);
+        }
+        let Some(path) = target else { return Ok(()) };
+        if is_absent(path) {
+            if self.may_create_path(call, path) && !is_append_open(call) {
+                undo_log.add_creation(path, self.get_last_epoch())?;
+            }
+        } else if !path.is_dir() || matches!(call, PathCall::RemoveDirectory { .. }) {
+            // The repeated creation would lack what a saved step has written.
+            if matches!(call, PathCall::RemoveFile { .. } | PathCall::RemoveDirectory { .. })
+                || undo_log.was_absent(path)
+            {
+                undo_log.remove_entry(path);
+            }
+        }
+        Ok(())
     }
 }
 

@@ -136,12 +136,9 @@ impl Timeline {
         clients.values_mut().try_for_each(|client| client.check_cut(&self.workspace))?;
         self.step_files.check_accesses()?;
         self.workspace.adopt_segment_neighbors(is_final)?;
-        if is_final {
-            self.workspace.publish_new_names(clients)?;
-            self.workspace.remove_hidden_link_targets()?;
-        } else {
+        if !is_final {
             clients.values().try_for_each(Client::check_background_files)?;
-            self.workspace.save_initial_record()?;
+            self.workspace.save_initial_record(clients.values().all(Client::uses_images))?;
         }
         let cuts = clients.iter_mut().map(|(&rank, client)| (rank, client.read_cut(is_final)));
         self.pending_seals.insert(epoch, PendingSeal { is_final, cuts: cuts.collect() });
@@ -161,8 +158,7 @@ impl Timeline {
         {
             let is_abstention = self.rounds.start_round();
             if round == Round::Reset {
-                self.workspace.pair_changed_arguments()?;
-                self.workspace.pair_link_targets()?;
+                self.workspace.check_repetition()?;
             }
             let usages = if is_abstention || round == Round::Start {
                 Usages::new()
@@ -311,7 +307,8 @@ impl Timeline {
                     self.finish_seal(epoch, clients)
                 } else {
                     self.workspace.seal_imports(None)?;
-                    self.workspace.finish_repetition()
+                    self.workspace.finish_repetition();
+                    Ok(())
                 }
             }
         }

@@ -8,9 +8,11 @@
 //! The agent that applies the log can be paused, and resume after another one has applied it and
 //! started ranks. It therefore reaches every path through a link to `/`, which its successor removes.
 
+mod in_place;
+
 use std::cmp::Reverse;
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
@@ -27,8 +29,10 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use self::in_place::InPlaceUndo;
 use crate::append_log::{ForeignAppends, fence_log, list_logs, remove_logs};
 use crate::cache_entries;
+use crate::inode_history::InodeHistory;
 use crate::location::UnstagedDirectories;
 use crate::path_status::{
     find_entry, has_symbolic_link_ancestor, is_absent, may_be_writable, tolerate_unreachable,
@@ -44,10 +48,22 @@ const LINK_PREFIX: &str = "root";
 #[derive(Serialize, Deserialize)]
 enum Original {
     Absent,
-    Directory { mode: u32 },
-    SymbolicLink { target: Vec<u8> },
-    File { mode: u32, modification_time: SystemTime },
-    UncopiedFile { length: u64, modification_time: SystemTime },
+    Directory {
+        mode: u32,
+    },
+    SymbolicLink {
+        target: Vec<u8>,
+    },
+    File {
+        mode: u32,
+        modification_time: SystemTime,
+    },
+    UncopiedFile {
+        length: u64,
+        modification_time: SystemTime,
+    },
+    /// No snapshot of regions holds the path, so only a rollback to this epoch or an earlier one removes it.
+    AbsentAtCut(Epoch),
 }
 
 /// The log of one job, as one generation sees it.
@@ -100,6 +116,17 @@ impl UndoLog {
         self.create_entry(path, false)
     }
 
+    /// Runs before a rank with regions creates `path` after the cut of `epoch`.
+    pub fn add_creation(&self, path: &Path, epoch: Epoch) -> Result<bool> {
+        let entry_path = self.find_entry_path(path);
+        let Some(entry_path) = entry_path.filter(|_| path.parent().is_some_and(may_be_writable))
+        else {
+            return Ok(false);
+        };
+        persist_entry(&entry_path, path, Original::AbsentAtCut(epoch), None)
+            .context("record the creation of", path)
+    }
+
     fn create_entry(&self, path: &Path, keeps_content: bool) -> Result<bool> {
         let Some(entry_path) = self.find_entry_path(path) else { return Ok(false) };
         // The rename of a directory creates it together with its entries.
@@ -132,11 +159,25 @@ impl UndoLog {
         self.find_entry_path(path).is_some_and(|entry_path| entry_path.exists())
     }
 
-    /// Returns whether the next generation has already removed this one's appends from `path`.
-    pub fn has_undone_appends(&self, path: &Path) -> bool {
+    /// Returns whether the next generation has already undone this one's changes of `path` for good.
+    pub fn is_kept_by_successor(&self, path: &Path) -> bool {
         let generation = Generation(self.generation.0 + 1);
         let is_kept = |entry_path: PathBuf| cache_entries::is_kept(&entry_path, generation);
         self.find_entry_path(path).is_some_and(is_kept)
+    }
+
+    pub fn find_history(&self, file: &Metadata) -> Option<InodeHistory> {
+        let histories =
+            self.list_directories().map(|it| InodeHistory::new(&it, self.generation, file));
+        histories.into_iter().find(InodeHistory::is_started)
+    }
+
+    /// Starts the history of `file` in the part of the log that covers `path`.
+    pub fn start_history(&self, path: &Path, file: &Metadata) -> io::Result<Option<InodeHistory>> {
+        let Some(entry_path) = self.find_entry_path(path) else { return Ok(None) };
+        let directory = entry_path.parent().expect("an entry lies in a directory");
+        let result = tolerate_unreachable(create_log_directory(directory))?;
+        Ok(result.map(|()| InodeHistory::new(directory, self.generation, file)))
     }
 
     pub fn is_in_cache(&self, path: &Path) -> bool {
@@ -186,13 +227,24 @@ impl UndoLog {
 
     /// Applies and removes the entries of earlier generations.
     pub fn undo_earlier_generations(&self) -> Result<()> {
+        // A history can replace entries in any directory.
+        for directory in self.list_directories() {
+            Self::run_exclusively(&directory, |link| {
+                InPlaceUndo::apply_histories(self, &directory, link)
+            })
+            .context("undo the changes listed in", &directory)?;
+        }
         self.list_directories().try_for_each(|directory| {
-            self.apply_directory(&directory).context("undo the changes listed in", &directory)
+            Self::run_exclusively(&directory, |link| self.apply_entries(&directory, link))
+                .context("undo the changes listed in", &directory)
         })
     }
 
     /// No agent may start a rank while another one can still apply an entry.
-    fn apply_directory(&self, directory: &Path) -> io::Result<()> {
+    fn run_exclusively(
+        directory: &Path,
+        apply: impl Fn(&RootLink) -> io::Result<()>,
+    ) -> io::Result<()> {
         while is_own_directory(directory)? {
             let (lock, started_at) = (File::open(directory)?, Instant::now());
             while flock(&lock, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK)
@@ -201,7 +253,7 @@ impl UndoLog {
                 std::thread::sleep(LOCK_RETRY_DELAY);
             }
             let link = RootLink::create(directory)?;
-            let result = self.apply_entries(directory, &link);
+            let result = apply(&link);
             if link.remove()? {
                 return result;
             }
@@ -221,7 +273,11 @@ impl UndoLog {
             {
                 // Removals come first and begin with the deepest path; creations end with it.
                 let depth = path.iter().count() as isize;
-                let order = if matches!(original, Original::Absent) { -depth } else { depth };
+                let order = if matches!(original, Original::Absent | Original::AbsentAtCut(_)) {
+                    -depth
+                } else {
+                    depth
+                };
                 entries.push((Reverse(generation), order, entry.path()));
             }
         }
@@ -246,19 +302,24 @@ impl UndoLog {
                 {
                     cache_entries::keep_path(&link.get_path(&entry_path), &path, self.generation)?;
                 } else if !is_redirected
+                    && !matches!(original, Original::AbsentAtCut(epoch) if epoch < self.resumed_epoch)
                     && (self.resumed_epoch == Epoch(0)
                         || !matches!(original, Original::UncopiedFile { .. }))
                 {
                     let path = link.get_path(&path);
                     run_with_writable_parent(&path, || restore_original(&path, original, content))?;
                 }
-                let logs = link.get_path(&cache_entries::get_append_logs_path(&entry_path));
-                // `respare verify` needs the logs of the appends that remain.
-                remove_logs(&logs, |epoch| epoch >= self.resumed_epoch || !logs.is_symlink())?;
-                fs::remove_file(link.get_path(&entry_path))?;
+                self.remove_applied_entry(&entry_path, link)?;
             }
         }
         Ok(())
+    }
+
+    fn remove_applied_entry(&self, entry_path: &Path, link: &RootLink) -> io::Result<()> {
+        let logs = link.get_path(&cache_entries::get_append_logs_path(entry_path));
+        // `respare verify` needs the logs of the appends that remain.
+        remove_logs(&logs, |epoch| epoch >= self.resumed_epoch || !logs.is_symlink())?;
+        fs::remove_file(link.get_path(entry_path))
     }
 
     /// Removes from `path` what the job has appended since the resumed cut, if that is its only change and
@@ -272,7 +333,8 @@ impl UndoLog {
         let (epoch, linked_path) = (self.resumed_epoch, link.get_path(path));
         let Some(new_entry_path) = self.find_entry_path(path) else { return Ok(false) };
         let Ok(mut file) = File::open(&linked_path) else { return Ok(false) };
-        if file.metadata()?.nlink() > 1 || !cache_entries::has_only_appends(entry_path, epoch) {
+        if file.metadata()?.nlink() > 1 || !cache_entries::has_only_logged_writes(entry_path, epoch)
+        {
             return Ok(false);
         }
         let logs = list_logs(&cache_entries::get_append_logs_path(entry_path), |it| it >= epoch)?;
@@ -376,6 +438,16 @@ fn write_entry(entry_path: &Path, path: &Path, keeps_content: bool) -> io::Resul
             _ => return Ok(false),
         },
     };
+    persist_entry(entry_path, path, original, content)
+}
+
+/// Returns `false` if `entry_path` exists.
+fn persist_entry(
+    entry_path: &Path,
+    path: &Path,
+    original: Original,
+    content: Option<File>,
+) -> io::Result<bool> {
     let directory = entry_path.parent().expect("an entry lies in a directory");
     create_log_directory(directory)?;
     let mut entry = NamedTempFile::new_in(directory)?;
@@ -432,7 +504,7 @@ fn restore_original(
         tolerate_unreachable(result.tolerate(ErrorKind::DirectoryNotEmpty)).map(drop)
     };
     match original {
-        Original::Absent => remove_path()?,
+        Original::Absent | Original::AbsentAtCut(_) => remove_path()?,
         Original::UncopiedFile { length, modification_time } => {
             let revision = find_entry(path)?.map(|entry| (entry.len(), entry.modified().ok()));
             if revision != Some((length, Some(modification_time))) {

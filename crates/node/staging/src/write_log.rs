@@ -101,7 +101,10 @@ impl WriteLogs {
         if self.locations.len() >= PRUNING_COUNT {
             self.locations.retain(|(id, _)| fs::exists(format!("/proc/{id}")).unwrap_or(true));
         }
-        self.locations.push((process_id, address));
+        // A member announces the log of a new lower half at every cut.
+        if !self.locations.contains(&(process_id, address)) {
+            self.locations.push((process_id, address));
+        }
     }
 
     /// Starts a new interval. The rank must not have written a staged file in the one that it drops.

@@ -1,4 +1,4 @@
-//! Removes the logged writes of a run of `respare verify` from a file that another process has written too.
+//! Removes the logged writes of the job from a file that another process has written too.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
@@ -6,6 +6,16 @@ use std::os::unix::fs::FileExt;
 
 use crate::append_log::{Overwrite, Writes};
 use crate::readers::compare_content;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reversal {
+    /// The file has only the other process's writes now.
+    Done,
+    /// No other process has written the file.
+    OnlyOwnWrites,
+    /// The job's bytes cannot be told from those of another process.
+    Ambiguous,
+}
 
 /// Returns whether each byte that `overwrites` cover has a logged value or the one of `original`, which a
 /// write that was killed or rolled back leaves.
@@ -58,20 +68,21 @@ fn find_extended_length(overwrites: &[Overwrite<'_>], length: u64) -> Option<u64
 
 /// Undoes `writes` in `file`, which was equal to `original` before them and which `writer` writes.
 ///
-/// Returns `false` if no other process has written `file`, or if its bytes cannot be told from those of
-/// `writes`. The caller must then restore all of `original`.
+/// Unless it returns [`Reversal::Done`], the caller must restore all of `original`.
 pub fn revert_writes(
     mut writes: Writes<'_>,
     mut original: &File,
     mut file: &File,
     writer: &File,
-) -> io::Result<bool> {
+) -> io::Result<Reversal> {
     let (length, mut overwrites) =
         (original.metadata()?.len(), std::mem::take(&mut writes.overwrites));
     if file.metadata()?.len() < length || !verify_overwrites(&mut overwrites, original, file)? {
-        return Ok(false);
+        return Ok(Reversal::Ambiguous);
     }
-    let Some(tail_start) = find_extended_length(&overwrites, length) else { return Ok(false) };
+    let Some(tail_start) = find_extended_length(&overwrites, length) else {
+        return Ok(Reversal::Ambiguous);
+    };
     for write in &overwrites {
         writer
             .write_all_at(&read_range(original, write.offset, write.bytes.len())?, write.offset)?;
@@ -80,12 +91,14 @@ pub fn revert_writes(
     let is_overwritten = !compare_content(original, file.take(length))?;
     let tail = read_range(file, tail_start, usize::MAX)?;
     let Some(mut bytes) = writes.subtract_appends(&tail, tail_start, is_overwritten) else {
-        return Ok(false);
+        return Ok(Reversal::Ambiguous);
     };
     // An editor that has inserted bytes has also moved those of `overwrites`.
     let may_be_shifted = is_overwritten && !bytes.is_empty() && !overwrites.is_empty();
-    if may_be_shifted || !is_overwritten && bytes.is_empty() {
-        return Ok(false);
+    if may_be_shifted {
+        return Ok(Reversal::Ambiguous);
+    } else if !is_overwritten && bytes.is_empty() {
+        return Ok(Reversal::OnlyOwnWrites);
     }
     writer.write_all_at(&bytes, length)?;
     // The other process can still append.
@@ -93,5 +106,5 @@ pub fn revert_writes(
         writer.write_all_at(&bytes, length)?;
     }
     writer.set_len(length + bytes.len() as u64)?;
-    writer.sync_all().map(|()| true)
+    writer.sync_all().map(|()| Reversal::Done)
 }

@@ -1,17 +1,18 @@
-//! The memory budget, and the buffers that are set aside for the ranks' next snapshots.
+//! The buffers that are set aside for the ranks' next snapshots.
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
-use bytesize::ByteSize;
-use respare_shard::{AllocationError, BufferDescription, SlotList, SlotLoan, run_in_background};
+use respare_shard::{
+    AllocationError, BufferDescription, SlotList, SlotLoan, run_in_background,
+    wait_for_background_drops, wait_for_superseded_shards,
+};
 use respare_types::Rank;
 use respare_types::ranks::CheckpointMode;
 
 use crate::event_loop::Input;
 use crate::generation::Worker;
-use crate::rank::LocalRank;
 
 pub(crate) enum NextBuffer {
     Absent,
@@ -41,43 +42,6 @@ fn run_on_snapshots(
 }
 
 impl Worker {
-    /// Returns the memory that the live state and the shards need in `mode`.
-    fn compute_required_bytes(&self, mode: CheckpointMode) -> u64 {
-        self.sum_required_bytes(mode, |rank| rank.size.total_bytes)
-    }
-
-    /// Like `compute_required_bytes`, for snapshots of the lengths that `get_length` returns.
-    pub(crate) fn sum_required_bytes(
-        &self,
-        mode: CheckpointMode,
-        get_length: fn(&LocalRank) -> usize,
-    ) -> u64 {
-        let region_copy_count = mode.get_copy_count() as usize;
-        // Restart files are a copy from the start, of a live state that is about as large.
-        let ranks = self.ranks.iter();
-        ranks
-            .map(|rank| region_copy_count * get_length(rank) + 3 * rank.restart_file_bytes)
-            .sum::<usize>() as u64
-    }
-
-    pub(crate) fn is_within_budget(&self, mode: CheckpointMode) -> bool {
-        self.compute_required_bytes(mode) <= self.context.config.memory_budget_bytes
-    }
-
-    pub(crate) fn report_exceeded_budget(&self, mode: CheckpointMode) {
-        let advice = match self.is_within_budget(CheckpointMode::Blocking) {
-            true => "use --checkpoint-mode blocking or auto",
-            false => "lower --ranks-per-node or the size of the state",
-        };
-        self.context.emit_node_fault(format!(
-            "not enough memory: the state of its {} ranks and its checkpoints need {} in {mode} \
-             mode, but {} are available; {advice}",
-            self.ranks.len(),
-            ByteSize(self.compute_required_bytes(mode)),
-            ByteSize(self.context.config.memory_budget_bytes),
-        ));
-    }
-
     /// Moves the first touch of new buffers out of the next stall, if memory allows.
     pub(crate) fn prepare_buffers_for_next_epoch(&mut self) {
         if self.can_prepare_buffers() {
@@ -92,7 +56,8 @@ impl Worker {
             false => CheckpointMode::Blocking,
         };
         let expected_mode = self.checkpoints.latest_mode.or(self.context.config.checkpoint_mode);
-        self.is_within_budget(mode)
+        !self.preallocation.is_outgrown
+            && self.is_within_budget(mode)
             && (mode == CheckpointMode::Blocking || expected_mode != Some(CheckpointMode::Blocking))
     }
 
@@ -101,8 +66,11 @@ impl Worker {
     }
 
     /// Fits the stores of the saved snapshots to the recent changes, if memory allows.
-    pub(crate) fn resize_stores(&self) {
-        if self.is_within_budget(CheckpointMode::Background) {
+    pub(crate) fn resize_stores(&mut self) {
+        self.measure_memory();
+        if self.needs_room_for_growth() {
+            self.free_unused_buffers();
+        } else if self.is_within_budget(CheckpointMode::Background) {
             let saved = self.ranks.iter().filter_map(|rank| {
                 Some((self.checkpoints.find_saved_snapshot(rank.rank)?, rank.size.total_bytes))
             });
@@ -114,9 +82,10 @@ impl Worker {
     /// Sets aside slots for the expected size of the rank, at once or through `store_buffer`. They
     /// are in the store of its saved snapshot if possible, and otherwise in a buffer of the pool.
     pub(crate) fn prepare_buffer(&mut self, index: usize) {
+        let (exact_length, is_committing) = (self.get_copy_length(index), self.is_committing());
         let rank = &mut self.ranks[index];
-        let (number, length) = (rank.rank, rank.get_expected_bytes());
-        let is_forecast = length != rank.size.total_bytes;
+        let length = if is_committing { exact_length } else { rank.get_expected_bytes() };
+        let (number, is_forecast) = (rank.rank, length != exact_length);
         let base = self.checkpoints.find_saved_snapshot(number);
         match &rank.next_buffer {
             NextBuffer::Allocating => return,
@@ -135,6 +104,11 @@ impl Worker {
             None => pool.try_acquire(length, number).map(SlotLoan::from_buffer),
         };
         let acquire_loan = move || {
+            if is_committing {
+                // Blocking mode has no memory for the superseded snapshots beside the new ones.
+                wait_for_superseded_shards();
+                wait_for_background_drops();
+            }
             if let Some(base) = base {
                 drop(old_buffer.take_if(|_| base.can_store_successor(length)));
                 // A former spare or parity node has idle buffers, which the store cannot use.
@@ -178,8 +152,17 @@ impl Worker {
         match result {
             Ok(buffer) => self.ranks[index].next_buffer = NextBuffer::Ready(buffer),
             // The length was a forecast, or is outdated. The cut asks again for the exact one.
-            Err(error) if error.length != self.ranks[index].size.total_bytes => {
+            Err(error) if error.length != self.get_copy_length(index) => {
                 self.ranks[index].next_buffer = NextBuffer::Absent;
+            }
+            // The ranks have grown since the measurement. The next epoch measures again.
+            Err(error)
+                if error.source.kind() == io::ErrorKind::OutOfMemory
+                    && error.source.raw_os_error().is_none()
+                    && !self.is_committing() =>
+            {
+                self.ranks[index].next_buffer = NextBuffer::Absent;
+                self.refuse_missing_buffer(index, &error);
             }
             Err(error) => self.context.emit_node_fault(format!(
                 "not enough memory for the snapshot of rank {rank}: {error}; lower \
@@ -197,7 +180,10 @@ impl Worker {
             }
         }
         self.context.pool.trim(0);
-        if self.checkpoints.latest_mode == Some(CheckpointMode::Blocking) {
+        if self.checkpoints.latest_mode == Some(CheckpointMode::Blocking)
+            || self.has_memory_kill()
+            || self.needs_room_for_growth()
+        {
             let saved = self
                 .ranks
                 .iter()

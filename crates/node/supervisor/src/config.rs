@@ -36,6 +36,8 @@ pub struct SupervisorConfig {
     pub step_timeout: Option<Duration>,
     /// The memory that the live state and the snapshots of this node may occupy together.
     pub memory_budget_bytes: u64,
+    /// Set once the OOM killer has ended a local rank. Epochs then take as little memory as they can.
+    pub has_memory_kill: Arc<std::sync::atomic::AtomicBool>,
     /// The mode that the user has chosen; `None` for `auto`.
     pub checkpoint_mode: Option<CheckpointMode>,
     /// The kind that the user has chosen; `None` for `auto`.

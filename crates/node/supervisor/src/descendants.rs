@@ -39,10 +39,6 @@ pub(crate) fn signal_descendants(socket_name: &str, identities: Vec<RankIdentity
         let previous_count = killed_pids.len();
         for pid in list_candidates() {
             if read_tag(pid).is_some_and(|tag| tags.contains(&tag)) {
-                #[cfg(target_arch = "x86_64")]
-                if signal == Signal::CONT && !killed_pids.contains(&pid) {
-                    interrupted_calls::restart_interrupted_calls(pid);
-                }
                 let _ = kill_process(pid, signal);
                 killed_pids.insert(pid);
             }
@@ -51,6 +47,13 @@ pub(crate) fn signal_descendants(socket_name: &str, identities: Vec<RankIdentity
             return;
         }
     }
+}
+
+/// Continues the stopped process `pid`, but none of its descendants.
+pub(crate) fn continue_process(pid: Pid) {
+    #[cfg(target_arch = "x86_64")]
+    interrupted_calls::restart_interrupted_calls(pid);
+    let _ = kill_process(pid, Signal::CONT);
 }
 
 /// Returns the processes that the launch `identity` has started.

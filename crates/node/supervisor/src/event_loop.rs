@@ -76,6 +76,8 @@ pub(crate) enum TaskResult {
     AllWorkersWaited,
     GrowthSampleDue,
     HangDecided(Option<u8>),
+    LateCutReported(Vec<crate::late_cut::Report>),
+    ForcingDue,
     RestartFilesCopied(Rank, Result<TempDir, ReadError>),
     RestartFilesChecksummed(Epoch, Rank, io::Result<Vec<Part>>),
     CutAgreed {
@@ -116,6 +118,7 @@ pub(crate) struct Context {
     /// Created for the first rank that may need it.
     pub image_runtime: RefCell<Option<respare_image_launcher::ImageRuntime>>,
     pub dialer: Dialer,
+    pub lease_registry: crate::lease::LeaseRegistry,
     pub socket_name: String,
     /// This node's subdirectory of `config.ram_directory`, created on demand.
     pub ram_directory: PathBuf,

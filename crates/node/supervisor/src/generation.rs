@@ -24,6 +24,7 @@ use crate::event_loop::{Context, Input, ProcessInput, TaskResult};
 use crate::growth::Preallocation;
 use crate::hang::HangDetector;
 use crate::images::{JobLaunches, LaunchRuns};
+use crate::late_cut::LateCuts;
 use crate::rank::{LocalRank, RankProcess, Stage};
 use crate::signals::WorkerSignals;
 use crate::watchdog::Watchdog;
@@ -53,6 +54,7 @@ pub(crate) struct Worker {
     /// False while the process manager starts, and after a launch has failed.
     pub can_launch: bool,
     pub hang: HangDetector,
+    pub late_cuts: LateCuts,
     pub job_launches: JobLaunches,
     pub has_reported_computing: bool,
     /// Whether the output service has met an outage, which explains the later errors of ranks.
@@ -86,6 +88,7 @@ impl Worker {
             process_manager: None,
             can_launch: !context.config.mpi.is_enabled(),
             hang: HangDetector::default(),
+            late_cuts: LateCuts::default(),
             job_launches: JobLaunches::default(),
             has_reported_computing: false,
             has_output_failed: false,
@@ -115,6 +118,7 @@ impl Worker {
         assert_eq!(previous.plan.worker_index, self.plan.worker_index, "the worker index changed");
         self.stderr_tasks = previous.stderr_tasks;
         self.hang = previous.hang.create_successor();
+        self.late_cuts = previous.late_cuts.create_successor();
         self.job_launches = previous.job_launches;
         self.replaced_processes = previous.replaced_processes;
         self.watchdog.is_stalled = previous.watchdog.is_stalled;
@@ -202,7 +206,10 @@ impl Worker {
                 self.start_killing(waits_for_finalized)
             }
             RankCommand::SendSignal(delivery) => self.queue_signal(delivery),
-            RankCommand::HoldRanks { epoch } => self.hold_ranks(epoch),
+            RankCommand::HoldRanks { epoch, interval } => {
+                self.late_cuts.record_opening(epoch, interval);
+                self.hold_ranks(epoch);
+            }
             RankCommand::TakeSnapshot { epoch, cut } => self.take_snapshot(epoch, cut),
             RankCommand::CommitSnapshot { epoch, stop_requested } => {
                 self.commit_snapshot(epoch, stop_requested);
@@ -247,6 +254,8 @@ impl Worker {
             TaskResult::GrowthSampleDue => self.sample_growth(),
             TaskResult::AllWorkersWaited => self.confirm_waiting(),
             TaskResult::HangDecided(earlier_count) => self.finish_hang_round(earlier_count),
+            TaskResult::LateCutReported(reports) => self.finish_late_cut_round(&reports),
+            TaskResult::ForcingDue => self.force_ranks(),
             TaskResult::LaunchesOffered(launches) => self.accept_launches(&launches),
             TaskResult::RestartFilesCopied(rank, result) => self.finish_copying_files(rank, result),
             TaskResult::RestartFilesChecksummed(epoch, rank, result) => {
@@ -307,9 +316,16 @@ impl Worker {
                     matches!(greeting, Greeting::Join { can_roll_back_in_place: true, .. });
                 match process.open_session(&self.context, connection, is_in_place) {
                     Ok(()) => {
+                        process
+                            .get_control()
+                            .inspect(|it| self.late_cuts.publish_guards(&it.late_cut));
                         process.start_generation(&self.plan);
+                        let settings = std::mem::take(&mut process.settings);
                         let rank = &mut self.ranks[index];
                         rank.uses_images = matches!(greeting, Greeting::JoinWithImage { .. });
+                        if rank.uses_images {
+                            rank.send(&SupervisorMessage::Settings(settings), None);
+                        }
                         if let (Some(launch), Some(_)) = (rank.launch.clone(), self.plan.resume) {
                             rank.send(&SupervisorMessage::Relaunch(launch), None);
                         }
@@ -340,6 +356,7 @@ impl Worker {
                 tracing::debug!(rank = rank.rank.0, "generation {generation} started");
                 process.generation.set(generation);
                 (process.lent_buffer, process.lent_snapshot) = (None, None);
+                process.restart_directory = None;
                 rank.stage = Stage::Initializing;
                 for (message, socket) in std::mem::take(&mut rank.pending_channels) {
                     rank.send(&message, Some(socket));
@@ -355,6 +372,7 @@ impl Worker {
             (_, RankMessage::CutRefused { obstacle, is_transient }) => {
                 self.handle_refusal(index, &obstacle, is_transient);
             }
+            (_, RankMessage::FilesReferenced(files)) => self.record_referenced_files(files),
             (_, RankMessage::RestoreFailed) => self.reject_lent_snapshot(index),
             (_, RankMessage::RequestChannel { peer }) => self.open_channel(index, peer),
             (_, RankMessage::ChannelBroken { description }) => {
@@ -375,8 +393,12 @@ impl Worker {
                 self.finish_copy(index, table, started_at..finished_at);
             }
             (_, RankMessage::SnapshotDescribed(snapshot)) => {
-                self.store_live_snapshot(index, snapshot)
+                self.store_live_snapshot(index, snapshot, Default::default())
             }
+            (_, RankMessage::PackedSnapshotDescribed(snapshot, packing)) => {
+                self.store_live_snapshot(index, snapshot, *packing)
+            }
+            (_, RankMessage::ImageUnpacked { page_bytes }) => rank.size.total_bytes = page_bytes,
             (_, RankMessage::Finalizing) => {
                 rank.final_call_count = rank.get_control().map_or(0, ControlBlock::get_next_call);
                 rank.stage = Stage::Finalized;

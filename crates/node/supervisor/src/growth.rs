@@ -40,6 +40,8 @@ pub(crate) struct GrowthForecast {
     image_bytes: Option<usize>,
     /// The largest amount by which a forecast has exceeded its image.
     temporary_bytes: usize,
+    /// Whether the latest image is much larger than its predecessor.
+    pub is_growing: bool,
 }
 
 impl GrowthForecast {
@@ -64,6 +66,7 @@ impl GrowthForecast {
     /// Compares the forecast with the image. The temporary memory of an initialization, before
     /// which `latest_bytes` is 0, does not recur.
     fn record_image(&mut self, latest_bytes: usize, image_bytes: usize) {
+        self.is_growing = image_bytes > latest_bytes + latest_bytes / MIN_GROWTH_DIVISOR;
         if let Some(forecast) = self.image_bytes.filter(|_| latest_bytes > 0) {
             self.temporary_bytes = self.temporary_bytes.max(forecast.saturating_sub(image_bytes));
         }
@@ -88,12 +91,15 @@ impl LocalRank {
         self.growth.base_resident_bytes = self.read_resident_bytes().unwrap_or(usize::MAX);
     }
 
-    /// Reads counters that need no lock on the rank's memory map.
-    fn read_resident_bytes(&self) -> Option<usize> {
-        let pid = self.process.as_ref()?.get_rank_pid();
-        let pages = Process::new(pid as i32).and_then(|process| process.statm()).ok()?;
-        Some((pages.resident.saturating_sub(pages.shared) * procfs::page_size()) as usize)
+    pub(crate) fn read_resident_bytes(&self) -> Option<usize> {
+        read_anonymous_bytes(self.process.as_ref()?.get_rank_pid())
     }
+}
+
+/// Reads counters that need no lock on the memory map of `pid`.
+pub(crate) fn read_anonymous_bytes(pid: u32) -> Option<usize> {
+    let pages = Process::new(pid as i32).and_then(|process| process.statm()).ok()?;
+    Some((pages.resident.saturating_sub(pages.shared) * procfs::page_size()) as usize)
 }
 
 /// The allocations for the latest `HoldRanks`.
@@ -102,12 +108,20 @@ pub(crate) struct Preallocation {
     last_growth_at: Instant,
     round_count: u32,
     is_sample_scheduled: bool,
+    /// Whether the ranks have grown beyond background mode on their way to the cut.
+    pub is_outgrown: bool,
 }
 
 impl Preallocation {
     pub fn new() -> Self {
         let now = Instant::now();
-        Self { started_at: now, last_growth_at: now, round_count: 0, is_sample_scheduled: false }
+        Self {
+            started_at: now,
+            last_growth_at: now,
+            round_count: 0,
+            is_sample_scheduled: false,
+            is_outgrown: false,
+        }
     }
 }
 
@@ -116,6 +130,7 @@ impl Worker {
         let is_sample_scheduled = self.preallocation.is_sample_scheduled;
         self.preallocation = Preallocation { is_sample_scheduled, ..Preallocation::new() };
         self.ranks.iter_mut().for_each(|rank| rank.growth.image_bytes = None);
+        self.measure_memory();
         self.schedule_growth_sample();
     }
 
@@ -177,9 +192,11 @@ impl Worker {
                 has_grown |= rank.growth.record_sample(rank.size.total_bytes, resident_bytes);
             }
         }
-        let required_bytes =
-            self.sum_required_bytes(CheckpointMode::Background, LocalRank::get_expected_bytes);
-        if required_bytes > self.context.config.memory_budget_bytes {
+        if !self.has_room_for_mode(CheckpointMode::Background, LocalRank::get_expected_bytes) {
+            // The ranks may soon need the memory of the third copy.
+            if has_grown && !std::mem::replace(&mut self.preallocation.is_outgrown, true) {
+                self.free_unused_buffers();
+            }
             self.ranks.iter_mut().for_each(|rank| rank.growth.image_bytes = None);
         } else if has_grown {
             self.preallocation.last_growth_at = Instant::now();

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use respare_net::{Accepted, Dialer};
 use respare_shard::BufferPool;
@@ -13,6 +13,7 @@ use respare_types::ranks::{RankCommand, RankEvent};
 use tokio::sync::mpsc;
 
 use crate::event_loop::{Context, Input, InputSender, run_event_loop};
+use crate::lease::{LeaseRenewer, create_lease};
 use crate::output::spawn_output_service;
 use crate::{SharedShard, SupervisorConfig, connection};
 
@@ -25,6 +26,7 @@ const HELPER_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(1);
 pub struct Supervisor {
     inputs: InputSender,
     has_direct_termination: Arc<AtomicBool>,
+    lease_renewer: LeaseRenewer,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -59,7 +61,10 @@ impl Supervisor {
         runtime.spawn(connection::accept_ranks(listener, inputs.clone()));
         let on_event = Arc::new(on_event);
         let has_direct_termination = Arc::<AtomicBool>::default();
+        let (lease_registry, lease_renewer) =
+            create_lease(config.failure_timeout, crate::watchdog::get_tick_interval(&config));
         let context = Context {
+            lease_registry,
             has_direct_termination: has_direct_termination.clone(),
             output: spawn_output_service(&config, inputs.clone())?.into(),
             ram_directory: config.ram_directory.join(incarnation.to_string()),
@@ -79,7 +84,7 @@ impl Supervisor {
                 on_event(RankEvent::NodeFault(message.into()));
             }
         })?;
-        Ok(Self { inputs, has_direct_termination, thread: Some(thread) })
+        Ok(Self { inputs, has_direct_termination, lease_renewer, thread: Some(thread) })
     }
 
     pub fn send(&self, command: RankCommand<SharedShard>) {
@@ -99,6 +104,11 @@ impl Supervisor {
     /// Stops the ranks and their descendants, or ends that pause. A paused generation rolls back.
     pub fn set_ranks_paused(&self, is_paused: bool) {
         self.inputs.send(Input::SetPaused(is_paused));
+    }
+
+    /// After the first call, the ranks suspend themselves unless it is repeated at every heartbeat.
+    pub fn renew_leases(&mut self) {
+        self.lease_renewer.renew_leases(Instant::now());
     }
 
     /// Reports the end of an outage of a network port.

@@ -7,7 +7,7 @@ use std::io;
 use std::process::Command;
 
 use respare_image_launcher::{IS_SUPPORTED, ImageRuntime};
-use respare_publisher::error::is_outage_error;
+use respare_publisher::error::{is_disk_full, is_outage_error};
 use respare_rank_ipc::{ImageTrailer, LaunchRecord};
 use respare_shard::PartLabel;
 use respare_types::Peer;
@@ -35,24 +35,24 @@ fn append_run(runs: &mut LaunchRuns, ranks: std::ops::Range<u32>, record: &Launc
 }
 
 impl Context {
-    /// Adds the image runtime to `command`, unless the job uses regions.
+    /// Adds the image runtime to `command`, unless the job uses regions. Returns a descriptor that
+    /// the process must inherit.
     pub(crate) fn configure_images(
         &self,
         command: &mut Command,
         resumed_kind: Option<SnapshotKind>,
         launch: Option<&LaunchRecord>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<std::os::fd::OwnedFd>> {
         let kind = self.config.snapshot.or(resumed_kind);
         if kind == Some(SnapshotKind::Regions) || !IS_SUPPORTED {
-            return Ok(());
+            return Ok(None);
         }
         let mut runtime = self.image_runtime.borrow_mut();
         if runtime.is_none() {
             *runtime = Some(ImageRuntime::create(self.config.snapshot.is_some())?);
         }
         let runtime = runtime.as_ref().expect("the runtime was just created");
-        runtime.configure_rank(command, launch.filter(|_| resumed_kind.is_some()));
-        Ok(())
+        runtime.configure_rank(command, launch.filter(|_| resumed_kind.is_some()))
     }
 }
 
@@ -127,7 +127,12 @@ impl Worker {
     /// Reports a rank whose image does not fit this host.
     pub(crate) fn report_unrestorable(&self, index: usize, cause: &str) {
         let problem = format!("cannot restore rank {}: {cause}", self.ranks[index].rank);
-        if self.has_output_failed || names_outage_error(cause) {
+        // A full disk can be this host's own, so a new worker gives way to another one.
+        let is_outage = |error: std::io::Error| {
+            is_outage_error(&error)
+                || is_disk_full(error.kind()) && !self.job_launches.workers.is_empty()
+        };
+        if self.has_output_failed || list_named_errors(cause).any(is_outage) {
             return self.emit_failure(RankFailure {
                 rank: self.ranks[index].rank,
                 kind: RankFailureKind::OutputFailed,
@@ -143,9 +148,9 @@ impl Worker {
     }
 }
 
-/// Returns whether `message` contains the `io::Error` of an outage, which a rank reports as text.
-fn names_outage_error(message: &str) -> bool {
+/// Returns each `io::Error` in `message`, since a rank reports them as text.
+fn list_named_errors(message: &str) -> impl Iterator<Item = std::io::Error> {
     let numbers =
         message.split("(os error ").skip(1).filter_map(|it| it.split_once(')')?.0.parse().ok());
-    numbers.map(std::io::Error::from_raw_os_error).any(|error| is_outage_error(&error))
+    numbers.map(std::io::Error::from_raw_os_error)
 }

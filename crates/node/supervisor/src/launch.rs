@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::process::Command;
 
+use respare_rank_ipc::process_tree::LaunchSettings;
 use respare_rank_ipc::{RankIdentity, environment};
 use respare_types::ranks::RankEvent;
 use rustix::process::{Resource, Rlimit, getrlimit};
@@ -50,17 +51,20 @@ impl Worker {
                 if needs_launch && command.get_current_dir().is_some_and(|path| !path.is_dir()) {
                     command.current_dir(".");
                 }
-                context.configure_images(command, resumed_kind, rank.launch.as_ref())?;
+                let launch_file =
+                    context.configure_images(command, resumed_kind, rank.launch.as_ref())?;
                 if let Some(manager) = &self.process_manager {
                     child.inherited_descriptors =
                         manager.borrow_mut().configure_rank(rank.rank, command);
                 }
+                child.inherited_descriptors.extend(launch_file);
                 child.stdout =
                     Some(context.output.borrow_mut().configure_rank(rank.rank, command)?);
                 let (stderr_writer, stderr) = pipe::pipe()?;
                 let stderr_inode = rustix::fs::fstat(&stderr)?.st_ino;
                 command.env(environment::STDERR_INODE, stderr_inode.to_string());
                 child.stderr = Some(stderr_writer.into_blocking_fd()?);
+                let settings = child.describe_settings()?;
                 let (refusal, child) = (child.refusal.take(), child.spawn()?);
                 let mut process = watch_process(
                     context,
@@ -71,6 +75,7 @@ impl Worker {
                     &mut self.stderr_tasks,
                 );
                 let pid = process.pid;
+                process.settings = LaunchSettings { process_id: pid as i32, ..settings };
                 process.process_manager = self
                     .process_manager
                     .clone()
@@ -102,6 +107,7 @@ fn build_command(context: &Context, identity: RankIdentity) -> io::Result<ChildC
     let mut child = ChildCommand::new(command);
     child.stdin = Some(File::open("/dev/null")?.into());
     child.niceness = config.rank_niceness;
+    child.oom_score_adjustment = crate::budget::choose_rank_oom_adjustment();
     child.limits.push((Resource::Locks, compute_tag(&context.socket_name, identity)));
     child.limits.extend(respare_shard::get_original_limits());
     if let current @ Some(_) = config.open_file_limit {

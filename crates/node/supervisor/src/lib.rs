@@ -4,6 +4,7 @@
 //! Helper tasks turn sockets, process exits and slow operations into inputs of one event loop.
 //! After each input the loop does whatever the new state allows, so the order of inputs is free.
 
+mod budget;
 mod buffers;
 mod channels;
 mod config;
@@ -19,7 +20,9 @@ mod handle;
 mod hang;
 mod images;
 mod interception;
+mod late_cut;
 mod launch;
+mod lease;
 mod output;
 mod pause;
 mod program_end;

@@ -4,22 +4,29 @@
 //! control stops waiting for its command. So nothing that a paused generation computes is saved.
 
 use respare_types::ranks::{RankFailure, RankFailureKind};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 
-use crate::descendants::signal_descendants;
+use crate::descendants::{continue_process, signal_descendants};
 use crate::generation::Worker;
 
 impl Worker {
     pub(crate) fn pause_ranks(&mut self) {
         self.checkpoints.was_paused |= !self.have_ranks_exited();
-        self.signal_rank_processes(Signal::STOP);
+        let processes = self.ranks.iter().flat_map(|rank| &rank.process);
+        let identities = processes.map(|process| process.identity).collect();
+        signal_descendants(&self.context.socket_name, identities, Signal::STOP);
         self.request_rollback_after_pause();
     }
 
-    /// The ranks stay stopped until the rollback, unless the saved shard may depend on their copy.
+    /// All processes stay stopped until the rollback, except the ranks on whose copy the saved shard
+    /// may depend. Those never leave their cut.
     pub(crate) fn end_pause(&mut self) {
         if self.is_shard_in_live_memory() {
-            self.signal_rank_processes(Signal::CONT);
+            let indexes = (0..self.ranks.len()).filter(|&index| self.is_held_by_epoch(index));
+            let processes = indexes.flat_map(|index| &self.ranks[index].process);
+            let processes = processes.filter(|process| !process.is_gone());
+            let pids = processes.flat_map(|process| Pid::from_raw(process.get_rank_pid() as i32));
+            pids.for_each(continue_process);
         }
         self.repeat_disturbed_restore();
     }
@@ -45,11 +52,5 @@ impl Worker {
             description: description.into(),
             ending: None,
         });
-    }
-
-    fn signal_rank_processes(&self, signal: Signal) {
-        let processes = self.ranks.iter().flat_map(|rank| &rank.process);
-        let identities = processes.map(|process| process.identity).collect();
-        signal_descendants(&self.context.socket_name, identities, signal);
     }
 }

@@ -156,6 +156,8 @@ impl SharedGeneration {
 
 /// A launched process, which is the rank itself or a wrapper around it.
 pub(crate) struct RankProcess {
+    /// A rank with images gets them when it joins.
+    pub settings: respare_rank_ipc::process_tree::LaunchSettings,
     pub identity: RankIdentity,
     pub pid: u32,
     /// The newest generation that the process has started.
@@ -167,6 +169,8 @@ pub(crate) struct RankProcess {
     pub lent_buffer: Option<SlotLoan>,
     /// The snapshot that the rank may be reading, likewise.
     pub lent_snapshot: Option<Part>,
+    /// The directory to which the rank may be writing restart files, likewise.
+    pub restart_directory: Option<tempfile::TempDir>,
     /// It removes the files of MPI when its last process is gone.
     pub process_manager: Option<Rc<RefCell<ProcessManager>>>,
     kill_sender: Option<oneshot::Sender<()>>,
@@ -177,7 +181,7 @@ pub(crate) struct RankConnection {
     pub pid: u32,
     pub can_roll_back_in_place: bool,
     pub is_connected: bool,
-    control: SharedControlBlock,
+    control: Arc<SharedControlBlock>,
     sender: MessageSender,
     /// Closing it kills the process.
     death_pipe: Option<PipeWriter>,
@@ -194,7 +198,9 @@ impl RankProcess {
             session: None,
             lent_buffer: None,
             lent_snapshot: None,
+            restart_directory: None,
             process_manager: None,
+            settings: Default::default(),
             kill_sender: Some(kill_sender),
         }
     }
@@ -206,6 +212,7 @@ impl RankProcess {
         can_roll_back_in_place: bool,
     ) -> io::Result<()> {
         let (control, control_file) = SharedControlBlock::create()?;
+        let control = context.lease_registry.add_rank(control);
         let (pipe_reader, pipe_writer) = io::pipe()?;
         let pid = connection.pid;
         let sender = connection.serve(self.identity, context.inputs.clone());
@@ -241,7 +248,7 @@ impl RankProcess {
     }
 
     pub fn get_control(&self) -> Option<&ControlBlock> {
-        self.session.as_ref().map(|session| &*session.control)
+        self.session.as_ref().map(|session| &**session.control)
     }
 
     /// Returns the pid of the rank itself, as far as it is known.

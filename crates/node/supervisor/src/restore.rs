@@ -121,6 +121,9 @@ impl Worker {
         snapshot: Part,
         directory: Option<TempDir>,
     ) -> RestoreProgress {
+        if self.has_memory_kill() && index == 0 {
+            self.free_unused_buffers();
+        }
         let rank = &mut self.ranks[index];
         // An image reports no size before its next cut.
         if rank.uses_images {

@@ -15,6 +15,7 @@ use std::path::Path;
 use std::process::{Command, ExitStatus};
 use std::{io, mem, ptr};
 
+use respare_rank_ipc::process_tree::LaunchSettings;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::path::DecInt;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
@@ -42,6 +43,8 @@ pub struct ChildCommand {
     pub inherited_descriptors: Vec<OwnedFd>,
     /// Relative to the calling thread.
     pub niceness: i32,
+    /// The child's `oom_score_adj`, if the kernel permits it.
+    pub oom_score_adjustment: Option<i16>,
     pub limits: Vec<(Resource, Rlimit)>,
     pub cpus: Option<CpuSet>,
     pub blocked_signals: &'static [c_int],
@@ -94,6 +97,7 @@ impl ChildCommand {
             stderr,
             inherited_descriptors,
             niceness,
+            oom_score_adjustment: None,
             limits,
             cpus,
             blocked_signals,
@@ -112,6 +116,19 @@ impl ChildCommand {
         let entries =
             variables.iter().map(|(name, value)| [name.as_bytes(), value.as_bytes()].join(&b'='));
         Ok(entries.map(CString::new).collect::<Result<_, _>>()?)
+    }
+
+    /// Returns what the child will start with, except for its id.
+    pub(crate) fn describe_settings(&self) -> io::Result<LaunchSettings> {
+        let cpus = self.cpus.map_or_else(|| rustix::thread::sched_getaffinity(None), Ok)?;
+        let statuses = self.inherited_descriptors.iter().flat_map(rustix::fs::fstat);
+        Ok(LaunchSettings {
+            launcher_file_ids: statuses.map(|status| [status.st_dev, status.st_ino]).collect(),
+            process_id: 0,
+            agent_id: process::getpid().as_raw_pid(),
+            variables: self.list_variables()?,
+            cpus: (0..CpuSet::MAX_CPU).filter(|&cpu| cpus.is_set(cpu)).collect(),
+        })
     }
 
     /// Returns once the child has executed the program. Call it within a tokio runtime.
@@ -199,6 +216,16 @@ fn execute_program(state: &ChildState) -> io::Result<Infallible> {
         process::setrlimit(resource, limit)?;
     }
     description.cpus.iter().try_for_each(|cpus| sched_setaffinity(None, cpus))?;
+    if let Some(adjustment) = description.oom_score_adjustment
+        && let Ok(file) = rustix::fs::open(
+            c"/proc/self/oom_score_adj",
+            rustix::fs::OFlags::WRONLY,
+            rustix::fs::Mode::empty(),
+        )
+    {
+        // A child of `vfork` has its own value, although it shares the memory.
+        let _ = rustix::io::write(file, DecInt::new(adjustment).as_bytes());
+    }
     if description.niceness != 0 {
         process::nice(description.niceness)?;
     }

@@ -127,6 +127,7 @@ impl Worker {
         self.count_direct_signals();
         self.report_stall(elapsed);
         self.observe_waiting(elapsed);
+        self.observe_late_cut(elapsed);
         self.warn_about_late_cut();
         self.warn_about_late_connection();
         self.check_interception();

@@ -25,7 +25,7 @@ pub struct Destination {
     outlines: Vec<(usize, Outline)>,
     /// By worker index. Only a parity shard receives them.
     manifests: Vec<OnceLock<Manifest>>,
-    memory: ResultMemory,
+    pub memory: ResultMemory,
 }
 
 impl Destination {

@@ -22,6 +22,7 @@ use crate::clock::JobClock;
 use crate::connections::Connections;
 use crate::lane_thread::CpuSelector;
 use crate::layout::IndexedShard;
+use crate::pieces::run_codewords;
 use crate::plan::split_range;
 use crate::session::{Completion, convert_join_error, join_tasks, run_transfer};
 use crate::stream::Result;
@@ -81,7 +82,9 @@ impl TransferEngine {
         let (commands, receiver) = mpsc::unbounded_channel();
         let resources = Resources {
             config,
-            pool: Arc::new(Mutex::new(pool)),
+            pool,
+            piece_pool: BufferPool::new(),
+            allocation_lock: Arc::default(),
             connections: Arc::clone(&connections),
             cpu_selector: CpuSelector::default(),
             runtimes,
@@ -135,8 +138,11 @@ impl Drop for RuntimeThread {
 
 pub(crate) struct Resources {
     pub config: TransferConfig,
+    pub pool: BufferPool,
+    /// Holds a worker's pieces, which must not take the idle buffers of its ranks.
+    pub piece_pool: BufferPool,
     /// Locked during an allocation, so that one of a cancelled transfer ends before the next begins.
-    pool: Arc<Mutex<BufferPool>>,
+    allocation_lock: Arc<Mutex<()>>,
     pub connections: Arc<Connections>,
     pub cpu_selector: CpuSelector,
     /// The first one also runs `execute_commands`.
@@ -147,10 +153,16 @@ impl Resources {
     /// Runs `allocate` on a temporary thread, so that a cancellation does not wait for it.
     pub async fn allocate<T: Send + 'static>(
         &self,
+        pool: &BufferPool,
         allocate: impl FnOnce(&BufferPool) -> std::result::Result<T, AllocationError> + Send + 'static,
     ) -> Result<T> {
-        let pool = Arc::clone(&self.pool).lock_owned().await;
-        let result = spawn_blocking(move || allocate(&pool)).await.map_err(convert_join_error)?;
+        let guard = Arc::clone(&self.allocation_lock).lock_owned().await;
+        let pool = pool.clone();
+        let allocation = spawn_blocking(move || {
+            let _guard = guard;
+            allocate(&pool)
+        });
+        let result = allocation.await.map_err(convert_join_error)?;
         result.map_err(|error| TransferError::OutOfMemory(error.to_string()))
     }
 
@@ -198,16 +210,25 @@ impl Resources {
         let start_sent_bytes = self.connections.get_sent_bytes();
         let mut cancellation = std::pin::pin!(cancellation);
         let mut lanes = JoinSet::new();
+        let transfer = async {
+            if let Some(pieces) = &request.pieces {
+                return run_codewords(self, &request, pieces, &mut lanes).await;
+            }
+            self.piece_pool.trim(0);
+            run_transfer(self, &self.pool, self.config.max_encoding_rate, &request, &mut lanes)
+                .await
+        };
         let result = tokio::select! {
-            result = run_transfer(self, &request, &mut lanes) => result,
+            result = transfer => result,
             () = &mut cancellation => Err(TransferError::Cancelled),
         };
         let error = match result {
-            Ok(Completion { shard, stripe_digest, changed_bytes, duration }) => {
+            Ok(Completion { shard, pieces, stripe_digest, changed_bytes, duration }) => {
                 let sent_bytes = self.connections.get_sent_bytes() - start_sent_bytes;
                 let cpu_time = self.measure_cpu_time().await.saturating_sub(start_cpu_time);
                 return Ok(TransferOutcome {
                     shard,
+                    pieces,
                     stripe_digest,
                     sent_bytes,
                     changed_bytes,
@@ -219,14 +240,21 @@ impl Resources {
         };
         lanes.shutdown().await;
         self.connections.retain_peers(&[]);
-        let Some(shard) = request.local_shard else { return Err(error) };
         // The snapshot of a cancelled encoding is discarded, and a rebuild may be waiting to start.
         let is_encoding = request.expected_digest.is_none();
         if is_encoding && error == TransferError::Cancelled {
             return Err(error);
         }
+        let verification = async {
+            let pieces = request.pieces.map(|pieces| pieces.local_pieces).unwrap_or_default();
+            for shard in request.local_shard.into_iter().chain(pieces) {
+                self.verify_shard(shard, &mut lanes).await?;
+            }
+            Ok(())
+        };
         let result = tokio::select! {
-            result = self.verify_shard(shard, &mut lanes) => result,
+            biased;
+            result = verification => result,
             () = cancellation, if is_encoding => Err(TransferError::Cancelled),
         };
         lanes.shutdown().await;

@@ -86,7 +86,7 @@ impl ResultMemory {
             };
             let memory = match parts[index].0 {
                 PartLabel::Snapshot(rank) => acquire_part(Some(rank))?,
-                PartLabel::RestartFile { .. } => {
+                PartLabel::RestartFile { .. } | PartLabel::Slice => {
                     if length < MIN_BUFFER_PART_BYTES || free_descriptor_count == 0 {
                         packed_indexes.push(index);
                         continue;

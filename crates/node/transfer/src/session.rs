@@ -1,13 +1,14 @@
 //! One transfer on one node: opens the streams, agrees on the plan, and runs the lanes.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::{OptionFuture, try_join_all};
 use futures::try_join;
 use respare_coding::SEGMENT_BYTES;
-use respare_shard::Shard;
+use respare_shard::{BufferPool, Shard};
 use respare_types::transfer::{TransferError, TransferRequest, combine_manifest_digests};
 use tokio::task::{JoinError, JoinSet};
 
@@ -44,14 +45,18 @@ pub struct Session {
 
 pub struct Completion {
     pub shard: Option<Arc<Shard>>,
+    pub pieces: Vec<Arc<Shard>>,
     pub stripe_digest: u64,
     pub changed_bytes: u64,
     pub duration: Duration,
 }
 
-/// Runs `request`. After an error or a drop of the future, the caller shuts down `lanes`.
+/// Runs `request`, with a result in `pool`. After an error or a drop of the future, the caller shuts
+/// down `lanes`.
 pub async fn run_transfer(
     resources: &Resources,
+    pool: &BufferPool,
+    max_encoding_rate: Option<NonZeroU64>,
     request: &TransferRequest<Arc<Shard>>,
     lanes: &mut JoinSet<Result<()>>,
 ) -> Result<Completion> {
@@ -60,7 +65,7 @@ pub async fn run_transfer(
     let roles = Roles::new(request, connections.get_local_peer())?;
     connections
         .retain_peers(&roles.participants.iter().map(|entry| entry.peer).collect::<Vec<_>>());
-    let pacing = Pacing::choose(request, resources.config.max_encoding_rate, &roles);
+    let pacing = Pacing::choose(request, max_encoding_rate, &roles);
     let config = &resources.config;
     let thread_count = pacing.map_or(config.thread_count, |_| config.sliced_thread_count).max(1);
     let lane_buffer_bytes = MAX_LANE_BUFFER_BYTES
@@ -97,13 +102,7 @@ pub async fn run_transfer(
     let max_lane_count = introductions.values().map(|entry| entry.thread_count).min().unwrap_or(1);
     let outlines = collect_outlines(introductions, roles.source_count)?;
     let stripe_digest = combine_manifest_digests(outlines.iter().map(|(_, entry)| entry.digest));
-    if let Some(expected) = request.expected_digest.filter(|&digest| digest != stripe_digest) {
-        return Err(TransferError::Interrupted(format!(
-            "the sources' stripe digest is {stripe_digest:016x}, but epoch {} was saved with \
-             {expected:016x}",
-            request.epoch
-        )));
-    }
+    check_stripe_digest(request, stripe_digest)?;
     let plan = Arc::new(Plan::new(
         list_layouts(roles, &outlines)?,
         &surveys,
@@ -115,7 +114,7 @@ pub async fn run_transfer(
     let allocation = roles.destination.map(|position| {
         let (layout, worker_index) =
             (plan.get_layout(position).clone(), roles.get_worker_index(position));
-        resources.allocate(move |pool| {
+        resources.allocate(pool, move |pool| {
             Destination::allocate(pool, position, &layout, worker_index, outlines).map(Arc::new)
         })
     });
@@ -149,7 +148,19 @@ pub async fn run_transfer(
         completed = ?requested_at.elapsed(),
         "transfer {} has ended", request.id
     );
-    Ok(Completion { shard, stripe_digest, changed_bytes, duration: started_at.elapsed() })
+    let duration = started_at.elapsed();
+    Ok(Completion { shard, pieces: Vec::new(), stripe_digest, changed_bytes, duration })
+}
+
+pub fn check_stripe_digest(request: &TransferRequest<Arc<Shard>>, digest: u64) -> Result<()> {
+    match request.expected_digest.filter(|&expected| expected != digest) {
+        None => Ok(()),
+        Some(expected) => Err(TransferError::Interrupted(format!(
+            "the sources' stripe digest is {digest:016x}, but epoch {} was saved with \
+             {expected:016x}",
+            request.epoch
+        ))),
+    }
 }
 
 /// Surveys a share of the segments on each thread.

@@ -47,6 +47,14 @@ impl CpuSet {
     }
 }
 
+impl FromIterator<usize> for CpuSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(cpus: I) -> Self {
+        let mut set = Self::EMPTY;
+        cpus.into_iter().for_each(|cpu| set.0[cpu / 64] |= 1 << (cpu % 64));
+        set
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,28 +1,71 @@
 //! The calls from the upper half into the lower half.
 
 use std::ffi::{CStr, CString, c_int};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
+use std::os::fd::RawFd;
 
 use respare_rank_ipc::{MonotonicTime, MpiLaunch};
+use serde::{Deserialize, Serialize};
 
-use crate::CpuSet;
 use crate::context::Context;
+use crate::{CpuSet, ProcessIdChange};
 
 /// Its address is the only argument of the lower half's program.
 pub struct Handshake<'a> {
-    /// The lower half resumes it once it has stored `lower_half`.
+    /// The lower half resumes it once it has stored `lower_half`, or has saved a member.
     pub context: Context,
     pub lower_half: Option<&'static &'static dyn LowerHalf>,
-    /// The result of [`compute_process_digest`] when the process started.
-    pub process_digest: u64,
+    pub task: Task<'a>,
     pub started_at: std::time::SystemTime,
-    /// The children that the process had at its `exec`.
-    pub inherited_child_ids: &'a [i32],
-    /// The CPUs that the process had at its `exec`.
-    pub initial_cpus: CpuSet,
     /// The value of `LD_PRELOAD` in the upper half.
     pub preload_list: &'a CStr,
+}
+
+/// The absolute `path` of a call of `inotify_add_watch` on the descriptor `instance`, and its result.
+#[derive(Clone)]
+pub struct WatchedPath {
+    pub instance: RawFd,
+    pub watch_id: c_int,
+    pub path: CString,
+}
+
+/// Why a process starts a lower half. Each `link` is a socket between a rank and one of its members.
+#[derive(Clone, Copy)]
+pub enum Task<'a> {
+    HostRank {
+        /// The children that the process had at its `exec`.
+        inherited_child_ids: &'a [i32],
+        /// Those of `RestoreRole::Rank`.
+        links: &'a [RawFd],
+    },
+    SaveMember {
+        link: RawFd,
+        resume: ResumeFunction,
+        watched_paths: &'a [WatchedPath],
+    },
+    RestoreMember {
+        link: RawFd,
+        /// Ends the kernel's writes to the upper half. It needs no thread pointer.
+        release_thread: &'a dyn Fn(),
+    },
+}
+
+/// A restore calls this function of the upper half on the main thread, with all signals blocked.
+pub type ResumeFunction = unsafe fn(&'static Restoration) -> !;
+
+/// What an upper half learns of the process in which it has been restored.
+pub struct Restoration {
+    /// `None` in a member.
+    pub lower_half: Option<&'static &'static dyn LowerHalf>,
+    /// A member's socket to its rank.
+    pub link: Option<RawFd>,
+    /// The current values of the variables that differ between generations, as `NAME=VALUE`.
+    pub generation_variables: Vec<CString>,
+    /// The CPUs with which the agent had launched the saved tree, and this one.
+    pub launch_cpus: [CpuSet; 2],
+    pub id_changes: IdChanges,
+    /// Like [`LowerHalf::fail_restore`].
+    pub fail: fn(&str) -> !,
 }
 
 /// What the agent tells a rank that waits in a checkpoint call.
@@ -38,8 +81,7 @@ pub struct SuspendedProcess {
     pub step: u64,
     /// When the rank stopped computing.
     pub held_since: MonotonicTime,
-    /// A restore calls this function of the upper half on the main thread, with all signals blocked.
-    pub resume: unsafe fn(&'static &'static dyn LowerHalf) -> !,
+    pub resume: ResumeFunction,
 }
 
 /// A device and an inode number.
@@ -47,24 +89,17 @@ pub type FileId = [u64; 2];
 
 /// The kernel's numbers of an open file at a cut, and after its restore.
 #[repr(C)]
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct InodeChange {
     pub old: FileId,
     pub new: FileId,
 }
 
-/// The id that a process had in the first generation, and that of its successor.
-#[derive(Clone, Copy, Debug)]
-pub struct ProcessIdChange {
-    pub old: i32,
-    pub new: i32,
-}
-
 /// The numbers that a restore has changed.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct IdChanges {
     pub inodes: Vec<InodeChange>,
-    /// The first is the rank's own. Of several with one `old` id, the first applies.
+    /// Of several with one `old` id, the first applies.
     pub process_ids: Vec<ProcessIdChange>,
 }
 
@@ -83,19 +118,6 @@ pub trait LowerHalf: Sync {
 
     /// Returns a thread pointer for another thread. Needs none itself. Calls must not overlap.
     fn create_thread_pointer(&self) -> usize;
-
-    /// Returns the current values of the variables that differ between generations, as
-    /// `NAME=VALUE`. Needs no thread pointer of the lower half.
-    fn get_generation_variables(&self) -> &[CString];
-
-    /// Returns [`Handshake::initial_cpus`]. Needs no thread pointer of the lower half.
-    fn get_initial_cpus(&self) -> CpuSet;
-
-    /// Returns the result of the restore. Needs no thread pointer of the lower half.
-    fn get_id_changes(&self) -> &IdChanges;
-
-    /// Returns whether the job resumes from an image. Needs no thread pointer of the lower half.
-    fn is_resuming(&self) -> bool;
 
     /// Returns the address of a symbol of the MPI library, or 0.
     fn find_symbol(&self, name: &CStr) -> usize;
@@ -152,16 +174,4 @@ pub trait LowerHalf: Sync {
 
     /// Runs the exit handlers of the lower half.
     fn run_exit_handlers(&self);
-}
-
-/// Returns a digest of a process's executable and arguments, by which a later generation
-/// recognizes it among the processes of a wrapper script.
-pub fn compute_process_digest<'a>(
-    executable: &[u8],
-    arguments: impl Iterator<Item = &'a CStr>,
-) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    executable.hash(&mut hasher);
-    arguments.for_each(|argument| argument.hash(&mut hasher));
-    hasher.finish()
 }

@@ -13,16 +13,21 @@ mod interface;
 mod layout;
 mod patch;
 pub mod placeholders;
+mod process_ids;
 mod readable_pages;
 pub mod signal_action;
 pub mod system_call;
 pub mod thread_pointer;
+pub mod variables;
 
 pub use cpu_set::CpuSet;
 pub use interface::{
     FileId, Handshake, IdChanges, InodeChange, Instruction, LowerHalf, OutputPathRequest,
-    ProcessIdChange, SuspendedProcess, compute_process_digest,
+    Restoration, ResumeFunction, SuspendedProcess, Task, WatchedPath,
 };
 pub use layout::*;
 pub use patch::{find_jump_target, patch_function_entries};
+pub use process_ids::{
+    GENERATION_ID_STEP, ProcessIdChange, find_application_id, find_tree_kernel_id,
+};
 pub use readable_pages::find_readable_prefix;

@@ -74,3 +74,40 @@ pub fn wake_waiters(word: &AtomicU32) {
     // SAFETY: the call accesses no memory.
     unsafe { invoke(libc::SYS_futex, [word.as_ptr() as usize, operation, i32::MAX as usize]) };
 }
+
+/// Returns the length of `path`, and the seconds and nanoseconds of its modification time.
+pub fn read_file_version(path: &std::ffi::CStr) -> Option<[i64; 3]> {
+    // SAFETY: zeros are a valid value, and the call writes only to it.
+    unsafe {
+        let mut status: libc::stat = std::mem::zeroed();
+        let result = invoke(libc::SYS_stat, [path.as_ptr() as usize, &raw mut status as usize]);
+        (result == 0).then_some([status.st_size, status.st_mtime, status.st_mtime_nsec])
+    }
+}
+
+/// Returns the soft and the hard limit of `resource` for a process. A `process_id` of 0 is the caller.
+pub fn read_limit(process_id: i32, resource: u32) -> io::Result<[u64; 2]> {
+    let mut limits = [0; 2];
+    let arguments = [process_id as usize, resource as usize, 0, &raw mut limits as usize];
+    // SAFETY: the call writes only to `limits`.
+    check_result(unsafe { invoke(libc::SYS_prlimit64, arguments) }).map(|_| limits)
+}
+
+/// The present hard limit bounds both `limits`, as it would in a new job.
+pub fn write_limit(resource: u32, limits: [u64; 2]) -> io::Result<()> {
+    let [_, hard_limit] = read_limit(0, resource)?;
+    let limits = limits.map(|limit| limit.min(hard_limit));
+    let arguments = [0, resource as usize, &raw const limits as usize, 0];
+    // SAFETY: the call only reads `limits`.
+    check_result(unsafe { invoke(libc::SYS_prlimit64, arguments) }).map(drop)
+}
+
+/// Gives the supervisor time to end the generation, and then ends the process as it would.
+pub fn wait_for_kill() -> ! {
+    const KILL_TIMEOUT: Duration = Duration::from_secs(2);
+    wait_for_change(&AtomicU32::new(0), 0, Some(KILL_TIMEOUT));
+    loop {
+        // SAFETY: the call accesses no memory.
+        unsafe { invoke(libc::SYS_kill, [get_process_id() as usize, libc::SIGKILL as usize]) };
+    }
+}

@@ -3,7 +3,6 @@
 #![cfg(target_arch = "x86_64")]
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::ffi::{CStr, c_char, c_int};
 
 use dlmalloc::GlobalDlmalloc;
 use respare_image::CriticalSection;
@@ -37,16 +36,14 @@ static RESPARE_IMAGE_FUNCTIONS: ImageFunctions = respare_image::checkpoint_calls
 
 #[used]
 #[unsafe(link_section = ".init_array")]
-static CONSTRUCTOR: extern "C" fn(c_int, *const *const c_char) = initialize_process;
+static CONSTRUCTOR: extern "C" fn() = initialize_process;
 
 #[used]
 #[unsafe(link_section = ".fini_array")]
 static DESTRUCTOR: extern "C" fn() = finish_process;
 
-extern "C" fn initialize_process(argument_count: c_int, arguments: *const *const c_char) {
-    // SAFETY: glibc passes the arguments of `main` to constructors.
-    let get_argument = |index| unsafe { CStr::from_ptr(*arguments.add(index)) };
-    respare_image::initialize_process((0..argument_count as usize).map(get_argument));
+extern "C" fn initialize_process() {
+    respare_image::initialize_process();
 }
 
 extern "C" fn finish_process() {

@@ -9,7 +9,7 @@ use respare_image_abi::{Instruction, OutputPathRequest};
 use respare_rank_ipc::{ImageFunctions, LINK_VERSION, MonotonicTime};
 
 use crate::lower::{find_lower_half, get_control_block, with_lower_half};
-use crate::{CriticalSection, cut, environment, process};
+use crate::{CriticalSection, cut, process};
 
 /// The functions that `librespare` finds by the name `IMAGE_FUNCTIONS_SYMBOL`.
 pub const FUNCTIONS: ImageFunctions = ImageFunctions {
@@ -68,13 +68,8 @@ extern "C" fn initialize() -> bool {
     let is_enabled = process::is_enabled();
     IS_INITIALIZED.store(is_enabled, Relaxed);
     respare_rank_ipc::ignore_unhandled_stop_signal();
-    // Otherwise MPI may still start, with variables that the program has yet to set.
-    if is_enabled
-        && environment::find_initial_value(respare_rank_ipc::environment::RESTORED_PROCESS)
-            .is_some()
-    {
-        ensure_rank();
-    } else if is_enabled && find_lower_half().is_none() {
+    // MPI may still start, with variables that the program has yet to set.
+    if is_enabled && find_lower_half().is_none() {
         // The lower half adopts them.
         std::mem::forget(fill_range(RESERVED_NUMBERS));
     }
@@ -112,6 +107,7 @@ extern "C" fn checkpoint(step: u64) {
 #[inline]
 fn wait_for_cut(step: u64) -> Option<MonotonicTime> {
     let _section = CriticalSection::enter();
+    crate::lease::wait_for_lease();
     let call = NEXT_CALL.load(Relaxed);
     NEXT_CALL.store(call + 1, Relaxed);
     if get_control_block().enter_call(call) {

@@ -33,6 +33,9 @@ pub trait MpiLayer: Sync {
     /// Runs in a checkpoint call while [`is_cut_requested`].
     fn serve_requested_cut(&self);
 
+    /// Runs in a signal handler outside MPI, until the cut is taken or a short time has passed.
+    fn serve_forced_cut(&self) {}
+
     /// Makes MPI quiescent until [`Self::resume`]. All ranks are in the same checkpoint call.
     fn quiesce(&self);
 
@@ -71,6 +74,7 @@ pub(crate) fn find_mpi_layer() -> Option<&'static dyn MpiLayer> {
 /// Allows requests for cuts. Call it at the end of `MPI_Init`.
 pub fn announce_mpi_ready() {
     MPI_READY_AT.get_or_init(MonotonicTime::now);
+    crate::forced_cut::allow_forced_cuts();
     IS_BEFORE_FIRST_CALL.store(!is_computing(), Relaxed);
     if !checkpoint_calls::is_library_loaded() {
         announce_computing();
@@ -188,6 +192,7 @@ pub fn report_waiting(is_waiting: bool) {
 /// caller holds the lock of the MPI layer.
 #[inline(always)]
 pub fn record_operation() {
+    crate::lease::wait_for_lease();
     get_control_block().record_operation();
 }
 
@@ -287,7 +292,7 @@ fn save_and_resume(step: u64, held_since: MonotonicTime) -> bool {
 fn adopt_new_process(actions: &SignalActions) {
     actions.install();
     process::record_rank_process();
-    environment::update_after_restore(get_lower_half());
+    environment::update_after_restore(&crate::lower::get_restoration().generation_variables);
     checkpoint_calls::record_restore();
     IS_COMPUTING.store(false, Relaxed);
     if let Some(step) = STDOUT_STEP.load(Relaxed).checked_sub(1) {

@@ -8,7 +8,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use respare_image_abi::LowerHalf;
+pub(crate) use respare_image_abi::variables::split_variable;
+use respare_image_abi::variables::{find_value, list_environment_changes};
 use respare_rank_ipc::environment::SOCKET;
 
 unsafe extern "C" {
@@ -41,17 +42,6 @@ pub(crate) fn list_variables() -> Vec<CString> {
     iterate_slots().map(|slot| unsafe { CStr::from_ptr(*slot) }.to_owned()).collect()
 }
 
-pub(crate) fn split_variable(variable: &CStr) -> (&[u8], &CStr) {
-    let bytes = variable.to_bytes();
-    let length = bytes.iter().position(|&byte| byte == b'=').unwrap_or(bytes.len());
-    (&bytes[..length], &variable[bytes.len().min(length + 1)..])
-}
-
-fn find_value<'a>(variables: &'a [CString], name: &[u8]) -> Option<&'a CStr> {
-    let mut pairs = variables.iter().map(|variable| split_variable(variable));
-    pairs.find(|(other, _)| *other == name).map(|(_, value)| value)
-}
-
 pub(crate) fn record_initial_variables() {
     INITIAL_VARIABLES.get_or_init(list_variables);
 }
@@ -61,6 +51,51 @@ pub(crate) fn find_initial_value(name: &str) -> Option<&'static CStr> {
     find_value(INITIAL_VARIABLES.get()?, name.as_bytes())
 }
 
+/// Returns the value that the process would have started with in this generation.
+pub(crate) fn find_start_value(name: &str) -> Option<&'static CStr> {
+    let value = find_initial_value(name)?;
+    Some(find_substitute_of(name.as_bytes(), value).map_or(value, |it| split_variable(it).1))
+}
+
+/// Returns the variables that the process would have started with in this generation.
+pub(crate) fn list_start_variables() -> Vec<CString> {
+    substitute_variables(INITIAL_VARIABLES.get_or_init(Vec::new))
+}
+
+/// Returns the variables as a program that the process executes would get them.
+pub(crate) fn list_current_variables() -> Vec<CString> {
+    substitute_variables(&list_variables())
+}
+
+fn substitute_variables(variables: &[CString]) -> Vec<CString> {
+    variables.iter().map(|it| find_substitute(it).unwrap_or(it).to_owned()).collect()
+}
+
+/// Sets, or with `None` removes, each variable of `changes`.
+pub(crate) fn apply_changes(variables: &mut Vec<CString>, changes: &[(CString, Option<CString>)]) {
+    for (name, value) in changes {
+        variables.retain(|variable| split_variable(variable).0 != name.to_bytes());
+        let text = value.as_ref().map(|value| [name.to_bytes(), value.to_bytes()].join(&b'='));
+        variables.extend(text.and_then(|text| CString::new(text).ok()));
+    }
+}
+
+pub(crate) fn split_preload_list(list: &CStr) -> impl Iterator<Item = &[u8]> {
+    list.to_bytes().split(|byte| b" :".contains(byte)).filter(|path| !path.is_empty())
+}
+
+pub(crate) fn is_agent_library(path: &[u8]) -> bool {
+    path.starts_with(b"/proc/")
+}
+
+/// Returns `LD_PRELOAD` with the user's libraries in `initial_list`, and the agent's in `current_list`.
+fn merge_preload_lists(initial_list: &CStr, current_list: &CStr) -> Option<CString> {
+    let mut agent_paths = split_preload_list(current_list).filter(|path| is_agent_library(path));
+    let paths = split_preload_list(initial_list)
+        .filter_map(|path| if is_agent_library(path) { agent_paths.next() } else { Some(path) });
+    CString::new([b"LD_PRELOAD=".into(), paths.collect::<Vec<_>>().join(&b' ')].concat()).ok()
+}
+
 pub(crate) fn is_started_by_agent() -> bool {
     find_initial_value(SOCKET).is_some()
 }
@@ -68,13 +103,7 @@ pub(crate) fn is_started_by_agent() -> bool {
 /// Returns the variables that the application has set or removed since it started.
 pub(crate) fn list_changes() -> Vec<(CString, Option<CString>)> {
     let (initial, current) = (INITIAL_VARIABLES.get_or_init(Vec::new), list_variables());
-    let changed = current.iter().filter(|variable| !initial.contains(variable));
-    let missing = initial.iter().filter(|variable| !current.contains(variable));
-    let create_change = |variable: &CString| {
-        let name = split_variable(variable).0;
-        Some((CString::new(name).ok()?, find_value(&current, name).map(CStr::to_owned)))
-    };
-    missing.chain(changed).filter_map(create_change).collect()
+    list_environment_changes(initial, &current)
 }
 
 /// Returns this generation's `NAME=VALUE` in place of `variable`, if the process started with that.
@@ -100,12 +129,16 @@ pub(crate) fn has_substitutions() -> bool {
 
 /// Makes the process and its future children use the agent of this generation. No other thread of
 /// the upper half may run.
-pub(crate) fn update_after_restore(lower_half: &dyn LowerHalf) {
-    let variables = lower_half.get_generation_variables();
+pub(crate) fn update_after_restore(variables: &[CString]) {
     let find_variable = |name: &[u8]| variables.iter().find(|it| split_variable(it).0 == name);
     let create_substitution = |initial: &'static CString| {
-        let current = find_variable(split_variable(initial).0).filter(|&it| it != initial)?;
-        Some(Substitution { initial, current: current.clone() })
+        let current = match split_variable(initial) {
+            (name @ b"LD_PRELOAD", list) => {
+                merge_preload_lists(list, find_value(variables, name)?)?
+            }
+            (name, _) => find_variable(name)?.clone(),
+        };
+        (current != *initial).then_some(Substitution { initial, current })
     };
     let initial_variables = INITIAL_VARIABLES.get().into_iter().flatten();
     let substitutions = initial_variables.filter_map(create_substitution).collect();

@@ -8,11 +8,14 @@
 pub mod checkpoint_calls;
 mod cut;
 mod environment;
+mod forced_cut;
 pub mod interpose;
+mod lease;
 mod libraries;
 mod loader;
 mod loader_mappings;
 mod lower;
+mod member;
 mod output_paths;
 mod process;
 mod register_area;
@@ -26,6 +29,7 @@ mod suspension;
 mod thread_state;
 mod thread_storage;
 mod tile_registers;
+mod tree_launch;
 mod unmapping;
 mod wait_state;
 
@@ -34,6 +38,7 @@ pub use cut::{
     decline_requested_cut, enter_world_collective, is_cut_requested, record_operation,
     report_waiting, take_requested_cut,
 };
+pub use forced_cut::get_late_cut_state;
 pub use lower::{call_lower, call_upper, find_lower_symbol};
 pub use process::{
     fail_generation, fail_unsupported, finish_mpi, finish_process, initialize_process, is_enabled,

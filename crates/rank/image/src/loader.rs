@@ -7,43 +7,67 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::OnceLock;
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, PROT_READ, PROT_WRITE};
 use respare_image_abi::context::call_with_context;
 use respare_image_abi::system_call::{check_result, invoke, map_unused_range};
 use respare_image_abi::{
-    Handshake, IMAGE_STACK, LOADER_ADDRESS, LowerHalf, PAGE_BYTES, START_STACK, thread_pointer,
+    Handshake, IMAGE_STACK, LOADER_ADDRESS, LowerHalf, PAGE_BYTES, START_STACK, Task,
+    thread_pointer,
 };
 use respare_rank_ipc::environment::LOWER_HALF;
 
-use crate::environment::{find_initial_value, list_variables, split_variable};
+use crate::environment::{find_start_value, is_agent_library, split_preload_list, split_variable};
 use crate::loader_mappings::redirect_mappings;
 
 const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
 /// The entries of the auxiliary vector that describe the host and the user.
 const COPIED_ENTRY_TYPES: std::ops::RangeInclusive<u64> = 6..=63;
 
-/// A mapped loader and its initial stack.
-pub(crate) struct PreparedLowerHalf {
-    entry: usize,
-    stack_pointer: usize,
-    handshake: Box<Handshake<'static>>,
+/// The results of the upper half's loader, which a signal handler cannot call.
+struct LoadedObjects {
+    loader_path: &'static CStr,
+    loader_header: &'static Elf64_Ehdr,
+    own_path: &'static CStr,
 }
 
-impl PreparedLowerHalf {
-    /// Does all that needs the upper half's loader or allocator.
-    pub fn prepare(process_digest: u64, started_at: std::time::SystemTime) -> io::Result<Self> {
+static LOADED_OBJECTS: OnceLock<LoadedObjects> = OnceLock::new();
+
+/// Call it before [`PreparedLowerHalf::prepare`].
+pub(crate) fn find_loaded_objects() -> io::Result<()> {
+    // SAFETY: the symbol is defined by the loader, whose file starts with its ELF header.
+    let (loader_path, loader_header) = unsafe {
+        let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"__tls_get_addr".as_ptr());
+        let (path, base) = find_object(symbol as usize)?;
+        (path, &*(base as *const Elf64_Ehdr))
+    };
+    let own_path = find_object(find_loaded_objects as *const () as usize)?.0;
+    LOADED_OBJECTS.get_or_init(|| LoadedObjects { loader_path, loader_header, own_path });
+    Ok(())
+}
+
+/// A mapped loader and its initial stack.
+pub(crate) struct PreparedLowerHalf<'a> {
+    entry: usize,
+    stack_pointer: usize,
+    handshake: Box<Handshake<'a>>,
+}
+
+impl<'a> PreparedLowerHalf<'a> {
+    /// Does all that needs the upper half's libc. The lower half gets `variables`.
+    pub fn prepare(task: Task<'a>, variables: Vec<CString>) -> io::Result<Self> {
+        let &LoadedObjects { loader_path, loader_header: header, own_path } =
+            LOADED_OBJECTS.get().ok_or_else(|| io::Error::other("its loader is unknown"))?;
         let read_variable = |name| {
-            find_initial_value(name).ok_or_else(|| io::Error::other(format!("{name} is not set")))
+            find_start_value(name).ok_or_else(|| io::Error::other(format!("{name} is not set")))
         };
         let preload_list = read_variable(PRELOAD_VARIABLE)?;
         let handshake = Box::new(Handshake {
             context: Default::default(),
             lower_half: None,
-            process_digest,
-            started_at,
-            inherited_child_ids: crate::process::get_inherited_child_ids(),
-            initial_cpus: crate::scheduling::get_initial_cpus(),
+            task,
+            started_at: crate::process::get_start_time(),
             preload_list,
         });
         for stack in [START_STACK, IMAGE_STACK] {
@@ -53,24 +77,19 @@ impl PreparedLowerHalf {
                 libc::syscall(libc::SYS_madvise, stack.start, stack.len(), libc::MADV_NOHUGEPAGE)
             };
         }
-        // SAFETY: the symbol is defined by the loader, whose file starts with its ELF header.
-        let (loader_path, header) = unsafe {
-            let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"__tls_get_addr".as_ptr());
-            let (path, base) = find_object(symbol as usize)?;
-            (path, &*(base as *const Elf64_Ehdr))
-        };
         map_loader(loader_path, header)?;
         let address = CString::new((&raw const *handshake as usize).to_string())?;
         let arguments = [loader_path, read_variable(LOWER_HALF)?, &address];
-        let stack_pointer = write_stack(&arguments, &list_lower_variables(preload_list)?, header)?;
+        let variables = replace_preload_list(variables, preload_list, own_path)?;
+        let stack_pointer = write_stack(&arguments, &variables, header)?;
         Ok(Self { entry: LOADER_ADDRESS + header.e_entry as usize, stack_pointer, handshake })
     }
 
-    /// Runs the lower half's program until it has joined the agent.
+    /// Runs the lower half's program until a rank has joined the agent, or a member's cut has ended.
     ///
     /// # Safety
     /// Call it once, with all signals blocked.
-    pub unsafe fn start(&mut self) -> &'static &'static dyn LowerHalf {
+    pub unsafe fn start(&mut self) -> Option<&'static &'static dyn LowerHalf> {
         let (upper_pointer, handshake) = (thread_pointer::get(), &raw mut *self.handshake);
         // SAFETY: the loader gets the stack and the registers that the kernel would give it, and
         // the program resumes the context.
@@ -83,7 +102,7 @@ impl PreparedLowerHalf {
                 )
             });
             thread_pointer::set(upper_pointer);
-            (*handshake).lower_half.expect("the lower half has stored its interface")
+            (*handshake).lower_half
         }
     }
 }
@@ -101,14 +120,19 @@ fn find_object(address: usize) -> io::Result<(&'static CStr, usize)> {
     }
 }
 
-/// Returns the environment with only the agent's other preloaded libraries. One of the user's, such
+/// Returns `variables` with only the agent's other preloaded libraries. One of the user's, such
 /// as an allocator or a profiler, belongs to the application.
-fn list_lower_variables(preload_list: &CStr) -> io::Result<Vec<CString>> {
-    let own_path = find_object(list_lower_variables as *const () as usize)?.0.to_bytes();
-    let paths = preload_list.to_bytes().split(|byte| b" :".contains(byte));
-    let paths = paths.filter(|path| path.starts_with(b"/proc/") && *path != own_path);
-    let list = paths.collect::<Vec<_>>().join(&b' ');
-    let mut variables = list_variables();
+fn replace_preload_list(
+    mut variables: Vec<CString>,
+    preload_list: &CStr,
+    own_path: &CStr,
+) -> io::Result<Vec<CString>> {
+    // `own_path` is that of the generation in which the process started.
+    let first_list = crate::environment::find_initial_value(PRELOAD_VARIABLE).unwrap_or_default();
+    let [first_paths, paths] = [first_list, preload_list]
+        .map(|list| split_preload_list(list).filter(|path| is_agent_library(path)));
+    let pairs = first_paths.zip(paths).filter(|(first_path, _)| *first_path != own_path.to_bytes());
+    let list = pairs.map(|(_, path)| path).collect::<Vec<_>>().join(&b' ');
     variables.retain(|variable| !matches!(split_variable(variable).0, b"LD_PRELOAD" | b"LD_AUDIT"));
     variables.push(CString::new([PRELOAD_VARIABLE.as_bytes(), b"=", &list].concat())?);
     Ok(variables)

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 use std::sync::{Mutex, PoisonError};
 
-use respare_image_abi::{CONTROL_BLOCK_ADDRESS, LowerHalf, thread_pointer};
+use respare_image_abi::{CONTROL_BLOCK_ADDRESS, LowerHalf, Restoration, thread_pointer};
 use respare_rank_ipc::ControlBlock;
 
 use crate::thread_storage::get_thread_storage;
@@ -14,8 +14,9 @@ use crate::{CriticalSection, fail_unsupported, unmapping};
 
 const MAX_THREAD_COUNT: usize = 4096;
 
-/// Points into the lower half.
+/// Both point into the lower half.
 static LOWER_HALF: AtomicPtr<&'static dyn LowerHalf> = AtomicPtr::new(null_mut());
+static RESTORATION: AtomicPtr<Restoration> = AtomicPtr::new(null_mut());
 /// The upper and the lower pointer of each thread that has called the current lower half. A new
 /// thread that gets the control block of an ended one also takes over its entry.
 static THREAD_POINTERS: [[AtomicUsize; 2]; MAX_THREAD_COUNT] =
@@ -26,6 +27,18 @@ static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
 pub(crate) fn set_lower_half(lower_half: &'static &'static dyn LowerHalf) {
     THREAD_COUNT.store(0, Relaxed);
     LOWER_HALF.store(std::ptr::from_ref(lower_half).cast_mut(), Release);
+}
+
+/// It uses no thread-local storage.
+pub(crate) fn set_restoration(restoration: &'static Restoration) {
+    RESTORATION.store(std::ptr::from_ref(restoration).cast_mut(), Release);
+    restoration.lower_half.into_iter().for_each(set_lower_half);
+}
+
+/// Call it only between a restore and the end of its suspension.
+pub(crate) fn get_restoration() -> &'static Restoration {
+    // SAFETY: the lower half is loaded during that time.
+    unsafe { RESTORATION.load(Acquire).as_ref() }.expect("the process is restored")
 }
 
 /// The result is valid until the calling thread is suspended or takes a cut.

@@ -1,6 +1,7 @@
 //! How a process becomes a rank, or is replaced by a saved one, and how it ends.
 
 use std::ffi::{CStr, CString, c_int};
+use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -10,16 +11,17 @@ use std::time::SystemTime;
 
 use respare_image_abi::context::call_with_context;
 use respare_image_abi::system_call::get_process_id;
-use respare_image_abi::{IMAGE_STACK, compute_process_digest, thread_pointer};
-use respare_output_client::open_files::strip_deleted_suffix;
+use respare_image_abi::{IMAGE_STACK, Task, thread_pointer};
 use respare_rank_ipc::environment::REDUCTION_ORDER_VARIABLES;
-use respare_rank_ipc::environment::{RESTORED_PROCESS, SNAPSHOT};
+use respare_rank_ipc::environment::{LOWER_HALF, RESTORE_ROLE, SNAPSHOT};
+use respare_rank_ipc::process_tree::RestoreRole;
 use respare_rank_ipc::{AgentAddress, Greeting, MpiLaunch};
 
 use crate::loader::PreparedLowerHalf;
 use crate::lower::{find_lower_half, get_control_block, set_lower_half, with_lower_half};
 use crate::signals::SignalActions;
 use crate::suspension::Suspension;
+use crate::thread_state::ThreadState;
 use crate::thread_storage::get_thread_storage;
 use crate::{MpiLayer, checkpoint_calls, cut, environment, libraries, signals, thread_state};
 
@@ -33,31 +35,57 @@ const GPU_LIBRARIES: [&CStr; 6] = [
     c"libze_loader.so.1",
 ];
 
-/// The digest of the process, and when it started.
-static PROCESS_START: OnceLock<(u64, SystemTime)> = OnceLock::new();
+static START_TIME: OnceLock<SystemTime> = OnceLock::new();
 /// Distinguishes the rank from its forked children. It is 0 until the process is a rank.
 static RANK_PROCESS_ID: AtomicI32 = AtomicI32::new(0);
 static IS_DISABLED: AtomicBool = AtomicBool::new(false);
 static IS_MPI_FINISHED: AtomicBool = AtomicBool::new(false);
 
-/// Runs before `main` in every process that a rank's command starts. If this is the process whose
-/// image the job resumes from, it does not return.
-pub fn initialize_process<'a>(arguments: impl Iterator<Item = &'a CStr>) {
+/// Runs before `main` in every process that a rank's command starts. If an image is to replace the
+/// process, it does not return.
+pub fn initialize_process() {
     environment::record_initial_variables();
-    let executable = std::fs::read_link("/proc/self/exe").unwrap_or_default();
-    let path = strip_deleted_suffix(executable.as_os_str().as_bytes());
-    let digest = compute_process_digest(path, arguments);
-    PROCESS_START.get_or_init(|| (digest, SystemTime::now()));
+    get_start_time();
     get_inherited_child_ids();
     crate::interpose::delay_main_thread_exit();
-    let restored_digest = environment::find_initial_value(RESTORED_PROCESS);
-    if restored_digest.is_some_and(|text| text.to_bytes() == digest.to_string().as_bytes()) {
-        become_rank(None);
+    if environment::find_initial_value(LOWER_HALF).is_none() {
+        return;
     }
+    let saved_errno = errno::errno();
+    prepare_for_cuts();
+    if let Some(text) = environment::find_initial_value(RESTORE_ROLE) {
+        let role = text.to_str().ok().and_then(RestoreRole::decode);
+        let fail =
+            || fail_unsupported(&format!("has the invalid variable {RESTORE_ROLE}={text:?}"));
+        crate::tree_launch::assume_role(role.unwrap_or_else(fail));
+    }
+    crate::suspension::install_handler();
+    errno::set_errno(saved_errno);
+}
+
+/// Does what needs the loader. Any process can become a member, whose cuts run in a signal handler.
+fn prepare_for_cuts() {
+    thread_pointer::detect_write_instruction();
+    thread_state::find_libc_layout();
+    crate::interpose::initialize();
+    crate::staging::find_library();
+    let result = crate::loader::find_loaded_objects()
+        .and_then(|()| crate::interpose::redirect_execve())
+        .and_then(|()| crate::interpose::redirect_waits())
+        .and_then(|()| signals::wrap_handlers());
+    if let Err(error) = result {
+        crate::interpose::record_obstacle(format!("cannot be split for images: {error}").leak());
+    }
+    // SAFETY: the call has no precondition. Some of the lookups have failed.
+    unsafe { libc::dlerror() };
+}
+
+pub(crate) fn get_start_time() -> SystemTime {
+    *START_TIME.get_or_init(SystemTime::now)
 }
 
 /// Returns the children that the process had before `main`.
-pub(crate) fn get_inherited_child_ids() -> &'static [i32] {
+fn get_inherited_child_ids() -> &'static [i32] {
     static CHILD_IDS: OnceLock<Vec<i32>> = OnceLock::new();
     CHILD_IDS.get_or_init(|| {
         let text = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
@@ -108,6 +136,17 @@ pub fn fail_generation(cause: &str) -> ! {
     AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::Crashed { identity, cause })
 }
 
+/// Reports that the image cannot continue on this host. `cause` completes "cannot restore rank N: ...".
+pub(crate) fn fail_restore(cause: &str) -> ! {
+    if find_lower_half().is_some() {
+        with_lower_half(|lower_half| lower_half.fail_restore(cause));
+    }
+    AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::CannotRestore {
+        identity,
+        cause,
+    })
+}
+
 /// Initializes `library`, which the application has loaded, in the lower half. Returns the
 /// provided thread level.
 pub fn start_mpi(
@@ -138,38 +177,40 @@ pub fn start_mpi(
     provided_level
 }
 
-/// Loads the lower half unless it is loaded, and initializes MPI in it if `launch` is given. In a
-/// generation that resumes, it restores the image instead and does not return.
+fn prepare_lower_half(task: Task<'_>, variables: Vec<CString>) -> PreparedLowerHalf<'_> {
+    get_thread_storage().is_lower_main_thread.store(true, Relaxed);
+    PreparedLowerHalf::prepare(task, variables)
+        .unwrap_or_else(|error| fail_unsupported(&format!("cannot be split for images: {error}")))
+}
+
+/// Runs `prepared` on the suspended `thread`, until it has joined the agent.
+fn start_lower_half(prepared: &mut PreparedLowerHalf<'_>, thread: &ThreadState) {
+    // SAFETY: the suspension blocks all signals.
+    set_lower_half(unsafe { prepared.start() }.expect("the lower half hosts a rank"));
+    thread.register_control_block();
+}
+
+/// Loads the lower half unless it is loaded, and initializes MPI in it if `launch` is given.
 pub(crate) fn become_rank(launch: Option<&MpiLaunch>) -> c_int {
-    let fail = |error| -> ! { fail_unsupported(&format!("cannot be split for images: {error}")) };
     let mut prepared = find_lower_half().is_none().then(|| {
         crate::interpose::emulate_dumpable_flag();
-        thread_pointer::detect_write_instruction();
-        thread_state::find_libc_layout();
-        crate::interpose::initialize();
-        crate::staging::find_library();
-        crate::interpose::redirect_execve().unwrap_or_else(|error| fail(error));
-        signals::wrap_handlers().unwrap_or_else(|error| fail(error));
-        get_thread_storage().is_lower_main_thread.store(true, Relaxed);
-        let &(digest, started_at) = PROCESS_START.get().expect("the constructor has run");
-        PreparedLowerHalf::prepare(digest, started_at).unwrap_or_else(|error| fail(error))
+        std::sync::LazyLock::force(&crate::lease::VDSO_CLOCK);
+        // A direct system call can have installed a handler since the start.
+        signals::wrap_handlers().unwrap_or_else(|error| {
+            fail_unsupported(&format!("cannot be split for images: {error}"))
+        });
+        let task = Task::HostRank { inherited_child_ids: get_inherited_child_ids(), links: &[] };
+        prepare_lower_half(task, environment::list_current_variables())
     });
     record_rank_process();
-    let suspension = Suspension::begin();
-    suspension.obstacle.as_deref().inspect(|obstacle| fail_unsupported(obstacle));
+    let suspension = begin_suspension();
     let actions = SignalActions::read();
     let mut provided_level = 0;
     suspension.run_as_suspended(|thread, _| {
         // The second libc must find the thread's rseq registration taken.
         thread.resume();
         if let Some(prepared) = &mut prepared {
-            // SAFETY: the suspension blocks all signals.
-            set_lower_half(unsafe { prepared.start() });
-            thread.register_control_block();
-            if with_lower_half(|lower_half| lower_half.is_resuming()) {
-                thread.unregister_rseq_area();
-                replace_process(&suspension, thread.is_main_thread);
-            }
+            start_lower_half(prepared, thread);
         }
         if let Some(launch) = launch {
             provided_level = with_lower_half(|lower_half| lower_half.initialize_mpi(launch));
@@ -179,18 +220,42 @@ pub(crate) fn become_rank(launch: Option<&MpiLaunch>) -> c_int {
     provided_level
 }
 
-fn replace_process(suspension: &Suspension, is_main_thread: bool) -> ! {
-    if !is_main_thread {
-        with_lower_half(|lower_half| {
-            lower_half
-                .fail_restore("its arguments have changed, and it starts MPI on another thread")
-        });
-    }
-    suspension.terminate_threads();
+fn begin_suspension() -> Suspension {
+    let suspension = Suspension::begin();
+    suspension.obstacle.as_deref().inspect(|obstacle| fail_unsupported(obstacle));
+    suspension
+}
+
+/// Ends the threads that constructors have started, and blocks all signals. Returns the calling thread.
+fn terminate_other_threads() -> ThreadState {
+    std::mem::ManuallyDrop::new(begin_suspension()).terminate_threads();
+    let thread = ThreadState::capture();
+    thread.resume();
+    thread
+}
+
+/// Replaces this process by the saved rank. `links` are those of [`RestoreRole::Rank`].
+pub(crate) fn restore_rank(links: &[RawFd], variables: Vec<CString>) -> ! {
+    crate::interpose::emulate_dumpable_flag();
+    let task = Task::HostRank { inherited_child_ids: &[], links };
+    let mut prepared = prepare_lower_half(task, variables);
+    let thread = terminate_other_threads();
+    start_lower_half(&mut prepared, &thread);
+    thread.unregister_rseq_area();
     // SAFETY: only this thread runs, and it leaves its stack.
     with_lower_half(|lower_half| unsafe {
         call_with_context(Some(IMAGE_STACK.end), |_| lower_half.restore_image())
     });
+    unreachable!("a restore does not return")
+}
+
+/// Replaces this process by the member whose image the rank sends on `link`.
+pub(crate) fn restore_member(link: RawFd, variables: Vec<CString>) -> ! {
+    let thread = terminate_other_threads();
+    let release_thread = &|| _ = thread.unregister_rseq_area();
+    let mut prepared = prepare_lower_half(Task::RestoreMember { link, release_thread }, variables);
+    // SAFETY: all signals are blocked.
+    unsafe { prepared.start() };
     unreachable!("a restore does not return")
 }
 

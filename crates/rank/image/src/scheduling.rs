@@ -1,7 +1,5 @@
 //! How the kernel schedules a thread and places its memory.
 
-use std::arch::global_asm;
-
 use libc::SYS_prctl;
 use respare_image_abi::CpuSet;
 use respare_image_abi::system_call::invoke;
@@ -13,53 +11,17 @@ const IOPRIO_WHO_PROCESS: usize = 1;
 /// Linux's largest `MAX_NUMNODES`.
 const NUMA_NODE_COUNT: usize = 1024;
 
-/// The CPUs that the current process had at its `exec`. It is written while no other thread of the
-/// upper half runs.
-static mut INITIAL_CPUS: CpuSet = CpuSet::EMPTY;
+/// `Restoration::launch_cpus`. It is written while no other thread of the upper half runs.
+static mut LAUNCH_CPUS: [CpuSet; 2] = [CpuSet::EMPTY; 2];
 
-// An OpenMP runtime binds the main thread in its constructor, which runs before this library's. The
-// resolver of an indirect function runs during relocation, and so before every constructor.
-global_asm!(
-    ".globl respare_record_initial_cpus",
-    ".hidden respare_record_initial_cpus",
-    ".type respare_record_initial_cpus, @gnu_indirect_function",
-    "respare_record_initial_cpus:",
-    "xor edi, edi",
-    "mov esi, {size}",
-    "lea rdx, [rip + {cpus}]",
-    "mov eax, {number}",
-    "syscall",
-    "lea rax, [rip + 2f]",
-    "2: ret",
-    size = const size_of::<CpuSet>(),
-    cpus = sym INITIAL_CPUS,
-    number = const libc::SYS_sched_getaffinity,
-);
-
-unsafe extern "C" {
-    fn respare_record_initial_cpus();
-}
-
-/// Its relocation calls the resolver.
-#[used]
-static RECORD_INITIAL_CPUS: unsafe extern "C" fn() = respare_record_initial_cpus;
-
-pub(crate) fn get_initial_cpus() -> CpuSet {
-    // SAFETY: no write is concurrent.
-    unsafe { INITIAL_CPUS }
-}
-
-/// Replaces the value of the saved process by that of the current one.
-///
 /// # Safety
 /// No other thread of the upper half runs.
-pub(crate) unsafe fn set_initial_cpus(cpus: CpuSet) {
+pub(crate) unsafe fn set_launch_cpus(cpus: [CpuSet; 2]) {
     // SAFETY: the caller excludes readers.
-    unsafe { INITIAL_CPUS = cpus };
+    unsafe { LAUNCH_CPUS = cpus };
 }
 
 pub(crate) struct SchedulingState {
-    initial_cpus: CpuSet,
     affinity: CpuSet,
     policy: isize,
     real_time_priority: i32,
@@ -80,7 +42,6 @@ impl SchedulingState {
             let (mode, nodes) = (&raw mut memory_policy as usize, &raw mut numa_nodes as usize);
             invoke(libc::SYS_get_mempolicy, [mode, nodes, NUMA_NODE_COUNT]);
             Self {
-                initial_cpus: get_initial_cpus(),
                 affinity: CpuSet::read_affinity(),
                 policy: invoke(libc::SYS_sched_getscheduler, [0]),
                 real_time_priority,
@@ -95,9 +56,10 @@ impl SchedulingState {
 
     /// Gives the calling thread the state, as far as this host allows it.
     pub fn restore(&self) {
-        let initial_cpus = get_initial_cpus();
-        if !self.affinity.translate(&self.initial_cpus, &initial_cpus).write_affinity() {
-            initial_cpus.write_affinity();
+        // SAFETY: no write is concurrent.
+        let [saved_cpus, cpus] = unsafe { LAUNCH_CPUS };
+        if !self.affinity.translate(&saved_cpus, &cpus).write_affinity() {
+            cpus.write_affinity();
         }
         let priority = &raw const self.real_time_priority as usize;
         let (slack, nodes) = (self.timer_slack_nanoseconds, &raw const self.numa_nodes as usize);

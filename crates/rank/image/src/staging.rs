@@ -52,16 +52,24 @@ pub(crate) fn reconnect(socket_name: &CStr, client_id: &CStr, preload_variable: 
 
 /// Returns what refuses every cut, which completes "rank N ...". Call it before the suspension.
 pub(crate) fn check_cut() -> Option<&'static str> {
-    let library = LIBRARY.get()?.as_ref()?;
-    (library.check_libraries)();
-    library.has_foreign_filter.load(Acquire).then_some("has installed a seccomp filter")
+    (LIBRARY.get()?.as_ref()?.check_libraries)();
+    find_obstacle()
+}
+
+/// The part of [`check_cut`] that a signal handler may call.
+pub(crate) fn find_obstacle() -> Option<&'static str> {
+    let has_filter = LIBRARY.get()?.as_ref()?.has_foreign_filter.load(Acquire);
+    has_filter.then_some("has installed a seccomp filter")
+}
+
+/// Returns whether any thread is inside a call on a staged path.
+pub(crate) fn is_in_call() -> bool {
+    LIBRARY.get().into_iter().flatten().any(|library| library.call_count.load(Acquire) > 0)
 }
 
 /// Suspends the other threads at a time when none is inside a call on a staged path, or holds
 /// the lock of the locale.
 pub(crate) fn suspend_outside_calls() -> Suspension {
-    let is_in_call =
-        || LIBRARY.get().into_iter().flatten().any(|library| library.call_count.load(Acquire) > 0);
     for _ in 0..MAX_ATTEMPT_COUNT {
         let suspension = Suspension::begin();
         if !is_in_call() && !crate::interpose::is_in_locale_call() || suspension.obstacle.is_some()

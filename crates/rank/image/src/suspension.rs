@@ -17,11 +17,12 @@ use respare_image_abi::signal_action::{SUSPENSION_SIGNAL, SignalAction, replace_
 use respare_image_abi::system_call::{
     get_process_id, get_thread_id, invoke, wait_for_change, wake_waiters,
 };
-use respare_image_abi::{LowerHalf, WINDOW, thread_pointer};
-use respare_rank_ipc::MonotonicTime;
+use respare_image_abi::{Restoration, WINDOW, thread_pointer};
+use respare_rank_ipc::process_tree::CUT_REQUEST_CODE;
+use respare_rank_ipc::{FORCED_CUT_MARKER, MonotonicTime};
 use rustix::fs::{Mode, OFlags, RawDir};
 
-use crate::lower::{set_lower_half, with_lower_half};
+use crate::lower::set_restoration;
 use crate::runtime_stack::{SUSPENSION_STACK_BYTES, run_on_runtime_stack};
 use crate::signal_frame::find_lost_component;
 use crate::signals::SA_RESTORER;
@@ -103,8 +104,13 @@ extern "C" fn handle_signal(signal: c_int, information: &libc::siginfo_t, contex
     }
     let storage = get_thread_storage();
     storage.suspension_count.fetch_add(1, Relaxed);
-    if storage.critical_depth.load(Relaxed) == 0 {
+    if information.si_errno == CUT_REQUEST_CODE {
+        crate::member::serve_cut_request(information, context);
+    } else if storage.critical_depth.load(Relaxed) == 0 {
         run_on_runtime_stack(SUSPENSION_STACK_BYTES, || wait_in_handler(context));
+        if information.si_errno == FORCED_CUT_MARKER {
+            crate::forced_cut::serve_forced_cut(context);
+        }
     }
 }
 
@@ -131,7 +137,7 @@ fn wait_in_handler(context: *mut c_void) {
 pub(crate) fn check_restored_registers(lost_component: Option<u32>) {
     if let Some(component) = lost_component {
         let cause = format!("this host does not restore XSAVE component {component} of a thread");
-        with_lower_half(|lower_half| lower_half.fail_restore(&cause));
+        crate::process::fail_restore(&cause);
     }
 }
 
@@ -168,6 +174,7 @@ fn run_suspended(sequence: u32, mut operation: impl FnMut(&ThreadState)) -> bool
         // The image includes the critical sections that `operation` had open.
         get_thread_storage().critical_depth.store(critical_depth, Relaxed);
         state.restore();
+        crate::forced_cut::publish_thread();
     }
     state.resume();
     is_restored
@@ -185,7 +192,7 @@ extern "C" fn return_from_signal() {
     naked_asm!("mov rax, {}", "syscall", const libc::SYS_rt_sigreturn)
 }
 
-fn install_handler() {
+pub(crate) fn install_handler() {
     let action = SignalAction {
         handler: handle_signal as *const () as usize,
         flags: (libc::SA_SIGINFO | libc::SA_RESTART) as u64 | SA_RESTORER,
@@ -314,12 +321,12 @@ fn suspend_threads(sequence: u32) -> Result<(), String> {
 ///
 /// # Safety
 /// The upper half has just been restored from an image.
-pub(crate) unsafe fn resume_process(lower_half: &'static &'static dyn LowerHalf) -> ! {
-    set_lower_half(lower_half);
+pub(crate) unsafe fn resume_process(restoration: &'static Restoration) -> ! {
+    set_restoration(restoration);
     // SAFETY: no thread has been recreated.
-    unsafe { crate::scheduling::set_initial_cpus(lower_half.get_initial_cpus()) };
+    unsafe { crate::scheduling::set_launch_cpus(restoration.launch_cpus) };
     if !crate::tile_registers::restore_permission() {
-        lower_half.fail_restore("it uses Intel AMX, which this host's kernel denies");
+        (restoration.fail)("it uses Intel AMX, which this host's kernel denies");
     }
     // The lower half's libc has unblocked `SUSPENSION_SIGNAL`. Each recreated thread inherits the
     // mask, and a nested suspension would overwrite its saved id.
@@ -335,7 +342,7 @@ pub(crate) unsafe fn resume_process(lower_half: &'static &'static dyn LowerHalf)
             thread.adopt_control_block();
         // SAFETY: each thread is recreated once.
         } else if unsafe { thread.recreate_thread() } < 0 {
-            lower_half.fail_restore("cannot create a thread; raise the limit on processes");
+            (restoration.fail)("cannot create a thread; raise the limit on processes");
         }
     }
     // SAFETY: the main thread has not been recreated.

@@ -1,17 +1,18 @@
-//! Finds the processes that a rank has started. An image holds none of them.
+//! Finds the processes that a rank has started. They are no members of its tree, and refuse a cut.
 
-use std::iter::successors;
+use std::collections::HashSet;
+use std::io;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use respare_image_abi::FileId;
 use respare_image_abi::signal_action::SignalAction;
+use respare_image_abi::system_call::get_process_id;
 use rustix::io::Errno;
 use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::error::{Context, Obstacle};
-use crate::proc_file::{ProcFile, list_process_ids, list_thread_ids};
+use crate::process_list::{ProcessStatus, find_tagged_processes, list_child_ids};
 
 /// The page faults of all awaited children when the last search found no background process.
 static SEARCHED_FAULT_COUNT: AtomicI64 = AtomicI64::new(0);
@@ -24,45 +25,54 @@ pub fn set_inherited_children(process_ids: &[i32]) {
         process_ids.iter().copied().filter_map(Pid::from_raw).collect();
 }
 
-/// The program does not know them, so it never waits for them.
-fn reap_inherited_children() {
-    let is_running =
-        |&id: &Pid| matches!(rustix::process::waitpid(Some(id), WaitOptions::NOHANG), Ok(None));
-    INHERITED_CHILDREN.lock().expect("no holder panics").retain(is_running);
+/// Returns those that still run. The program does not know them, so it never waits for them.
+fn reap_inherited_children() -> Vec<i32> {
+    let mut children = INHERITED_CHILDREN.lock().expect("no holder panics");
+    children
+        .retain(|&id| matches!(rustix::process::waitpid(Some(id), WaitOptions::NOHANG), Ok(None)));
+    children.iter().map(|id| id.as_raw_pid()).collect()
 }
 
-/// Call it before any file is listed, since a process that ends meanwhile may have changed one.
-pub fn check_children() -> Result<(), Obstacle> {
-    reap_inherited_children();
+/// Waits for the one child that was created without an exit signal. After an `exec` of its parent it sends
+/// `SIGCHLD` all the same, which is discarded.
+pub fn reap_silent_child() -> io::Result<()> {
+    let options = WaitIdOptions::EXITED | WaitIdOptions::from_bits_retain(libc::__WCLONE as u32);
+    rustix::process::waitid(WaitId::All, options)?;
+    crate::pending_signals::discard_signal(libc::SIGCHLD);
+    Ok(())
+}
+
+/// Call it before any file is listed, since a process that ends meanwhile may have changed one. If the
+/// rank `has_members`, a background process becomes one of them.
+pub fn check_children(has_members: bool) -> Result<(), Obstacle> {
+    let inherited_ids = reap_inherited_children();
+    if !has_children()? {
+        return if has_members { Ok(()) } else { check_background_processes() };
+    }
+    let child_ids = list_child_ids(get_process_id()).context("list its child processes")?;
+    let own_ids = child_ids.into_iter().filter(|id| !inherited_ids.contains(id));
+    match own_ids.filter_map(ProcessStatus::read).max_by_key(|status| status.wait_status) {
+        None if has_members => Ok(()),
+        Some(ProcessStatus { name, wait_status: None, .. }) => {
+            Err(Obstacle::transient(format!("has a running child process ({name})")))
+        }
+        _ => Err(Obstacle::transient("has not waited for a child process that has exited")),
+    }
+}
+
+fn has_children() -> Result<bool, Obstacle> {
     let options = WaitIdOptions::EXITED
         | WaitIdOptions::NOHANG
         | WaitIdOptions::NOWAIT
         | WaitIdOptions::from_bits_retain(libc::__WALL as u32);
     match rustix::process::waitid(WaitId::All, options) {
-        Err(Errno::CHILD) => check_background_processes(),
-        Ok(Some(_)) => {
-            Err(Obstacle::transient("has not waited for a child process that has exited"))
-        }
-        result => {
-            result.context("list its child processes")?;
-            Err(Obstacle::transient(format!("has a running child process{}", describe_child())))
-        }
+        Err(Errno::CHILD) => Ok(false),
+        result => Ok(result.context("list its child processes").map(|_| true)?),
     }
 }
 
-/// Returns the name of one child in parentheses, if the kernel lists children.
-fn describe_child() -> String {
-    let read_child_name = |thread_id| {
-        let children = std::fs::read_to_string(format!("/proc/self/task/{thread_id}/children"));
-        let (name, _) = read_status(children.ok()?.split_whitespace().next()?.parse().ok()?)?;
-        Some(format!(" ({name})"))
-    };
-    list_thread_ids().into_iter().flatten().find_map(read_child_name).unwrap_or_default()
-}
-
-/// Finds a process that has outlived a child, as after `system("gzip history &")`. The search reads
-/// all of `/proc`, so it runs only after a child has ended.
-fn check_background_processes() -> Result<(), Obstacle> {
+/// Returns the page faults of all awaited children, or `None` if the kernel does not count them.
+fn read_child_fault_count() -> Option<i64> {
     // SAFETY: zeros are a valid value, and the call writes only to it.
     let fault_count = unsafe {
         let mut usage: libc::rusage = std::mem::zeroed();
@@ -70,51 +80,27 @@ fn check_background_processes() -> Result<(), Obstacle> {
         usage.ru_minflt
     };
     let action = SignalAction::read(libc::SIGCHLD);
-    let are_children_counted =
+    let is_counted =
         action.handler != libc::SIG_IGN && action.flags & libc::SA_NOCLDWAIT as u64 == 0;
-    if are_children_counted && fault_count == SEARCHED_FAULT_COUNT.load(Relaxed) {
+    is_counted.then_some(fault_count)
+}
+
+/// Returns whether the process has inherited a child from before its `exec`, or has a background process.
+pub fn has_started_processes() -> bool {
+    !reap_inherited_children().is_empty() || check_background_processes().is_err()
+}
+
+/// Finds a process that has outlived a child, as after `system("gzip history &")`. The search reads
+/// all of `/proc`, so it runs only after a child has ended.
+fn check_background_processes() -> Result<(), Obstacle> {
+    let fault_count = read_child_fault_count();
+    if fault_count == Some(SEARCHED_FAULT_COUNT.load(Relaxed)) {
         return Ok(());
     }
-    let (own_id, own_tag) = (rustix::process::getpid().as_raw_pid(), read_tag(0));
-    let ancestor_ids: Vec<_> = successors(Some(own_id), |&id| Some(read_status(id)?.1)).collect();
-    let process_ids = list_process_ids().context("list the processes")?.into_iter();
-    let other_ids = process_ids.filter(|id| read_tag(*id) == own_tag && !ancestor_ids.contains(id));
-    // A wrapper script starts its own children again.
-    let mut statuses = other_ids.filter_map(read_status);
-    if let Some((name, _)) = statuses.find(|&(_, parent_id)| read_tag(parent_id) != own_tag) {
+    let others = find_tagged_processes(&mut HashSet::from([get_process_id()]));
+    if let Some(ProcessStatus { name, .. }) = others.context("list the processes")?.first() {
         return Err(Obstacle::transient(format!("has left a background process ({name}) running")));
     }
-    SEARCHED_FAULT_COUNT.store(fault_count, Relaxed);
+    SEARCHED_FAULT_COUNT.store(fault_count.unwrap_or(-1), Relaxed);
     Ok(())
-}
-
-/// Lists the rank's wrapper scripts, its ancestors with the same tag, from its parent on.
-pub fn list_wrapper_ids() -> Vec<i32> {
-    let (own_id, own_tag) = (rustix::process::getpid().as_raw_pid(), read_tag(0));
-    let ancestor_ids = successors(Some(own_id), |&id| Some(read_status(id)?.1)).skip(1);
-    ancestor_ids.take_while(|&id| id != 0 && read_tag(id) == own_tag).collect()
-}
-
-/// Lists the files that the rank's wrapper scripts hold open.
-pub fn list_wrapper_files() -> Vec<FileId> {
-    let links =
-        list_wrapper_ids().into_iter().flat_map(|id| std::fs::read_dir(format!("/proc/{id}/fd")));
-    let statuses = links.flatten().flatten().flat_map(|link| rustix::fs::stat(link.path()));
-    statuses.map(|status| [status.st_dev, status.st_ino]).collect()
-}
-
-/// Returns the value of `RLIMIT_LOCKS`, with which the agent tags a rank and its descendants.
-fn read_tag(process_id: i32) -> Option<u64> {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: the call writes only to `limit`.
-    let result =
-        unsafe { libc::prlimit(process_id, libc::RLIMIT_LOCKS, std::ptr::null(), &mut limit) };
-    (result == 0).then_some(limit.rlim_cur)
-}
-
-/// Returns the name and the parent of a process that has not exited.
-fn read_status(process_id: i32) -> Option<(String, i32)> {
-    let status = ProcFile::read(format!("/proc/{process_id}/status")).ok()?;
-    status.list_values("State").next().filter(|state| !state.starts_with('Z'))?;
-    Some((status.list_values("Name").next()?.into(), status.get_number("PPid", 10).ok()? as i32))
 }

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io;
 
 /// Kernel state that cannot be saved exactly.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error)]
 #[error("{description}")]
 pub struct Obstacle {
     /// Completes the sentence "rank N ...".
@@ -14,11 +14,11 @@ pub struct Obstacle {
 }
 
 impl Obstacle {
-    pub(crate) fn permanent(description: impl Into<String>) -> Self {
+    pub fn permanent(description: impl Into<String>) -> Self {
         Self { description: description.into(), is_transient: false }
     }
 
-    pub(crate) fn transient(description: impl Into<String>) -> Self {
+    pub fn transient(description: impl Into<String>) -> Self {
         Self { description: description.into(), is_transient: true }
     }
 }

@@ -10,18 +10,18 @@ mod descriptors;
 mod error;
 mod libc_hooks;
 mod locations;
+mod member_state;
 mod ownership;
 mod pending_signals;
 mod proc_file;
 mod process;
 mod process_ids;
+mod process_list;
 mod ranks;
-mod script_directory;
-mod script_paths;
 mod timers;
 
 use std::ffi::CStr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
@@ -30,20 +30,28 @@ use std::time::SystemTime;
 use respare_image_abi::IdChanges;
 use serde::{Deserialize, Serialize};
 
-pub use crate::children::{check_children, set_inherited_children};
-use crate::descriptors::{OpenFiles, WrapperHandles};
-pub use crate::descriptors::{PrivateMapping, SSSD_CACHE_DIRECTORY, SharedMapping};
+pub use crate::children::{
+    check_children, has_started_processes, reap_silent_child, set_inherited_children,
+};
+use crate::descriptors::OpenFiles;
+pub use crate::descriptors::{MemberFiles, PrivateMapping, SSSD_CACHE_DIRECTORY, SharedMapping};
 use crate::error::Context;
 pub use crate::error::{Error, Obstacle};
 pub use crate::libc_hooks::invoke_and_record;
 use crate::locations::Locations;
+pub use crate::member_state::MemberState;
+pub use crate::ownership::claim_number;
 use crate::pending_signals::SignalSources;
 use crate::proc_file::ProcFile;
+pub use crate::process::check_launch_attributes;
 use crate::process::{Confinement, ProcessAttributes};
 use crate::process_ids::ProcessIds;
+pub use crate::process_list::{
+    ProcessStatus, find_tagged_processes, has_own_tag, has_signal_handler, is_tracer,
+    list_child_ids,
+};
 use crate::ranks::RankGroup;
 pub use crate::ranks::Ranks;
-use crate::script_paths::{NamePair, ScriptPaths};
 
 /// The kernel state of one cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +59,6 @@ pub struct KernelState {
     files: OpenFiles,
     attributes: ProcessAttributes,
     signal_sources: SignalSources,
-    first_script_paths: ScriptPaths,
     first_start_time: SystemTime,
     first_process_ids: ProcessIds,
 }
@@ -62,13 +69,16 @@ impl KernelState {
         self.files.keep_files(paths);
     }
 
-    /// Lets the processes that feed the rank through pipes finish, as they had before the cut.
-    pub fn drain_input_pipes(&self) -> Result<(), Error> {
-        self.files.drain_input_pipes().context("read the pipe from its wrapper script")
+    /// Makes the restore open the first version of each script that the user has edited since the cut.
+    pub fn redirect_edited_scripts(
+        &mut self,
+        find_first_version: impl Fn(&Path) -> Option<PathBuf>,
+    ) {
+        self.files.redirect_edited_scripts(find_first_version);
     }
 }
 
-/// The files that a rank depends on without a descriptor.
+/// The files that a rank depends on without a descriptor of its own.
 pub struct FileUses<'a> {
     /// Its shared mappings of files that the job changes.
     pub mappings: &'a [SharedMapping],
@@ -76,16 +86,13 @@ pub struct FileUses<'a> {
     pub private_mappings: &'a [PrivateMapping],
     /// The paths in temporary directories that it has created, written or removed.
     pub temporary_paths: &'a [PathBuf],
+    pub member_files: &'a MemberFiles,
 }
 
 /// Knows which kernel state belongs to the lower half. A process has one.
 pub struct ProcessAudit {
     locations: Locations,
     confinement: Confinement,
-    script_paths: Mutex<ScriptPaths>,
-    first_script_paths: ScriptPaths,
-    name_pairs: Vec<NamePair>,
-    wrapper_handles: WrapperHandles,
     lower_timer_ids: Mutex<Vec<i32>>,
     first_process_ids: ProcessIds,
 }
@@ -96,6 +103,11 @@ fn set_staging_flag(name: &CStr, value: bool) {
     let flag =
         unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).cast::<AtomicBool>().as_ref() };
     flag.inspect(|flag| flag.store(value, Relaxed));
+}
+
+/// Makes `stat` show this half the kernel's inode numbers. Call it first.
+pub fn show_kernel_file_ids() {
+    set_staging_flag(c"respare_staging_shows_kernel_ids", true);
 }
 
 /// Sets whether the agent misses this half's calls in `/dev/shm` and `/run`, which are MPI's.
@@ -126,60 +138,11 @@ impl ProcessAudit {
         ownership::start().context("reserve descriptor numbers for MPI")?;
         libc_hooks::install_hooks().context("replace functions of the second libc")?;
         ignore_memory_files(true);
-        set_staging_flag(c"respare_staging_shows_kernel_ids", true);
         Ok(Self {
-            script_paths: Default::default(),
-            first_script_paths: Default::default(),
-            name_pairs: Vec::new(),
-            wrapper_handles: Default::default(),
             locations: Locations::from_environment(start_time),
             confinement: Confinement::parse(&status),
             lower_timer_ids: Default::default(),
             first_process_ids: ProcessIds::read(),
-        })
-    }
-
-    /// `temporary_paths` are those that the rank and its wrapper scripts have changed so far, and
-    /// `created_paths` those that they have created, in that order. If `is_resuming`,
-    /// [`Self::check_script_paths`] must follow.
-    pub fn record_script_paths(
-        &mut self,
-        temporary_paths: &[PathBuf],
-        created_paths: &[PathBuf],
-        is_resuming: bool,
-    ) {
-        let mut script_paths = ScriptPaths::find(temporary_paths, created_paths);
-        if !is_resuming {
-            script_paths.remove_existing_paths();
-            self.first_script_paths = script_paths.clone();
-            self.wrapper_handles = WrapperHandles::list(&self.locations);
-        }
-        self.script_paths = script_paths.into();
-    }
-
-    /// Looks up the paths in the rank's arguments and variables. Call it before any rank restores a
-    /// file. A lookup of a staged path waits for the rebuild, which `MPI_Init` should overlap.
-    pub fn check_script_paths(&self) {
-        self.lock_script_paths().remove_existing_paths();
-    }
-
-    /// Repeats the renames and removals of the files that the wrapper scripts hold. Call it before the
-    /// repeated initialization ends.
-    pub fn restore_wrapper_names(&mut self, state: &KernelState) {
-        self.wrapper_handles =
-            WrapperHandles::restore_names(&state.files.wrapper_handles, &self.locations);
-    }
-
-    /// Gives the wrapper script the files whose names it has chosen anew. Call it when the rank exits.
-    pub fn return_script_paths(
-        &self,
-        list_temporary_paths: impl Fn() -> Vec<PathBuf>,
-    ) -> Result<(), Error> {
-        if self.name_pairs.is_empty() {
-            return Ok(());
-        }
-        run_with_listed_memory_files(|| {
-            script_paths::return_names(&self.name_pairs, list_temporary_paths)
         })
     }
 
@@ -201,19 +164,13 @@ impl ProcessAudit {
     ) -> Result<KernelState, Obstacle> {
         // Once all ranks have captured their files, one can continue and send a signal.
         let signal_sources = SignalSources::capture(&self.lock_lower_timer_ids());
-        let mut temporary_paths = files.temporary_paths.to_vec();
-        temporary_paths
-            .retain(|path| !self.name_pairs.iter().any(|pair| pair.is_script_path(path)));
-        let files = FileUses { temporary_paths: &temporary_paths, ..*files };
-        let files = OpenFiles::capture(&files, &self.locations, RankGroup(ranks));
-        let attributes = ProcessAttributes::capture(&self.confinement)?;
-        let mut files = files?;
-        files.wrapper_handles = self.wrapper_handles.capture(&files, &self.locations);
+        let files = OpenFiles::capture(files, &self.locations, RankGroup(ranks));
+        self.confinement.check_unchanged()?;
+        let attributes = ProcessAttributes::capture()?;
         Ok(KernelState {
-            files,
+            files: files?,
             attributes,
             signal_sources: signal_sources?,
-            first_script_paths: self.first_script_paths.clone(),
             first_start_time: self.locations.first_start_time,
             first_process_ids: self.first_process_ids,
         })
@@ -225,25 +182,14 @@ impl ProcessAudit {
         &mut self,
         state: &KernelState,
         ranks: Option<&dyn Ranks>,
-        list_temporary_paths: impl Fn() -> Vec<PathBuf>,
     ) -> Result<IdChanges, Error> {
         self.locations.first_start_time = state.first_start_time;
         self.first_process_ids = state.first_process_ids;
-        self.first_script_paths = state.first_script_paths.clone();
-        let script_paths = self.lock_script_paths().clone();
-        self.name_pairs = run_with_listed_memory_files(|| {
-            self.first_script_paths.take_over_names(&script_paths, list_temporary_paths)
-        })?;
-        let inodes =
-            state.files.restore(&self.locations, &self.wrapper_handles, RankGroup(ranks))?;
+        let inodes = state.files.restore(&self.locations, RankGroup(ranks))?;
         let process_ids = self.first_process_ids.exchange_changes(RankGroup(ranks));
         state.attributes.restore()?;
         state.signal_sources.restore()?;
         Ok(IdChanges { inodes, process_ids })
-    }
-
-    fn lock_script_paths(&self) -> MutexGuard<'_, ScriptPaths> {
-        self.script_paths.lock().expect("no thread panics with the lock")
     }
 
     fn lock_lower_timer_ids(&self) -> MutexGuard<'_, Vec<i32>> {

@@ -1,20 +1,14 @@
 //! Decides by its directory what a restore finds at a path.
 
 use std::env;
-use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use respare_image_abi::FileId;
 use respare_output_client::open_files::STAGING_MARKER;
 use respare_output_client::protocol::{
     LAUNCH_DIRECTORY_VARIABLE, OUTPUT_DIRECTORY_VARIABLE, UNPROTECTED_DIRECTORIES_VARIABLE,
 };
 use respare_rank_ipc::environment;
-use rustix::fs::{FileType, OFlags};
-
-use crate::ownership::borrow_descriptor;
-use crate::proc_file::list_descriptor_numbers;
 
 /// The kernel takes the times of files from a coarse clock.
 const MAX_TIMESTAMP_LAG: Duration = Duration::from_millis(10);
@@ -39,27 +33,8 @@ pub struct Locations {
     directories: Vec<(PathBuf, Location)>,
     /// The inodes of the pipes to the agent.
     pub stream_inodes: [Option<u64>; 2],
-    /// The files without a name that this process has inherited for writing, and their descriptors.
-    pub inherited_files: Vec<(FileId, RawFd)>,
     /// When the rank's first process started. An older file is not its work.
     pub first_start_time: SystemTime,
-}
-
-fn list_inherited_files() -> Vec<(FileId, RawFd)> {
-    let find_file = |number| {
-        let descriptor = borrow_descriptor(number);
-        let status = rustix::fs::fstat(descriptor).ok()?;
-        (status.st_nlink == 0
-            && FileType::from_raw_mode(status.st_mode) == FileType::RegularFile
-            && rustix::fs::fcntl_getfl(descriptor).ok()?.intersects(OFlags::ACCMODE)
-            && rustix::io::fcntl_getfd(descriptor).ok()?.is_empty())
-        .then_some(([status.st_dev, status.st_ino], number))
-    };
-    list_descriptor_numbers(std::iter::empty())
-        .into_iter()
-        .flatten()
-        .filter_map(find_file)
-        .collect()
 }
 
 impl Locations {
@@ -87,12 +62,7 @@ impl Locations {
         }
         let stream_inodes = [environment::STDOUT_INODE, environment::STDERR_INODE]
             .map(|name| env::var(name).ok()?.parse().ok());
-        Self {
-            directories,
-            stream_inodes,
-            inherited_files: list_inherited_files(),
-            first_start_time,
-        }
+        Self { directories, stream_inodes, first_start_time }
     }
 
     pub fn is_older_than_job(&self, modification_time: SystemTime) -> bool {
@@ -103,18 +73,6 @@ impl Locations {
     /// launch directory.
     pub fn is_published_in_place(&self, path: &Path) -> bool {
         self.directories.iter().all(|(directory, _)| !path.starts_with(directory))
-    }
-
-    /// Returns whether `path` is in a staging directory, or is a staged path below the launch directory.
-    pub fn is_staged_subdirectory(&self, path: &Path) -> bool {
-        let is_below = |(directory, location): &(PathBuf, Location)| {
-            *location == Location::Input && path.starts_with(directory) && path != directory
-        };
-        match self.classify_path(path) {
-            Location::Output { is_published: false } => true,
-            Location::Output { .. } | Location::Input => self.directories.iter().any(is_below),
-            _ => false,
-        }
     }
 
     pub fn classify_path(&self, path: &Path) -> Location {

@@ -48,6 +48,11 @@ impl SignalInformation {
     }
 }
 
+/// Removes `signal` if it is pending.
+pub fn discard_signal(signal: i32) {
+    SignalInformation::dequeue(signal);
+}
+
 /// The timers and the pending signals of one instant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignalSources {

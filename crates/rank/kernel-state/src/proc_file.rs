@@ -83,10 +83,15 @@ pub fn list_descriptor_numbers(
     Ok(numbers)
 }
 
+/// Lists the numeric entries of the directory at `path`.
+pub fn list_numbers(path: &str) -> io::Result<Vec<i32>> {
+    read_numbers(&open_directory(path)?, i32::MAX)
+}
+
 pub fn list_thread_ids() -> io::Result<Vec<i32>> {
-    read_numbers(&open_directory("/proc/self/task")?, i32::MAX)
+    list_numbers("/proc/self/task")
 }
 
 pub fn list_process_ids() -> io::Result<Vec<i32>> {
-    read_numbers(&open_directory("/proc")?, i32::MAX)
+    list_numbers("/proc")
 }

@@ -4,6 +4,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
 use std::{env, io};
 
+use respare_image_abi::system_call::{read_limit, write_limit};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +47,8 @@ impl Confinement {
         }))
     }
 
-    fn check_unchanged(&self, status: &ProcFile) -> Result<(), Obstacle> {
+    pub fn check_unchanged(&self) -> Result<(), Obstacle> {
+        let status = ProcFile::read("/proc/self/status").context("read /proc/self/status")?;
         let mut values = CONFINEMENT_KEYS.into_iter().zip(&self.0);
         match values.find(|(key, value)| {
             value.is_some() && value.as_deref() != status.list_values(key).next()
@@ -59,13 +61,35 @@ impl Confinement {
     }
 }
 
+/// Refuses a process to which a wrapper such as `setpriv` or `unshare` has given attributes other than those of
+/// the agent. A restore starts with the agent's.
+pub fn check_launch_attributes(process_id: i32, agent_id: i32) -> Result<(), Obstacle> {
+    const KEYS: [&str; 4] = ["Uid", "Gid", "Groups", "CapBnd"];
+    const LINKS: [&str; 6] = ["root", "ns/mnt", "ns/net", "ns/pid", "ns/user", "ns/uts"];
+    let ids = [process_id, agent_id];
+    let [status, agent_status] =
+        ids.map(|id| ProcFile::read(format!("/proc/{id}/status")).context("read its credentials"));
+    let (status, agent_status) = (status?, agent_status?);
+    let key =
+        KEYS.into_iter().find(|key| status.list_values(key).ne(agent_status.list_values(key)));
+    let is_different = |name: &&str| {
+        let targets = ids.map(|id| rustix::fs::readlink(format!("/proc/{id}/{name}"), Vec::new()));
+        matches!(targets, [Ok(target), Ok(agent_target)] if target != agent_target)
+    };
+    key.or_else(|| LINKS.into_iter().find(is_different)).map_or(Ok(()), |name| {
+        Err(Obstacle::permanent(format!(
+            "differs from its agent in the attribute {name}; change that before `respare run`"
+        )))
+    })
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProcessAttributes {
     #[serde(with = "serde_bytes")]
     working_directory: Vec<u8>,
     umask: u32,
     /// The soft and the hard limit of each resource.
-    limits: Vec<(u64, u64)>,
+    limits: Vec<[u64; 2]>,
     /// The options of `prctl` that set a value, with that value.
     options: Vec<(i32, u64)>,
     oom_score_adjustment: String,
@@ -81,9 +105,8 @@ fn read_leadership() -> (bool, bool) {
 }
 
 impl ProcessAttributes {
-    pub fn capture(confinement: &Confinement) -> Result<Self, Obstacle> {
+    pub fn capture() -> Result<Self, Obstacle> {
         let status = ProcFile::read("/proc/self/status").context("read /proc/self/status")?;
-        confinement.check_unchanged(&status)?;
         // Staging knows the name of a directory that the job has renamed.
         let working_directory = match env::current_dir() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -91,7 +114,7 @@ impl ProcessAttributes {
             }
             result => result.context("read its working directory")?.into_os_string().into_vec(),
         };
-        let limits = (0..RESOURCE_COUNT).map(read_limit).collect::<io::Result<_>>();
+        let limits = (0..RESOURCE_COUNT).map(|it| read_limit(0, it)).collect::<io::Result<_>>();
         let oom_score = ProcFile::read(OOM_SCORE_PATH).context("read its OOM score")?;
         let (is_group_leader, is_session_leader) = read_leadership();
         Ok(Self {
@@ -138,21 +161,6 @@ impl ProcessAttributes {
         }
         Ok(())
     }
-}
-
-fn read_limit(resource: u32) -> io::Result<(u64, u64)> {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: the call writes only to `limit`.
-    check_result(unsafe { libc::getrlimit(resource, &mut limit) })?;
-    Ok((limit.rlim_cur, limit.rlim_max))
-}
-
-/// The hard limits of this node bound the saved ones, as they would in a new job.
-fn write_limit(resource: u32, (soft_limit, hard_limit): (u64, u64)) -> io::Result<()> {
-    let hard_limit = hard_limit.min(read_limit(resource)?.1);
-    let limit = libc::rlimit { rlim_cur: soft_limit.min(hard_limit), rlim_max: hard_limit };
-    // SAFETY: the call only reads `limit`.
-    check_result(unsafe { libc::setrlimit(resource, &limit) }).map(drop)
 }
 
 fn capture_options() -> io::Result<Vec<(i32, u64)>> {

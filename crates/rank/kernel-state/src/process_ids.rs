@@ -40,6 +40,7 @@ impl ProcessIds {
                 |(old, new)| ProcessIdChange {
                     old,
                     new: if is_visible { new } else { UNUSED_PROCESS_ID },
+                    is_in_tree: false,
                 },
             )
         });

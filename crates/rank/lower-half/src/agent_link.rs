@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use respare_image_abi::CONTROL_BLOCK_ADDRESS;
+use respare_rank_ipc::process_tree::LaunchSettings;
 use respare_rank_ipc::{
     AgentAddress, AgentConnection, ControlBlock, FrameReader, FrameWriter, Greeting, LINK_VERSION,
     RankMessage, ResumeState, SupervisorMessage,
@@ -55,7 +56,7 @@ pub(crate) fn require_success<T>(action: &str, result: io::Result<T>) -> T {
 
 impl AgentLink {
     /// Joins the job, and starts the generation.
-    pub fn join() -> (Self, Option<ResumeState>) {
+    pub fn join() -> (Self, Option<ResumeState>, LaunchSettings) {
         let address =
             AgentAddress::read_environment().unwrap_or_else(|error| fail_unsupported(&error));
         let address =
@@ -71,7 +72,10 @@ impl AgentLink {
         };
         link.send(&RankMessage::GenerationStarted(generation));
         link.expected_bytes = resume.map_or(0, |resume| resume.mean_snapshot_bytes as usize);
-        (link, resume)
+        let (SupervisorMessage::Settings(settings), _) = link.receive() else {
+            unreachable!("the settings follow the generation");
+        };
+        (link, resume, settings)
     }
 
     /// Shows the agent that the rank waits for other ranks while `wait` runs.

@@ -5,25 +5,30 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use respare_coding::{SegmentHasher, gather_into_slots, update_placement};
-use respare_image_abi::{IdChanges, SuspendedProcess};
+use respare_coding::update_placement;
+use respare_image_abi::{CpuSet, IdChanges, SuspendedProcess};
 use respare_kernel_state::{
     FileUses, KernelState, Obstacle, ProcessAudit, Ranks, check_children, skip_capture,
 };
 use respare_output_client::OutputClient;
 use respare_rank_ipc::{
-    ImageTrailer, LaunchRecord, LiveSnapshot, MappingCache, MonotonicTime, RankMessage,
-    SnapshotSize, SupervisorMessage, choose_copy_thread_count,
+    ImageTrailer, LaunchRecord, MappingCache, MonotonicTime, RankMessage, SnapshotSize,
+    SupervisorMessage, choose_copy_thread_count,
 };
 use respare_types::Step;
 use serde::{Deserialize, Serialize};
 
-use crate::agent_link::{AgentLink, Received, fail_restore, fail_unsupported, require_success};
+use crate::agent_link::{
+    AgentLink, Received, fail_generation, fail_restore, fail_unsupported, require_success,
+};
 use crate::collectives::Collectives;
+use crate::image_bytes::ImageBytes;
 use crate::memory::{
     AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, PageReserve, capture_memory,
+    find_held_path,
 };
 use crate::mpi::{MpiLibrary, apply_environment_changes};
+use crate::tree::{ProcessTree, SavedTree, SuspendedTree};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(1);
 /// Completes "cannot ..." for the errors of [`OutputClient`].
@@ -35,7 +40,7 @@ struct ProcessDescription<Space> {
     space: Space,
     kernel_state: KernelState,
     resume_address: usize,
-    background_summary: respare_output_client::protocol::BackgroundSummary,
+    tree: SavedTree,
 }
 
 /// What cuts and restores use.
@@ -47,6 +52,7 @@ pub(crate) struct Imager {
     /// The extents of the latest image. Pages keep their offsets in the next one.
     pub placement: Vec<Range<usize>>,
     pub launch: LaunchRecord,
+    pub tree: ProcessTree,
     /// `None` unless MPI is initialized and not finalized.
     pub mpi: Option<MpiLibrary>,
 }
@@ -54,7 +60,8 @@ pub(crate) struct Imager {
 impl Imager {
     /// Takes this rank's part in a cut. Returns whether the program should stop.
     pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) {
-        let (memory, trailer) = match self.capture_process(output, process) {
+        // The members continue when the rank does.
+        let (memory, trailer, _members) = match self.capture_process(output, process) {
             Ok(image) => image,
             Err(refusal) => {
                 self.link.send(&refusal);
@@ -66,7 +73,7 @@ impl Imager {
             SnapshotSize { total_bytes: page_bytes + trailer.len(), region_bytes: page_bytes };
         let (step, held_since) = (Step(process.step), process.held_since);
         self.link.send(&RankMessage::CutPrepared { step, size, held_since });
-        let iterate_pieces = || memory.iterate_pieces().chain([&trailer[..]]);
+        let mut image = ImageBytes::new(&memory, trailer);
         loop {
             let request = self.wait_for_request();
             let started_at = MonotonicTime::now();
@@ -86,7 +93,7 @@ impl Imager {
                     let buffer =
                         require_success("map a buffer", self.buffers.map_buffer(buffer, &file));
                     let thread_count = choose_copy_thread_count(size.total_bytes, thread_count);
-                    let table = gather_into_slots(iterate_pieces(), buffer, &offer, thread_count);
+                    let table = image.copy_to_slots(buffer, &offer, thread_count);
                     let finished_at = MonotonicTime::now();
                     self.link.send(&RankMessage::SnapshotCopied { table, started_at, finished_at });
                     if !must_wait {
@@ -95,17 +102,11 @@ impl Imager {
                 }
                 (SupervisorMessage::DescribeSnapshot { epoch }, _) => {
                     require_success(STAGE_OUTPUT, output.mark_cut(epoch));
-                    let mut hasher = SegmentHasher::default();
-                    iterate_pieces().for_each(|piece| hasher.update(piece));
-                    let ranges = iterate_pieces().map(|piece| {
-                        piece.as_ptr_range().start as usize..piece.as_ptr_range().end as usize
-                    });
-                    self.link.send(&RankMessage::SnapshotDescribed(LiveSnapshot {
-                        header: Vec::new(),
-                        ranges: ranges.collect(),
-                        checksums: hasher.finish(),
-                        started_at,
-                    }));
+                    self.link.send(&image.describe_live_memory(false, started_at));
+                }
+                (SupervisorMessage::DescribePackedSnapshot { epoch }, _) => {
+                    require_success(STAGE_OUTPUT, output.mark_cut(epoch));
+                    self.link.send(&image.describe_live_memory(true, started_at));
                 }
                 (message, _) => unreachable!("{message:?} is no answer in a cut"),
             }
@@ -128,17 +129,11 @@ impl Imager {
         &mut self,
         output: &OutputClient,
         process: SuspendedProcess,
-    ) -> Result<(CapturedMemory, Vec<u8>), RankMessage> {
-        if let Some(name) = require_success(STAGE_OUTPUT, output.find_background_writer()) {
-            self.skip_image();
-            let obstacle = format!(
-                "has a wrapper script whose background process ({name}) changes files; wait for it \
-                 before the program, or let it write in an --unprotected-directory"
-            );
-            return Err(RankMessage::CutRefused { obstacle, is_transient: true });
-        }
-        let background_summary = require_success(STAGE_OUTPUT, output.count_background_processes());
-        check_children().inspect_err(|_| self.skip_image()).map_err(create_refusal)?;
+    ) -> Result<(CapturedMemory, Vec<u8>, SuspendedTree), RankMessage> {
+        let (members, tree) = check_children(self.launch.tree.has_members)
+            .and_then(|()| self.tree.capture())
+            .inspect_err(|_| self.skip_image())
+            .map_err(create_refusal)?;
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings())
             .inspect_err(|_| self.skip_image())
@@ -147,21 +142,19 @@ impl Imager {
             mappings: &memory.shared_mappings,
             private_mappings: &memory.private_mappings,
             temporary_paths,
+            member_files: &members.files,
         };
         let kernel_state =
             self.audit.capture(&files, self.find_ranks().as_deref()).map_err(create_refusal)?;
         self.placement = update_placement(&self.placement, &memory.space.extents);
         memory.space.extents.clone_from(&self.placement);
+        report_referenced_files(self.link, &memory.space, &kernel_state);
         let resume_address = process.resume as usize;
-        let description = ProcessDescription {
-            space: &memory.space,
-            kernel_state,
-            resume_address,
-            background_summary,
-        };
+        let description =
+            ProcessDescription { space: &memory.space, kernel_state, resume_address, tree };
         let process = postcard::to_stdvec(&description).expect("a description is serializable");
         let trailer = ImageTrailer { launch: self.launch.clone(), process }.encode();
-        Ok((memory, trailer))
+        Ok((memory, trailer, members))
     }
 
     fn wait_for_request(&self) -> Received {
@@ -175,12 +168,15 @@ impl Imager {
         }
     }
 
-    /// Starts MPI and replaces the upper half. Returns the address of its `resume` function, and
-    /// its new ids.
+    /// Starts MPI and replaces the upper half. Returns the address of its `resume` function,
+    /// its new ids, and its old and new CPUs.
     ///
     /// # Safety
     /// No thread uses the upper half any more.
-    pub unsafe fn restore_image(&mut self, output: &mut OutputClient) -> (usize, IdChanges) {
+    pub unsafe fn restore_image(
+        &mut self,
+        output: &mut OutputClient,
+    ) -> (usize, IdChanges, [CpuSet; 2]) {
         let (SupervisorMessage::Relaunch(launch), _) = self.link.receive() else {
             unreachable!("a resumed generation starts with the launch record");
         };
@@ -189,17 +185,16 @@ impl Imager {
         // SAFETY: the caller's obligation is the same.
         let restorer = unsafe { MemoryRestorer::new(output.list_mappings()) }
             .unwrap_or_else(|error| fail_restore(&format!("cannot clear its memory: {error}")));
-        let Self { link, audit, catalog, buffers, launch, mpi, .. } = self;
+        let Self { link, audit, catalog, buffers, launch, tree, mpi, .. } = self;
         let mut restore_memory = || {
             let mut description = receive_memory(link, &restorer, catalog, buffers);
             description
                 .kernel_state
                 .keep_files(&require_success(STAGE_OUTPUT, output.list_kept_paths()));
-            let result = description.kernel_state.drain_input_pipes();
-            result.unwrap_or_else(|error| fail_restore(&error.to_string()));
-            let summary = description.background_summary.clone();
-            require_success(STAGE_OUTPUT, output.wait_for_background_writers(summary));
-            audit.check_script_paths();
+            let find_first_version =
+                |path: &_| find_held_path(path).filter(|it| it.starts_with("/proc"));
+            description.kernel_state.redirect_edited_scripts(find_first_version);
+            require_members(tree.restore_memory(&description.tree));
             description
         };
         let description = audit.run_mpi_initialization(|| {
@@ -213,28 +208,43 @@ impl Imager {
             })
         });
         let description = description.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        report_referenced_files(self.link, &description.space, &description.kernel_state);
         // The first `MPI_Init` has printed the same text, so it is discarded.
         // SAFETY: a null pointer selects all streams of the lower half.
         unsafe { libc::fflush(std::ptr::null_mut()) };
-        self.audit.restore_wrapper_names(&description.kernel_state);
         // Another rank can still wait for a message that this one has only queued.
         let make_progress = self.mpi.map(|mpi| move || mpi.make_progress());
         require_success(STAGE_OUTPUT, output.finish_reinitialization(make_progress));
         restorer.finish(&description.space).unwrap_or_else(|cause| fail_restore(&cause));
         let ranks = self.find_ranks();
-        let list_paths = || require_success(STAGE_OUTPUT, output.list_temporary_paths());
-        let result = self.audit.restore(&description.kernel_state, ranks.as_deref(), list_paths);
-        let id_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        let result = self.audit.restore(&description.kernel_state, ranks.as_deref());
+        let mut id_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
+        require_members(self.tree.restore_kernel_state(&description.tree, &mut id_changes));
         require_success(STAGE_OUTPUT, output.finish_cut());
         // No rank may use a lock or a temporary file that another has yet to restore.
         ranks.inspect(|ranks| ranks.wait_for_ranks());
+        require_members(self.tree.resume_members());
         self.placement = description.space.extents;
-        (description.resume_address, id_changes)
+        (description.resume_address, id_changes, self.tree.get_launch_cpus(&description.tree))
     }
+}
+
+/// A member whose image does not fit this host has reported that itself.
+fn require_members(result: std::io::Result<()>) {
+    result.unwrap_or_else(|error| {
+        fail_generation(&format!(
+            "has lost a wrapper or background process in its restore: {error}"
+        ))
+    });
 }
 
 fn create_refusal(obstacle: Obstacle) -> RankMessage {
     RankMessage::CutRefused { obstacle: obstacle.to_string(), is_transient: obstacle.is_transient }
+}
+
+fn report_referenced_files(link: &AgentLink, space: &AddressSpace, kernel_state: &KernelState) {
+    let files = kernel_state.list_inputs().chain(space.list_files());
+    link.send(&RankMessage::FilesReferenced(files.collect()));
 }
 
 /// Waits for an intact image, and fills the upper half from it.
@@ -251,7 +261,7 @@ fn receive_memory(
             unreachable!("a resumed rank receives only its snapshot");
         };
         let image = require_success("map a buffer", buffers.map_snapshot(&source, &file));
-        if let Ok(trailer) = ImageTrailer::read(&image) {
+        if let Ok((trailer, packing)) = ImageTrailer::read_with_packing(&image) {
             let description: ProcessDescription<AddressSpace> =
                 postcard::from_bytes(&trailer.process).expect("a verified trailer is well formed");
             let space = &description.space;
@@ -259,7 +269,12 @@ fn receive_memory(
                 .create_mappings(space, catalog, reserve)
                 .unwrap_or_else(|cause| fail_restore(&cause));
             let thread_count = choose_copy_thread_count(source.snapshot_bytes, source.thread_count);
-            if restorer.fill_mappings(space, &image, thread_count).is_ok() {
+            if restorer.fill_mappings(space, &image, packing.as_ref(), thread_count).is_ok() {
+                if let Some(index) = packing {
+                    link.send(&RankMessage::ImageUnpacked {
+                        page_bytes: index.get_unpacked_bytes(),
+                    });
+                }
                 return description;
             }
             require_success("clear its memory", restorer.remove_mappings());

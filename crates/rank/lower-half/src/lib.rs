@@ -8,10 +8,12 @@ mod collectives;
 mod confinement;
 mod finalization;
 mod image;
+mod image_bytes;
 mod memory;
 mod mpi;
 mod runtime;
 mod thread_pointers;
+mod tree;
 mod xpmem;
 
 pub use confinement::redirect_heap;

@@ -2,14 +2,16 @@
 
 use std::ffi::{CStr, CString, c_int};
 use std::ops::Range;
+use std::os::fd::{FromRawFd, RawFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::net::UnixStream;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use respare_image_abi::context::resume_context;
 use respare_image_abi::{
-    CpuSet, Handshake, IdChanges, Instruction, LowerHalf, OutputPathRequest, SuspendedProcess,
-    thread_pointer,
+    Handshake, Instruction, LowerHalf, OutputPathRequest, Restoration, ResumeFunction,
+    SuspendedProcess, Task, thread_pointer,
 };
 use respare_kernel_state::ProcessAudit;
 use respare_output_client::{OutputClient, OutputMode};
@@ -22,7 +24,8 @@ use crate::agent_link::{AgentLink, fail_restore, fail_unsupported, require_succe
 use crate::image::{Imager, STAGE_OUTPUT};
 use crate::memory::FileCatalog;
 use crate::mpi::MpiLibrary;
-use crate::{confinement, mpi, thread_pointers};
+use crate::tree::ProcessTree;
+use crate::{confinement, mpi, thread_pointers, tree};
 
 /// Between two polls the upper half lets MPI progress.
 const POLL_TIMEOUT: Duration = Duration::from_micros(200);
@@ -41,69 +44,98 @@ struct Runtime {
     output_path: Mutex<Vec<u8>>,
     main_thread_pointer: usize,
     generation_variables: Vec<CString>,
-    initial_cpus: CpuSet,
-    id_changes: OnceLock<IdChanges>,
-    is_resuming: bool,
 }
 
-/// Joins the agent, and returns to the upper half.
+/// Does the task of the handshake, and returns to the upper half.
 ///
 /// # Safety
 /// `handshake_address` is that of the [`Handshake`] for which the calling thread waits.
 pub unsafe fn start_runtime(handshake_address: usize) -> ! {
     // SAFETY: the upper half does not run until its context is resumed.
     let handshake = unsafe { &mut *(handshake_address as *mut Handshake<'_>) };
-    let result = confinement::confine_libc().and_then(|()| thread_pointers::start_provider());
-    result
-        .unwrap_or_else(|error| fail_unsupported(&format!("cannot start a second libc: {error}")));
-    let generation_variables = list_generation_variables(handshake.preload_list);
-    let mut audit = require_audit(ProcessAudit::start(handshake.started_at));
-    let ((link, resume), output) = require_audit(audit.run_mpi_initialization(|| {
+    require_libc(confinement::confine_libc());
+    respare_kernel_state::show_kernel_file_ids();
+    let catalog = FileCatalog::new(handshake.preload_list.to_bytes(), handshake.started_at);
+    match handshake.task {
+        Task::HostRank { inherited_child_ids, links } => {
+            respare_kernel_state::set_inherited_children(inherited_child_ids);
+            let runtime = Box::leak(Box::new(join_agent(handshake, catalog, links)));
+            handshake.lower_half = Some(INTERFACE.get_or_init(|| runtime));
+        }
+        Task::SaveMember { link, resume, watched_paths } => {
+            tree::save_member(link, catalog, resume, watched_paths)
+        }
+        Task::RestoreMember { link, release_thread } => {
+            release_thread();
+            let variables = list_generation_variables(handshake.preload_list);
+            // SAFETY: the upper half has ended its other threads, and has given up `link`.
+            unsafe { tree::restore_member(link, &catalog, variables) }
+        }
+    }
+    // SAFETY: the upper half restores its thread pointer, and this stack stays mapped.
+    unsafe { resume_context(handshake.context, 0) }
+}
+
+fn join_agent(handshake: &Handshake<'_>, catalog: FileCatalog, links: &[RawFd]) -> Runtime {
+    require_libc(thread_pointers::start_provider());
+    // The audit changes some of them.
+    let variables = list_variables();
+    let audit = require_audit(ProcessAudit::start(handshake.started_at));
+    // SAFETY: the upper half has given up the descriptors.
+    let claim_link =
+        |&link| unsafe { UnixStream::from_raw_fd(respare_kernel_state::claim_number(link)) };
+    let links = links.iter().map(claim_link).collect();
+    let ((link, resume, settings), output) = require_audit(audit.run_mpi_initialization(|| {
         (AgentLink::join(), require_success(STAGE_OUTPUT, OutputClient::connect()))
     }));
     require_success(STAGE_OUTPUT, output.announce_images());
-    let temporary_paths = require_success(STAGE_OUTPUT, output.list_temporary_paths());
-    let created_paths = require_success(STAGE_OUTPUT, output.list_created_paths());
-    audit.record_script_paths(&temporary_paths, &created_paths, resume.is_some());
-    respare_kernel_state::set_inherited_children(handshake.inherited_child_ids);
-    // A digest that matches no process makes the restore wait for `MPI_Init`.
-    let process_digest = if output.has_ambiguous_command() { 0 } else { handshake.process_digest };
+    let mut tree = ProcessTree::new(settings, links);
+    let mut launch = LaunchRecord::default();
+    if resume.is_none() {
+        *launch.tree = tree.describe_launch(&variables);
+    }
     let link = Box::leak(Box::new(link));
-    let imager = Imager {
+    let (buffers, placement) = Default::default();
+    Runtime {
         link,
-        audit,
-        catalog: FileCatalog::new(handshake.preload_list.to_bytes(), handshake.started_at),
-        buffers: Default::default(),
-        placement: Vec::new(),
-        launch: LaunchRecord { process_digest, mpi: None },
-        mpi: None,
-    };
-    let runtime = Box::leak(Box::new(Runtime {
-        link,
-        imager: Mutex::new(imager),
+        imager: Mutex::new(Imager {
+            link,
+            audit,
+            catalog,
+            buffers,
+            placement,
+            launch,
+            tree,
+            mpi: None,
+        }),
         output: Mutex::new(output),
         output_path: Mutex::default(),
         main_thread_pointer: thread_pointer::get(),
-        generation_variables,
-        initial_cpus: handshake.initial_cpus,
-        id_changes: OnceLock::new(),
-        is_resuming: resume.is_some(),
-    }));
-    handshake.lower_half = Some(INTERFACE.get_or_init(|| runtime));
-    // SAFETY: the upper half restores its thread pointer, and this stack stays mapped.
-    unsafe { resume_context(handshake.context, 0) }
+        generation_variables: list_generation_variables(handshake.preload_list),
+    }
+}
+
+fn require_libc(result: std::io::Result<()>) {
+    result
+        .unwrap_or_else(|error| fail_unsupported(&format!("cannot start a second libc: {error}")));
 }
 
 fn require_audit<T>(result: Result<T, respare_kernel_state::Error>) -> T {
     result.unwrap_or_else(|error| fail_unsupported(&error.to_string()))
 }
 
+fn list_variables() -> Vec<CString> {
+    let variables = std::env::vars_os();
+    variables
+        .flat_map(|(name, value)| CString::new([name.as_bytes(), value.as_bytes()].join(&b'=')))
+        .collect()
+}
+
 fn list_generation_variables(preload_list: &CStr) -> Vec<CString> {
-    let variables =
-        std::env::vars_os().filter(|(name, _)| name.as_bytes().starts_with(b"RESPARE_"));
-    let variables = variables.map(|(name, value)| [name.as_bytes(), value.as_bytes()].join(&b'='));
-    let preload = [b"LD_PRELOAD=", preload_list.to_bytes()].concat();
-    variables.chain([preload]).flat_map(CString::new).collect()
+    let mut variables = list_variables();
+    variables.retain(|variable| variable.as_bytes().starts_with(b"RESPARE_"));
+    variables.extend(CString::new([b"LD_PRELOAD=", preload_list.to_bytes()].concat()));
+    variables
 }
 
 fn lock_state<T>(state: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -125,22 +157,6 @@ impl LowerHalf for Runtime {
         thread_pointers::create_thread_pointer()
     }
 
-    fn get_generation_variables(&self) -> &[CString] {
-        &self.generation_variables
-    }
-
-    fn get_initial_cpus(&self) -> CpuSet {
-        self.initial_cpus
-    }
-
-    fn get_id_changes(&self) -> &IdChanges {
-        self.id_changes.get().expect("the process is restored")
-    }
-
-    fn is_resuming(&self) -> bool {
-        self.is_resuming
-    }
-
     fn find_symbol(&self, name: &CStr) -> usize {
         mpi::find_symbol(name)
     }
@@ -159,14 +175,19 @@ impl LowerHalf for Runtime {
     }
 
     unsafe fn restore_image(&self) -> ! {
-        type ResumeFunction = unsafe fn(&'static &'static dyn LowerHalf) -> !;
         // SAFETY: the caller has ended the upper half. The address is `SuspendedProcess::resume`.
         unsafe {
-            let (address, id_changes) =
+            let (address, id_changes, launch_cpus) =
                 lock_state(&self.imager).restore_image(&mut lock_state(&self.output));
-            self.id_changes.get_or_init(|| id_changes);
-            let resume = std::mem::transmute::<usize, ResumeFunction>(address);
-            resume(INTERFACE.get().expect("the runtime has started"))
+            let restoration = Restoration {
+                lower_half: INTERFACE.get(),
+                link: None,
+                generation_variables: self.generation_variables.clone(),
+                launch_cpus,
+                id_changes,
+                fail: fail_restore,
+            };
+            std::mem::transmute::<usize, ResumeFunction>(address)(Box::leak(restoration.into()))
         }
     }
 
@@ -261,9 +282,6 @@ impl LowerHalf for Runtime {
     }
 
     fn run_exit_handlers(&self) {
-        let list_paths =
-            || require_success(STAGE_OUTPUT, lock_state(&self.output).list_temporary_paths());
-        require_audit(lock_state(&self.imager).audit.return_script_paths(list_paths));
         // SAFETY: the process is exiting, and makes no more calls into MPI.
         unsafe {
             __cxa_finalize(0);

@@ -56,6 +56,7 @@ define_constants! {
     get_keyval_error: i32 = 48, 36;
     get_memory_error: i32 = 34, 39;
     get_other_error: i32 = 15, 16;
+    get_out_of_handles_error: i32 = 65, 60;
     get_request_error: i32 = 19, 7;
 }
 

@@ -5,9 +5,11 @@
 //! completes: a cut treats it as not begun, and a restored rank begins it again. For a barrier or a
 //! short broadcast it is the whole call. Otherwise it has no data, and the blocking call follows.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use respare_image::{is_cut_requested, report_waiting};
+use respare_image::{get_late_cut_state, is_cut_requested, report_waiting};
 
 use crate::abi::{self, Handle, Kind, RealHandle};
 use crate::call::Call;
@@ -16,7 +18,7 @@ use crate::function::{Function, Outcome};
 use crate::predefined::Predefined;
 use crate::replay::{self, ReplayOffer};
 use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{call_real, cut, datatype, packing, request, require_real};
+use crate::{call_real, cut, datatype, guard, packing, request, require_real};
 
 /// Above this many bytes per rank, libraries make a sender wait for its receiver.
 pub(crate) const MAX_EAGER_SIZE: i64 = 64 << 10;
@@ -37,20 +39,31 @@ pub(crate) enum Class {
     Barrier,
     FromRoot,
     ToRoot,
+    /// Only a guard makes a rank wait before these.
+    Other,
+}
+
+/// What a rank has done before a blocking collective.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Wait {
+    Skipped,
+    Finished,
+    /// The wait has done all that the call does.
+    CompletedCall,
 }
 
 impl Class {
     #[inline(always)]
-    pub fn find(function: Function) -> Option<Self> {
+    pub fn find(function: Function) -> Self {
         use Function::*;
-        Some(match function {
+        match function {
             Barrier => Self::Barrier,
             Allreduce | Allreduce_c | Allgather | Allgather_c | Allgatherv | Allgatherv_c
             | Alltoall | Alltoall_c => Self::Exchange,
             Bcast | Bcast_c | Scatter | Scatter_c | Scatterv | Scatterv_c => Self::FromRoot,
             Reduce | Reduce_c | Gather | Gather_c | Gatherv | Gatherv_c => Self::ToRoot,
-            _ => return None,
-        })
+            _ => Self::Other,
+        }
     }
 }
 
@@ -73,12 +86,22 @@ pub(crate) struct Arrivals {
     /// resumed from a cut can write it while this rank's image is copied.
     staging_address: usize,
     exchange_count: u32,
+    /// Whether an `MPI_Comm_idup` has followed the latest wait. The next wait needs it to complete.
+    pub has_duplication: bool,
+    /// The barriers of released guards, the oldest first.
+    abandoned_requests: VecDeque<RealHandle>,
 }
 
 impl Arrivals {
     /// Follows a restore.
     pub fn forget_real_objects(&mut self) {
         (self.request, self.staging_address) = (None, 0);
+        self.abandoned_requests.clear();
+    }
+
+    /// Frees the barriers of released guards that are complete.
+    fn reap_abandoned_requests(&mut self) {
+        while self.abandoned_requests.pop_front_if(cut::test_internal).is_some() {}
     }
 
     pub fn free_staging_buffer(&self) {
@@ -108,7 +131,7 @@ fn find_message_size(state: &State, call: Call, handle: Handle) -> Option<i64> {
 /// Returns `None` if the call waits for no rank. A barrier before a short rooted collective would
 /// deadlock a program that relies on its senders not waiting.
 fn select_pattern(state: &State, call: Call, handle: Handle, class: Class) -> Option<Pattern> {
-    if matches!(class, Class::Exchange | Class::Barrier) {
+    if !matches!(class, Class::FromRoot | Class::ToRoot) {
         return Some(Pattern::Barrier);
     }
     let is_broadcast = matches!(call.function, Function::Bcast | Function::Bcast_c);
@@ -231,15 +254,35 @@ fn finish_wait(state: &mut State, call: Call, handle: Handle, pattern: Pattern) 
     }
 }
 
-/// Returns whether the wait has done all that `call` does.
+/// Like [`test_wait`], for a guard before a call that could return before all members have entered it.
+/// A program that relies on that deadlocks here, until the supervisor releases the guards.
+fn test_releasable_guard(state: &mut State, call: Call, handle: Handle) -> Outcome<bool> {
+    let is_complete = test_wait(state, call, handle, Pattern::Barrier)?;
+    let (shared, arrivals) = (get_late_cut_state(), &mut state.communicators[handle].arrivals);
+    if shared.are_guards_released.load(Relaxed)
+        && let Some(request) = arrivals.request.take()
+    {
+        arrivals.reap_abandoned_requests();
+        arrivals.abandoned_requests.push_back(request);
+        return Ok(true);
+    }
+    if !is_complete {
+        shared.has_waited_in_guard.store(true, Relaxed);
+        // `report_waiting` ignores other threads than the main one.
+        shared.has_polled.store(true, Relaxed);
+    }
+    Ok(is_complete)
+}
+
 #[inline(never)]
-fn run_wait(call: Call, handle: Handle, class: Class) -> Outcome<bool> {
-    let Some(pattern) = select_pattern(&lock_state(), call, handle, class) else {
-        return Ok(false);
+fn run_wait(call: Call, handle: Handle, class: Class) -> Outcome<Wait> {
+    let Some(unguarded_pattern) = select_pattern(&lock_state(), call, handle, class) else {
+        return Ok(Wait::Skipped);
     };
     if matches!(call.function, Function::Gatherv | Function::Gatherv_c) {
         crate::arrival_messages::wait_for_gather_root(call, handle, MAX_EAGER_SIZE);
     }
+    let can_return_early = class == Class::Other || !matches!(unguarded_pattern, Pattern::Barrier);
     let (mut backoff, mut offer) = (Backoff::default(), ReplayOffer::new(handle));
     loop {
         let mut state = lock_state();
@@ -247,14 +290,25 @@ fn run_wait(call: Call, handle: Handle, class: Class) -> Outcome<bool> {
         respare_image::check_first_call_timeout();
         let is_holding = is_cut_requested() && cut::serve_cut(&mut state, !is_begun);
         offer.update_offer(&mut state);
-        let outcome =
-            if is_holding { Ok(false) } else { test_wait(&mut state, call, handle, pattern) };
+        // A restore can add the guard.
+        let is_guarded = guard::is_guarded(&state, handle);
+        let pattern = if is_guarded { Pattern::Barrier } else { unguarded_pattern };
+        let outcome = match is_holding {
+            true => Ok(false),
+            false if is_guarded && can_return_early => {
+                test_releasable_guard(&mut state, call, handle)
+            }
+            false => test_wait(&mut state, call, handle, pattern),
+        };
         if !matches!(outcome, Ok(false)) {
             offer.withdraw_offer(&mut state);
             outcome?;
             let arrivals = &mut state.communicators[handle].arrivals;
-            arrivals.exchange_count += u32::from(class == Class::Exchange);
-            return finish_wait(&mut state, call, handle, pattern);
+            arrivals.has_duplication = false;
+            arrivals.exchange_count =
+                arrivals.exchange_count.saturating_add((class == Class::Exchange).into());
+            let is_complete = finish_wait(&mut state, call, handle, pattern)?;
+            return Ok(if is_complete { Wait::CompletedCall } else { Wait::Finished });
         }
         drop(state);
         report_waiting(true);
@@ -262,21 +316,29 @@ fn run_wait(call: Call, handle: Handle, class: Class) -> Outcome<bool> {
     }
 }
 
-/// Precedes `call`, a blocking collective on the communicator with the table entry `handle`. Also
-/// returns whether the wait has done all that `call` does.
+/// Waits for all members before a guarded collective of `class` that has had no other wait.
+#[cold]
+pub(crate) fn wait_in_guard(handle: Handle, class: Class) -> Outcome {
+    let class = if class == Class::Exchange { class } else { Class::Other };
+    let outcome = run_wait(Call { function: Function::Ibarrier, arguments: &[] }, handle, class);
+    report_waiting(false);
+    outcome.map(drop)
+}
+
+/// Precedes `call`, a blocking collective on the communicator with the table entry `handle`.
 #[inline(always)]
 pub(crate) fn wait_for_members(
     state: StateGuard,
     call: Call,
     handle: Handle,
     class: Class,
-) -> Outcome<(StateGuard, bool)> {
+) -> Outcome<(StateGuard, Wait)> {
     if class == Class::Exchange
         && state.communicators[handle].arrivals.exchange_count >= MAX_EXCHANGE_WAIT_COUNT
     {
-        return Ok((state, false));
+        return Ok((state, Wait::Skipped));
     }
     drop(state);
-    let is_complete = run_wait(call, handle, class)?;
-    Ok((lock_state(), is_complete))
+    let wait = run_wait(call, handle, class)?;
+    Ok((lock_state(), wait))
 }

@@ -3,6 +3,7 @@
 use respare_image::{call_lower_in_step, enter_world_collective, is_cut_requested, report_waiting};
 
 use crate::abi::{Handle, Kind};
+use crate::arrival::{Class, Wait};
 use crate::call::{Call, Parameter, RealCall, RecordedCall, require_recreated};
 use crate::function::{Error, Outcome};
 use crate::handle_table::is_virtual;
@@ -10,20 +11,23 @@ use crate::lifecycle::is_on_main_thread;
 use crate::negotiation::compute_hash;
 use crate::request::{Definition, Operation, Phase, Request};
 use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{arrival, call_history, call_real, communicator, cut, operation, replay};
+use crate::{arrival, call_history, call_real, communicator, cut, guard, operation, replay};
 
 #[inline(always)]
 pub(crate) fn record_collective(state: &mut State, sequence: Handle) {
     state.negotiator.count_collective(sequence);
+    if is_cut_requested() {
+        guard::withdraw_stall(state, sequence);
+    }
     // Sending can make progress. The next call that serves the cut sends what is left.
     if !state.negotiator.outbox.is_empty() && state.duplicated_communicators.is_empty() {
         cut::send_outbox(state);
     }
 }
 
-/// Counts a collective, after a cut if one is due.
+/// Precedes a collective, and takes a cut if one is due.
 #[inline(always)]
-fn count_collective(mut state: StateGuard, sequence: Handle) -> StateGuard {
+fn hold_for_cut(mut state: StateGuard) -> StateGuard {
     let (mut backoff, mut was_held) = (Backoff::default(), false);
     respare_image::check_first_call_timeout();
     while is_cut_requested() && cut::serve_cut(&mut state, true) {
@@ -36,9 +40,46 @@ fn count_collective(mut state: StateGuard, sequence: Handle) -> StateGuard {
     if was_held {
         report_waiting(false);
     }
+    state
+}
+
+/// Counts a collective, after a cut if one is due.
+#[inline(always)]
+fn count_collective(state: StateGuard, sequence: Handle) -> StateGuard {
+    let mut state = hold_for_cut(state);
     record_collective(&mut state, sequence);
     respare_image::record_operation();
     state
+}
+
+/// Like [`count_collective`], after the guard of the communicator with the table entry `handle`. `class` is
+/// `None` for a call that has passed the guard in its wait for the members.
+#[inline(always)]
+fn count_guarded_collective(
+    state: StateGuard,
+    handle: Handle,
+    class: Option<Class>,
+) -> Outcome<StateGuard> {
+    // A restore from this cut can add the guard.
+    let mut state = hold_for_cut(state);
+    if let Some(class) = class
+        && guard::is_guarded(&state, handle)
+    {
+        drop(state);
+        arrival::wait_in_guard(handle, class)?;
+        state = hold_for_cut(lock_state());
+    }
+    let sequence = state.communicators[handle].sequence;
+    record_collective(&mut state, sequence);
+    respare_image::record_operation();
+    Ok(state)
+}
+
+/// Like [`begin_collective`], after the guard. Also returns the table entry of `communicator`.
+pub(crate) fn begin_guarded_collective(communicator: Handle) -> Outcome<(StateGuard, Handle)> {
+    let state = lock_state();
+    let handle = communicator::resolve(&state, communicator)?;
+    Ok((count_guarded_collective(state, handle, Some(Class::Other))?, handle))
 }
 
 /// Counts a collective on `communicator`. Before the lock is released, the collective must be
@@ -57,7 +98,11 @@ pub fn run_collective<T>(
     communicator: Handle,
     run: impl FnOnce(&mut StateGuard) -> Outcome<T>,
 ) -> Outcome<T> {
-    run(&mut begin_collective(communicator)?)
+    let (mut state, handle) = begin_guarded_collective(communicator)?;
+    guard::report_blocking(&mut state, handle, true);
+    let outcome = run(&mut state);
+    guard::report_blocking(&mut state, handle, false);
+    outcome
 }
 
 /// Makes a call of the lower half that waits for other ranks. Other threads can use MPI meanwhile,
@@ -77,15 +122,16 @@ pub fn run_blocking(call: Call) -> Outcome {
     let [communicator] = call.get_last_arguments();
     let mut state = lock_state();
     let handle = communicator::resolve(&state, communicator.get_word())?;
-    let mut is_complete = false;
-    let class = arrival::Class::find(call.function);
-    if let Some(class) = class {
-        (state, is_complete) = arrival::wait_for_members(state, call, handle, class)?;
+    let (class, mut wait) = (Class::find(call.function), Wait::Skipped);
+    if class != Class::Other {
+        (state, wait) = arrival::wait_for_members(state, call, handle, class)?;
     }
+    let is_complete = wait == Wait::CompletedCall;
     let communicator = &mut state.communicators[handle];
-    let (sequence, is_world) = (communicator.sequence, communicator.is_world);
+    let is_world = communicator.is_world;
     let orders_stdout = *communicator.orders_stdout.get_or_insert_with(is_on_main_thread);
-    let mut state = count_collective(state, sequence);
+    let mut state =
+        count_guarded_collective(state, handle, (wait == Wait::Skipped).then_some(class))?;
     let step = is_world.then(|| enter_world_collective(orders_stdout)).flatten();
     let real_call = RealCall::translate(&state, call);
     if !is_complete {
@@ -94,6 +140,7 @@ pub fn run_blocking(call: Call) -> Outcome {
     let counters = state.communicators[handle].counters;
     let update = call_history::begin_call(&state, call, handle);
     let callback_count = operation::get_callback_count();
+    guard::report_blocking(&mut state, handle, true);
     // SAFETY: the arguments are the application's, with real handles.
     let code = run_blocking_call(
         &mut state,
@@ -106,10 +153,11 @@ pub fn run_blocking(call: Call) -> Outcome {
             )
         },
     );
+    guard::report_blocking(&mut state, handle, false);
     if let Some(update) = update {
         call_history::finish_call(&mut state, handle, update, code as i32 == 0);
     }
-    let is_rooted = matches!(class, Some(arrival::Class::FromRoot | arrival::Class::ToRoot));
+    let is_rooted = matches!(class, Class::FromRoot | Class::ToRoot);
     if (is_rooted || replay::is_scan(call.function)) && code as i32 == 0 {
         match is_complete {
             true => replay::log_empty_call(&mut state, handle),
@@ -142,9 +190,14 @@ pub fn start_nonblocking(call: Call) -> Outcome {
     let mut real_call = RealCall::translate(&state, call);
     let real = real_call.create(Kind::Request)?;
     let objects = retain_objects(&mut state, call);
-    let operation = Operation::Collective { objects, _arrays: real_call.arrays, duplication: None };
+    let handle = communicator::resolve(&state, communicator.get_word())?;
+    let sequence = state.communicators[handle].sequence;
+    let operation =
+        Operation::Collective { sequence, objects, _arrays: real_call.arrays, duplication: None };
+    let request = insert_request(&mut state, real, operation);
+    crate::pending_collective::record_call(&mut state, handle, call, request);
     // SAFETY: `result` receives a handle of this kind.
-    unsafe { result.write_handle(Kind::Request, 0, insert_request(&mut state, real, operation)) };
+    unsafe { result.write_handle(Kind::Request, 0, request) };
     Ok(())
 }
 
@@ -179,8 +232,12 @@ pub(crate) fn start_persistent(handle: Handle, sequence: Handle) -> Outcome {
     let mut state = count_collective(lock_state(), sequence);
     let request = &mut state.requests.table[handle];
     call_real!(Start, &mut request.real)?;
-    request.operation =
-        Operation::Collective { objects: Vec::new(), _arrays: Vec::new(), duplication: None };
+    request.operation = Operation::Collective {
+        sequence,
+        objects: Vec::new(),
+        _arrays: Vec::new(),
+        duplication: None,
+    };
     request.phase = Phase::Active;
     state.control.active_collective_count += 1;
     Ok(())

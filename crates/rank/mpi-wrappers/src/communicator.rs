@@ -7,12 +7,14 @@ use crate::abi::{self, Handle, Kind, RealHandle};
 use crate::arrival::{self, Arrivals};
 use crate::call::{Call, Parameter, RealCall};
 use crate::call_history::{self, Counters};
-use crate::collective::{self, begin_collective, run_blocking_call};
+use crate::collective::{self, begin_collective, begin_guarded_collective, run_blocking_call};
 use crate::function::{Error, Function, Outcome};
+use crate::guard::Guard;
 use crate::handle_table::VIRTUAL_HANDLES;
 use crate::info::{self, Hints};
 use crate::lazy_setup::LazySetup;
 use crate::negotiation::{Retention, compute_hash};
+use crate::pending_collective::NonblockingCall;
 use crate::predefined::Predefined;
 use crate::probe::BufferedMessage;
 use crate::reentry::call_virtual;
@@ -43,6 +45,10 @@ pub struct Communicator {
     pub(crate) message_balance: i64,
     pub(crate) buffered_messages: VecDeque<BufferedMessage>,
     pub(crate) arrivals: Arrivals,
+    pub(crate) nonblocking_call: Option<NonblockingCall>,
+    pub(crate) guard: Guard,
+    /// Whether a thread is in a blocking collective of the library.
+    pub(crate) is_blocking: bool,
     pub(crate) counters: Counters,
     pub(crate) lazy_setup: LazySetup,
     /// Whether the main thread has called its first blocking collective. Timing decides how the
@@ -117,6 +123,9 @@ fn insert(
     // The communicators that one call creates are disjoint.
     let id = compute_hash((origin, all_members[0]));
     let communicator = Communicator {
+        guard: state.guard_limits.create_guard(&all_members),
+        is_blocking: false,
+        nonblocking_call: None,
         sequence: state.negotiator.sequences.insert(id, all_members, own_index),
         rank,
         is_world: remote_members.is_none()
@@ -350,8 +359,14 @@ pub fn create_for_group(call: Call) -> Outcome {
 }
 
 pub fn start_duplication(call: Call) -> Outcome {
-    let mut state = begin_collective(call.arguments[0].get_word())?;
-    let parent = resolve(&state, call.arguments[0].get_word())?;
+    let parent = resolve(&lock_state(), call.arguments[0].get_word())?;
+    // No release could end a guard that waits for the previous duplication.
+    let has_duplication = lock_state().communicators[parent].arrivals.has_duplication;
+    let mut state = match has_duplication {
+        true => begin_collective(parent)?,
+        false => begin_guarded_collective(parent)?.0,
+    };
+    state.communicators[parent].arrivals.has_duplication = true;
     let origin = get_origin(&state, parent);
     let mut duplication = Box::new(Duplication { parent, handle: 0, real: 0 });
     let mut real_call = RealCall::translate(&state, call);
@@ -369,8 +384,12 @@ pub fn start_duplication(call: Call) -> Outcome {
     let mut objects = collective::retain_objects(&mut state, call);
     state.retain(Kind::Communicator, handle);
     objects.push((Kind::Communicator, handle));
-    let operation =
-        Operation::Collective { objects, _arrays: Vec::new(), duplication: Some(duplication) };
+    let operation = Operation::Collective {
+        sequence: state.communicators[parent].sequence,
+        objects,
+        _arrays: Vec::new(),
+        duplication: Some(duplication),
+    };
     let [result] = call.get_last_arguments();
     // SAFETY: `result` receives a handle of this kind.
     unsafe {
@@ -386,6 +405,7 @@ pub fn start_duplication(call: Call) -> Outcome {
 
 pub(crate) fn finish_duplication(state: &mut State, duplication: &Duplication) {
     state.communicators[duplication.handle].real = duplication.real;
+    crate::guard::withdraw_stall(state, state.communicators[duplication.parent].sequence);
     let parents = &mut state.duplicated_communicators;
     parents
         .iter()
@@ -394,13 +414,14 @@ pub(crate) fn finish_duplication(state: &mut State, duplication: &Duplication) {
 }
 
 pub fn set_info(call: Call) -> Outcome {
-    let mut state = begin_collective(call.arguments[0].get_word())?;
-    let handle = resolve(&state, call.arguments[0].get_word())?;
-    let communicator = &mut state.communicators[handle].value;
-    (communicator.has_hints, communicator.details) = (true, None);
-    let mut real_call = RealCall::translate(&state, call);
-    let _info = info::remove_wildcard_assertions(&mut real_call);
-    run_blocking_call(&mut state, || real_call.run())
+    collective::run_collective(call.arguments[0].get_word(), |state| {
+        let handle = resolve(state, call.arguments[0].get_word())?;
+        let communicator = &mut state.communicators[handle].value;
+        (communicator.has_hints, communicator.details) = (true, None);
+        let mut real_call = RealCall::translate(state, call);
+        let _info = info::remove_wildcard_assertions(&mut real_call);
+        run_blocking_call(state, || real_call.run())
+    })
 }
 
 /// A restored communicator can report other hints than those that it was given.

@@ -1,7 +1,9 @@
 //! The calls that start, test, wait for, cancel and free requests. Every wait is a loop of tests,
 //! so that a waiting rank takes part in cuts.
 
-use respare_image::report_waiting;
+use std::sync::atomic::Ordering::Relaxed;
+
+use respare_image::{get_late_cut_state, report_waiting};
 
 use crate::abi::{self, Handle, Kind, Status, UNDEFINED};
 use crate::call::{Argument, Call};
@@ -49,6 +51,9 @@ pub(crate) fn poll<T>(
         #[inline(always)]
         |state| {
             let result = test(state);
+            if result.is_none() {
+                get_late_cut_state().has_polled.store(true, Relaxed);
+            }
             (result.is_some() || !is_blocking).then_some(result)
         },
     )

@@ -1,18 +1,29 @@
 //! Runs the negotiation over MPI, and saves and resumes the state.
 
-use respare_image::{MpiLayer, decline_requested_cut, is_cut_requested, take_requested_cut};
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use respare_image::{
+    MpiLayer, decline_requested_cut, get_late_cut_state, is_cut_requested, take_requested_cut,
+};
 
 use crate::abi::{self, RealHandle, Status};
 use crate::negotiation::{Action, Activity, CutPlan, Decision, Message, Obstacle, Tally};
 use crate::predefined::Predefined;
-use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{checkpoint_wait, clock, communicator, drain, recreation, request, require_real};
+use crate::state::{Backoff, State, StateGuard, lock_state, try_lock_state};
+use crate::{
+    checkpoint_wait, clock, communicator, drain, pending_collective, recreation, request,
+    require_real,
+};
 
 const NEGOTIATION_TAG: i32 = 0;
 /// For messages from a rank to itself, which convert between packed and typed data.
 pub(crate) const COPY_TAG: i32 = 1;
 const MAX_MESSAGE_SIZE: usize = 128;
 const MIN_REAPED_SEND_COUNT: usize = 64;
+/// A supervisor that runs ends its attempt earlier.
+const FORCED_CUT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A further kind of object that takes part in cuts. Its collectives are counted by
 /// `collective::run_collective`, so none is under way at a cut.
@@ -38,6 +49,8 @@ pub(crate) struct Control {
     pub rank_count: i32,
     /// Collectives that this rank has begun, and that are not complete.
     pub active_collective_count: usize,
+    /// By communicator: the id and the count of its sequence; see [`pending_collective`].
+    pub pending_offers: BTreeMap<abi::Handle, (u64, u64)>,
     sends: Vec<(RealHandle, Box<[u8]>)>,
     send_limit: usize,
     /// Keeps other threads out of MPI from `quiesce` to `resume`.
@@ -161,27 +174,42 @@ pub fn enter_communication() -> StateGuard {
 /// Returns whether the caller, which is about to begin a collective, must wait and ask again.
 #[cold]
 pub(crate) fn serve_cut(state: &mut StateGuard, is_at_collective: bool) -> bool {
+    let shared = get_late_cut_state();
+    if shared.is_late.load(Relaxed) {
+        shared.has_served.store(true, Relaxed);
+    }
+    take_part_in_cut(state, is_at_collective)
+}
+
+fn take_part_in_cut(state: &mut StateGuard, is_at_collective: bool) -> bool {
+    if get_late_cut_state().is_late.load(Relaxed) {
+        crate::guard::report_stalls(state);
+    }
     if !state.duplicated_communicators.is_empty() {
         return false;
     }
     let _wait = respare_image::enter_runtime_wait();
     let mut backoff = Backoff::default();
-    loop {
-        match advance_negotiation(state, is_at_collective) {
-            Action::Continue => return false,
-            Action::Hold => return true,
+    let must_hold = loop {
+        let action = advance_negotiation(state, is_at_collective);
+        pending_collective::suspend_uncounted_calls(state);
+        match action {
+            Action::Continue => break false,
+            Action::Hold => break true,
             Action::Freeze => backoff.spin(),
             Action::Finish(Decision::Cut(plan)) => {
                 prepare_cut(state, plan);
                 take_requested_cut(crate::replay::count_uncounted_steps(state));
-                return false;
+                break false;
             }
             Action::Finish(Decision::Decline(obstacle)) => {
                 decline_requested_cut(describe_obstacle(obstacle));
-                return false;
+                break false;
             }
         }
-    }
+    };
+    pending_collective::activate_offered_calls(state);
+    must_hold
 }
 
 fn prepare_cut(state: &mut State, plan: CutPlan) {
@@ -205,6 +233,8 @@ fn describe_obstacle(obstacle: Obstacle) -> &'static str {
 
 fn advance_negotiation(state: &mut State, is_at_collective: bool) -> Action {
     let now = clock::read_clock();
+    let is_late = get_late_cut_state().is_late.load(Relaxed);
+    pending_collective::update_offers(state, is_late);
     while state.negotiator.accepts_messages()
         && let Some(message) = state.control.receive()
     {
@@ -214,8 +244,13 @@ fn advance_negotiation(state: &mut State, is_at_collective: bool) -> Action {
     if state.control.active_collective_count > 0 || state.negotiator.is_about_to_vote() {
         request::test_active_requests(state);
     }
-    let activity =
-        Activity { is_at_collective, is_in_collective: state.control.active_collective_count > 0 };
+    pending_collective::update_offers(state, false);
+    let uncounted_count = pending_collective::list_uncounted_calls(state).count();
+    let is_in_collective = state.control.active_collective_count > uncounted_count;
+    let activity = Activity { is_at_collective, is_in_collective };
+    if get_late_cut_state().is_forced.load(Relaxed) {
+        state.negotiator.cancel_delays();
+    }
     let mut negotiator = std::mem::take(&mut state.negotiator);
     let action = negotiator.advance(now, activity, || drain::count_outstanding(state));
     state.negotiator = negotiator;
@@ -253,11 +288,30 @@ impl MpiLayer for Layer {
         drop(enter_communication());
     }
 
+    fn serve_forced_cut(&self) {
+        let Some(mut state) = try_lock_state() else { return };
+        // Another thread can be in the library, which need not allow concurrent calls.
+        if state.control.active_collective_count > request::count_active_collectives(&state) {
+            return;
+        }
+        let (deadline, mut backoff) =
+            (clock::read_clock() + FORCED_CUT_TIMEOUT, Backoff::default());
+        let _wait = respare_image::enter_runtime_wait();
+        while is_cut_requested()
+            && get_late_cut_state().is_forced.load(Relaxed)
+            && clock::read_clock() < deadline
+        {
+            take_part_in_cut(&mut state, false);
+            backoff.spin();
+        }
+    }
+
     fn quiesce(&self) {
         let mut state = lock_state();
         let _wait = respare_image::enter_runtime_wait();
         let buffered_envelopes = checkpoint_wait::wait_for_checkpoint_calls(&mut state);
         request::test_active_requests(&mut state);
+        pending_collective::update_offers(&mut state, false);
         let is_blocked =
             state.control.active_collective_count > request::count_active_collectives(&state);
         let checksums = state.negotiator.sequences.compute_checksums();
@@ -303,6 +357,7 @@ impl MpiLayer for Layer {
         EXTENSIONS.iter().for_each(|extension| extension.resume(&mut state, is_restored));
         if is_restored {
             crate::properties::apply_all(&state);
+            pending_collective::begin_uncounted_calls(&mut state);
         }
         drain::resume_traffic(&mut state);
         state.control.is_cut_agreed = false;

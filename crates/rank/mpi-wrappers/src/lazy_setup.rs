@@ -4,7 +4,7 @@
 //! waits for all members, also in a call whose sender otherwise never waits. A program that has run
 //! correctly before the cut could deadlock in such a call on the recreated communicator.
 
-use crate::abi::{self, RealHandle};
+use crate::abi::RealHandle;
 use crate::communicator::Communicator;
 use crate::function::Function;
 use crate::predefined::Predefined;
@@ -45,12 +45,10 @@ pub(crate) fn repeat_setup(communicator: &Communicator, real: RealHandle) {
         return;
     }
     let (integer, maximum) = (Predefined::Integer.get_real(), Predefined::Maximum.get_real());
-    // A rank that is ahead of the cut has recorded more. A nonblocking collective causes no setup.
+    // A rank that is ahead of the cut has recorded more.
     let mut flags = [BROADCAST, REDUCTION, GATHER, SCATTER]
-        .map(|flag| i32::from(communicator.lazy_setup.0 & flag));
-    let (in_place, count, mut request) = (abi::get_in_place(), flags.len(), 0_usize);
-    require_real!(Iallreduce, in_place, &mut flags, count, integer, maximum, real, &mut request);
-    require_real!(Wait, &mut request, abi::get_status_ignore());
+        .map(|flag| u64::from(communicator.lazy_setup.0 & flag));
+    crate::guard::reduce_to_maxima(&mut flags, real);
     let [has_broadcast, has_reduction, has_gather, has_scatter] = flags.map(|flag| flag != 0);
     let (mut value, mut values) = (0_i32, vec![0_i32; communicator.members.len()]);
     if has_broadcast {

@@ -11,6 +11,7 @@ use object::{Object, ObjectSymbol, SymbolKind};
 use respare_image::{fail_unsupported, patch_function_entries};
 
 use crate::function::Function;
+use crate::tool_interface;
 
 /// These use no state of the library, and also work before `MPI_Init`.
 const PURE_FUNCTIONS: [&str; 5] =
@@ -143,6 +144,7 @@ impl Library {
         let wrappers: BTreeMap<_, _> = Function::ALL
             .iter()
             .map(|function| (function.get_name(), function.get_wrapper()))
+            .chain(tool_interface::list_wrappers())
             .collect();
         let (mut patches, mut unsupported_names) = (BTreeMap::new(), Vec::new());
         for export in self.exports.iter().filter(|export| export.is_function) {
@@ -152,7 +154,9 @@ impl Library {
                 continue;
             };
             // Names without lowercase letters are Fortran's predefined callbacks and helpers.
-            if PURE_FUNCTIONS.contains(&name) || !name.bytes().any(|byte| byte.is_ascii_lowercase())
+            if PURE_FUNCTIONS.contains(&name)
+                || tool_interface::runs_in_upper_half(name)
+                || !name.bytes().any(|byte| byte.is_ascii_lowercase())
             {
                 continue;
             }

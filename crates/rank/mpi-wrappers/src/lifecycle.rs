@@ -73,6 +73,7 @@ pub(crate) fn initialize(library: &Library, required_level: c_int) -> c_int {
     state.negotiator =
         Negotiator::new(state.control.rank, state.control.rank_count, clock::read_clock());
     communicator::insert_predefined(&mut state);
+    crate::guard::update_guards(&mut state);
     for (early_handle, hints) in early_infos {
         let handle = state.adopt(Kind::Info, hints.create_real());
         state.early_infos.insert(early_handle, handle);

@@ -74,6 +74,7 @@ pub fn recreate_objects(state: &mut State) {
             lazy_setup::repeat_setup(communicator, communicator.real);
         }
     }
+    crate::guard::update_guards(state);
     collective::recreate_persistent(state);
 }
 

@@ -5,9 +5,9 @@
 //! count them as not begun. After a restore it repeats those that the cut has not counted.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
-use respare_image::{fail_generation, is_cut_requested, report_waiting};
+use respare_image::{fail_generation, get_late_cut_state, is_cut_requested, report_waiting};
 
 use crate::abi::{self, Handle, Kind};
 use crate::arrival::{self, MAX_EAGER_SIZE, Pattern};
@@ -20,7 +20,7 @@ use crate::handle_table::is_virtual;
 use crate::negotiation::Sequences;
 use crate::reentry::call_virtual;
 use crate::state::{Backoff, State, StateGuard, lock_state};
-use crate::{call_real, clock, datatype, operation, packing, point_to_point, require_real};
+use crate::{call_real, datatype, operation, packing, point_to_point, require_real};
 
 /// In bytes, including the entries themselves. It applies to each of `ReplayLog::sizes`.
 const MAX_LOG_SIZE: usize = 256 << 10;
@@ -28,8 +28,6 @@ const MAX_LOG_SIZE: usize = 256 << 10;
 const OBJECT_SIZE: usize = 4 << 10;
 /// Of any predefined datatype.
 const MAX_ALIGNMENT: usize = 16;
-/// Most ranks that are behind catch up within this time, and then the cut needs no replay.
-const OFFER_DELAY: Duration = Duration::from_secs(1);
 
 enum Collective {
     /// A call whose wait has done all its work.
@@ -412,7 +410,6 @@ fn replay_entry(state: &mut StateGuard, index: usize) {
 pub(crate) struct ReplayOffer {
     /// The communicator of the awaited collective, or `None` in `MPI_Finalize`.
     communicator: Option<Handle>,
-    cut_requested_at: Option<Duration>,
     /// The smallest count from which the log is complete, by sequence id.
     min_counts: Option<BTreeMap<u64, u64>>,
 }
@@ -430,8 +427,8 @@ impl ReplayOffer {
                 replay_marked_entries(state, min_counts);
             }
         } else if is_cut_requested()
-            && let now = clock::read_clock()
-            && now >= *self.cut_requested_at.get_or_insert(now) + OFFER_DELAY
+            // Most ranks that are behind catch up before that, and then the cut needs no replay.
+            && get_late_cut_state().is_late.load(Relaxed)
         {
             let min_counts = self.find_min_counts(state);
             for (&id, &min_count) in &min_counts {

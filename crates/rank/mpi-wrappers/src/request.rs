@@ -29,6 +29,7 @@ pub(crate) enum Operation {
         communicator: Handle,
     },
     Collective {
+        sequence: Handle,
         objects: Vec<(Kind, Handle)>,
         _arrays: Vec<Vec<usize>>,
         duplication: Option<Box<Duplication>>,
@@ -65,7 +66,8 @@ pub(crate) enum Phase {
     Inactive,
     /// The lower half has the request.
     Active,
-    /// A receive that is withdrawn for a cut, or a generalized request that is not complete.
+    /// A receive that is withdrawn for a cut, a collective that the cut does not count, or a generalized
+    /// request that is not complete.
     Suspended,
     Complete(Status, Outcome),
 }

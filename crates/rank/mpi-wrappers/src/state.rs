@@ -54,6 +54,7 @@ pub struct State {
     pub negotiator: Negotiator,
     pub(crate) call_history: CallHistory,
     pub(crate) replay_log: crate::replay::ReplayLog,
+    pub(crate) guard_limits: crate::guard::GuardLimits,
     pub(crate) control: Control,
     pub(crate) traffic: Traffic,
     /// The virtual handle of each info object that is older than `MPI_Init`.
@@ -191,7 +192,7 @@ pub(crate) fn get_thread_pointer() -> usize {
 }
 
 #[inline(always)]
-fn try_lock_state() -> Option<StateGuard> {
+pub(crate) fn try_lock_state() -> Option<StateGuard> {
     let (section, thread) = (CriticalSection::enter(), get_thread_pointer());
     match OWNER.compare_exchange(0, thread, Acquire, Relaxed) {
         Err(owner) if owner != thread => None,

@@ -21,7 +21,7 @@ use rustix::io::Errno;
 use crate::agent::{Agent, receive_reply};
 use crate::open_files::{is_working_copy, list_writable_paths};
 use crate::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage, get_step_label};
-use crate::protocol::{BackgroundSummary, Operation, OutputMode, Reply, TEMPORARY_LIST_BYTES};
+use crate::protocol::{Operation, OutputMode, Reply, TEMPORARY_LIST_BYTES};
 use crate::write_detector::WriteDetector;
 
 /// This many paths of any length fit into a request.
@@ -31,7 +31,6 @@ const PATHS_PER_REQUEST: usize = 32;
 /// one only after this many checkpoint calls. Until then each call makes one system call.
 const DETECTOR_START_CALL: u64 = 1024;
 
-const BACKGROUND_WRITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const PROGRESS_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
 /// The connection of one rank process to its agent's output service.
@@ -59,13 +58,6 @@ impl OutputClient {
         let (_, descriptors) = receive_reply(&agent.send(Operation::Attach)?)?;
         let [page, pipe] = <[OwnedFd; 2]>::try_from(descriptors)
             .map_err(|_| io::Error::other("the agent's output service sent no descriptors"))?;
-        if is_stdout_filtered(&pipe)? {
-            agent.report_unprotected(
-                "writes its stdout through another process, so lines would be lost or repeated \
-                 after a restore; remove the pipe from the script that starts it, or redirect to \
-                 a file with \">\"",
-            )?;
-        }
         Ok(Self {
             agent,
             page: SharedPage::map(&page.into())?,
@@ -157,8 +149,15 @@ impl OutputClient {
         self.agent.call(Operation::ListTemporaryPaths { previous_path: Vec::new() }).map(drop)
     }
 
-    pub(crate) fn announce_regions(&self) -> io::Result<()> {
-        self.agent.call(Operation::AnnounceRegions).map(drop)
+    pub(crate) fn announce_regions(&self, can_roll_back_in_place: bool) -> io::Result<()> {
+        if is_stdout_filtered(&self.pipe)? {
+            self.agent.report_unprotected(
+                "writes its stdout through another process, so lines would be lost or repeated \
+                 after a restore; remove the pipe from the script that starts it, or redirect to \
+                 a file with \">\"",
+            )?;
+        }
+        self.agent.call(Operation::AnnounceRegions { can_roll_back_in_place }).map(drop)
     }
 
     /// Lists the paths that the rank has changed in temporary directories, in ascending order.
@@ -166,11 +165,6 @@ impl OutputClient {
         self.request_path_list(|paths| Operation::ListTemporaryPaths {
             previous_path: paths.last().cloned().unwrap_or_default().into_os_string().into_vec(),
         })
-    }
-
-    /// Lists the temporary paths that were created before [`Self::announce_images`], in that order.
-    pub fn list_created_paths(&self) -> io::Result<Vec<PathBuf>> {
-        self.request_path_list(|paths| Operation::ListCreatedPaths { start_index: paths.len() })
     }
 
     /// Call it after each cut of an image, before the rank continues.
@@ -184,39 +178,6 @@ impl OutputClient {
     /// Lists the files in caches that need no restore.
     pub fn list_kept_paths(&self) -> io::Result<Vec<PathBuf>> {
         self.request_path_list(|paths| Operation::ListKeptPaths { start_index: paths.len() })
-    }
-
-    /// Returns whether an earlier process of this launch had the rank's executable and arguments.
-    pub fn has_ambiguous_command(&self) -> bool {
-        self.page.has_ambiguous_command.load(Acquire)
-    }
-
-    /// Returns the name of a running process of a wrapper script that has changed a path.
-    pub fn find_background_writer(&self) -> io::Result<Option<String>> {
-        if self.page.has_script_writers.load(Acquire)
-            && let Reply::Path(name) = self.agent.call(Operation::FindBackgroundWriter)?
-        {
-            return Ok(Some(String::from_utf8_lossy(&name).into()));
-        }
-        Ok(None)
-    }
-
-    /// Returns a summary of the processes that the rank's wrapper scripts run beside it.
-    pub fn count_background_processes(&self) -> io::Result<BackgroundSummary> {
-        match self.agent.call(Operation::CountBackgroundProcesses)? {
-            Reply::Background(summary) => Ok(summary),
-            reply => Err(io::Error::other(format!("expected a count from the agent: {reply:?}"))),
-        }
-    }
-
-    /// Waits until a repeated script has no background writer, and at most the `saved` background
-    /// processes of the resumed epoch. The agent bounds that time.
-    pub fn wait_for_background_writers(&self, saved: BackgroundSummary) -> io::Result<()> {
-        self.agent.call(Operation::ExpectBackgroundProcesses { saved })?;
-        while self.find_background_writer()?.is_some() {
-            thread::sleep(BACKGROUND_WRITER_POLL_INTERVAL);
-        }
-        Ok(())
     }
 
     /// `create_request` gets the paths so far.
@@ -389,7 +350,7 @@ pub fn make_progress_until_readable(
 
 /// Returns whether stdout is a terminal, a socket or a pipe other than `agent_pipe`, as in
 /// `./model | tee log`.
-fn is_stdout_filtered(agent_pipe: &OwnedFd) -> io::Result<bool> {
+fn is_stdout_filtered(agent_pipe: &File) -> io::Result<bool> {
     let agent_inode = fstat(agent_pipe)?.st_ino;
     Ok(fstat(io::stdout()).is_ok_and(|status| {
         let file_type = FileType::from_raw_mode(status.st_mode);

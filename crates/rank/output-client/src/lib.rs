@@ -6,7 +6,6 @@ pub mod file_lock;
 mod flush;
 pub mod maps;
 pub mod name;
-pub mod name_template;
 pub mod open_files;
 pub mod page;
 pub mod protocol;

@@ -48,10 +48,6 @@ pub struct Page {
     pub uses_files: AtomicBool,
     /// Set by the agent once the rank has changed a path in a temporary directory.
     pub uses_temporary_files: AtomicBool,
-    /// Set by the agent while a process of a wrapper script that has changed a path may be running.
-    pub has_script_writers: AtomicBool,
-    /// Set by the agent if an earlier process of this launch had the rank's executable and arguments.
-    pub has_ambiguous_command: AtomicBool,
     /// Whether the program marks its steps itself.
     pub has_checkpoint_calls: AtomicBool,
     /// Twice the bytes that the agent has read from the stdout pipe, plus 1 while it reads.

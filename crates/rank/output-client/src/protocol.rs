@@ -90,39 +90,22 @@ pub enum Operation {
     Lock { descriptor: u32, call: LockCall },
     /// [`Self::Path`], from the MPI library of a rank with images.
     MpiPath(PathCall),
-    /// Like [`Self::ListTemporaryPaths`], for the paths that were created before the rank's first such
-    /// request, in that order.
-    ListCreatedPaths { start_index: usize },
-    /// Answered with the name of a running process of a wrapper script that has changed a path, or else
-    /// with [`Reply::Done`].
-    FindBackgroundWriter,
-    /// The rank saves regions, so no restore rolls back its temporary files.
-    AnnounceRegions,
+    /// The caller is a member of the rank's process tree, whose writes to its open files have no log.
+    AnnounceMember,
+    /// The rank saves regions, so no restore brings back its temporary files.
+    AnnounceRegions { can_roll_back_in_place: bool },
     /// Answered with `path` if a rank of this generation has changed that temporary file, or else with
     /// [`Reply::Done`].
     FindScratchFile { path: Vec<u8> },
-    /// Like [`Self::ListCreatedPaths`], for the files in caches that a restore must leave as they are.
+    /// Like [`Self::ListTemporaryPaths`], for the files in caches that a restore must leave as they are.
     ListKeptPaths { start_index: usize },
     /// `path` is what `/proc` shows for an open working copy with `inode` on NFS. Answered with what it
     /// would show if this host had made the renames and removals of all hosts.
     FindHeldPath { path: Vec<u8>, inode: u64 },
     /// The rank has learned that it resumes, so its open files must show the resumed epoch.
     UpdateOpenFiles,
-    /// Answered with a summary of the processes that the rank's wrapper scripts run beside it.
-    CountBackgroundProcesses,
-    /// The resumed epoch had the processes in `saved`. [`Self::FindBackgroundWriter`] then finds any others.
-    ExpectBackgroundProcesses { saved: BackgroundSummary },
     /// A rank with temporary files is about to continue after a cut of its image.
     FinishCut,
-}
-
-/// What an image records of its rank's wrapper scripts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BackgroundSummary {
-    /// Of the processes that they run beside the rank.
-    pub process_count: usize,
-    /// The checksum of each path that they have opened to append, and the number of those calls.
-    pub append_counts: Vec<(u64, u64)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -223,8 +206,8 @@ pub enum PathCall {
     CloseWriter {
         path: ProgramPath,
     },
-    /// Ends the job, because a write to the working copy `path` has failed for lack of space.
-    ReportFullDisk {
+    /// Ends the generation, because a write to the working copy `path` has met a full disk or an outage.
+    ReportFailedWrite {
         path: ProgramPath,
         errno: u32,
     },
@@ -244,7 +227,7 @@ impl PathCall {
             Self::Open { path, .. }
             | Self::Inspect { path, .. }
             | Self::ChangeAttributes { path, .. }
-            | Self::ReportFullDisk { path, .. }
+            | Self::ReportFailedWrite { path, .. }
             | Self::ChangeDirectory { path }
             | Self::Resolve { path }
             | Self::ChangeExtendedAttribute { path }
@@ -278,7 +261,7 @@ impl PathCall {
             | Self::CloseReader { path }
             | Self::CloseWriter { path }
             | Self::RefreshCopy { path }
-            | Self::ReportFullDisk { path, .. }
+            | Self::ReportFailedWrite { path, .. }
             | Self::ChangeInput { path }
             | Self::MissLibrary { path }
             | Self::RunStatic { path } => (path, true),
@@ -331,6 +314,4 @@ pub enum Reply {
         times: Option<DirectoryTimes>,
         reply: Box<Reply>,
     },
-    /// Answers [`Operation::CountBackgroundProcesses`].
-    Background(BackgroundSummary),
 }

@@ -53,10 +53,13 @@ pub struct ControlBlock {
     /// Regions: whether the rank has left its latest cut before all ranks had copied their regions.
     pub has_left_barrier: AtomicBool,
     pub abort_state: crate::AbortState,
+    pub lease: crate::Lease,
+    pub late_cut: crate::LateCutState,
 }
 
-// An agent with a shorter block of the same `LINK_VERSION` provides only one page.
-const _: () = assert!(size_of::<ControlBlock>() <= 4096);
+// An agent with a shorter block of the same `LINK_VERSION` provides only one page. Only the image
+// runtime uses `late_cut`, and that is part of the agent.
+const _: () = assert!(std::mem::offset_of!(ControlBlock, late_cut) <= 4096);
 
 impl ControlBlock {
     /// For the rank: announces `call`, and returns whether it may pass without asking.

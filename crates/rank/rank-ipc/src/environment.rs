@@ -10,8 +10,10 @@ pub const GENERATION: &str = "RESPARE_GENERATION";
 pub const SNAPSHOT: &str = "RESPARE_SNAPSHOT";
 /// The path of the lower half's program.
 pub const LOWER_HALF: &str = "RESPARE_LOWER_HALF";
-/// In a generation that resumes from images, the `process_digest` of the rank's launch record.
-pub const RESTORED_PROCESS: &str = "RESPARE_RESTORED_PROCESS";
+/// In a generation that resumes from images, the encoded `RestoreRole` of a new process.
+pub const RESTORE_ROLE: &str = "RESPARE_RESTORE_ROLE";
+/// A restored process passes the old and new ids of its tree to the programs that it executes.
+pub const PROCESS_IDS: &str = "RESPARE_PROCESS_IDS";
 /// Set if `PMI_FD` leads to the agent, which serves version 1 of the protocol.
 pub const PMI_SERVER: &str = "RESPARE_PMI_SERVER";
 /// Set if `PMI_FD` leads to the agent, which relays it to the site's launcher.

@@ -5,16 +5,17 @@
 
 use std::ffi::CString;
 
-use respare_coding::{ChecksumMismatch, SnapshotView};
+use respare_coding::{ChecksumMismatch, PackingIndex, SnapshotView};
 use serde::{Deserialize, Serialize};
+
+use crate::process_tree::TreeLaunch;
 
 const LENGTH_BYTES: usize = size_of::<u64>();
 
 /// What a new process needs before it has the image: it starts MPI while the shard is rebuilt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaunchRecord {
-    /// Identifies the rank's executable and arguments among the processes of a wrapper script.
-    pub process_digest: u64,
+    pub tree: Box<TreeLaunch>,
     /// `None` unless MPI is initialized.
     pub mpi: Option<MpiLaunch>,
 }
@@ -43,13 +44,29 @@ impl ImageTrailer {
         bytes
     }
 
+    /// Adds the index of the packed pages to the `bytes` that `encode` has returned.
+    pub fn append_packing(bytes: &mut Vec<u8>, index: &PackingIndex) {
+        bytes.truncate(bytes.len() - LENGTH_BYTES);
+        bytes.extend(postcard::to_stdvec(index).expect("an index is serializable"));
+        bytes.extend((bytes.len() as u64).to_le_bytes());
+    }
+
     /// Verifies and decodes the trailer of `image`.
     pub fn read(image: &SnapshotView) -> Result<Self, ChecksumMismatch> {
+        Self::read_with_packing(image).map(|(trailer, _)| trailer)
+    }
+
+    /// Like `read`, and also returns the index of the pages if they are packed.
+    pub fn read_with_packing(
+        image: &SnapshotView,
+    ) -> Result<(Self, Option<PackingIndex>), ChecksumMismatch> {
+        const WELL_FORMED: &str = "a verified trailer is well formed";
         let end = image.get_length() - LENGTH_BYTES;
         let length = image.read_verified(end..end + LENGTH_BYTES)?;
         let length = length.try_into().expect("the range has 8 bytes");
         let bytes = image.read_verified(end - u64::from_le_bytes(length) as usize..end)?;
-        Ok(postcard::from_bytes(&bytes).expect("a verified trailer is well formed"))
+        let (trailer, index) = postcard::take_from_bytes(&bytes).expect(WELL_FORMED);
+        Ok((trailer, (!index.is_empty()).then(|| postcard::from_bytes(index).expect(WELL_FORMED))))
     }
 }
 
@@ -62,7 +79,8 @@ mod tests {
     #[test]
     fn trailer_is_read_only_if_its_segments_are_intact() {
         let process = vec![7; SEGMENT_BYTES];
-        let launch = LaunchRecord { process_digest: 5, mpi: None };
+        let tree = TreeLaunch { has_members: true, ..Default::default() };
+        let launch = LaunchRecord { tree: tree.into(), mpi: None };
         let mut image = vec![1; SEGMENT_BYTES + 100];
         image.extend(ImageTrailer { launch: launch.clone(), process: process.clone() }.encode());
         let checksums = compute_segment_checksums(&image);

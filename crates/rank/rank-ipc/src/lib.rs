@@ -10,8 +10,12 @@ mod file_digest;
 pub mod finalization;
 mod image;
 mod image_functions;
+mod late_cut;
+mod lease;
 mod mapping_cache;
 mod message;
+pub mod process_tree;
+mod referenced_file;
 mod region_table;
 mod shared_statuses;
 mod signal_gate;
@@ -25,11 +29,14 @@ pub use control_block::{ControlBlock, NO_LIMIT, SharedControlBlock};
 pub use file_digest::FileDigest;
 pub use image::{ImageTrailer, LaunchRecord, MpiLaunch};
 pub use image_functions::ImageFunctions;
+pub use late_cut::{CollectiveId, FORCED_CUT_MARKER, GUARD_COUNT, LateCutState};
+pub use lease::Lease;
 pub use mapping_cache::{MappingCache, choose_copy_thread_count};
 pub use message::{
     CallArrival, Greeting, LINK_VERSION, LiveSnapshot, MonotonicTime, RankIdentity, RankMessage,
     ResumeState, SnapshotSize, SnapshotSource, SupervisorMessage,
 };
+pub use referenced_file::ReferencedFile;
 pub use region_table::{RegionTable, encode_header};
 pub use shared_statuses::{MpichStatus, SharedStatuses};
 pub use signal_gate::SignalGate;

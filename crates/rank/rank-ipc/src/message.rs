@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use respare_coding::{SegmentTable, SlotOffer};
+use respare_coding::{PackingIndex, SegmentTable, SlotOffer};
 use respare_shard::BufferDescription;
 use respare_types::ranks::MessageCount;
 use respare_types::{Epoch, Generation, Rank, Step};
@@ -122,6 +122,14 @@ pub enum RankMessage {
         obstacle: String,
         is_transient: bool,
     },
+    /// Images: precedes `CutPrepared`, and the first `Computing` after a restore.
+    FilesReferenced(Vec<crate::ReferencedFile>),
+    /// Images: answers `DescribePackedSnapshot`. The checksums are those of the packed image.
+    PackedSnapshotDescribed(LiveSnapshot, Box<PackingIndex>),
+    /// Images: the rank has restored a packed image.
+    ImageUnpacked {
+        page_bytes: usize,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -164,8 +172,14 @@ pub enum SupervisorMessage {
     },
     /// Images: every rank receives it in the same checkpoint call.
     PrepareCut,
+    /// Images: like `DescribeSnapshot`, but the rank packs its pages if that makes them shorter.
+    DescribePackedSnapshot {
+        epoch: Epoch,
+    },
     /// Images: follows a `StartGeneration` that resumes.
     Relaunch(LaunchRecord),
+    /// Follows `StartGeneration` for a rank with images.
+    Settings(crate::process_tree::LaunchSettings),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -78,13 +78,19 @@ impl FrameReader {
 
 /// One message on its way into a socket.
 #[derive(Debug)]
-pub struct FrameWriter {
+pub struct FrameWriter<Descriptor = OwnedFd> {
     unsent_bytes: VecDeque<u8>,
-    descriptors: Vec<OwnedFd>,
+    descriptors: Vec<Descriptor>,
 }
 
 impl FrameWriter {
     pub fn new(message: &impl Serialize, descriptors: Vec<OwnedFd>) -> Self {
+        Self::with_descriptors(message, descriptors)
+    }
+}
+
+impl<Descriptor: AsFd> FrameWriter<Descriptor> {
+    pub fn with_descriptors(message: &impl Serialize, descriptors: Vec<Descriptor>) -> Self {
         assert!(descriptors.len() <= MAX_DESCRIPTOR_COUNT);
         let mut frame =
             postcard::to_extend(message, vec![0; PREFIX_BYTES]).expect("a message is serializable");

@@ -50,6 +50,7 @@ pub fn report_mpi_call(
     call: impl FnOnce() -> Result<(), i32>,
 ) -> Result<(), i32> {
     let Some(control) = find_observing_control() else { return call() };
+    control.lease.wait_until_valid();
     control.abort_state.set_open_mpi(is_open_mpi);
     control.set_waiting(true);
     let result = call().inspect_err(|&code| control.abort_state.record_returned_error(code));

@@ -11,7 +11,7 @@ use respare_output_client::name::check_output_name;
 
 use crate::protected::ProtectedRank;
 use crate::shared_appends::{SharedAppends, append_and_remove};
-use crate::shared_creations::SharedCreations;
+use crate::shared_creations::{SharedCreations, truncate_older_file};
 use crate::{Error, Result};
 
 const APPEND_ACTION: &str = "append to an output file";
@@ -98,13 +98,26 @@ impl UnprotectedOutput {
     fn get_path(&mut self, name: &Path, mode: OutputMode, is_shared: bool) -> io::Result<PathBuf> {
         name.parent().map_or(Ok(()), fs::create_dir_all)?;
         let is_shared = is_shared && !self.is_single_rank;
-        if is_shared && mode == OutputMode::Create && self.is_mpi_active {
-            match self.shared_creations.remove_older_file(name, self.call_count) {
-                // Without `flock` or a writable directory, the ranks can only overwrite the file.
+        if is_shared && mode == OutputMode::Create {
+            let result = match (self.is_mpi_active, self.mpi_membership) {
+                (true, _) => self.shared_creations.remove_older_file(name, self.call_count),
+                (false, None) => truncate_older_file(name, self.call_count),
+                // Another rank can have written the file in this step, before `MPI_Finalize`.
+                (false, Some(_)) => Ok(()),
+            };
+            match result {
+                // Without `flock`, extended attributes or a writable directory, the ranks can only overwrite the file.
                 Err(error)
                     if matches!(
                         error.raw_os_error(),
-                        Some(libc::ENOSYS | libc::ENOLCK | libc::EACCES | libc::EROFS)
+                        Some(
+                            libc::ENOSYS
+                                | libc::ENOLCK
+                                | libc::EACCES
+                                | libc::EROFS
+                                | libc::ENOTSUP
+                                | libc::EPERM
+                        )
                     ) => {}
                 result => result?,
             }

@@ -215,6 +215,7 @@ impl ProtectedRank {
         }
         self.output.enter_step(step).map_err(Error::wrap_io(STAGE_OUTPUT))?;
         self.timeline.next_call = call + 1;
+        self.link.control.lease.wait_until_valid();
         Ok(self.link.control.enter_call(call))
     }
 

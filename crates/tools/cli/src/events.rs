@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use respare_publisher::error::is_outage_error;
+use respare_publisher::error::{is_disk_full, is_outage_error};
 use respare_publisher::nfs::is_on_nfs;
 use respare_publisher::shared_log::append_exclusively;
 use respare_types::event::{Event, EventRecord};
@@ -96,7 +96,9 @@ impl EventWriter {
         };
         match result {
             Ok(()) => self.backlog.clear(),
-            Err(error) if is_outage_error(&error) && self.backlog.len() < MAX_BACKLOG_BYTES => {}
+            Err(error)
+                if (is_outage_error(&error) || is_disk_full(error.kind()))
+                    && self.backlog.len() < MAX_BACKLOG_BYTES => {}
             Err(error) => {
                 crate::console::print_diagnostic(&format!(
                     "the event log ends here, and the job continues: {error}"

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::executables::{HeldProgram, resolve_program};
 use crate::rank_environment::RankEnvironment;
+use crate::signals::parse_signal;
 use crate::spares::{SpareCommands, SpareOptions};
 use crate::stdin::{self, Spool};
 use crate::values::{
@@ -79,6 +80,13 @@ pub struct JobOptions {
     pub spares: u32,
     #[command(flatten)]
     pub spare_requests: SpareOptions,
+    /// Ask the program to stop once a loss leaves fewer than N nodes beyond the workers.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub min_extra_nodes: u32,
+    /// The signal that the ranks get at --stop-margin and --min-extra-nodes, such as `USR1` [default:
+    /// none; only the stop flag is set].
+    #[arg(long, value_name = "SIGNAL", value_parser = parse_signal)]
+    pub stop_signal: Option<i32>,
     /// `auto`, a duration such as `500ms` or `2m`, or `never`.
     #[arg(long, value_name = "D", default_value = "auto", value_parser = parse_interval)]
     pub checkpoint_interval: CheckpointInterval,
@@ -405,6 +413,8 @@ impl JobOptions {
                 .unwrap_or(Duration::from_secs(30 * 60)),
             start_timeout: self.get_start_timeout(),
             expected_node_count,
+            min_extra_node_count: self.min_extra_nodes,
+            stop_signal: self.stop_signal,
             processor_variables: Vec::new(),
         }
     }
@@ -413,6 +423,7 @@ impl JobOptions {
     fn compute_options_digest(&self) -> anyhow::Result<u64> {
         let mut job = self.create_job_config(0);
         job.layout.spare_count = 0;
+        job.stop_signal.take_if(|_| self.min_extra_nodes == 0);
         let launch_directory = std::env::current_dir()?;
         let unprotected_directories = self.list_unprotected_directories()?;
         // Each host can have its own path for the launch directory, and its own temporary directory.
@@ -461,6 +472,7 @@ impl JobOptions {
             mpi: node.program.mpi,
             snapshot: node.program.snapshot,
             step_timeout: self.step_timeout,
+            stop_signal: self.stop_signal,
             output_directory: std::path::absolute(&self.output_directory)?,
             allow_continuation: self.allow_continuation,
             launch_directory: (!self.no_stage_relative_paths)

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use respare_plan::{DiskEstimate, Estimate, Scenario};
+use respare_plan::{
+    DiskEstimate, Estimate, MULTIPLE_FAILURE_FRACTION, MULTIPLE_FAILURE_SIZE,
+    RELIABLE_LOSS_PROBABILITY, Scenario,
+};
 use respare_types::Layout;
 
 use crate::table::{format_seconds, format_table};
@@ -37,10 +40,10 @@ pub struct PlanArguments {
     #[arg(long, value_name = "N")]
     spares: Option<u32>,
     /// The share of the failures that take several neighboring nodes at once.
-    #[arg(long, value_name = "F", default_value = "5%", value_parser = parse_fraction)]
+    #[arg(long, value_name = "F", default_value_t = MULTIPLE_FAILURE_FRACTION, value_parser = parse_fraction)]
     multiple_failure_fraction: f64,
     /// The nodes that such a failure takes.
-    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u32).range(2..=256))]
+    #[arg(long, value_name = "N", default_value_t = MULTIPLE_FAILURE_SIZE, value_parser = clap::value_parser!(u32).range(2..=256))]
     multiple_failure_size: u32,
     /// The wait for a node that --spare-command requests [default: all spares are reserved at the start].
     #[arg(long, value_name = "D", value_parser = parse_duration_or_zero)]
@@ -97,6 +100,7 @@ struct Plan {
     disk_checkpoints: DiskEstimate,
     other_spare_counts: Vec<Estimate>,
     other_stripe_widths: Vec<Estimate>,
+    reliable_layout: Option<Estimate>,
 }
 
 pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
@@ -164,6 +168,7 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         job,
         disk_checkpoints: scenario.estimate_disk_checkpoints(),
         other_stripe_widths,
+        reliable_layout: scenario.choose_reliable_layout(mode),
     };
     crate::console::print_result(&if arguments.json {
         serde_json::to_string_pretty(&plan)?
@@ -179,7 +184,7 @@ fn format_percentage(fraction: f64) -> String {
 fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
     let Plan { link_bytes_per_second, job, disk_checkpoints: disk, .. } = plan;
     let spare_source = match arguments.replacement_time {
-        Some(_) => "refilled by --spare-command",
+        Some(_) => "refilled by --spare-command, whose --spare-timeout must exceed the wait",
         None => "all reserved at the start",
     };
     let correlated_loss = match (arguments.nodes_per_domain, job.tolerated_domain_count) {
@@ -258,6 +263,7 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
             ),
         ),
         ("Correlated failures", correlated_loss),
+        ("Cheapest reliable layout", describe_reliable_layout(plan.reliable_layout)),
         (
             "With disk checkpoints",
             format!(
@@ -275,6 +281,23 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
         format_comparison(&plan.other_stripe_widths),
     ]
     .join("\n\n")
+}
+
+fn describe_reliable_layout(estimate: Option<Estimate>) -> String {
+    let Some(job) = estimate else {
+        return format!("none has a loss chance of at most {RELIABLE_LOSS_PROBABILITY:.0e}");
+    };
+    format!(
+        "--stripe-width {} --parity {} --spares {}: {} nodes, {} per node-hour, loss chance {:.1e}, \
+         survives {} neighbors",
+        job.stripe_width,
+        job.parity_count,
+        job.spare_count,
+        job.node_count,
+        format_percentage(job.goodput_per_node_hour),
+        job.unrecoverable_probability,
+        job.tolerated_neighbor_count,
+    )
 }
 
 fn format_comparison(estimates: &[Estimate]) -> String {

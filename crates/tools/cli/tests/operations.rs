@@ -115,14 +115,39 @@ fn plan_models_requested_spares_changed_state_and_failure_domains() {
 
 #[test]
 fn plan_recommends_known_spare_counts() {
-    // 21.3 failures are expected. The 33rd reserved spare lowers the probability of a loss by more
-    // than its share of the node-hours, and the 34th does not. Requested spares need few in reserve.
+    // 21.3 failures are expected. The 32nd reserved spare lowers the probability of a loss by more
+    // than its share of the node-hours, and the 33rd does not. Requested spares need few in reserve.
     for (options, expected_count) in
-        [("", 33), (" --replacement-time 1h", 2), (" --replacement-time 10m", 0)]
+        [("", 32), (" --replacement-time 6h", 3), (" --replacement-time 1h", 0)]
     {
         let plan = read_json(&format!("{PRODUCTION_CASE} --checkpoint-cost 5s{options}"), None);
         assert_eq!(plan["spare_count"], expected_count, "{options}");
     }
+}
+
+#[test]
+fn plan_offers_three_extra_nodes_unless_a_failure_domain_exceeds_them() {
+    let command = format!("{PRODUCTION_CASE} --changed-fraction 0.65 --replacement-time 1h");
+    let plan = read_json(&command, None);
+    let offer = &plan["reliable_layout"];
+    assert_eq!((&plan["stripe_width"], &offer["node_count"]), (&64.into(), &131.into()));
+    assert!(offer["unrecoverable_probability"].as_f64().unwrap() <= 1e-3, "{offer}");
+    assert!(offer["goodput_per_node_hour"].as_f64().unwrap() >= 0.945, "{offer}");
+    let plan = read_json(&format!("{command} --nodes-per-domain 4"), None);
+    assert!(plan["reliable_layout"]["tolerated_neighbor_count"].as_u64() >= Some(4), "{plan}");
+}
+
+#[test]
+fn run_prints_its_risk_if_it_knows_the_failure_rate() {
+    let command = create_ocean_command(10).with_option("--ranks", 5);
+    let result = command.with_option("--mean-time-between-failures", "12h").run(TIMEOUT).unwrap();
+    let prefix = "WARNING: the chance that node failures end this run within 24.00 h is ";
+    let (_, rest) = result.stderr.split_once(prefix).expect(&result.stderr);
+    let percentage: f64 = rest.split_once('%').unwrap().0.parse().unwrap();
+    let job = "--ranks 5 --spares 2 --mean-time-between-failures 12h --run-length 24h";
+    let plan = read_json(&format!("plan --json --state-size 256KiB {job}"), None);
+    let expected = 100.0 * plan["unrecoverable_probability"].as_f64().unwrap();
+    assert!((percentage - expected).abs() < 0.5, "{percentage}% instead of {expected}%");
 }
 
 #[test]

@@ -102,6 +102,23 @@ fn each_lost_node_is_requested_once_across_leader_changes() -> Result<()> {
 }
 
 #[test]
+fn the_program_stops_once_fewer_than_min_extra_nodes_remain() -> Result<()> {
+    let command = create_command(2).with_option("--min-extra-nodes", 2);
+    let mut job = command.with_option("--stop-signal", "USR1").start()?;
+    // The first loss leaves a parity node and a spare, so the program still saves epochs.
+    for _ in 0..2 {
+        wait_for_epochs(&mut job, 3)?;
+        job.signal_node(job.get_cluster().list_workers(0)[0], Signal::KILL)?;
+        job.wait_for_event(TIMEOUT, |event| matches!(event, Event::NodeFenced { .. }))?;
+    }
+    let result = job.wait(TIMEOUT)?;
+    result.check_success()?;
+    let is_stop_signal = |event: &Event| matches!(event, Event::SignalForwarded { signal } if *signal == Signal::USR1.as_raw());
+    assert_eq!(result.count_events(is_stop_signal), 1);
+    Ok(())
+}
+
+#[test]
 fn a_failing_command_is_repeated_after_growing_delays() -> Result<()> {
     let mut job = create_command(1).with_option("--spare-command", "exit 7").start()?;
     wait_for_epochs(&mut job, 2)?;

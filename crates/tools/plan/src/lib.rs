@@ -16,6 +16,14 @@ use serde::Serialize;
 
 pub use loss::{FailureModel, Risk};
 
+/// Unless a site knows better, this share of the failures takes `MULTIPLE_FAILURE_SIZE` nodes.
+pub const MULTIPLE_FAILURE_FRACTION: f64 = 0.05;
+pub const MULTIPLE_FAILURE_SIZE: u32 = 2;
+/// The probability of a loss that `Scenario::choose_reliable_layout` accepts.
+pub const RELIABLE_LOSS_PROBABILITY: f64 = 1e-3;
+/// The widest stripe that it considers.
+const WIDE_STRIPE_WIDTH: u32 = 128;
+
 /// Times are in seconds, sizes in bytes and rates in bytes per second.
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
@@ -55,6 +63,8 @@ pub struct Estimate {
     pub stripe_width: u32,
     pub worker_count: u32,
     pub stripe_count: u32,
+    /// Per stripe.
+    pub parity_count: u32,
     pub parity_node_count: u32,
     pub spare_count: u32,
     /// Workers, parity nodes and spares.
@@ -132,6 +142,44 @@ impl Scenario {
         estimate_job(counts.partition_point(|&spare_count| is_too_few(spare_count)) as u32)
     }
 
+    /// Returns the estimate with the fewest expected node-hours that meets `RELIABLE_LOSS_PROBABILITY`
+    /// and survives a failure domain. It can have wider stripes, more parity and other spares.
+    pub fn choose_reliable_layout(&self, mode: CheckpointMode) -> Option<Estimate> {
+        let Layout { stripe_width, parity_count, .. } = self.layout;
+        let layouts = [stripe_width, WIDE_STRIPE_WIDTH].into_iter().flat_map(|stripe_width| {
+            let parity_counts = parity_count.max(1)..=parity_count + 2;
+            parity_counts.map(move |parity_count| Layout {
+                stripe_width,
+                parity_count,
+                ..self.layout
+            })
+        });
+        let estimates = layouts.filter(|layout| layout.validate().is_ok()).filter_map(|layout| {
+            let scenario = Self { layout, ..*self };
+            let mut job = scenario.choose_spares(mode);
+            while job.unrecoverable_probability > RELIABLE_LOSS_PROBABILITY {
+                let larger = scenario.with_spares(job.spare_count + 1).estimate_job(mode);
+                // No spare helps against failures that overlap.
+                let is_safer =
+                    larger.unrecoverable_probability < 0.99 * job.unrecoverable_probability;
+                job = is_safer.then_some(larger)?;
+            }
+            (job.tolerated_domain_count > 0).then_some(job)
+        });
+        estimates
+            .min_by(|left, right| left.expected_node_hours.total_cmp(&right.expected_node_hours))
+    }
+
+    /// Returns whether a worker in blocking mode has the memory for its pieces of all parity rows, of
+    /// the saved and the new epoch.
+    fn can_hold_parity(&self) -> bool {
+        let min_width = self.layout.get_worker_count() / self.layout.get_stripe_count();
+        let slice_count = (min_width / self.layout.parity_count.max(1)).saturating_sub(1);
+        let copy_count =
+            CheckpointMode::Blocking.get_copy_count() as f64 + 2.0 / f64::from(slice_count);
+        self.node_memory_bytes.is_none_or(|bytes| copy_count * self.get_shard_bytes() <= bytes)
+    }
+
     pub fn estimate_job(&self, mode: CheckpointMode) -> Estimate {
         let (layout, shard_bytes) = (self.layout, self.get_shard_bytes());
         let checkpoint::Times { stall_seconds, save_seconds, cost_seconds } =
@@ -163,6 +211,7 @@ impl Scenario {
             multiple_failure_fraction: self.multiple_failure_fraction,
             multiple_failure_size: self.multiple_failure_size,
             repair_time: self.detection_time + rebuild_seconds,
+            parity_move_time: self.can_hold_parity().then_some(recovery_seconds + save_seconds),
             replacement_time: self.replacement_time,
         };
         let risk = failures.estimate_risk(wall_seconds);
@@ -173,6 +222,7 @@ impl Scenario {
             stripe_width: layout.get_stripe_workers(0).len() as u32,
             worker_count,
             stripe_count,
+            parity_count: layout.parity_count,
             parity_node_count: member_count - worker_count,
             spare_count: layout.spare_count,
             node_count,

@@ -1,7 +1,9 @@
 //! The probability that a stripe loses more than m nodes, and the time that restarts then cost.
 //!
-//! A spare takes the place of each failed node. Once none is left, a stripe continues with fewer
-//! parity nodes, so the job is lost only when one stripe has more than m vacancies.
+//! A spare takes the place of each failed node. Once none is left, the parity nodes do, and the
+//! workers hold the parity. After those the job is lost, unless it can wait for requested nodes; it
+//! is then lost once one stripe lacks more than m workers. If the workers cannot hold all parity,
+//! they count as holding none, and the job is lost once one stripe lacks more than m members.
 //!
 //! With a replacement time R, the missing nodes are the failures of the last R. So the rate of losses
 //! is the one that a job with reserved spares has at the time R.
@@ -24,6 +26,8 @@ pub struct FailureModel {
     pub multiple_failure_size: u32,
     /// From a failure until a spare has rebuilt the shard.
     pub repair_time: f64,
+    /// Without a spare, from a failure until the workers hold the parity; `None` if they lack the memory.
+    pub parity_move_time: Option<f64>,
     /// The wait for a requested node; `None` if none is requested.
     pub replacement_time: Option<f64>,
 }
@@ -33,22 +37,73 @@ pub struct Risk {
     /// The probability that one run ends in an unrecoverable loss.
     pub loss_probability: f64,
     /// The expected time until a run completes, over the time of one run, if each loss starts it
-    /// again from the beginning with all spares.
+    /// again from the beginning with all spares. It includes the waits for requested nodes.
     pub time_factor: f64,
 }
 
 impl FailureModel {
     pub fn estimate_risk(&self, run_seconds: f64) -> Risk {
+        // A new run ends sooner than such a wait.
+        let replacement_time = self.replacement_time.filter(|&time| time < run_seconds);
+        let model = Self { replacement_time, ..*self };
+        let wait_factor = 1.0 / (1.0 - model.compute_waiting_fraction()).max(1e-6);
+        let risk = model.estimate_losses(run_seconds * wait_factor);
+        Risk { time_factor: risk.time_factor * wait_factor, ..risk }
+    }
+
+    /// Returns `parity_move_time` if the workers alone can hold all parity and supply all voters.
+    fn get_move_time(&self) -> Option<f64> {
+        let Self { layout, .. } = self;
+        let min_width = layout.get_worker_count() / layout.get_stripe_count();
+        let is_large = min_width >= 2 * layout.parity_count
+            && layout.get_stripe_workers(0).len() >= layout.get_voter_count() as usize;
+        self.parity_move_time.filter(|_| is_large && layout.parity_count > 0)
+    }
+
+    fn count_extra_nodes(&self) -> u32 {
+        self.layout.spare_count + self.layout.get_stripe_count() * self.layout.parity_count
+    }
+
+    /// Returns the share of the time in which more nodes are missing than the job has beyond its workers.
+    fn compute_waiting_fraction(&self) -> f64 {
+        let Some((seconds, _)) = self.replacement_time.zip(self.get_move_time()) else {
+            return 0.0;
+        };
+        let streams = self.list_streams(self.get_member_count());
+        compute_tail(&streams, seconds, u64::from(self.count_extra_nodes()) + 1)
+    }
+
+    /// Returns the rate at which more than m failures fall into one repair. The missing nodes are the
+    /// failures of `window` seconds.
+    fn compute_overlap_rate(&self, window: f64) -> f64 {
+        let Layout { spare_count, parity_count, .. } = self.layout;
+        let compute_rate =
+            |time| get_final_rate(&self.compute_hazards(0, parity_count, time), time);
+        match self.get_move_time() {
+            None if spare_count == 0 || parity_count == 0 => 0.0,
+            None => compute_rate(self.repair_time),
+            Some(move_time) => {
+                let streams = self.list_streams(self.get_member_count());
+                let move_share = compute_tail(&streams, window, spare_count.into());
+                move_share * compute_rate(move_time)
+                    + (1.0 - move_share) * compute_rate(self.repair_time)
+            }
+        }
+    }
+
+    fn estimate_losses(&self, run_seconds: f64) -> Risk {
         let Layout { spare_count, parity_count, .. } = self.layout;
         let window = self.replacement_time.map_or(run_seconds, |time| time + self.repair_time);
         let window = window.min(run_seconds);
-        let hazards = self.compute_hazards(if parity_count == 0 { 0 } else { spare_count }, window);
-        // While spares are left, more than m failures must fall into one repair.
-        let mut constant_rate = self.get_fatal_failure_rate();
-        if spare_count > 0 && parity_count > 0 {
-            let hazards = self.compute_hazards(0, self.repair_time);
-            constant_rate += get_final_rate(&hazards, self.repair_time);
-        }
+        let (replacement_count, vacancy_count) = match (self.get_move_time(), self.replacement_time)
+        {
+            _ if parity_count == 0 => (0, 0),
+            (None, _) => (spare_count, parity_count),
+            (Some(_), None) => (self.count_extra_nodes(), 0),
+            (Some(_), Some(_)) => (self.count_extra_nodes(), parity_count),
+        };
+        let hazards = self.compute_hazards(replacement_count, vacancy_count, window);
+        let constant_rate = self.get_fatal_failure_rate() + self.compute_overlap_rate(window);
         let step = window / STEP_COUNT as f64;
         let hazards = Vec::from_iter(
             hazards
@@ -120,11 +175,11 @@ impl FailureModel {
 
     /// Returns, by the vacancies at time 0 and then by half step, the probability of a loss in a job
     /// without spares. The stripes count as independent, which overstates the risk of multiple failures.
-    fn compute_losses_without_spares(&self, step: f64) -> Vec<Vec<f64>> {
+    fn compute_losses_without_spares(&self, tolerated_count: u32, step: f64) -> Vec<Vec<f64>> {
         let (streams, size) = (self.list_stripe_streams(), self.get_multiple_failure_size());
         let stripe_count = u64::from(self.layout.get_stripe_count());
         let vacancy_limit = if self.is_multiple_failure_fatal() { 1 } else { size };
-        let fatal_count = u64::from(self.layout.parity_count) + 1;
+        let fatal_count = u64::from(tolerated_count) + 1;
         let list_stripe_hazards = |vacancy_count: u64| {
             Vec::from_iter((0..=2 * STEP_COUNT).map(|index| {
                 let count = fatal_count.saturating_sub(vacancy_count);
@@ -143,17 +198,18 @@ impl FailureModel {
         }))
     }
 
-    /// Returns the cumulative hazard, -ln(survival), of a job whose `spare_count` spares are never
-    /// replaced, at each step from 0 to `seconds`.
-    fn compute_hazards(&self, spare_count: u32, seconds: f64) -> Vec<f64> {
+    /// Returns the cumulative hazard, -ln(survival), of a job that can replace `spare_count` nodes and
+    /// then lack `tolerated_count` in each stripe, at each step from 0 to `seconds`.
+    fn compute_hazards(&self, spare_count: u32, tolerated_count: u32, seconds: f64) -> Vec<f64> {
         let step = seconds / STEP_COUNT as f64;
-        let later_losses = self.compute_losses_without_spares(step);
+        let later_losses = self.compute_losses_without_spares(tolerated_count, step);
         if spare_count == 0 {
             return later_losses[0].iter().step_by(2).copied().map(to_hazard).collect();
         }
         // Idle spares fail too, and the harmonic mean keeps the mean time until the last one is gone.
+        let node_count = self.get_member_count() + f64::from(self.layout.spare_count);
         let inverses =
-            (1..=spare_count).map(|idle| 1.0 / (self.get_member_count() + f64::from(idle)));
+            (0..spare_count).map(|lost_count| 1.0 / (node_count - f64::from(lost_count)));
         let streams = self.list_streams(f64::from(spare_count) / inverses.sum::<f64>());
         let exhausted = Vec::from_iter(
             (0..=STEP_COUNT)

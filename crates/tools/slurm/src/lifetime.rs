@@ -113,9 +113,7 @@ pub fn wait_for_margin(slurm_job_id: u32, mut margin: Option<Duration>) {
 }
 
 /// Returns the remaining time and the time limit, or `None` for a job without a limit.
-pub(crate) fn query_remaining_time(
-    slurm_job_id: u32,
-) -> anyhow::Result<Option<(Duration, Duration)>> {
+pub fn query_remaining_time(slurm_job_id: u32) -> anyhow::Result<Option<(Duration, Duration)>> {
     let fields = query_job(slurm_job_id, "%T %S %e")?.context("squeue does not list the job")?;
     // The end time of a suspended job is stale.
     let times = fields.strip_prefix("RUNNING ").with_context(|| format!("the job is {fields}"))?;

@@ -98,6 +98,8 @@ impl Detector {
         self.suspects.clone_from(&suspects);
         let mut removals = Vec::new();
         let mut blocked_stripes = BTreeSet::new();
+        let is_lost_extra_node =
+            |node| suspects.contains(&node) && state.members[&node].role != Role::Worker;
         for &incarnation in &suspects {
             let Some(reason) = self.confirm_failure(view, incarnation) else { continue };
             // If more nodes are silent than the stripe can lose, each of them may be the one whose
@@ -107,6 +109,18 @@ impl Detector {
                 _ => suspects.contains(&holder),
             };
             match state.members[&incarnation].stripe.map(|stripe| stripe as usize) {
+                // While the job waits for several workers, each node that joins rebuilds one of them.
+                Some(_)
+                    if removals.is_empty()
+                        && state.count_unreplaced_members() > 0
+                        && suspects == state.list_unreachable_members()
+                        && state.has_quorum_without(is_lost)
+                        && state.can_replace(|node| {
+                            node == incarnation || is_lost_extra_node(node)
+                        }) =>
+                {
+                    removals.push(Removal { incarnation, reason })
+                }
                 Some(stripe) if !state.can_lose(&state.stripes[stripe], is_lost) => {
                     blocked_stripes.insert(stripe);
                 }
@@ -123,11 +137,10 @@ impl Detector {
             removals.extend(self.choose_link_end(view, reports, &suspects, &mut blocked_stripes));
         }
         self.last_blocked_at.extend(blocked_stripes.iter().map(|&stripe| (stripe, view.now)));
-        if let Some(end) = self.decide_loss(view, &blocked_stripes) {
+        if let Some(end) = self.decide_loss(view, reports, &blocked_stripes) {
             return Some(end);
         }
-        let is_spare = |suspect: &Incarnation| state.members[suspect].role == Role::Spare;
-        let silent_spares = suspects.into_iter().filter(is_spare).collect();
+        let silent_spares = Vec::from_iter(suspects);
         (!removals.is_empty()).then_some(Entry::Fence { removals, silent_spares })
     }
 
@@ -246,24 +259,32 @@ impl Detector {
         Some(Removal { incarnation, reason: FenceReason::BrokenLinks(nodes.collect()) })
     }
 
-    /// Ends the job if a stripe that cannot be decoded will stay so.
+    /// Ends the job if a stripe that cannot be decoded, or lacks a worker, will stay so.
     fn decide_loss(
         &mut self,
         View { state, prober, now, .. }: View,
+        reports: &BTreeMap<Incarnation, ReceivedReport>,
         blocked_stripes: &BTreeSet<usize>,
     ) -> Option<Entry> {
+        let spare_timeout = reports.values().find_map(|received| received.report.spare_timeout);
+        let is_pool_fixed = spare_timeout.is_none() && state.counters.last_spare_request == 0;
+        let request_timeout = spare_timeout.filter(|_| state.is_awaiting_replacement());
+        let timeout = state.config.unrecoverable_timeout.max(request_timeout.unwrap_or_default());
         self.blocked_stripes.retain(|stripe, _| blocked_stripes.contains(stripe));
-        let config = &state.config;
         // A firewall can also refuse connections, so the refusals must last.
         let has_exited = |holder| prober.has_exited(holder);
         blocked_stripes.iter().find_map(|&stripe| {
             let since = *self.blocked_stripes.entry(stripe).or_insert(now);
-            let cause = if !state.can_lose(&state.stripes[stripe], has_exited) {
+            let cause = if !state.can_decode(&state.stripes[stripe], has_exited) {
                 "their agents have exited"
-            } else if now - since >= config.unrecoverable_timeout {
-                "unreachable for --unrecoverable-timeout"
-            } else {
+            } else if is_pool_fixed && !state.can_lose(&state.stripes[stripe], has_exited) {
+                "no node is left for their ranks, and none is requested"
+            } else if now - since < timeout {
                 return None;
+            } else if state.count_unreplaced_members() > 0 {
+                "no node is left for their ranks, and none has joined in time"
+            } else {
+                "unreachable for --unrecoverable-timeout"
             };
             Some(Entry::End(state.describe_loss(stripe, |node| self.is_unreachable(node), cause)))
         })

@@ -18,6 +18,9 @@ use crate::entry::{AbortCause, Commit, Entry, EpochPurpose, EpochStatistics};
 use crate::message::{Acknowledgement, EpochProgress, Report};
 use crate::state::{OpenEpoch, Stripe};
 
+/// A refused epoch is repeated at once this often.
+pub(super) const PROMPT_ATTEMPT_COUNT: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct EpochTimers {
     /// The time since the last commit or completed recovery.
@@ -55,7 +58,8 @@ impl Coordinator {
             Some(open) => self.decide_open_epoch(view, open, run_time),
             None => {
                 let purpose = self.choose_purpose(view, interval_time, run_time)?;
-                Some(Entry::OpenEpoch { generation: state.generation, purpose })
+                (purpose == EpochPurpose::Final || self.check_mounts(state))
+                    .then_some(Entry::OpenEpoch { generation: state.generation, purpose })
             }
         }
     }
@@ -103,7 +107,7 @@ impl Coordinator {
         if state.saved.is_none() && interval.is_some() {
             return Some(EpochPurpose::Periodic);
         }
-        if !is_computing {
+        if !is_computing || idle_time < self.get_shortage_delay(state, interval) {
             return None;
         }
         if state.stop_requested && !state.saved.is_some_and(|saved| saved.stop_requested) {
@@ -120,10 +124,12 @@ impl Coordinator {
             .any(|report| report.requested_epoch > state.get_saved_epoch());
         match drained {
             Some(member) => Some(EpochPurpose::Drain(member.peer.incarnation)),
-            None if idle_time < get_refusal_delay(state) || self.is_cut_postponed(view) => None,
+            None if idle_time < get_refusal_delay(state) => None,
             None if is_requested => Some(EpochPurpose::Periodic),
-            None => (interval_time >= interval? || state.is_epoch_overdue)
-                .then_some(EpochPurpose::Periodic),
+            None => {
+                (interval_time >= interval? || state.is_epoch_overdue || state.is_awaiting_pieces())
+                    .then_some(EpochPurpose::Periodic)
+            }
         }
     }
 
@@ -161,7 +167,7 @@ impl Coordinator {
             }
         }
         let Some(cut) = open.cut else {
-            return self.choose_cut(state, open).map(|cut| Entry::SetCut { epoch, cut });
+            return self.choose_cut(state, open);
         };
         let elapsed = self.epoch_timers.cut.get_elapsed(epoch, view.now);
         let deadline = get_transfer_deadline(state, shard_bytes);
@@ -183,26 +189,38 @@ impl Coordinator {
         None
     }
 
-    /// Returns the latest of the workers' call limits, which no rank has passed.
-    fn choose_cut(&self, state: &JobState, open: OpenEpoch) -> Option<Cut> {
+    /// Sets the cut to the latest of the workers' call limits, which no rank has passed.
+    fn choose_cut(&self, state: &JobState, open: OpenEpoch) -> Option<Entry> {
         let (mut latest_call, mut all_fit) = (0, true);
+        let mut background_bytes = u64::MAX;
+        let mut blocking_bytes = u64::MAX;
         for worker in state.get_workers() {
-            let &EpochProgress::Held { call, background_fits } =
+            let &EpochProgress::Held { call, background_fits, free_memory } =
                 self.get_progress(worker, open.epoch)?
             else {
                 return None;
             };
             latest_call = latest_call.max(call);
             all_fit &= background_fits;
+            background_bytes = background_bytes.min(free_memory.background_bytes);
+            blocking_bytes = blocking_bytes.min(free_memory.blocking_bytes);
         }
+        // Parity takes precedence over the shorter stall of background mode.
+        all_fit &=
+            state.count_fitting_rows(background_bytes) >= state.count_fitting_rows(blocking_bytes);
         let automatic = if all_fit { CheckpointMode::Background } else { CheckpointMode::Blocking };
         let mode = state.config.checkpoint_mode.unwrap_or(automatic);
-        Some(Cut::AtCall {
+        let free_bytes = match mode {
+            CheckpointMode::Background => background_bytes,
+            CheckpointMode::Blocking => blocking_bytes,
+        };
+        let cut = Cut::AtCall {
             call: latest_call,
             mode,
             wait: open.purpose != EpochPurpose::Periodic,
             requests_stop: open.purpose == EpochPurpose::Stop,
-        })
+        };
+        Some(Entry::SetCut { epoch: open.epoch, cut, free_bytes })
     }
 
     /// Returns the acknowledgements by stripe, once every shard holder has sent one.
@@ -253,10 +271,12 @@ impl Coordinator {
         }
 
         let mut stripe_digests = Vec::new();
-        for acknowledgements in stripes {
+        for (stripe, acknowledgements) in state.stripes.iter().zip(stripes) {
             let manifest_digests =
                 acknowledgements.iter().filter_map(|ack| Some(ack.snapshot?.manifest_digest));
-            let digest = combine_manifest_digests(manifest_digests);
+            // The slices of a shard have manifests of their own, which only the data plane knows.
+            let slice_digest = stripe.open_pieces.as_ref().and(acknowledgements[0].stripe_digest);
+            let digest = slice_digest.unwrap_or_else(|| combine_manifest_digests(manifest_digests));
             if acknowledgements
                 .iter()
                 .any(|ack| ack.stripe_digest.is_some_and(|encoded| encoded != digest))
@@ -318,7 +338,6 @@ impl Coordinator {
 /// Returns the delay of the next periodic epoch while the program keeps refusing. The ranks that do
 /// not refuse copy their state in every attempt.
 fn get_refusal_delay(state: &JobState) -> Duration {
-    const PROMPT_ATTEMPT_COUNT: u32 = 3;
     let saved = state.saved.filter(|_| state.counters.refusal_count >= PROMPT_ATTEMPT_COUNT);
     saved.map_or(Duration::ZERO, |saved| saved.statistics.cost.mul_f64(MINIMUM_FACTOR))
 }
@@ -353,7 +372,7 @@ fn compute_statistics(
         mode,
         state_bytes: snapshots.iter().map(|snapshot| snapshot.state_bytes).sum(),
         changed_bytes: acknowledgements.clone().map(|ack| ack.changed_bytes).sum(),
-        max_node_state_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.state_bytes)),
+        max_node_state_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.stored_bytes)),
         max_part_bytes: get_maximum(snapshots.iter().map(|snapshot| snapshot.max_part_bytes)),
         snapshot: snapshots[0].snapshot,
         max_node_sent_bytes: get_maximum(acknowledgements.clone().map(|ack| ack.sent_bytes)),

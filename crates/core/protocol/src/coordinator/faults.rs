@@ -23,7 +23,7 @@ impl Coordinator {
     }
 
     /// Fences the faulty node if the job can continue without it, and ends the job if it never can.
-    fn decide_faulty_node(
+    pub(super) fn decide_faulty_node(
         &self,
         View { state, .. }: View,
         incarnation: Incarnation,

@@ -7,6 +7,7 @@ mod detector;
 mod epochs;
 mod faults;
 mod handover;
+mod memory;
 mod mounts;
 mod outages;
 mod overload;
@@ -141,6 +142,9 @@ impl Coordinator {
             return None;
         }
         self.update_mount_timers(view);
+        if view.state.count_unreplaced_members() > 0 {
+            return self.decide_without_replacement(view);
+        }
         let urgent_decisions = [
             // No failure matters once the whole output is published.
             Self::decide_success,
@@ -151,6 +155,7 @@ impl Coordinator {
         let decisions = [
             Self::decide_fatal_error,
             Self::decide_node_fault,
+            Self::decide_memory_shortage,
             Self::decide_lost_shard,
             Self::decide_repair,
             Self::decide_signal,
@@ -164,6 +169,7 @@ impl Coordinator {
             Self::decide_startup,
             Self::decide_request,
             Self::decide_spare_request,
+            Self::decide_node_shortage,
             Self::decide_slow_node,
             Self::decide_epoch,
         ];

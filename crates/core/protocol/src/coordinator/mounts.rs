@@ -35,8 +35,10 @@ pub(super) struct MountTimers {
 }
 
 impl Coordinator {
+    /// Returns a fault that can be this node's own.
     pub(super) fn get_mount_fault(&self, node: Incarnation) -> Option<&MountFault> {
-        self.get_report(node)?.mount_fault.as_ref()
+        let fault = self.get_report(node)?.mount_fault.as_ref();
+        fault.filter(|fault| !matches!(fault, MountFault::DiskFull(_)))
     }
 
     fn list_mount_faults(&self) -> impl Iterator<Item = (Incarnation, &MountFault)> {
@@ -86,7 +88,7 @@ impl Coordinator {
         );
         let (incarnation, fault) = worker?;
         let (timeout, cause) = match fault {
-            MountFault::Failed { error, .. } => {
+            MountFault::Failed { error, .. } | MountFault::DiskFull(error) => {
                 let is_settling = state.get_outage_cause() == Some(OutageCause::FileSystemErrors);
                 let factor = if is_settling { SETTLING_FACTOR } else { CONFIRMATION_FACTOR };
                 (factor * state.config.failure_timeout, error)
@@ -128,7 +130,10 @@ impl Coordinator {
         includes_ranks: bool,
     ) -> Option<&String> {
         let report = self.get_report(node)?;
-        if let Some(MountFault::Failed { error, is_transient: true }) = &report.mount_fault {
+        if let Some(
+            MountFault::Failed { error, is_transient: true } | MountFault::DiskFull(error),
+        ) = &report.mount_fault
+        {
             return Some(error);
         }
         let ranks = report
@@ -176,8 +181,9 @@ impl Coordinator {
         let is_due = wait_time >= SETTLING_FACTOR * state.config.failure_timeout
             && state.counters.fault_count == 0
             && !self.may_lease_be_pending(view)
-            && self.get_mount_fault(worker).is_none()
-            && (state.can_drain(worker) || wait_time >= state.config.unrecoverable_timeout / 2);
+            && self.get_report(worker)?.mount_fault.is_none()
+            && (state.can_drain(worker) && self.has_healthy_spare(state)
+                || wait_time >= state.config.unrecoverable_timeout / 2);
         let error = self.find_file_system_error(state, worker, true).filter(|_| is_due)?;
         let fault = format!("the file system fails only for this node: {error}");
         self.fence_live_worker(state, worker, FenceReason::Faulty(fault))

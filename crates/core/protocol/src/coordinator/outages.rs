@@ -7,14 +7,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use respare_types::Incarnation;
 use respare_types::event::{OutageCause, Outcome};
-use respare_types::ranks::{RankFailure, RankFailureKind};
+use respare_types::ranks::{Cut, RankFailure, RankFailureKind};
+use respare_types::{Epoch, Incarnation};
 
 use super::recovery::{MAX_CRASH_COUNT, MAX_INTERRUPTION_COUNT};
+use super::signals::resolve_signaled_failure;
 use super::{ChangeTimer, Coordinator, View};
 use crate::JobState;
-use crate::entry::Entry;
+use crate::entry::{AbortCause, Entry};
+use crate::message::EpochProgress;
 use crate::state::{Outage, Phase, Stripe};
 
 /// In the order of their precedence.
@@ -27,6 +29,9 @@ const CAUSES: [OutageCause; 4] = [
 /// Nodes recover from an outage at different times. One that stays behind for this many failure
 /// timeouts has a fault of its own.
 pub(super) const SETTLING_FACTOR: u32 = 15;
+/// The failure timeouts for which an outage can delay the response to SIGTERM. By default that is below
+/// the 30 s after which Slurm sends SIGKILL.
+const TERMINATION_FACTOR: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct OutageTimers {
@@ -36,6 +41,8 @@ pub(super) struct OutageTimers {
     replacement: ChangeTimer<(u64, usize, bool)>,
     /// By the observed cause and nodes.
     evidence: ChangeTimer<Option<(OutageCause, BTreeSet<Incarnation>)>>,
+    /// By `Counters::progress_count`, from when an outage first delays the response to SIGTERM.
+    termination: ChangeTimer<u64>,
 }
 
 impl Coordinator {
@@ -66,6 +73,9 @@ impl Coordinator {
         if nodes != outage.nodes && stable_time >= state.config.failure_timeout {
             return Some(self.create_outage_entry(state, cause, nodes));
         }
+        if let Some(entry) = self.decide_termination(view, outage) {
+            return Some(entry);
+        }
         match cause {
             OutageCause::Network => self.decide_network_outage(view, outage, elapsed),
             OutageCause::FileSystemErrors if elapsed >= state.get_outage_timeout()? => {
@@ -75,8 +85,9 @@ impl Coordinator {
                 Some(Entry::End(Outcome::Failed(message)))
             }
             OutageCause::FileSystemErrors => self.replace_failing_writer(view, &nodes, elapsed),
-            // The detector ends the wait for unreachable nodes.
-            _ => None,
+            OutageCause::UnresponsiveFileSystem => self.abort_blocked_epoch(state, elapsed),
+            // The detector ends this wait.
+            OutageCause::UnreachableNodes => None,
         }
     }
 
@@ -158,14 +169,63 @@ impl Coordinator {
         Some(Entry::RollBack { generation: state.generation, failure })
     }
 
-    /// Returns whether a cut would probably block in the file system, and hold the ranks. The answer
-    /// changes after the unrecoverable timeout, in case the file system is merely slow.
-    pub(super) fn is_cut_postponed(&mut self, View { state, now, .. }: View) -> bool {
-        state.outage.as_ref().is_some_and(|outage| {
-            outage.cause == OutageCause::UnresponsiveFileSystem
-                && self.outage_timers.outage.get_elapsed(outage.start_index, now)
-                    < state.config.unrecoverable_timeout
+    /// Returns whether the shared file system has answered every worker since the next epoch became
+    /// due, and asks for that. A rank that enters a cut cannot leave it while its calls block.
+    pub(super) fn check_mounts(&mut self, state: &JobState) -> bool {
+        if state.output_token.is_none() || state.saved.is_none() {
+            return true;
+        }
+        let epoch = Some(Epoch(state.counters.last_epoch.0 + 1));
+        self.queries.mount_check = epoch;
+        let mut reports = state.get_workers().map(|worker| self.get_report(worker));
+        reports.all(|report| report.is_some_and(|report| report.mount_check >= epoch))
+    }
+
+    /// Aborts an epoch that holds the ranks until a blocked worker has sealed its output. The wait
+    /// doubles with each abort, in case the file system is merely slow.
+    fn abort_blocked_epoch(&self, state: &JobState, elapsed: Duration) -> Option<Entry> {
+        let open = state.open.filter(|open| open.cut != Some(Cut::Final))?;
+        let has_sealed = |worker| {
+            matches!(
+                self.get_report(worker).and_then(|report| report.epoch.as_ref()),
+                Some((epoch, EpochProgress::Encoding { .. } | EpochProgress::Acknowledged(_)))
+                    if *epoch == open.epoch
+            )
+        };
+        let factor = 2_u32.saturating_pow(state.counters.deadline_count) - 1;
+        let is_due = state.get_paced_duration().is_none()
+            && elapsed >= state.config.failure_timeout.saturating_mul(factor)
+            && !state.get_workers().all(has_sealed);
+        is_due.then(|| Entry::AbortEpoch {
+            epoch: open.epoch,
+            cause: AbortCause::Deadline,
+            reason: "the shared file system does not answer".to_owned(),
         })
+    }
+
+    /// Ends a job that has got SIGTERM, if its program cannot respond before the end of `outage`.
+    fn decide_termination(
+        &mut self,
+        View { state, now, .. }: View,
+        outage: &Outage,
+    ) -> Option<Entry> {
+        let needs_restart = || {
+            let failure = self.find_rank_failure(state).cloned();
+            let kind = failure.map(|failure| resolve_signaled_failure(state, failure).kind);
+            state.recovery.is_some() || kind.is_some_and(|kind| kind != RankFailureKind::Errored)
+        };
+        let is_blocked = state.counters.has_pending_termination
+            && match outage.cause {
+                OutageCause::FileSystemErrors | OutageCause::UnreachableNodes => true,
+                OutageCause::Network => needs_restart() || self.find_rank_failure(state).is_some(),
+                // The program's own restart files can make the file system slow.
+                OutageCause::UnresponsiveFileSystem => needs_restart(),
+            };
+        let is_due = is_blocked
+            && self.outage_timers.termination.get_elapsed(state.counters.progress_count, now)
+                >= TERMINATION_FACTOR * state.config.failure_timeout;
+        let reason = is_due.then(|| state.describe_outage())??;
+        Some(Entry::End(Outcome::Failed(format!("SIGTERM has ended the wait for {reason}"))))
     }
 }
 

@@ -95,9 +95,10 @@ impl Coordinator {
             let stripe = &state.stripes[stripe_index as usize];
             // An older report describes the shard before its last rebuild or commit.
             let &shard_index = shard_indexes.iter().find(|&&shard_index| {
-                let slot = &stripe.slots[shard_index as usize];
-                slot.holder == Some(sender)
-                    && slot.intact_since.is_some_and(|index| index <= received.applied_index)
+                stripe.slots.get(shard_index as usize).is_some_and(|slot| {
+                    slot.holder == Some(sender)
+                        && slot.intact_since.is_some_and(|index| index <= received.applied_index)
+                })
             })?;
             if stripe.count_lost_shards(|_| false) < state.config.layout.parity_count as usize {
                 return Some(Entry::LoseShard { stripe: stripe_index, shard_index });

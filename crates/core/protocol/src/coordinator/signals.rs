@@ -43,7 +43,11 @@ impl Coordinator {
         let slot_count: usize = state.stripes.iter().map(|stripe| stripe.slots.len()).sum();
         2 * receivers.len() > slot_count
             || state.stripes.iter().any(|stripe| {
-                stripe.get_holders().any(is_receiver) && !state.can_lose(stripe, is_receiver)
+                let can_wait =
+                    !state.spare_requests.is_empty() && state.can_decode(stripe, is_receiver);
+                stripe.get_holders().any(is_receiver)
+                    && !state.can_lose(stripe, is_receiver)
+                    && !can_wait
             })
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use respare_types::Incarnation;
+use respare_types::signal::JobSignal;
 
 use super::{ChangeTimer, Coordinator, View};
 use crate::entry::Entry;
@@ -23,8 +24,42 @@ pub(super) struct RequestTimers {
 }
 
 impl Coordinator {
+    /// Decides while a lost worker has no replacement. No rollback or epoch can succeed then,
+    /// and attempts would exhaust their limits.
+    pub(super) fn decide_without_replacement(&mut self, view: View) -> Option<Entry> {
+        let decisions = [
+            Self::decide_success,
+            Self::decide_fence,
+            Self::decide_outage,
+            Self::decide_fatal_error,
+            Self::decide_lost_shard,
+            Self::decide_reachable_repair,
+            Self::decide_signal,
+            Self::decide_voters,
+            Self::decide_admission,
+            Self::decide_request,
+            Self::decide_spare_request,
+        ];
+        decisions.iter().find_map(|decide| decide(self, view))
+    }
+
+    /// Like `decide_repair`, unless a destination is itself waiting for its replacement.
+    fn decide_reachable_repair(&mut self, view: View) -> Option<Entry> {
+        let unreachable = view.state.list_unreachable_members();
+        let mut destinations = view.state.stripes.iter().flat_map(|stripe| {
+            let indexes = stripe.repair.iter().flat_map(|repair| &repair.destinations);
+            indexes.filter_map(|&index| stripe.slots[index as usize].holder)
+        });
+        if destinations.any(|node| unreachable.contains(&node)) {
+            return None;
+        }
+        self.decide_repair(view)
+    }
+
     pub(super) fn decide_spare_request(&mut self, View { state, now, .. }: View) -> Option<Entry> {
-        if state.phase != Phase::Running || state.is_finished() {
+        if state.phase != Phase::Running
+            || state.is_finished() && state.count_unreplaced_members() == 0
+        {
             return None;
         }
         let (requester, timeout) = self.choose_requester()?;
@@ -52,6 +87,23 @@ impl Coordinator {
         let request = state.counters.last_spare_request + 1;
         (is_due && state.count_missing_spares() > 0)
             .then_some(Entry::RequestSpare { request, requester })
+    }
+
+    /// Asks the program to stop if a loss has left fewer than `JobConfig::min_extra_node_count`.
+    pub(super) fn decide_node_shortage(&mut self, View { state, .. }: View) -> Option<Entry> {
+        let config = &state.config;
+        if config.min_extra_node_count == 0
+            || state.phase != Phase::Running
+            || state.is_finished()
+            || state.fenced.is_empty()
+            || state.count_extra_nodes() >= config.min_extra_node_count as usize
+        {
+            return None;
+        }
+        match config.stop_signal.map(|number| JobSignal::create_shared(number, true)) {
+            Some(signal) => (!state.has_signal(&signal)).then_some(Entry::Signal(signal)),
+            None => (!state.stop_requested).then_some(Entry::RequestStop),
+        }
     }
 
     /// Returns a healthy member that has a spare command, with its timeout for requests.

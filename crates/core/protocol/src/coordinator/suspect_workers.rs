@@ -2,6 +2,7 @@
 //! not repeat the failure.
 
 use respare_types::Incarnation;
+use respare_types::event::Role;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 
 use super::Coordinator;
@@ -21,7 +22,7 @@ impl Coordinator {
     ) -> Option<Entry> {
         let fence = self.replace_worker_without_port(state);
         fence.filter(|_| failure.kind >= RankFailureKind::Crashed).or_else(|| {
-            let worker = find_failing_worker(state, failure)?;
+            let worker = find_failing_worker(state, failure, self.has_healthy_spare(state))?;
             self.fence_live_worker(state, worker, FenceReason::FailingRanks(failure.clone()))
         })
     }
@@ -42,21 +43,33 @@ impl Coordinator {
         can_fence.then_some(Entry::Fence { removals, silent_spares: Vec::new() })
     }
 
-    /// Puts the spares that have lost a port or their mount among those that `entry` assigns last.
+    /// Puts the nodes that have lost a port or their mount among those that `entry` assigns last.
     pub(super) fn avoid_spares_without_port(&self, state: &JobState, mut entry: Entry) -> Entry {
         if let Entry::Fence { silent_spares, .. } = &mut entry {
-            let spares = state.get_available_spares().map(|spare| spare.peer.incarnation);
-            silent_spares.extend(spares.filter(|&spare| {
-                !self.get_lost_ports(spare).is_empty() || self.get_mount_fault(spare).is_some()
-            }));
+            let successors =
+                state.members.values().filter(|it| matches!(it.role, Role::Spare | Role::Parity));
+            let successors = successors.map(|member| member.peer.incarnation);
+            silent_spares.extend(successors.filter(|&node| self.has_host_fault(node)));
         }
         entry
+    }
+
+    fn has_host_fault(&self, node: Incarnation) -> bool {
+        !self.get_lost_ports(node).is_empty() || self.get_mount_fault(node).is_some()
+    }
+
+    pub(super) fn has_healthy_spare(&self, state: &JobState) -> bool {
+        state.get_available_spares().any(|spare| !self.has_host_fault(spare.peer.incarnation))
     }
 }
 
 /// Returns the node of the failed rank if it has had such failures before. A failure that has followed
 /// the rank to another node is the program's, unless the rank has not resumed there.
-fn find_failing_worker(state: &JobState, failure: &RankFailure) -> Option<Incarnation> {
+fn find_failing_worker(
+    state: &JobState,
+    failure: &RankFailure,
+    has_healthy_spare: bool,
+) -> Option<Incarnation> {
     let (history, worker) = (&state.rank_failures, state.find_rank_worker(failure.rank)?);
     let is_repeated = match failure.kind {
         RankFailureKind::Killed => history.kill_counts.get(&worker)? + 1 >= SUSPECT_KILL_COUNT,
@@ -69,7 +82,7 @@ fn find_failing_worker(state: &JobState, failure: &RankFailure) -> Option<Incarn
     let is_affordable = match limit.saturating_sub(count) {
         0 => false,
         1 => true,
-        _ => state.can_drain(worker),
+        _ => has_healthy_spare && state.can_drain(worker),
     };
     (is_repeated && !has_followed_rank && is_affordable).then_some(worker)
 }

@@ -60,6 +60,8 @@ pub enum Input<S> {
     PortsLost(Vec<crate::LostPort>),
     /// The result of the probe of the shared file system has changed.
     MountProbed(Option<crate::MountFault>),
+    /// The answer to `Action::CheckMount`.
+    MountChecked(Epoch),
     /// The answer to the `Action::MeasureSpeed` with this id.
     SpeedMeasured((u64, u32), Speed),
 }
@@ -114,6 +116,8 @@ pub enum Action<S> {
         request: u32,
     },
     MeasureSpeed(SpeedProbe),
+    /// Probe the shared file system before this epoch, and answer when that call returns.
+    CheckMount(Epoch),
     Rank(RankCommand<S>),
     Transfer(TransferCommand<S>),
     Emit {

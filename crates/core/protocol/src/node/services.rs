@@ -1,7 +1,9 @@
-//! What a member does for the coordinator besides holding a shard: it requests spares and measures
-//! its own speed.
+//! What a member does for the coordinator besides holding a shard: it requests spares, checks its
+//! mount and measures its own speed.
 
 use std::collections::BTreeMap;
+
+use respare_types::Epoch;
 
 use super::{Action, Context, SpeedProbe};
 use crate::JobState;
@@ -17,6 +19,8 @@ pub(super) struct Services {
     spare_requests: BTreeMap<u32, Option<String>>,
     last_speed_probe: Option<(u64, u32)>,
     pub speed: Option<((u64, u32), Speed)>,
+    requested_mount_check: Option<Epoch>,
+    pub mount_check: Option<Epoch>,
 }
 
 impl Services {
@@ -33,6 +37,12 @@ impl Services {
                 self.spare_requests.insert(request, None);
                 context.push_action(Action::RequestSpare { job: state.job, request });
             }
+        }
+        if queries.mount_check > self.requested_mount_check
+            && let Some((epoch, _)) = queries.mount_check.zip(state.get_worker_index(own))
+        {
+            self.requested_mount_check = Some(epoch);
+            context.push_action(Action::CheckMount(epoch));
         }
         if queries.speed_probe > self.last_speed_probe
             && let Some((id, interval)) =

@@ -47,6 +47,8 @@ fn create_config() -> NodeConfig {
             start_timeout: TIMEOUT * 60,
             slow_node_timeout: None,
             expected_node_count: 5,
+            min_extra_node_count: 0,
+            stop_signal: None,
             processor_variables: Vec::new(),
         },
         fingerprint: Fingerprint::default(),
@@ -58,6 +60,8 @@ fn create_config() -> NodeConfig {
         known_addresses: Vec::new(),
         previous_job: None,
         bootstrap_error: None,
+        memory_budget_bytes: u64::MAX,
+        stop_signal: None,
         spare_timeout: None,
         cpu_cost_factor: 0.0,
     }

@@ -85,9 +85,10 @@ impl JobState {
             Entry::RetryRepair { stripe, id, cause } if self.is_repairing(stripe, id) => {
                 self.counters.deadline_count += u32::from(cause == AbortCause::Deadline);
                 let id = self.allocate_transfer();
+                let unreachable = self.list_unreachable_members();
                 let stripe = &mut self.stripes[stripe as usize];
                 let failure_count = stripe.repair.as_ref().map_or(0, |repair| repair.failure_count);
-                stripe.plan_repair(id, failure_count + 1);
+                stripe.plan_repair(id, failure_count + 1, &unreachable);
             }
             Entry::RestoreRedundancy { stripe } if self.has_full_redundancy(stripe as usize) => {
                 self.stripes[stripe as usize].is_degraded = false;
@@ -100,7 +101,7 @@ impl JobState {
             {
                 self.open_epoch(purpose, events);
             }
-            Entry::SetCut { epoch, cut } => {
+            Entry::SetCut { epoch, cut, free_bytes } => {
                 if let Some(open) =
                     self.open.filter(|open| open.epoch == epoch && open.cut.is_none())
                 {
@@ -110,6 +111,7 @@ impl JobState {
                         transfer: self.allocate_transfer(),
                         ..open
                     });
+                    self.set_open_pieces(free_bytes);
                 }
             }
             Entry::CommitEpoch(ref commit) => self.commit_epoch(commit, events),

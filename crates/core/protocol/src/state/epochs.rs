@@ -37,6 +37,9 @@ impl JobState {
         self.open = Some(OpenEpoch { epoch, purpose, transfer: self.allocate_transfer(), cut });
         if cut.is_none() {
             events.push(Event::EpochStarted { epoch });
+        } else {
+            // The ranks have exited, and their memory is free.
+            self.set_open_pieces(u64::MAX);
         }
     }
 
@@ -58,6 +61,7 @@ impl JobState {
             let held_slots = stripe.slots.iter_mut().filter(|slot| slot.holder.is_some());
             held_slots.for_each(|slot| slot.mark_intact(self.index));
         }
+        self.commit_pieces(events);
         if self.saved.is_none_or(|saved| saved.step != step && !commit.has_idle_rank) {
             self.record_progress();
         }
@@ -98,6 +102,7 @@ impl JobState {
             mode: statistics.mode,
             cost_seconds: statistics.cost.as_secs_f64(),
             commit_seconds: 0.0,
+            max_shard_bytes: statistics.max_node_state_bytes,
         });
         if let EpochPurpose::Drain(incarnation) = purpose {
             self.start_handover(incarnation, events);

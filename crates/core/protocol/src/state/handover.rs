@@ -39,7 +39,10 @@ impl JobState {
         if !self.can_drain(node) {
             return;
         }
-        let stripe_index = self.find_slot(node).map(|(stripe_index, _)| stripe_index as usize);
+        let stripe_index = self.find_slot(node).and_then(|(stripe_index, shard_index)| {
+            let stripe_index = stripe_index as usize;
+            (!self.stripes[stripe_index].is_row_on_workers(shard_index)).then_some(stripe_index)
+        });
         let spare = stripe_index.and_then(|index| self.choose_spare(index, &[]));
         match spare.filter(|&spare| self.is_idle_spare(spare)) {
             Some(spare) if self.saved.is_some_and(|saved| !saved.is_final) => {

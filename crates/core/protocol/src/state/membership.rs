@@ -53,6 +53,9 @@ impl JobState {
                 worker_count: workers.len() as u32,
                 slots: holders.iter().map(create_slot).collect(),
                 digest: 0,
+                pieces: None,
+                open_pieces: None,
+                warning: None,
                 repair: None,
                 speculation: None,
                 is_degraded: false,
@@ -92,7 +95,7 @@ impl JobState {
     }
 
     /// Fences `removals`, fills every vacancy that can be filled, and plans the rebuilds. Rolls back
-    /// if a worker changed. A removal that would make its stripe undecodable is ignored.
+    /// if a worker changed. The removal of a node that the job cannot lose is ignored.
     pub(super) fn reconfigure(
         &mut self,
         removals: &[Removal],
@@ -112,6 +115,16 @@ impl JobState {
                 changed_stripes.insert(stripe_index);
             }
         }
+        for stripe_index in 0..self.stripes.len() {
+            while let Some(position) = self.find_vacancy(stripe_index, Role::Worker)
+                && let Some((node, former_stripe)) = self.take_parity_node(silent_spares)
+            {
+                self.stripes[stripe_index].slots[position].holder = Some(node);
+                self.assign_role(node, Role::Worker, stripe_index as u32, events);
+                changed_stripes.extend([stripe_index, former_stripe]);
+            }
+        }
+        assert_eq!(self.get_workers().count(), previous_workers.len(), "a worker has no node");
         while let Some(stripe_index) = self.find_weakest_stripe()
             && self.fill_slot(stripe_index, Role::Parity, silent_spares, events)
         {
@@ -139,10 +152,8 @@ impl JobState {
 
     /// Returns the first of the stripes with the most vacant parity slots, which is nearest to a loss.
     fn find_weakest_stripe(&self) -> Option<usize> {
-        let count_vacancies = |stripe: &Stripe| {
-            let parity_slots = &stripe.slots[stripe.worker_count as usize..];
-            parity_slots.iter().filter(|slot| slot.holder.is_none()).count()
-        };
+        let count_vacancies =
+            |stripe: &Stripe| (stripe.count_missing_rows(), stripe.get_vacant_rows().count());
         (0..self.stripes.len()).min_by_key(|&index| Reverse(count_vacancies(&self.stripes[index])))
     }
 
@@ -151,6 +162,10 @@ impl JobState {
         let Removal { incarnation, ref reason } = *removal;
         let stripe = self.get_stripe_of(incarnation);
         if stripe.is_some_and(|stripe| !self.can_lose(stripe, |holder| holder == incarnation)) {
+            return None;
+        }
+        // An earlier removal of the same entry can depend on this node as its replacement.
+        if !self.can_replace(|node| node == incarnation) {
             return None;
         }
         if let FenceReason::FailingRanks(failure) = reason {
@@ -173,17 +188,24 @@ impl JobState {
         let stripe_index = member.stripe? as usize;
         let stripe = &mut self.stripes[stripe_index];
         stripe.is_degraded = true;
-        for slot in stripe.slots.iter_mut().filter(|slot| slot.holder == Some(incarnation)) {
-            slot.holder = None;
-            slot.mark_lost(member.node);
-        }
+        stripe.vacate_slots(incarnation, member.node);
         for voter in &mut self.extra_voters {
             voter.take_if(|voter| *voter == incarnation);
         }
         (member.role != Role::Voter).then_some(stripe_index)
     }
 
-    /// Assigns a node to the first vacant slot of `role`, and returns whether it did.
+    /// Returns a vacant slot of `role`. The parity rows that the workers hold come last.
+    fn find_vacancy(&self, stripe_index: usize, role: Role) -> Option<usize> {
+        let stripe = &self.stripes[stripe_index];
+        if role == Role::Worker {
+            return stripe.get_worker_slots().iter().position(|slot| slot.holder.is_none());
+        }
+        let row = stripe.get_vacant_rows().min_by_key(|&row| stripe.is_row_on_workers(row))?;
+        Some(row as usize)
+    }
+
+    /// Assigns a node to a vacant slot of `role`, and returns whether it did.
     fn fill_slot(
         &mut self,
         stripe_index: usize,
@@ -191,29 +213,23 @@ impl JobState {
         silent_spares: &[Incarnation],
         events: &mut Vec<Event>,
     ) -> bool {
-        let stripe = &self.stripes[stripe_index];
-        let (workers, parity) = stripe.slots.split_at(stripe.worker_count as usize);
-        let (slots, offset) =
-            if role == Role::Worker { (workers, 0) } else { (parity, workers.len()) };
-        let Some(position) = slots.iter().position(|slot| slot.holder.is_none()) else {
-            return false;
+        let Some(position) = self.find_vacancy(stripe_index, role) else { return false };
+        let is_faulty = |node: &Incarnation| {
+            silent_spares.contains(node) && self.faulty_nodes.contains(&self.members[node].node)
         };
         // Without a spare a parity node becomes the worker, preferably one that holds nothing yet.
         let choose_parity_node = || {
-            let candidates =
-                parity.iter().filter_map(|slot| Some((slot.intact_since, slot.holder?)));
-            let candidates =
-                candidates.filter(|(_, holder)| self.members[holder].role == Role::Parity);
+            let candidates = self.get_parity_nodes(&self.stripes[stripe_index]);
             candidates
-                .min_by_key(|(intact_since, _)| intact_since.is_some())
-                .map(|(_, holder)| holder)
+                .min_by_key(|(node, slot)| (is_faulty(node), slot.intact_since.is_some()))
+                .map(|(node, _)| node)
         };
         let spare = self.choose_spare(stripe_index, silent_spares);
-        let Some(holder) = spare.or_else(|| (role == Role::Worker).then(choose_parity_node)?)
-        else {
+        let parity_node = (role == Role::Worker).then(choose_parity_node).flatten();
+        let Some(holder) = spare.into_iter().chain(parity_node).min_by_key(is_faulty) else {
             return false;
         };
-        self.stripes[stripe_index].slots[offset + position].holder = Some(holder);
+        self.stripes[stripe_index].slots[position].holder = Some(holder);
         self.assign_role(holder, role, stripe_index as u32, events);
         true
     }
@@ -257,10 +273,11 @@ impl JobState {
     pub(super) fn restart_repair(&mut self, stripe_index: usize, events: &mut Vec<Event>) {
         self.abort_epoch("a stripe changed", events);
         let id = self.allocate_transfer();
+        let unreachable = self.list_unreachable_members();
         let stripe = &mut self.stripes[stripe_index];
         stripe.is_degraded = true;
         stripe.release_promoted_parity();
-        stripe.plan_repair(id, 0);
+        stripe.plan_repair(id, 0, &unreachable);
         stripe.adopt_speculation();
     }
 
@@ -291,7 +308,7 @@ impl JobState {
         Some(stripe.first_worker_index + stripe.get_worker_shard_index(incarnation)?)
     }
 
-    pub(super) fn announce_roles(&self, events: &mut Vec<Event>) {
+    pub(super) fn announce_roles(&mut self, events: &mut Vec<Event>) {
         let mut members: Vec<&Member> = self.members.values().collect();
         members.sort_by_key(|member| member.node);
         members.iter().for_each(|member| self.announce_role(member.peer.incarnation, events));
@@ -300,22 +317,14 @@ impl JobState {
             .for_each(|stripe_index| self.announce_protection(stripe_index, events));
     }
 
-    fn announce_protection(&self, stripe_index: usize, events: &mut Vec<Event>) {
+    fn announce_protection(&mut self, stripe_index: usize, events: &mut Vec<Event>) {
         if self.phase != Phase::Running {
             return;
         }
         let stripe = stripe_index as u32;
-        let configured_count = self.config.layout.parity_count;
-        let holders = self.stripes[stripe_index].get_holders();
-        let parity_count =
-            holders.filter(|holder| self.members[holder].role == Role::Parity).count() as u32;
-        if parity_count < configured_count {
-            let reason = format!(
-                "no spare is left, so it has {parity_count} of {configured_count} parity nodes until \
-                 a node joins"
-            );
-            events.push(Event::ProtectionReduced { stripe, reason });
-        }
+        self.announce_missing_parity(stripe_index, events);
+        let missing_count = self.stripes[stripe_index].count_missing_rows() as u32;
+        let parity_count = self.config.layout.parity_count - missing_count;
         let domain_sizes = self.count_domain_members(stripe_index);
         let largest =
             domain_sizes.iter().max_by_key(|&(_, size)| size).filter(|&(_, &size)| size > 1);

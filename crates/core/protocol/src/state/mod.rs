@@ -5,7 +5,9 @@ mod epochs;
 mod handover;
 mod membership;
 mod outage;
+mod pieces;
 mod rank_failures;
+mod replacements;
 mod signals;
 mod speculation;
 mod stripe;
@@ -62,6 +64,8 @@ pub struct JobState {
     pub outage: Option<Outage>,
     pub saved: Option<SavedEpoch>,
     pub open: Option<OpenEpoch>,
+    /// The memory that every worker had for parity at the last cut.
+    pub worker_free_bytes: u64,
     /// Whether a periodic epoch was aborted since the last commit or rollback.
     pub is_epoch_overdue: bool,
     pub stop_requested: bool,
@@ -150,6 +154,8 @@ pub struct Counters {
     pub fault_count: u32,
     /// The time spent in past outages with errors of the file system since then.
     pub file_system_wait_time: Duration,
+    /// Whether the job has got SIGTERM since then, other than as an early request to stop.
+    pub has_pending_termination: bool,
     /// The number of the last request for a spare.
     pub last_spare_request: u32,
     /// Requests for spares that have failed since a new node last joined.
@@ -197,6 +203,7 @@ impl JobState {
             outage: None,
             saved: None,
             open: None,
+            worker_free_bytes: u64::MAX,
             is_epoch_overdue: false,
             stop_requested: false,
             signals: Vec::new(),
@@ -271,7 +278,7 @@ impl JobState {
         let holders: BTreeSet<_> =
             slots.chain(self.extra_voters.iter().copied()).flatten().collect();
         let required_count = self.config.get_required_node_count() + self.config.layout.spare_count;
-        (required_count as usize).saturating_sub(
+        (required_count as usize + self.count_unreplaced_members()).saturating_sub(
             holders.len() + self.get_available_spares().count() + self.spare_requests.len(),
         )
     }
@@ -302,12 +309,19 @@ impl JobState {
     /// Returns whether `stripe` tolerates as many failures as configured.
     pub(crate) fn has_full_redundancy(&self, stripe: usize) -> bool {
         let voter_count = self.config.layout.get_voter_count() as usize;
-        self.stripes[stripe].count_lost_shards(|_| false) == 0
-            && (stripe != 0 || self.get_voter_peers().count() >= voter_count)
+        // A voter that has become a worker of another stripe fails with that stripe.
+        let has_moved = |voter: Peer| self.members[&voter.incarnation].stripe > Some(0);
+        let has_voters =
+            self.get_voter_peers().count() >= voter_count && !self.get_voter_peers().any(has_moved);
+        self.stripes[stripe].count_lost_shards(|_| false) == 0 && (stripe != 0 || has_voters)
     }
 
     /// Returns whether `stripe` can be decoded without the nodes for which `is_lost` holds.
-    pub(crate) fn can_lose(&self, stripe: &Stripe, is_lost: impl Fn(Incarnation) -> bool) -> bool {
+    pub(crate) fn can_decode(
+        &self,
+        stripe: &Stripe,
+        is_lost: impl Fn(Incarnation) -> bool,
+    ) -> bool {
         !self.is_established()
             || stripe.count_lost_shards(is_lost) <= self.config.layout.parity_count as usize
     }
@@ -338,8 +352,11 @@ impl JobState {
         is_lost: impl Fn(Incarnation) -> bool,
         cause: &str,
     ) -> Outcome {
-        let slots = self.stripes.get(stripe).into_iter().flat_map(|stripe| &stripe.slots);
-        let lost_slots = slots.filter(|slot| slot.intact_since.is_none());
+        let lost_slots = self.stripes.get(stripe).into_iter().flat_map(|stripe| {
+            let indexes = stripe.select_shards(|slot| slot.intact_since.is_none());
+            let indexes = indexes.filter(|&index| !stripe.is_row_on_workers(index));
+            indexes.map(|index| stripe.slots[index as usize])
+        });
         let mut nodes: BTreeSet<NodeId> = lost_slots.filter_map(|slot| slot.lost_node).collect();
         let members = self.members.values().filter(|member| member.stripe == Some(stripe as u32));
         nodes.extend(

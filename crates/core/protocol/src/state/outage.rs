@@ -36,6 +36,7 @@ impl JobState {
     pub fn get_outage_timeout(&self) -> Option<Duration> {
         let timeout = self.config.unrecoverable_timeout;
         match self.get_outage_cause()? {
+            OutageCause::UnreachableNodes if self.is_awaiting_replacement() => None,
             OutageCause::UnreachableNodes | OutageCause::Network => Some(timeout),
             OutageCause::FileSystemErrors => {
                 Some(timeout.saturating_sub(self.counters.file_system_wait_time))
@@ -62,6 +63,9 @@ impl JobState {
             nodes += &format!(" and {} more", members.len() - MAX_NAMED_NODE_COUNT);
         }
         Some(match self.get_outage_cause()? {
+            OutageCause::UnreachableNodes if self.is_awaiting_replacement() => {
+                format!("a requested node, for up to --spare-timeout, to replace {nodes}")
+            }
             OutageCause::UnreachableNodes => {
                 format!("unreachable nodes that the parity cannot replace: {nodes}")
             }

@@ -49,6 +49,7 @@ impl JobState {
         self.counters.interruption_count = 0;
         self.counters.fault_count = 0;
         self.counters.file_system_wait_time = Duration::ZERO;
+        self.counters.has_pending_termination = false;
         self.rank_failures.kill_counts.clear();
         self.rank_failures.replaced_workers.clear();
     }

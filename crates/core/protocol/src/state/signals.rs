@@ -27,6 +27,7 @@ impl JobState {
         }
         self.signals.push((signal, self.generation));
         self.stop_requested |= signal.requests_stop;
+        self.counters.has_pending_termination |= signal.number == SIGTERM && !signal.requests_stop;
         events.push(Event::SignalForwarded { signal: signal.number });
         // The program has little time left, and an epoch can hold its ranks until the commit.
         if signal.number == SIGTERM

@@ -87,10 +87,8 @@ impl JobState {
         let stripe = &mut self.stripes[stripe_index];
         let destination = stripe.get_shard_indexes(suspect).next().expect("the node has a slot");
         let intact = stripe.select_shards(|slot| slot.intact_since.is_some());
-        let sources = intact
-            .filter(|&index| index != destination)
-            .take(stripe.worker_count as usize)
-            .collect();
+        let sources =
+            intact.filter(|&index| index != destination).take(stripe.get_source_count()).collect();
         stripe.speculation = Some(Speculation { id, sources, destination, spare, is_handover });
     }
 

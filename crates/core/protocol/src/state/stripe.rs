@@ -1,5 +1,8 @@
 //! Which node holds each shard of a stripe, and which shards are being rebuilt.
 
+use std::collections::BTreeSet;
+
+use respare_types::pieces::PieceLayout;
 use respare_types::{Incarnation, NodeId, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +17,12 @@ pub struct Stripe {
     pub slots: Vec<Slot>,
     /// The digest of the workers' manifests in the saved epoch.
     pub digest: u64,
+    /// The parity rows that the workers hold of the saved epoch.
+    pub pieces: Option<PieceLayout>,
+    /// The same for the last epoch that has got a cut.
+    pub open_pieces: Option<PieceLayout>,
+    /// The announced reason for which the stripe lacks parity.
+    pub warning: Option<String>,
     pub repair: Option<Repair>,
     /// Never present together with `repair`.
     pub speculation: Option<Speculation>,
@@ -81,7 +90,16 @@ impl Stripe {
     /// Counts the shards that are lost, or held by a node for which `is_lost` holds.
     pub fn count_lost_shards(&self, is_lost: impl Fn(Incarnation) -> bool) -> usize {
         self.select_shards(|slot| slot.intact_since.is_none() || slot.holder.is_some_and(&is_lost))
+            .filter(|&index| !self.is_row_on_workers(index))
             .count()
+    }
+
+    /// Removes `holder`, which is `node`, from its slots.
+    pub(super) fn vacate_slots(&mut self, holder: Incarnation, node: NodeId) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.holder == Some(holder)) {
+            slot.holder = None;
+            slot.mark_lost(node);
+        }
     }
 
     pub(super) fn select_shards(
@@ -109,17 +127,28 @@ impl Stripe {
     }
 
     /// Plans the rebuild of every lost shard that has a node. Successive failures rotate through
-    /// the intact parity rows, in case one of them is wrong.
-    pub(super) fn plan_repair(&mut self, id: TransferId, failure_count: u32) {
+    /// the holders of parity, in case one of them is wrong. `unreachable` nodes are the last sources.
+    pub(super) fn plan_repair(
+        &mut self,
+        id: TransferId,
+        failure_count: u32,
+        unreachable: &BTreeSet<Incarnation>,
+    ) {
         let destinations: Vec<u32> = self
             .select_shards(|slot| slot.intact_since.is_none() && slot.holder.is_some())
+            .filter(|&index| !self.is_row_on_workers(index))
             .collect();
         let (mut sources, mut parity): (Vec<u32>, Vec<u32>) = self
             .select_shards(|slot| slot.intact_since.is_some())
-            .partition(|&index| index < self.worker_count);
+            .partition(|&index| index < self.worker_count && self.pieces.is_none());
         let rotation = (failure_count as usize).checked_rem(parity.len()).unwrap_or(0);
         parity.rotate_left(rotation);
-        sources.extend(&parity[..self.worker_count as usize - sources.len()]);
+        sources.extend(parity);
+        sources.sort_by_key(|&index| {
+            self.slots[index as usize].holder.is_some_and(|holder| unreachable.contains(&holder))
+        });
+        assert!(sources.len() >= self.get_source_count(), "the stripe cannot be decoded");
+        sources.truncate(self.get_source_count());
         sources.sort_unstable();
         self.repair = (!destinations.is_empty()).then_some(Repair {
             id,

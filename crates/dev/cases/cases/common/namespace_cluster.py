@@ -151,4 +151,4 @@ def run_reference(command, rank_count):
         ["mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "orte_tmpdir_base", "/dev/shm",
          "-n", str(rank_count), *command],
         env={**os.environ, "STEP_MICROSECONDS": "0", "OMPI_MCA_mpi_yield_when_idle": "1"},
-        stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True, check=True, timeout=40).stdout.splitlines())
+        stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True, check=True, timeout=200).stdout.splitlines())

@@ -48,6 +48,13 @@ class OutageJob(Cluster):
     def wait_for_new_epoch(self):
         self.wait_for_event("epoch_saved", len(self.read_events("epoch_saved")) + 1)
 
+    def wait_for_steps(self, step_count=20):
+        def count_steps():
+            return sum(agent.stderr_path.read_text().count("step\n") for agent in self.all_agents)
+
+        expected_count = count_steps() + step_count
+        self.require_condition("ranks_compute", lambda: count_steps() >= expected_count)
+
     def start_job(self, epoch_count=3):
         self.start_agents()
         self.wait_for_event("epoch_saved", epoch_count)
@@ -108,5 +115,7 @@ class FileSystemOutageJob(OutageJob):
     def start_fault(self, kind, host=None, pattern="."):
         """Returns the path whose removal ends the fault. Without `host`, all hosts have it."""
         path = self.work_directory / f"{kind}-{'all' if host is None else self.agents[host].pid}"
-        path.write_text(pattern)
+        new_path = path.with_suffix(".new")
+        new_path.write_text(pattern)
+        new_path.rename(path)
         return path

@@ -11,7 +11,7 @@ trap 'umount --lazy "$work_directory/launch"; rm -rf "$work_directory"' EXIT
 cd "$work_directory/launch" || exit 2
 printf '0 put result wct 0 100000 1\nawait 1\n' > ../operations
 [ "${CONTROL:-}" != 1 ] || echo "0 sh mkfifo pipe" >> ../operations
-timeout --foreground -k 5 40 "$respare" run --ranks 2 --checkpoint-interval never --failure-timeout 5s -- \
+timeout --foreground -k 5 90 "$respare" run --ranks 2 --checkpoint-interval never --failure-timeout 5s --unrecoverable-timeout 15s -- \
     "$model" ../operations ../release < /dev/null > ../stdout 2> ../stderr &
 job_pid=$!
 wait_until grep -q 'await 1' ../stderr

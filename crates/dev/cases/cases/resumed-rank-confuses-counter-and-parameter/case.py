@@ -1,12 +1,12 @@
 import compile_and_compare as case
 
-for name in ("counter_once", "parameter_once", "counter_twice", "parameter_twice"):
-    (case.create_directory("launch") / name).write_text("5\n")
-job = case.start_job("launch", [case.compile_source(uses_api=True)], ["--snapshot", "regions"], rank_count=1,
-                     gate_steps=[200])
-if not case.is_control:
-    case.kill_first_worker(job, 3)
-status, text = case.get_job_result(job)
-case.require_precondition(case.is_control or job.read_events("recovery_started"), "no recovery started")
-case.compare_values("values", (0, "6 5 7 5"), (status, text))
+model = case.compile_source(uses_api=True)
+for variant in case.select_variants("rewrite append"):
+    (case.create_directory(variant) / "number").write_text("5\n")
+    job = case.start_job(variant, [model, variant], ["--snapshot", "regions"], rank_count=1, gate_steps=[200])
+    if not case.is_control:
+        case.kill_first_worker(job, 3)
+    status, text = case.get_job_result(job)
+    is_named = 'reads "number", which steps have updated' in job.stderr_path.read_text()
+    case.compare_values(variant, (0, "5", False) if case.is_control else (2, "", True), (status, text, is_named))
 case.exit_with_result()

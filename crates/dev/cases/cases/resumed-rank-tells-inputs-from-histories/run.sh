@@ -5,7 +5,7 @@
 . "$common_directory/compare_in_place.sh"
 compile_c -Wall || exit 2
 mkdir "$work_directory/input"
-echo 5 | tee "$work_directory"/input/{process_id,updated,removed,renamed,counter,history} > /dev/null
+echo 5 | tee "$work_directory"/input/{process_id,updated,removed,renamed,history} > /dev/null
 compare_wrapper files 'echo $$ >> process_id; "$MODEL" && rm process_id' --ranks 1 \
     --input-directory "$work_directory/input" --job-option=--snapshot=regions
 exit $((failure_count > 0))

@@ -13,6 +13,6 @@ for rank in 0 1; do
     cd "$work_directory/names/protected/$rank" || exit 2
     ls -l
     md5sum --check manifest && [ "$(wc -l < early_link)" = 160 ] || exit 1
-    # Only the entry that is known by both of its names has two.
-    [ "$(find . -mindepth 1 -maxdepth 1 | wc -l)" = 7 ] || exit 1
+    # No entry has a second name.
+    [ "$(find . -mindepth 1 -maxdepth 1 | wc -l)" = 6 ] || exit 1
 done

@@ -69,6 +69,14 @@ impl FailureLedger {
             .unwrap_or(0)
     }
 
+    /// Returns whether the nodes without a fault are too few for the ranks.
+    fn lacks_workers(&self) -> bool {
+        let nodes = self.cluster.nodes.iter();
+        let unfailed = nodes.filter(|(id, node)| node.role.is_some() || !self.faulted.contains(id));
+        unfailed.filter(|&(&id, _)| !self.is_impaired(id)).count()
+            < self.cluster.list_nodes(|node| !node.ranks.is_empty()).len()
+    }
+
     fn apply_entry(&mut self, entry: Entry<'_>) {
         match entry {
             Entry::Fault(fault) => {
@@ -134,6 +142,7 @@ pub(super) fn check_failures(
 ) {
     let mut ledger = FailureLedger::default();
     let mut max_failure_count = 0;
+    let mut has_lacked_workers = false;
     let mut loss_time = f64::INFINITY;
     let mut epoch_start_time = 0.0;
     for entry in timeline {
@@ -167,9 +176,12 @@ pub(super) fn check_failures(
         }
         ledger.apply_entry(*entry);
         max_failure_count = max_failure_count.max(ledger.get_max_failure_count());
+        has_lacked_workers |= ledger.lacks_workers();
     }
     violations.require(
-        history.exit_status != Some(3) || max_failure_count > history.parity_count,
+        history.exit_status != Some(3)
+            || max_failure_count > history.parity_count
+            || has_lacked_workers,
         Promise::IdenticalOutput,
         format_args!(
             "the job stopped with at most {max_failure_count} failures per stripe and parity {}",

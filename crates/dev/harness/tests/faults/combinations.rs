@@ -135,6 +135,7 @@ fn kill_fifty_nodes_in_a_row(setup: Setup) -> Result<()> {
     Ok(())
 }
 
+/// The workers restore the first parity row. After the second loss, 4 nodes cannot supply 5 voters.
 fn parity_nodes_take_over_without_spares(setup: Setup) -> Result<()> {
     let (mut scenario, cluster) = setup.with_option("--spares", 0).start_and_save()?;
     for index in 0..2 {
@@ -142,11 +143,15 @@ fn parity_nodes_take_over_without_spares(setup: Setup) -> Result<()> {
         scenario.wait_for_event(is_event!(RecoveryCompleted))?;
         let replacement = scenario.read_cluster()?.list_workers(0)[index];
         assert!(cluster.list_parity_nodes(0).contains(&replacement));
+        if index == 0 {
+            scenario.wait_for_redundancy()?;
+        }
         scenario.wait_for_new_epoch()?;
     }
     let result = scenario.finish()?;
-    assert!(result.count_events(is_event!(ProtectionReduced)) > 0);
-    assert_eq!(result.count_events(is_event!(RedundancyRestored)), 0);
+    let is_warning = is_event!(ProtectionReduced { reason } if reason.contains("too small"));
+    assert!(result.count_events(is_warning) > 0);
+    assert_eq!(result.count_events(is_event!(RedundancyRestored)), 1);
     Ok(())
 }
 

@@ -79,6 +79,7 @@ mod programs;
 mod random_endings;
 mod slow_publication;
 mod unrecoverable;
+mod without_spares;
 
 /// A failure timeout under which SIGSTOP holds a phase open instead of causing a fencing.
 const LONG_FAILURE_TIMEOUT: &str = "30s";

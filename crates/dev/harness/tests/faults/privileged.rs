@@ -267,7 +267,7 @@ fn output_disk_becomes_full() -> Result<()> {
     let file_system = SmallFileSystem::mount()?;
     let output_directory = file_system.0.path().join("output");
     let setup = create_setup().with_option("--output-directory", output_directory.display());
-    let (mut scenario, _) = setup.start_and_save()?;
+    let (mut scenario, _) = setup.with_option("--unrecoverable-timeout", "15s").start_and_save()?;
     let mut filler = std::fs::File::create(file_system.0.path().join("filler"))?;
     // Publishing frees blocks, so the filler has to keep growing.
     scenario.wait_until("the job has exited", |trial| {

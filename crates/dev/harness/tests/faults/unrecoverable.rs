@@ -7,6 +7,7 @@ use respare_harness::{Scenario, Setup};
 
 use crate::create_setup;
 use crate::phases::{HeldDecoding, hold_decoding};
+use crate::without_spares::exhaust_parity_nodes;
 
 test_both_modes!(kill_too_many_at_once, kill_too_many_during_a_rebuild);
 
@@ -132,16 +133,31 @@ fn too_many_members_stay_paused() -> Result<()> {
 /// Without spares the first two failures never stop counting.
 #[test]
 fn kill_too_many_one_at_a_time_without_spares() -> Result<()> {
-    let (mut scenario, cluster) =
-        use_two_stripes(create_setup()).with_option("--spares", 0).start_and_save()?;
+    let (mut scenario, cluster) = exhaust_parity_nodes(create_setup())?;
+    let victims = &cluster.list_workers(0)[2..3];
+    scenario.kill_nodes(victims)?;
+    let result = wait_for_stop(scenario, 0, victims)?;
+    ensure!(result.stderr.contains("no node is left for their ranks"), "{}", result.stderr);
+    Ok(())
+}
+
+/// Three workers hold only one of the two parity rows. No requested node could undo the loss.
+#[test]
+fn kill_more_workers_than_their_parity_covers() -> Result<()> {
+    let setup = use_two_stripes(create_setup())
+        .with_option("--spares", 0)
+        .with_option("--spare-command", "true")
+        .with_option("--unrecoverable-timeout", "1h");
+    let (mut scenario, cluster) = setup.start_and_save()?;
     let workers = cluster.list_workers(1);
     for worker in &workers[..2] {
         scenario.kill_nodes(&[*worker])?;
         scenario.wait_for_event(is_event!(RecoveryCompleted))?;
         scenario.wait_for_new_epoch()?;
     }
-    scenario.kill_nodes(&workers[2..])?;
-    wait_for_stop(scenario, 1, &workers[2..]).map(drop)
+    let victims = &scenario.read_cluster()?.list_workers(1)[1..];
+    scenario.kill_nodes(victims)?;
+    wait_for_stop(scenario, 1, victims).map(drop)
 }
 
 /// The restarted agents are enough for a whole job, and the survivor is still waiting.

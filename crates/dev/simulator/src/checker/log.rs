@@ -124,6 +124,7 @@ impl Checker<'_> {
             self.opening_signal_count,
         );
         self.check_steady_state(state, now);
+        check_protection(previous);
         self.reset_count = 0;
         if saved.is_final && state.program_failure.is_some() {
             return;
@@ -233,6 +234,11 @@ impl Checker<'_> {
                 OutageCause::FileSystemErrors => Mark::WaitedForFileSystemErrors,
                 OutageCause::UnresponsiveFileSystem => Mark::WaitedForUnresponsiveFileSystem,
             },
+            Event::ProtectionReduced { reason, .. }
+                if reason.contains("too little free memory") =>
+            {
+                Mark::WorkersTooFullForParity
+            }
             Event::OutageEnded { .. } => Mark::OutageEnded,
             Event::SlowNodeDetected { .. } => Mark::SlowNodeDetected,
             Event::SpareRequestFailed { .. } => Mark::SpareRequestFailed,
@@ -242,6 +248,20 @@ impl Checker<'_> {
             _ => return,
         };
         context.record_mark(mark, host);
+    }
+}
+
+/// Checks that the open epoch of `state` has all m parity rows if the workers can hold them.
+fn check_protection(state: &JobState) {
+    let Some(saved) = state.saved else { return };
+    for stripe in &state.stripes {
+        let vacant_count = stripe.slots.iter().filter(|slot| slot.holder.is_none()).count();
+        assert!(
+            stripe.open_pieces.as_ref().map_or(0, |layout| layout.rows.len()) == vacant_count
+                || 2 * vacant_count > stripe.worker_count as usize
+                || state.worker_free_bytes < 2 * saved.statistics.max_node_state_bytes,
+            "P1: an epoch lacks a parity row that the workers can hold"
+        );
     }
 }
 
@@ -256,6 +276,10 @@ fn find_marks(old: &JobState, new: &JobState) -> impl Iterator<Item = Mark> {
         .any(|(old, new)| old.is_some() && new > old);
     let was_parity =
         |worker| old.members.get(&worker).is_some_and(|member| member.role == Role::Parity);
+    let has_changed_stripe =
+        |worker| was_parity(worker) && old.members[&worker].stripe != new.members[&worker].stripe;
+    let count_piece_layouts =
+        |state: &JobState| state.stripes.iter().filter(|stripe| stripe.pieces.is_some()).count();
     let get_speculation_ids = |state: &JobState| {
         BTreeSet::from_iter(
             state.stripes.iter().filter_map(|stripe| Some(stripe.speculation.as_ref()?.id)),
@@ -281,6 +305,17 @@ fn find_marks(old: &JobState, new: &JobState) -> impl Iterator<Item = Mark> {
         (Mark::RanksFinished, has_become(JobState::is_finished)),
         (Mark::JobEnded, has_become(|state| matches!(state.phase, Phase::Ended(_)))),
         (Mark::ParityNodePromoted, new.get_workers().any(was_parity)),
+        (Mark::ParityNodeChangedStripe, new.get_workers().any(has_changed_stripe)),
+        (Mark::ParityMovedToWorkers, count_piece_layouts(new) > count_piece_layouts(old)),
+        (
+            Mark::ParityReturnedToNodes,
+            count_piece_layouts(new) < count_piece_layouts(old)
+                && new.stripes.iter().all(|stripe| !stripe.is_degraded),
+        ),
+        (
+            Mark::AwaitedReplacementJoined,
+            old.is_awaiting_replacement() && new.members.len() > old.members.len(),
+        ),
         (Mark::RebuildRestarted, is_replanned),
         (
             Mark::VoterAddedAfterCompaction,
@@ -319,8 +354,9 @@ fn describe_state(state: &JobState) -> String {
             .as_ref()
             .map(|speculation| format!(" speculation on {}", get_host_index(speculation.spare)));
         format!(
-            "[{}{}]",
+            "[{}{}{}]",
             Vec::from_iter(slots).join(" "),
+            stripe.pieces.as_ref().map(|it| format!(" pieces {:?}", it.rows)).unwrap_or_default(),
             repair.or(speculation).unwrap_or_default()
         )
     });

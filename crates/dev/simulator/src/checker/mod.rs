@@ -60,6 +60,7 @@ pub struct Checker<'a> {
     spare_commands: BTreeSet<u32>,
     /// Since when an aborted epoch could have been opened again.
     retry_due_at: Option<Time>,
+    replacement_awaited_since: Option<Time>,
     elected_at: Time,
     terminations: Vec<(Incarnation, Termination)>,
     /// The time at which the last fault that is not permanent ends.
@@ -97,6 +98,7 @@ impl<'a> Checker<'a> {
             numbered_events: BTreeMap::new(),
             spare_commands: BTreeSet::new(),
             retry_due_at: None,
+            replacement_awaited_since: None,
             elected_at: 0,
             terminations: Vec::new(),
             healed_at: 0,

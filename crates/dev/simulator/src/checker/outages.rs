@@ -3,6 +3,7 @@
 use respare_protocol::JobState;
 use respare_protocol::state::Phase;
 use respare_types::event::{OutageCause, Outcome};
+use respare_types::signal::SIGTERM;
 use respare_types::{Generation, Incarnation};
 
 use super::Checker;
@@ -42,9 +43,19 @@ impl Checker<'_> {
         let Some(outage) = &previous.outage else { return };
         if let Phase::Ended(outcome) = &state.phase {
             if let Outcome::Failed(message) | Outcome::Unrecoverable(message) = outcome
+                && message.starts_with("SIGTERM")
+                && state.has_signal_number(SIGTERM)
+            {
+                context.record_mark(Mark::TerminatedDuringOutage, host);
+                self.has_outage_timed_out = true;
+            } else if let Outcome::Failed(message) | Outcome::Unrecoverable(message) = outcome
                 && message.contains("--unrecoverable-timeout")
                 && let Some(started_at) = self.permanent_outage_at
             {
+                assert!(
+                    !state.has_signal_number(SIGTERM),
+                    "liveness: SIGTERM has waited for the timeout of an outage"
+                );
                 let timeout = state.config.unrecoverable_timeout;
                 let timeout = timeout.div_f64(1.0 + self.scenario.max_clock_skew);
                 assert!(

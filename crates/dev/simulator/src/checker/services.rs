@@ -2,6 +2,8 @@
 
 use respare_protocol::JobState;
 use respare_protocol::state::{EpochPurpose, Phase};
+use respare_types::Incarnation;
+use respare_types::event::Outcome;
 
 use super::Checker;
 use crate::model::agent::{Host, get_host_index};
@@ -36,7 +38,8 @@ impl Checker<'_> {
                     + state.get_available_spares().count();
             let limit = state.config.get_required_node_count() + state.config.layout.spare_count;
             assert!(
-                usable_count + state.spare_requests.len() <= limit as usize,
+                usable_count - state.count_unreplaced_members() + state.spare_requests.len()
+                    <= limit as usize,
                 "spares: more nodes are requested than the job lacks"
             );
         }
@@ -49,6 +52,49 @@ impl Checker<'_> {
             );
         }
         self.check_retry(previous, state, now);
+        self.check_node_shortage(hosts, previous, state, now);
+    }
+
+    /// Checks that a job that lacks nodes asks its program to stop, and waits for requested ones.
+    fn check_node_shortage(
+        &mut self,
+        hosts: &[Host],
+        previous: &JobState,
+        state: &JobState,
+        now: Time,
+    ) {
+        assert!(
+            state.counters.last_epoch == previous.counters.last_epoch
+                || state.stop_requested
+                || previous.fenced.is_empty()
+                || previous.count_extra_nodes().max(state.count_extra_nodes())
+                    >= state.config.min_extra_node_count as usize,
+            "spares: the job continues below --min-extra-nodes"
+        );
+        if !previous.is_awaiting_replacement() {
+            self.replacement_awaited_since.take_if(|_| previous.outage.is_none());
+            return;
+        }
+        let elapsed = now - *self.replacement_awaited_since.get_or_insert(now);
+        let outage_nodes = &previous.outage.as_ref().expect("the job waits").nodes;
+        let is_healthy = |&node: &Incarnation| {
+            hosts[get_host_index(node)].find_agent(node).is_some()
+                && !self.tolerance.was_impaired(node)
+        };
+        // The wait can have started an unrecoverable timeout before the first request that is open.
+        let min_wait_time = self
+            .scenario
+            .get_spare_timeout()
+            .saturating_sub(2 * state.config.unrecoverable_timeout);
+        assert!(
+            !matches!(&state.phase, Phase::Ended(Outcome::Unrecoverable(cause)) if !cause.contains("checksum"))
+                || u128::from(elapsed) >= min_wait_time.as_micros()
+                || !previous
+                    .members
+                    .keys()
+                    .all(|node| outage_nodes.contains(node) || is_healthy(node)),
+            "spares: a decodable job stops after {elapsed} microseconds although a node is requested"
+        );
     }
 
     /// Requires that a periodic epoch that was aborted without a rollback opens again without delay.

@@ -1,13 +1,16 @@
 //! P1 and P2: a saved epoch is complete, stays in memory, and is rebuilt exactly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 
 use respare_protocol::JobState;
+use respare_protocol::state::Stripe;
+use respare_types::pieces::{PieceLayout, Symbol};
 use respare_types::ranks::Cut;
 use respare_types::{Epoch, Incarnation};
 
 use crate::model::data_plane::compute_shards;
+use crate::model::pieces::select_slice;
 use crate::model::shard::{Shard, ShardHandle, WorkerContent};
 
 /// A shard that a supervisor or a data plane has produced.
@@ -15,6 +18,8 @@ struct ShardRecord {
     epoch: Epoch,
     /// `None` for the snapshot of the node's own ranks.
     shard_index: Option<u32>,
+    /// `None` for a whole shard.
+    piece_index: Option<usize>,
     handle: Weak<Shard>,
     original_bytes: Vec<u8>,
     is_damaged: bool,
@@ -34,10 +39,34 @@ impl ShardChecker {
         shard_index: Option<u32>,
         shard: &ShardHandle,
     ) {
+        self.add_record(holder, epoch, shard_index, None, shard);
+    }
+
+    pub fn record_pieces(
+        &mut self,
+        holder: Incarnation,
+        epoch: Epoch,
+        shard_index: u32,
+        pieces: &[ShardHandle],
+    ) {
+        for (piece_index, piece) in pieces.iter().enumerate() {
+            self.add_record(holder, epoch, Some(shard_index), Some(piece_index), piece);
+        }
+    }
+
+    fn add_record(
+        &mut self,
+        holder: Incarnation,
+        epoch: Epoch,
+        shard_index: Option<u32>,
+        piece_index: Option<usize>,
+        shard: &ShardHandle,
+    ) {
         let original_bytes = shard.read_verified().expect("a new shard is intact");
         let record = ShardRecord {
             epoch,
             shard_index,
+            piece_index,
             handle: Rc::downgrade(shard),
             original_bytes,
             is_damaged: false,
@@ -54,26 +83,69 @@ impl ShardChecker {
         self.records.get(&holder).map_or(&[], Vec::as_slice)
     }
 
-    /// Returns the newest record of a slot's shard.
-    fn find_record(
+    /// Returns the records of a slot's shard and pieces, newest first.
+    fn list_slot_records(
         &self,
         holder: Incarnation,
         epoch: Epoch,
         shard_index: u32,
-    ) -> Option<&ShardRecord> {
-        let mut records = self.get_records(holder).iter();
-        records.rfind(|record| {
+    ) -> impl Iterator<Item = &ShardRecord> + Clone {
+        self.get_records(holder).iter().rev().filter(move |record| {
             record.epoch == epoch && record.shard_index.is_none_or(|index| index == shard_index)
         })
     }
 
     pub fn get_held_shards(&self, holder: Incarnation) -> Vec<(Epoch, ShardHandle)> {
-        let records = self.get_records(holder).iter();
+        let records = self.get_records(holder).iter().filter(|it| !it.original_bytes.is_empty());
         records.filter_map(|record| Some((record.epoch, record.handle.upgrade()?))).collect()
     }
 
     pub(super) fn is_damaged(&self, holder: Incarnation, epoch: Epoch, shard_index: u32) -> bool {
-        self.find_record(holder, epoch, shard_index).is_some_and(|record| record.is_damaged)
+        let mut piece_indexes = BTreeSet::new();
+        self.list_slot_records(holder, epoch, shard_index)
+            .any(|record| piece_indexes.insert(record.piece_index) && record.is_damaged)
+    }
+
+    /// Returns what the holder of `shard_index` has computed for `epoch`.
+    fn get_original_bytes(
+        &self,
+        stripe: &Stripe,
+        epoch: Epoch,
+        shard_index: u32,
+        piece_index: Option<usize>,
+    ) -> &[u8] {
+        let holder = stripe.slots[shard_index as usize].holder.expect("the slot has a holder");
+        let mut records = self.list_slot_records(holder, epoch, shard_index);
+        match records.find(|record| record.piece_index == piece_index) {
+            Some(record) => &record.original_bytes,
+            None => panic!("P1: epoch {epoch} is saved without shard {shard_index} of a stripe"),
+        }
+    }
+
+    /// Checks that each member has a different symbol of each codeword, and that these agree.
+    fn check_codewords(&self, stripe: &Stripe, layout: &PieceLayout, epoch: Epoch) {
+        for codeword in 0..layout.codeword_count {
+            let mut symbols = BTreeMap::new();
+            for shard_index in (0..stripe.worker_count).chain(stripe.get_parity_shard_indexes()) {
+                let get_bytes = |piece| self.get_original_bytes(stripe, epoch, shard_index, piece);
+                let bytes = match layout.get_symbol(codeword, shard_index) {
+                    Symbol::Slice(slice) => select_slice(get_bytes(None), slice),
+                    Symbol::Piece(index) => get_bytes(Some(index)).to_vec(),
+                };
+                let index = layout.get_symbol_index(codeword, shard_index);
+                assert!(
+                    symbols.insert(index, bytes).is_none(),
+                    "P1: two nodes have symbol {index}"
+                );
+            }
+            let rows = symbols.split_off(&(stripe.worker_count - layout.rows.len() as u32));
+            let expected = compute_shards(
+                &Vec::from_iter(symbols.keys().copied()),
+                &Vec::from_iter(symbols.values().map(Vec::as_slice)),
+                &Vec::from_iter(rows.keys().copied()),
+            );
+            assert!(rows.values().eq(&expected), "P1: the pieces do not encode epoch {epoch}");
+        }
     }
 
     /// Checks that every slot of a newly saved `epoch` was computed, from the correct state at one
@@ -87,15 +159,7 @@ impl ShardChecker {
     ) -> u64 {
         let mut common_step = None;
         for (stripe_index, stripe) in previous.stripes.iter().enumerate() {
-            let get_bytes = |shard_index: u32| {
-                let holder = stripe.slots[shard_index as usize].holder;
-                match holder.and_then(|holder| self.find_record(holder, epoch, shard_index)) {
-                    Some(record) => record.original_bytes.as_slice(),
-                    None => panic!(
-                        "P1: epoch {epoch} is saved without shard {shard_index} of stripe {stripe_index}"
-                    ),
-                }
-            };
+            let get_bytes = |shard_index| self.get_original_bytes(stripe, epoch, shard_index, None);
             let sources = Vec::from_iter(0..stripe.worker_count);
             let source_bytes = Vec::from_iter(sources.iter().copied().map(get_bytes));
             for content in source_bytes.iter().copied().map(WorkerContent::decode_bytes) {
@@ -121,6 +185,10 @@ impl ShardChecker {
                     content.first_rank
                 );
             }
+            if let Some(layout) = &stripe.open_pieces {
+                self.check_codewords(stripe, layout, epoch);
+                continue;
+            }
             let rows = Vec::from_iter(stripe.get_parity_shard_indexes());
             assert!(
                 rows.is_empty()
@@ -145,12 +213,18 @@ impl ShardChecker {
             .get_shard_indexes(holder)
             .filter(|&index| stripe.slots[index as usize].intact_since.is_some());
         intact.find(|&shard_index| {
-            let is_retained = |record: &ShardRecord| {
-                record.epoch == epoch
-                    && record.shard_index.is_none_or(|index| index == shard_index)
-                    && (record.is_damaged || record.handle.strong_count() > 0)
+            let records = self.list_slot_records(holder, epoch, shard_index);
+            let is_retained = |piece_index| {
+                let mut versions = records.clone().filter(|it| it.piece_index == piece_index);
+                versions.any(|record| record.is_damaged || record.handle.strong_count() > 0)
             };
-            !self.get_records(holder).iter().any(is_retained)
+            let Some(layout) = &stripe.pieces else { return !is_retained(None) };
+            let has_symbol = |codeword| match layout.get_symbol(codeword, shard_index) {
+                Symbol::Slice(_) => is_retained(None),
+                Symbol::Piece(index) => is_retained(Some(index)),
+            };
+            // A node drops its shard and all of its pieces if one of them is damaged.
+            !(0..layout.codeword_count).all(has_symbol) && !records.clone().any(|it| it.is_damaged)
         })
     }
 

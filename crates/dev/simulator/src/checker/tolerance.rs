@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use respare_protocol::JobState;
+use respare_types::event::Role;
 use respare_types::{Epoch, Incarnation};
 
 use super::shards::ShardChecker;
@@ -117,6 +118,17 @@ impl Tolerance {
             let pairs =
                 get_positions(previous.unwrap_or(state), index).zip(get_positions(state, index));
             for (position, (old_holder, holder)) in pairs.enumerate() {
+                // A row on the workers is intact. Only its node's vote can be lost.
+                let has_left = old_holder.is_some_and(|old| {
+                    state.members.get(&old).is_none_or(|member| member.stripe != Some(index as u32))
+                });
+                let member_count = state.members.values().filter(|it| it.stripe == Some(0)).count();
+                let lacks_voter = index == 0
+                    && old_holder != holder
+                    && member_count < state.config.layout.get_voter_count() as usize;
+                if stripe.is_row_on_workers(position as u32) && !has_left && !lacks_voter {
+                    continue;
+                }
                 let is_lost =
                     stripe.slots.get(position).is_some_and(|slot| slot.intact_since.is_none());
                 // A drained node that has handed over its shard is no failure.
@@ -138,8 +150,9 @@ impl Tolerance {
         }
     }
 
-    /// Returns whether a stripe has more than m failures, counting `additional` too. Nodes that
-    /// the protocol itself has fenced count only together with a fault that it does not know of.
+    /// Returns whether a stripe has more than m failures, or the job too few nodes for its ranks,
+    /// counting `additional` too. Nodes that the protocol itself has fenced count only together with
+    /// a fault that it does not know of.
     pub fn would_exceed(
         &self,
         state: &JobState,
@@ -153,21 +166,31 @@ impl Tolerance {
         });
         let active = Vec::from_iter(active.map(|(impairment, _)| impairment).chain(additional));
         let epochs = [state.get_saved_epoch(), state.open.map(|open| open.epoch)];
-        let has_failed = |holder: Incarnation, position: usize| {
+        let has_node_failed = |holder: Incarnation| {
             let host = get_host_index(holder);
             hosts[host].find_agent(holder).is_none()
+                || active.iter().any(|impairment| match impairment {
+                    Impairment::Crash(node) | Impairment::NodeFault(node) => *node == holder,
+                    Impairment::Hosts(hosts) => hosts.contains(&host),
+                    Impairment::Shard(..) | Impairment::Link(..) | Impairment::Network => false,
+                })
+        };
+        let has_failed = |holder: Incarnation, position: usize| {
+            has_node_failed(holder)
                 || epochs
                     .iter()
                     .flatten()
                     .any(|&epoch| shards.is_damaged(holder, epoch, position as u32))
-                || active.iter().any(|impairment| match impairment {
-                    Impairment::Crash(node)
-                    | Impairment::NodeFault(node)
-                    | Impairment::Shard(node, _) => *node == holder,
-                    Impairment::Hosts(hosts) => hosts.contains(&host),
-                    Impairment::Link(..) | Impairment::Network => false,
-                })
+                || matches!(additional, Some(&Impairment::Shard(node, _)) if node == holder)
         };
+        let links = active.iter().filter(|impairment| matches!(impairment, Impairment::Link(..)));
+        let assigned =
+            state.members.values().filter(|it| matches!(it.role, Role::Worker | Role::Parity));
+        let usable = assigned.chain(state.get_available_spares());
+        let usable_count = usable.filter(|it| !has_node_failed(it.peer.incarnation)).count();
+        if state.is_established() && usable_count < state.get_workers().count() + links.count() {
+            return true;
+        }
         (0..state.stripes.len()).any(|stripe| {
             let (mut fault_count, mut unrestored_count) = (0, 0);
             let mut healthy_hosts = Vec::new();

@@ -102,7 +102,9 @@ impl Simulation<'_> {
             known_addresses: Vec::new(),
             previous_job: None,
             bootstrap_error: None,
-            spare_timeout: scenario.has_spare_command.then_some(scenario.job.failure_timeout * 10),
+            memory_budget_bytes: u64::MAX,
+            stop_signal: None,
+            spare_timeout: scenario.has_spare_command.then_some(scenario.get_spare_timeout()),
             cpu_cost_factor: 0.1,
         });
         config.peer = peer;
@@ -244,6 +246,7 @@ impl Simulation<'_> {
             Action::Rank(command) => self.queue_rank_command(host, command),
             Action::Transfer(command) => self.execute_transfer_command(host, command),
             Action::RequestSpare { request, .. } => self.request_spare(host, request),
+            Action::CheckMount(epoch) => self.check_mount(host, epoch),
             Action::MeasureSpeed(probe) => self.measure_speed(host, probe),
             Action::Emit { .. } => {}
             Action::Terminate(termination) => self.terminate_agent(host, termination),

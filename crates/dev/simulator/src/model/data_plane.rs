@@ -4,17 +4,23 @@ use std::time::Duration;
 
 use respare_coding::{CodingMatrix, add_bytes};
 use respare_protocol::Input;
+use respare_types::Peer;
 use respare_types::transfer::{
     Participant, TransferCommand, TransferEnded, TransferError, TransferOutcome, TransferRequest,
     combine_manifest_digests,
 };
 
 use super::agent::get_host_index;
+use super::pieces::compute_codewords;
 use super::shard::{Manifest, Shard, ShardHandle};
 use crate::simulation::{AgentEvent, Event, Simulation};
 use crate::{HostIndex, Mark, TIMEOUT, Time};
 
 type TransferResult = Result<TransferOutcome<ShardHandle>, TransferError>;
+
+/// The request of each participant of one transfer.
+pub type Requests<'a> = [(Peer, &'a TransferRequest<ShardHandle>)];
+pub type Outcomes = Vec<(Peer, TransferOutcome<ShardHandle>)>;
 
 pub struct Transfer {
     request: TransferRequest<ShardHandle>,
@@ -131,6 +137,12 @@ impl Simulation<'_> {
                 shard,
             );
         }
+        if let Ok(TransferOutcome { pieces, .. }) = &result {
+            let mut participants =
+                transfer.request.destinations.iter().chain(&transfer.request.sources);
+            let own = participants.find(|own| own.peer == agent.peer).expect("the host takes part");
+            self.checker.shards.record_pieces(own.peer.incarnation, epoch, own.shard_index, pieces);
+        }
         agent.transfer = None;
         let mark = if expected_digest.is_some() { Mark::RebuildEnded } else { Mark::EncodingEnded };
         self.context.record_mark(mark, host);
@@ -154,7 +166,8 @@ impl Simulation<'_> {
         let now = self.context.now;
         let transfer = self.hosts[host].agent.as_ref().and_then(|agent| agent.transfer.as_ref());
         let own = &transfer.expect("the host has a transfer").request;
-        if own.local_shard.as_ref().is_some_and(|shard| shard.read_verified().is_none()) {
+        let pieces = own.pieces.iter().flat_map(|pieces| &pieces.local_pieces);
+        if own.local_shard.iter().chain(pieces).any(|shard| shard.read_verified().is_none()) {
             self.context.record_mark(Mark::SourceFailedChecksum, host);
             return self.decide_transfer(host, Err(TransferError::LocalShardCorrupt));
         }
@@ -169,18 +182,21 @@ impl Simulation<'_> {
             || participants().map(|participant| get_host_index(participant.peer.incarnation));
         let is_connected =
             |first| hosts().all(|second| self.network.are_connected(first, second, now));
-        let can_run = participants()
-            .all(|participant| self.find_request(participant, own).is_some())
-            && (self.network.partitions.is_empty() || hosts().all(is_connected));
-        if let Some(results) = can_run.then(|| self.compute_results(own)).flatten() {
-            if self.compute_incremental_parity(own).is_some() {
+        let requests = participants().map(|it| Some((it.peer, self.find_request(it, own)?)));
+        if let Some(requests) = requests.collect::<Option<Vec<_>>>()
+            && (self.network.partitions.is_empty() || hosts().all(is_connected))
+            && let Some(results) = compute_results(own, &requests)
+        {
+            if own.pieces.is_some() && own.expected_digest.is_some() {
+                self.context.record_mark(Mark::RebuiltFromPieces, host);
+            } else if own.pieces.is_none() && compute_incremental_parity(own, &requests).is_some() {
                 self.context.record_mark(Mark::IncrementalEncoding, host);
             }
-            for (host, outcome) in results {
+            for (peer, outcome) in results {
                 let is_reset =
                     now < self.network.unreliable_until && self.context.random.u32(..8) == 0;
                 self.decide_transfer(
-                    host,
+                    get_host_index(peer.incarnation),
                     if is_reset { create_interruption() } else { Ok(outcome) },
                 );
             }
@@ -196,87 +212,96 @@ impl Simulation<'_> {
         }
         self.schedule_transfer_poll(host, now + TIMEOUT / 3);
     }
+}
 
-    /// Returns the parity as the base parity plus that of the changes, if all base shards are intact.
-    /// It compares no digests, so a base shard of another epoch gives parity that the checker rejects.
-    fn compute_incremental_parity(
-        &self,
-        own: &TransferRequest<ShardHandle>,
-    ) -> Option<Vec<Vec<u8>>> {
-        let read_base = |participant: &Participant| {
-            let mut bases = self.find_request(participant, own)?.base_shards.iter();
-            bases.find(|(index, _)| *index == participant.shard_index)?.1.read_verified()
-        };
-        let (mut deltas, mut parity_length) = (Vec::new(), 0);
-        for source in &own.sources {
-            let old = read_base(source)?;
-            let new = self.find_request(source, own)?.local_shard.as_ref()?.read_verified()?;
-            parity_length = parity_length.max(new.len());
-            let length = old.len().max(new.len());
-            deltas.push(add_padded(old, new, length));
-        }
-        let results = own.destinations.iter().zip(apply_request(own, &deltas));
-        results
-            .map(|(destination, delta)| {
-                Some(add_padded(read_base(destination)?, delta, parity_length))
-            })
-            .collect()
+fn get_request<'a>(
+    requests: &Requests<'a>,
+    participant: &Participant,
+) -> &'a TransferRequest<ShardHandle> {
+    requests.iter().find(|(peer, _)| *peer == participant.peer).expect("all have a request").1
+}
+
+/// Returns the parity as the base parity plus that of the changes, if all base shards are intact.
+/// It compares no digests, so a base shard of another epoch gives parity that the checker rejects.
+fn compute_incremental_parity(
+    own: &TransferRequest<ShardHandle>,
+    requests: &Requests,
+) -> Option<Vec<Vec<u8>>> {
+    let read_base = |participant: &Participant| {
+        let mut bases = get_request(requests, participant).base_shards.iter();
+        bases.find(|(index, _)| *index == participant.shard_index)?.1.read_verified()
+    };
+    let (mut deltas, mut parity_length) = (Vec::new(), 0);
+    for source in &own.sources {
+        let old = read_base(source)?;
+        let new = get_request(requests, source).local_shard.as_ref()?.read_verified()?;
+        parity_length = parity_length.max(new.len());
+        let length = old.len().max(new.len());
+        deltas.push(add_padded(old, new, length));
     }
+    let results = own.destinations.iter().zip(apply_request(own, &deltas));
+    results
+        .map(|(destination, delta)| Some(add_padded(read_base(destination)?, delta, parity_length)))
+        .collect()
+}
 
-    /// Returns the outcome for each participating host, unless a source is corrupt.
-    fn compute_results(
-        &self,
-        own: &TransferRequest<ShardHandle>,
-    ) -> Option<Vec<(HostIndex, TransferOutcome<ShardHandle>)>> {
-        let mut shards = Vec::new();
-        for source in &own.sources {
-            let request = self.find_request(source, own)?;
-            assert!(
-                (request.epoch, &request.sources, &request.destinations)
-                    == (own.epoch, &own.sources, &own.destinations),
-                "contract: the participants of transfer {} disagree",
-                own.id
-            );
-            shards.push(request.local_shard.as_ref().expect("contract: a source without a shard"));
-        }
-        let bytes = shards.iter().map(|shard| shard.read_verified()).collect::<Option<Vec<_>>>()?;
-        let manifests: Vec<Manifest> =
-            match shards.iter().find(|shard| !shard.worker_manifests.is_empty()) {
-                Some(parity) => parity.worker_manifests.clone(),
-                None => shards.iter().map(|shard| shard.manifest).collect(),
-            };
-        let stripe_digest =
-            combine_manifest_digests(manifests.iter().map(|manifest| manifest.checksum));
-        let is_expected = own.expected_digest.is_none_or(|expected| expected == stripe_digest);
-        assert!(is_expected, "P1: the sources of transfer {} are not the saved shards", own.id);
-
-        let create_outcome = |participant: &Participant, shard| {
-            let cpu_time = Duration::from_millis(1);
-            let outcome = TransferOutcome {
-                shard,
-                stripe_digest,
-                sent_bytes: bytes[0].len() as u64,
-                changed_bytes: bytes[0].len() as u64,
-                cpu_time,
-                duration: cpu_time,
-            };
-            (get_host_index(participant.peer.incarnation), outcome)
-        };
-        let results =
-            self.compute_incremental_parity(own).unwrap_or_else(|| apply_request(own, &bytes));
-        // The outcome of a node that is also a destination comes later, and replaces this one.
-        let mut outcomes =
-            Vec::from_iter(own.sources.iter().map(|source| create_outcome(source, None)));
-        for (destination, mut bytes) in own.destinations.iter().zip(results) {
-            let shard = match manifests.get(destination.shard_index as usize) {
-                Some(manifest) => {
-                    bytes.truncate(manifest.length);
-                    Shard::new(bytes, Vec::new())
-                }
-                None => Shard::new(bytes, manifests.clone()),
-            };
-            outcomes.push(create_outcome(destination, Some(shard)));
-        }
-        Some(outcomes)
+/// Returns the outcome for each participant, unless a source is corrupt.
+pub fn compute_results(
+    own: &TransferRequest<ShardHandle>,
+    requests: &Requests,
+) -> Option<Outcomes> {
+    if let Some(pieces) = &own.pieces {
+        return compute_codewords(&pieces.layout, own, requests);
     }
+    let mut shards = Vec::new();
+    for source in &own.sources {
+        let request = get_request(requests, source);
+        assert!(
+            (request.epoch, &request.sources, &request.destinations)
+                == (own.epoch, &own.sources, &own.destinations),
+            "contract: the participants of transfer {} disagree",
+            own.id
+        );
+        shards.push(request.local_shard.as_ref().expect("contract: a source without a shard"));
+    }
+    let bytes = shards.iter().map(|shard| shard.read_verified()).collect::<Option<Vec<_>>>()?;
+    let manifests: Vec<Manifest> =
+        match shards.iter().find(|shard| !shard.worker_manifests.is_empty()) {
+            Some(parity) => parity.worker_manifests.clone(),
+            None => shards.iter().map(|shard| shard.manifest).collect(),
+        };
+    let stripe_digest =
+        combine_manifest_digests(manifests.iter().map(|manifest| manifest.checksum));
+    let is_expected = own.expected_digest.is_none_or(|expected| expected == stripe_digest);
+    assert!(is_expected, "P1: the sources of transfer {} are not the saved shards", own.id);
+
+    let create_outcome = |participant: &Participant, shard| {
+        let cpu_time = Duration::from_millis(1);
+        let outcome = TransferOutcome {
+            pieces: Vec::new(),
+            shard,
+            stripe_digest,
+            sent_bytes: bytes[0].len() as u64,
+            changed_bytes: bytes[0].len() as u64,
+            cpu_time,
+            duration: cpu_time,
+        };
+        (participant.peer, outcome)
+    };
+    let results =
+        compute_incremental_parity(own, requests).unwrap_or_else(|| apply_request(own, &bytes));
+    // The outcome of a node that is also a destination comes later, and replaces this one.
+    let mut outcomes =
+        Vec::from_iter(own.sources.iter().map(|source| create_outcome(source, None)));
+    for (destination, mut bytes) in own.destinations.iter().zip(results) {
+        let shard = match manifests.get(destination.shard_index as usize) {
+            Some(manifest) => {
+                bytes.truncate(manifest.length);
+                Shard::new(bytes, Vec::new())
+            }
+            None => Shard::new(bytes, manifests.clone()),
+        };
+        outcomes.push(create_outcome(destination, Some(shard)));
+    }
+    Some(outcomes)
 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use respare_protocol::{Input, LostPort, MountFault};
+use respare_types::Epoch;
 
 use crate::simulation::{AgentEvent, Event, Simulation};
-use crate::{HostIndex, TIMEOUT, Time};
+use crate::{HostIndex, NEVER, TIMEOUT, Time};
 
 const PORT_PROBE_INTERVAL: Time = TIMEOUT / 10;
 
@@ -51,6 +52,17 @@ impl HostFaults {
 }
 
 impl Simulation<'_> {
+    /// Answers once the file system of `host` no longer blocks.
+    pub fn check_mount(&mut self, host: HostIndex, epoch: Epoch) {
+        let end_times = &self.hosts[host].faults.end_times;
+        let blocked_until = end_times.get(&HostFault::UnresponsiveFileSystem).copied();
+        let time = self.context.choose_arrival_time().max(blocked_until.unwrap_or(0));
+        let incarnation = self.get_agent(host).peer.incarnation;
+        if time < NEVER {
+            self.context.schedule_input(time, incarnation, Input::MountChecked(epoch));
+        }
+    }
+
     /// Reports the ports, and once per failure timeout the file system.
     pub fn probe_host(&mut self, host: HostIndex) {
         if !self.context.scenario.has_host_faults {

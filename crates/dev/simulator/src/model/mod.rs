@@ -4,6 +4,7 @@ pub mod agent;
 pub mod data_plane;
 pub mod host_faults;
 pub mod network;
+pub mod pieces;
 pub mod program;
 pub mod ranks;
 pub mod services;

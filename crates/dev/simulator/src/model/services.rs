@@ -2,18 +2,22 @@
 
 use std::time::Duration;
 
-use respare_protocol::{Input, Speed, SpeedProbe};
+use respare_protocol::{Input, NetworkSample, Speed, SpeedProbe};
 
 use super::agent::get_host_index;
 use crate::scenario::choose_time;
 use crate::simulation::{Event, Simulation};
-use crate::{HostIndex, Mark, TIMEOUT};
+use crate::{HostIndex, Mark};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Slowness {
     Processor,
     Contention,
     Link,
+    MpiLink,
+    /// Half of the probes miss it.
+    FlappingMpiLink,
+    Stops,
 }
 
 impl Simulation<'_> {
@@ -24,7 +28,8 @@ impl Simulation<'_> {
             return self.context.record_mark(Mark::SpareRequestPassedOn, host);
         }
         self.context.record_mark(Mark::SpareRequested, host);
-        let time = self.context.now + choose_time(&mut self.context.random, 8 * TIMEOUT);
+        let time = self.context.now
+            + choose_time(&mut self.context.random, self.context.scenario.max_queue_time);
         if self.context.random.u32(..4) == 0 {
             let input = Input::SpareRequestFailed { request, reason: "exit status 1".to_owned() };
             self.context.schedule_input(time, incarnation, input);
@@ -38,6 +43,11 @@ impl Simulation<'_> {
         let get_factor = |host: HostIndex, slowness, factor| {
             if self.hosts[host].slowness == Some(slowness) { factor } else { 1.0 }
         };
+        let has_slowness = |slowness| self.hosts[host].slowness == Some(slowness);
+        let random = &mut self.context.random;
+        let is_lossy = has_slowness(Slowness::FlappingMpiLink) && random.bool();
+        let lost_count = random.u32(..2) + if is_lossy { 24 } else { 0 };
+        let stopped_percent = random.u32(..10) + if has_slowness(Slowness::Stops) { 40 } else { 0 };
         let mut create_time = |seconds: f64| {
             Duration::from_secs_f64(seconds * (1.0 + 0.3 * self.context.random.f64()))
         };
@@ -56,6 +66,12 @@ impl Simulation<'_> {
             wait_time: create_time(load - load / contention),
             elapsed_time: Duration::from_secs(1),
             link_time: link_factors.min().map(|factor| create_time(0.01 * f64::from(factor))),
+            stopped_percent,
+            networks: vec![NetworkSample {
+                lost_count,
+                exchange_time: Some(create_time(0.01 * get_factor(host, Slowness::MpiLink, 10.0))),
+                ..NetworkSample::default()
+            }],
         };
         let (time, incarnation) =
             (self.context.choose_arrival_time(), self.get_agent(host).peer.incarnation);

@@ -6,7 +6,8 @@ use std::time::Duration;
 use respare_protocol::Input;
 use respare_types::event::Outcome;
 use respare_types::ranks::{
-    CheckpointMode, Cut, MessageCount, RankCommand, RankEvent, RankFailureKind, SnapshotSummary,
+    CheckpointMode, Cut, FreeMemory, MessageCount, RankCommand, RankEvent, RankFailureKind,
+    SnapshotSummary,
 };
 use respare_types::{Epoch, Incarnation, Rank, Step};
 
@@ -115,7 +116,7 @@ impl Supervisor {
                 ranks.signal_command_count += 1;
                 ranks.signal_count = ranks.signal_count.max(ranks.signal_command_count);
             }
-            RankCommand::HoldRanks { epoch } => {
+            RankCommand::HoldRanks { epoch, .. } => {
                 assert!(self.snapshot.is_none(), "contract: HoldRanks during an epoch");
                 let call = self
                     .ranks
@@ -126,7 +127,13 @@ impl Supervisor {
                     Some(Snapshot { epoch, call, cut: None, stage: SnapshotStage::Waiting });
                 context.record_mark(Mark::RanksHeld, host);
                 let background_fits = context.random.u32(..8) != 0;
-                self.events.push(RankEvent::CallLimit { epoch, call, background_fits });
+                let free_memory = compute_free_memory(context.scenario.program.step_count, epoch);
+                self.events.push(RankEvent::CallLimit {
+                    epoch,
+                    call,
+                    background_fits,
+                    free_memory,
+                });
             }
             RankCommand::TakeSnapshot { epoch, cut } => self.take_snapshot(epoch, cut),
             RankCommand::CommitSnapshot { epoch, stop_requested } => {
@@ -291,6 +298,7 @@ fn describe_snapshot(
         step: Step(step),
         manifest_digest: shard.manifest.checksum,
         state_bytes: length,
+        stored_bytes: length,
         max_part_bytes: length,
         snapshot: Default::default(),
         stall: Duration::from_millis(1),
@@ -417,4 +425,10 @@ impl Simulation<'_> {
         ranks.plan.workers = workers;
         checker.lead.record_progress(ranks, now < checker.get_recovery_deadline());
     }
+}
+
+/// A quarter of the programs leave about as much memory as a shard has, and less in some epochs.
+fn compute_free_memory(step_count: u64, epoch: Epoch) -> FreeMemory {
+    let blocking_bytes = if step_count.is_multiple_of(4) { epoch.0 % 5 * 64 } else { 1 << 30 };
+    FreeMemory { background_bytes: blocking_bytes / 2, blocking_bytes }
 }

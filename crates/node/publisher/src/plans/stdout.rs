@@ -1,10 +1,13 @@
-//! Stores the stdout of an epoch with plans, so that any process that publishes the plans can also
-//! complete the logs.
+//! Stores the stdout of an epoch before it is saved, so that any process that ends the job can complete the
+//! logs, and the launcher its stdout.
 //!
-//! `plans/stdout-EPOCH-WORKER` has the worker's unpublished stdout at its last seal, if EPOCH is the last
-//! one with plans in that record. The publication of those plans proves that the stdout is saved.
+//! `plans/stdout-EPOCH-WORKER` has the stdout that the worker had not forwarded at a seal. EPOCH is the last
+//! one with plans in that record, whose publication proves that the stdout is saved. Without plans it is the
+//! sealed epoch, and the proof is the marker `plans/saved-EPOCH`.
 
+use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,63 +16,84 @@ use respare_types::Epoch;
 use super::{FORMAT_PREFIX, PLANS_DIRECTORY, parse_plan_name, write_synced_file};
 use crate::attributes::open_for_reading;
 use crate::directory::{
-    OutputDirectory, is_absent, list_directory, remove_file_if_present, report_damage,
+    OWNER_PERMISSIONS, OutputDirectory, is_absent, is_present, list_directory,
+    remove_file_if_present, remove_tree_if_present, report_damage,
 };
 use crate::error::{IoContext, IoTolerance, Result};
-use crate::merger::StdoutChunk;
+use crate::last_stdout::EpochStage;
+use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
 use crate::nfs;
-use crate::publisher::retry_transient;
+use crate::publisher::{has_pending_plans, retry_transient};
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Batch, OutputRecord, RankState, encode};
 use crate::stdout_publisher::{
-    detach_logs, get_chunks, get_log_path, get_own_log_path, write_logs,
+    count_stdout_bytes, detach_logs, get_chunks, get_log_path, get_own_log_path, write_logs,
 };
 
 const NAME_PREFIX: &str = "stdout-";
 
-/// Lists the path for each of `batches` that has plans, or none if they have no stdout.
-fn list_paths(
+/// Returns the path for the stdout in `record`, the worker's record of `epoch`, if it has any.
+pub fn get_prepared_stdout_path(
     directory: &OutputDirectory,
     worker_index: u32,
-    batches: &[Arc<Batch>],
-) -> Vec<PathBuf> {
-    let has_stdout = batches.iter().any(|batch| !batch.chunks.is_empty());
-    let batches = batches.iter().filter(|batch| has_stdout && batch.plan_count > 0);
-    let names = batches.map(|batch| format!("{NAME_PREFIX}{}-{worker_index}", batch.epoch));
-    names.map(|name| directory.staging.join(PLANS_DIRECTORY).join(name)).collect()
+    epoch: Epoch,
+    record: &OutputRecord,
+) -> Option<PathBuf> {
+    record.batches.iter().find(|batch| !batch.chunks.is_empty())?;
+    let last_change = record.batches.iter().rfind(|batch| batch.plan_count > 0);
+    let epoch = last_change.map_or(epoch, |batch| batch.epoch);
+    let name = format!("{NAME_PREFIX}{epoch}-{worker_index}");
+    Some(directory.staging.join(PLANS_DIRECTORY).join(name))
+}
+
+fn get_saved_marker_path(directory: &OutputDirectory, epoch: Epoch) -> PathBuf {
+    directory.staging.join(PLANS_DIRECTORY).join(format!("saved-{epoch}"))
+}
+
+/// Returns the directory of the files whose text is in the logs, and may not have reached the launcher.
+fn get_unprinted_path(directory: &OutputDirectory) -> PathBuf {
+    directory.get_hidden_path(format!("unprinted-{}", directory.job_id))
 }
 
 /// Writes the stdout of `batches`, which an epoch is about to save, so that it outlives this worker.
 pub fn prepare_stdout(
     directory: &OutputDirectory,
-    worker_index: u32,
+    path: &Path,
     ranks: &[RankState],
     batches: &[Arc<Batch>],
 ) -> Result<()> {
-    let Some(path) = list_paths(directory, worker_index, batches).pop() else { return Ok(()) };
     let bytes = encode(&(ranks, Vec::from_iter(batches.iter().map(|batch| &batch.chunks))));
-    retry_transient(|| write_synced_file(directory, &path, &bytes))
+    retry_transient(|| write_synced_file(directory, path, &bytes))
 }
 
-/// Call it once the logs have the stdout of `batches`. Whatever remains goes at the job's end.
-pub fn remove_prepared_stdout(
-    directory: &OutputDirectory,
-    worker_index: u32,
-    batches: &[Arc<Batch>],
-) {
-    for path in list_paths(directory, worker_index, batches) {
-        nfs::run_removal(&directory.staging, move || remove_file_if_present(&path))
-            .unwrap_or_else(|error| tracing::debug!("{error}"));
+/// Whatever remains goes at the job's end.
+pub fn remove_prepared_stdout(directory: &OutputDirectory, path: PathBuf) {
+    nfs::run_removal(&directory.staging, move || remove_file_if_present(&path))
+        .unwrap_or_else(|error| tracing::debug!("{error}"));
+}
+
+/// Records that `epoch` is saved, if one of `paths` has its stdout. Call it once its plans are committed.
+pub fn commit_stdout(directory: &OutputDirectory, epoch: Epoch, paths: &[PathBuf]) -> Result<()> {
+    if paths.iter().any(|path| parse_name(path).is_some_and(|(other, _)| other == epoch)) {
+        let marker = get_saved_marker_path(directory, epoch);
+        File::create(&marker).tolerate(ErrorKind::NotFound).context("create", &marker)?;
     }
+    Ok(())
 }
 
-/// Writes the stdout of the last epoch whose plans are published to the logs, unless its workers have.
-/// It only warns about a log that it cannot write, which must not block later jobs.
+/// Returns whether the files with `epoch` in their names have saved stdout, whose files are published.
+fn is_stdout_due(directory: &OutputDirectory, epoch: Epoch) -> Result<bool> {
+    // The file of an earlier epoch is outdated, or that of a generation that was rolled back.
+    Ok(PublishingLock::peek_progress(directory)? == epoch
+        || is_present(&get_saved_marker_path(directory, epoch)) && !has_pending_plans(directory)?)
+}
+
+/// Writes the stdout of the last saved epoch to the logs, unless its workers have. It only warns about a
+/// log that it cannot write, which must not block later jobs.
 pub fn complete_logs(directory: &OutputDirectory) -> Result<()> {
     for path in list_directory(&directory.staging.join(PLANS_DIRECTORY))? {
-        // The file of an earlier epoch is outdated, or that of a generation that was rolled back.
-        if let Some(epoch) = parse_epoch(&path)
-            && PublishingLock::peek_progress(directory)? == epoch
+        if let Some((epoch, _)) = parse_name(&path)
+            && is_stdout_due(directory, epoch)?
             && let Err(error) = retry_transient(|| publish_prepared_stdout(directory, &path))
             && !is_absent(&directory.staging)
         {
@@ -79,7 +103,31 @@ pub fn complete_logs(directory: &OutputDirectory) -> Result<()> {
     Ok(())
 }
 
-/// Writes the stdout in `path` to the logs that the user has not changed, and removes `path`.
+/// Passes what [`complete_logs`] has published to `print_update`, and removes it.
+pub fn take_unprinted_stdout(
+    directory: &OutputDirectory,
+    mut print_update: impl FnMut(StdoutUpdate),
+) -> Result<()> {
+    let parent = get_unprinted_path(directory);
+    for path in list_directory(&parent)? {
+        let Some(((epoch, worker_index), record)) = parse_name(&path).zip(read_record(&path)?)
+        else {
+            continue;
+        };
+        let chunks = Vec::from_iter(record.batches.iter().flat_map(|batch| batch.chunks.clone()));
+        let chunk_bytes: u64 = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
+        print_update(StdoutUpdate {
+            stage: EpochStage::Saved(epoch),
+            worker_index,
+            preceding_bytes: count_stdout_bytes(&record) - chunk_bytes,
+            chunks,
+            watermark: StdoutPosition::Initialization,
+        });
+    }
+    remove_tree_if_present(&parent)
+}
+
+/// Writes the stdout in `path` to the logs that the user has not changed, and leaves it to the launcher.
 fn publish_prepared_stdout(directory: &OutputDirectory, path: &Path) -> Result<()> {
     let Some(mut record) = read_record(path)? else { return Ok(()) };
     let mut shared_logs = OutputRecord::default();
@@ -94,7 +142,13 @@ fn publish_prepared_stdout(directory: &OutputDirectory, path: &Path) -> Result<(
     }
     detach_logs(directory, &shared_logs)?;
     write_logs(directory, &record, &record.batches)?;
-    remove_file_if_present(path)
+    let parent = get_unprinted_path(directory);
+    // The launcher may have removed the job directory.
+    let result = fs::DirBuilder::new().mode(OWNER_PERMISSIONS).create(&parent);
+    let result = result
+        .tolerate(ErrorKind::AlreadyExists)
+        .and_then(|_| fs::rename(path, parent.join(path.file_name().unwrap_or_default())));
+    result.tolerate(ErrorKind::NotFound).map(drop).context("move", path)
 }
 
 /// Returns false if the job has a copy of the rank's log, and has written to it or the log differs from it.
@@ -141,8 +195,8 @@ fn is_log_unchanged(
     Ok(true)
 }
 
-fn parse_epoch(path: &Path) -> Option<Epoch> {
-    Some(parse_plan_name(path.file_name()?.to_str()?.strip_prefix(NAME_PREFIX)?)?.0)
+fn parse_name(path: &Path) -> Option<(Epoch, u32)> {
+    parse_plan_name(path.file_name()?.to_str()?.strip_prefix(NAME_PREFIX)?)
 }
 
 /// Returns `None` if the worker has removed `path`.

@@ -73,10 +73,11 @@ impl StdoutQueue {
     }
 
     pub fn push_update(&self, update: StdoutUpdate) -> io::Result<()> {
-        let guard = QueuedUpdateGuard::default();
-        let is_full = |progress: &mut Progress| progress.queued_bytes >= CAPACITY_BYTES;
-        let progress = self.progress.1.wait_while(self.lock_progress(), is_full);
-        progress.expect("no holder panics").queued_bytes += count_bytes(&update);
+        let (guard, byte_count) = (QueuedUpdateGuard::default(), count_bytes(&update));
+        let must_wait =
+            |progress: &mut Progress| byte_count > 0 && progress.queued_bytes >= CAPACITY_BYTES;
+        let progress = self.progress.1.wait_while(self.lock_progress(), must_wait);
+        progress.expect("no holder panics").queued_bytes += byte_count;
         self.entries.send(Entry::Update(update, guard)).map_err(io::Error::other)
     }
 

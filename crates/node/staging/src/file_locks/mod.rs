@@ -10,6 +10,8 @@
 //! ```
 
 mod proxy;
+mod recovery;
+mod retained;
 mod table;
 mod waits;
 
@@ -31,6 +33,7 @@ use respare_publisher::nfs;
 use respare_publisher::publisher::has_pending_plans;
 
 use self::proxy::{Holder, Proxy};
+use self::retained::RetainedProxies;
 pub use self::table::LockTable;
 use self::table::{ProcessDescriptor, TableEntry, has_exited};
 use crate::client::Client;
@@ -116,12 +119,17 @@ impl Workspace {
     }
 
     /// Gives `entry` a proxy of the inode that is published now.
-    fn update_proxy(&self, entry: &mut TableEntry) -> Result<Option<LockTarget>> {
+    fn update_proxy(
+        &self,
+        entry: &mut TableEntry,
+        retained_proxies: &mut RetainedProxies,
+    ) -> Result<Option<LockTarget>> {
         let target = entry.descriptors.first().map(|&descriptor| self.find_lock_target(descriptor));
         let Some(target) = target.transpose()?.flatten() else { return Ok(None) };
         let inode = target.published.as_ref().map(|entry| entry.metadata.ino());
         if entry.proxy.as_ref().is_none_or(|proxy| proxy.published_inode != inode) {
-            entry.proxy = Some(self.open_proxy(&target.key, target.published.as_ref())?);
+            let proxy = self.open_proxy(&target.key, target.published.as_ref())?;
+            retained_proxies.transfer_locks(entry.proxy.insert(proxy));
         }
         Ok(Some(target))
     }
@@ -142,6 +150,10 @@ impl LockTable {
         let may_wait = call.arrival_time.elapsed() < RELEASE_TIMEOUT;
         self.lock_waits().set_generation_path(&workspace.root);
         let result = match *lock_call {
+            LockCall::Extend if self.is_restoring_image(client) => {
+                self.extend_restored_lock(workspace, client, call, descriptor)?;
+                Ok((Reply::Done, None))
+            }
             LockCall::Extend => {
                 let result = self.extend_locks(workspace, client, descriptor, may_wait);
                 self.start_polling()?;
@@ -179,7 +191,8 @@ impl LockTable {
         if locks.is_empty() {
             return Ok(None);
         }
-        let Some((target, proxy)) = workspace.update_proxy(entry)?.zip(entry.proxy.as_mut()) else {
+        let target = workspace.update_proxy(entry, &mut self.retained_proxies.borrow_mut())?;
+        let Some((target, proxy)) = target.zip(entry.proxy.as_mut()) else {
             return Ok(None);
         };
         for lock in locks {
@@ -197,27 +210,10 @@ impl LockTable {
         Ok((!target.is_directory).then_some(target.name))
     }
 
-    /// Extends the locks with which an image has restored process `process_id`. A conflict fails no restore.
-    pub fn extend_restored_locks(
-        &mut self,
-        workspace: &Workspace,
-        client: &Client,
-        process_id: u32,
-    ) -> Result<()> {
-        let descriptors = ProcessDescriptor::list_staged(process_id);
-        for descriptor in descriptors.filter(|descriptor| !descriptor.read_locks().is_empty()) {
-            match self.extend_locks(workspace, client, descriptor, false) {
-                Ok(_) | Err(OutputError::Refused { .. }) => self.start_polling()?,
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
-    }
-
     /// Extends the locks to the files that an epoch has published.
     pub fn follow_publication(&self, workspace: &Workspace) -> Result<()> {
         for (&file_id, entry) in self.lock_entries().iter_mut() {
-            workspace.update_proxy(entry)?;
+            workspace.update_proxy(entry, &mut self.retained_proxies.borrow_mut())?;
             entry.update_locks(file_id);
         }
         Ok(())

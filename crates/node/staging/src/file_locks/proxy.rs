@@ -127,6 +127,16 @@ impl Proxy {
         self.files[Holder::CurrentAgent as usize].retain_locks(&[]);
     }
 
+    pub fn has_published_lock(&self) -> bool {
+        self.files.get(Holder::OtherProcess as usize).is_some_and(|file| !file.locks.is_empty())
+    }
+
+    /// Takes the open files of `predecessor`, an earlier generation's proxy of the same published file.
+    pub fn adopt_locks(&mut self, mut predecessor: Self) {
+        let start = Holder::FencedAgent as usize;
+        self.files.splice(start.., predecessor.files.drain(start..));
+    }
+
     /// Returns a record lock of a [`Holder::OtherProcess`] that conflicts with `lock`.
     pub fn find_conflict(&self, lock: Lock) -> Option<libc::flock> {
         let test_lock = |holder: Holder| {

@@ -2,8 +2,10 @@
 //!
 //! No call announces that a lock's last descriptor is closed, so a thread polls `/proc`.
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
+use std::ops::Range;
 use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
@@ -14,10 +16,11 @@ use std::time::Duration;
 use respare_output_client::file_lock::Lock;
 use respare_output_client::open_files::{STAGING_MARKER, list_descriptors};
 use respare_publisher::error::{OutputError, Result};
-use respare_types::Epoch;
+use respare_types::{Epoch, Rank};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::proxy::Proxy;
+use super::retained::RetainedProxies;
 use super::waits::LockWaits;
 use crate::client::read_status_field;
 
@@ -118,6 +121,9 @@ impl TableEntry {
 pub struct LockTable {
     entries: Arc<Mutex<Entries>>,
     waits: Arc<Mutex<LockWaits>>,
+    pub(super) retained_proxies: RefCell<RetainedProxies>,
+    /// The local ranks of a resumed generation that have not announced a restored image.
+    pub(super) unrestored_ranks: BTreeSet<Rank>,
     /// The polling thread ends with it.
     poll_sender: Option<SyncSender<()>>,
     /// The epoch whose publication ends all locks.
@@ -154,6 +160,21 @@ impl LockTable {
 
     pub(super) fn lock_entries(&self) -> MutexGuard<'_, Entries> {
         lock_entries(&self.entries)
+    }
+
+    /// Empties the table, and keeps its exclusive locks of whole files against other processes.
+    pub fn start_generation(&mut self, resumed_ranks: Range<u32>) {
+        let old_table = std::mem::take(self);
+        // A job that starts again holds no lock.
+        if resumed_ranks.is_empty() {
+            return;
+        }
+        let mut proxies = old_table.retained_proxies.take();
+        for (_, entry) in old_table.lock_entries().drain() {
+            entry.proxy.into_iter().chain(entry.final_proxies).for_each(|it| proxies.add_proxy(it));
+        }
+        self.retained_proxies = proxies.into();
+        self.unrestored_ranks = resumed_ranks.map(Rank).collect();
     }
 
     /// Releases all locks if `published_epoch` is the job's last.

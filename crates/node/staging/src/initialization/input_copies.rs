@@ -1,15 +1,12 @@
 //! Protects a repeated initialization from the user's changes of the files that the first one has read.
 //!
-//! The first cut stores `KEY.copy` in the initial record, or above its limits `KEY.fingerprint`.
+//! The first cut stores `KEY.copy` in the initial record. `input_checksums` covers the files above its limits.
 
 use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use respare_coding::compute_checksum;
 use respare_publisher::attributes::open_for_reading;
-use respare_publisher::directory::read_marker;
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::name::OutputName;
 
@@ -17,15 +14,12 @@ use super::record::{COPY_SUFFIX, InitialRecord, InitialState, READ_SUFFIX};
 use crate::disk_space::get_available_bytes;
 use crate::workspace::Entry;
 
-const FINGERPRINT_SUFFIX: &str = ".fingerprint";
 pub const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
 const MAX_SMALL_FILE_COUNT: usize = 256;
 /// The limit on the total length of the other files.
 const MAX_LARGE_FILE_BYTES: u64 = 256 << 20;
 /// These take at most this fraction of the available disk space.
 const AVAILABLE_SPACE_DIVISOR: u64 = 16;
-/// A fingerprint covers this many bytes at each end of a file.
-const SAMPLE_BYTES: u64 = 64 << 10;
 
 /// What one worker has copied.
 #[derive(Default)]
@@ -43,13 +37,6 @@ pub fn read_range(path: &Path, range: Range<u64>) -> Result<Vec<u8>> {
         file.take(range.end - range.start).read_to_end(&mut bytes)
     });
     result.context("read", path).map(|_| bytes)
-}
-
-/// Returns a value that stays the same if a program appends to the first `length` bytes of `entry`.
-fn compute_fingerprint(entry: &Entry, length: u64) -> Result<String> {
-    let mut samples = read_range(&entry.path, 0..length.min(SAMPLE_BYTES))?;
-    samples.extend(read_range(&entry.path, length.saturating_sub(SAMPLE_BYTES)..length)?);
-    Ok(format!("{},{}", entry.metadata.ino(), compute_checksum(&samples)))
 }
 
 impl InitialRecord {
@@ -71,23 +58,14 @@ impl InitialRecord {
             totals.large_file_bytes = total_bytes;
         } else {
             totals.uncopied_inputs.push((name.clone(), entry.clone()));
-            // Without a fingerprint or a checksum, `check_content` accepts no change of the file.
-            let Ok(value) = compute_fingerprint(entry, length) else { return Ok(()) };
-            return self.create_marker(name, FINGERPRINT_SUFFIX, &value).map(drop);
+            return Ok(());
         }
         self.copy_content(entry, &self.get_path(name, COPY_SUFFIX))
     }
 
     /// Returns whether another program has at most appended to `name`, which had `length` and now is `entry`.
     fn is_extended(&self, name: &OutputName, entry: &Entry, length: u64) -> Result<bool> {
-        if !entry.metadata.is_file() {
-            return Ok(false);
-        } else if let Some(has_prefix) = self.compare_checksum(name, entry, length)? {
-            return Ok(has_prefix);
-        }
-        Ok(entry.metadata.len() > length
-            && read_marker(&self.get_path(name, FINGERPRINT_SUFFIX))?
-                == Some(compute_fingerprint(entry, length)?.into()))
+        Ok(entry.metadata.is_file() && self.compare_checksum(name, entry, length)? == Some(true))
     }
 
     /// Fails unless `entry`, from [`Self::find_entry`], has the content that `name` had at first.

@@ -1,6 +1,7 @@
-//! Records how the job changes the files of its initialization. That decides what a rank reads once it
-//! knows that it resumes: the published version of a history, but the first version of a parameter file
-//! that the job has rewritten for its successor. The flags are in the initial record:
+//! Records how the job changes the files of its initialization. A rank that knows that it resumes reads the
+//! first version of a parameter file that the job has rewritten for its successor. If steps keep updating a file,
+//! it may hold state that the program has not registered, so that read stops the job. The flags are in the
+//! initial record:
 //!
 //! ```text
 //! KEY.input          the first initialization has read the file after it asked whether it resumes
@@ -12,12 +13,13 @@
 //! ```
 
 use respare_publisher::directory::find_metadata;
-use respare_publisher::error::Result;
+use respare_publisher::error::{OutputError, Result};
 use respare_publisher::name::OutputName;
 use respare_publisher::record::Change;
 
 use super::input_copies::{MAX_SMALL_FILE_BYTES, read_range};
 use super::record::{FLAG_VALUE, InitialRecord, ORIGINAL_SUFFIX, READ_SUFFIX};
+use crate::readers::compare_files;
 use crate::workspace::Entry;
 
 const INPUT_SUFFIX: &str = ".input";
@@ -65,7 +67,29 @@ impl InitialRecord {
     pub fn is_input(&self, name: &OutputName, current: Option<&Entry>) -> Result<bool> {
         Ok(self.has_file(name, READ_SUFFIX)?
             && (!self.has_file(name, ORIGINAL_SUFFIX)?
-                || self.has_file(name, INPUT_SUFFIX)? && self.is_rewritten_once(name, current)?))
+                || self.has_file(name, INPUT_SUFFIX)?
+                    && (!self.may_have_step_change(name)?
+                        || self.is_rewritten_once(name, current)?)))
+    }
+
+    /// Fails if a rank that resumes would read `current` where the first initialization read other bytes.
+    pub fn check_changed_input(&self, name: &OutputName, current: Option<&Entry>) -> Result<()> {
+        let path = self.get_path(name, ORIGINAL_SUFFIX);
+        let Some(original) = find_metadata(&path)?.filter(|it| it.is_file()) else { return Ok(()) };
+        let is_unchanged = |entry: &Entry| {
+            entry.metadata.len() == original.len()
+                && matches!(compare_files(&path, &entry.path), Ok(true))
+        };
+        if !self.has_file(name, INPUT_SUFFIX)?
+            || self.is_input(name, current)?
+            || current.is_some_and(is_unchanged)
+        {
+            return Ok(());
+        }
+        Err(OutputError::Unprotected(format!(
+            "the repeated initialization reads \"{name}\", which steps have updated since the first one read \
+             it; read it before asking for the saved state, and register the values that steps change"
+        )))
     }
 
     /// Returns whether the job has changed the file `name` once, to `current`, and has not merely added

@@ -1,6 +1,6 @@
 //! Gives a repeated initialization the files and the answers that the first one got.
 //!
-//! Wrapper scripts, and programs with regions, run their first part again after a failure, and keep
+//! Programs with regions, and their wrapper scripts, run their first part again after a failure, and keep
 //! what they derive from files: a counter, the first unused name, the newest restart file. The first
 //! initialization therefore records what it finds below the working copies. A repeated one sees that
 //! in place of the published files, until its rank is restored or learns that it resumes.
@@ -12,20 +12,16 @@
 //! | `input_copies` | Keeps the files that it has read, in case the user changes them. |
 //! | `outside_inputs` | The same outside the launch directory. |
 //! | `input_checksums` | Detects edits of the files that have no copy. |
-//! | `job_changes` | Tells the inputs that the job has rewritten from its histories. |
-//! | `aliases` | Leads a name that is chosen anew, as with `$$` or `mktemp`, to the first one. |
-//! | `link_targets` | The same for a temporary path that a staged link leads to. |
-//! | `final_names` | Publishes a new name to which the job's output refers. |
+//! | `job_changes` | Finds the inputs that the job has changed. |
+//! | `divergence` | Stops the job if the repetition has other names, arguments or libraries. |
 //! | `outdated_copies` | Shows the published files once a rank learns that it resumes. |
 //! | `races` | Gives a race between ranks to create a name the same winner. |
 //! | `reset` | Returns the directories to their state at the resumed epoch. |
 
-mod aliases;
-mod final_names;
+mod divergence;
 mod input_checksums;
 mod input_copies;
 mod job_changes;
-mod link_targets;
 mod outdated_copies;
 mod outside_inputs;
 mod races;
@@ -42,20 +38,18 @@ use respare_output_client::protocol::PathCall;
 use respare_publisher::error::Result;
 use respare_publisher::name::OutputName;
 use respare_publisher::record::{Change, ChangeKind};
-use respare_types::ranks::GenerationPlan;
+use respare_types::ranks::{GenerationPlan, SnapshotKind};
 use respare_types::{Epoch, Rank};
 
-use self::aliases::Aliases;
+use self::divergence::InitialChoices;
 use self::input_checksums::PendingChecksums;
-use self::link_targets::LinkTargets;
 use self::outside_inputs::OutsideInputs;
 pub use self::outside_inputs::is_input_report;
 use self::record::{InitialRecord, InitialState};
 use self::recording::Recording;
 use crate::client::Client;
 use crate::location::LocatedCall;
-use crate::path_calls::is_write_open;
-use crate::script_processes::is_change;
+use crate::path_calls::{is_change, is_write_open};
 use crate::workspace::{Entry, Layer, Workspace};
 
 /// How the call that is being served sees the lower layers.
@@ -72,7 +66,7 @@ enum View {
 #[derive(Default)]
 pub struct Initialization {
     view: View,
-    /// `None` without a shared file system, where the job changes no file.
+    /// `None` for images, and without a shared file system, where the job changes no file.
     record: Option<InitialRecord>,
     /// Whether this generation starts fresh, and has yet to reach its first cut.
     is_recording: bool,
@@ -81,14 +75,11 @@ pub struct Initialization {
     /// Whether this generation resumes an epoch, and has yet to reset its files.
     pub is_repeating: bool,
     recording: Mutex<Recording>,
-    aliases: Aliases,
+    choices: InitialChoices,
     outside_inputs: OutsideInputs,
     pending_checksums: Option<PendingChecksums>,
     /// `None` until a repeated initialization needs them.
     lost_races: Option<races::LostRaces>,
-    link_targets: LinkTargets,
-    /// Whether the caller is a restored rank or its descendant, and so knows the first names.
-    knows_first_names: bool,
     /// Whether the caller's rank has asked whether it resumes.
     has_queried_resume: bool,
     /// The file that the call reads, if the record has only a placeholder of it.
@@ -101,11 +92,6 @@ impl Initialization {
     /// Chooses the view for a call of a client's process, or without one for the agent's own lookups.
     pub fn select_view(&mut self, caller: Option<(&Client, u32)>) {
         self.unobserved_input = None;
-        self.knows_first_names = self.aliases.is_loaded()
-            && caller.is_some_and(|(client, process_id)| {
-                client.unstaged_files.temporary_paths.is_imaged
-                    && client.is_rank_or_descendant(process_id)
-            });
         let client = caller.and_then(|(client, process_id)| {
             let is_imaged = client.unstaged_files.temporary_paths.is_imaged;
             (!is_imaged || client.rank_process_id != Some(process_id)).then_some(client)
@@ -138,7 +124,9 @@ fn is_read_call(call: &PathCall) -> bool {
 
 impl Workspace {
     pub fn start_initialization(&mut self, plan: &GenerationPlan) -> Result<()> {
-        if self.is_shared_file_system {
+        let resumes_images =
+            plan.resume.is_some_and(|resume| resume.snapshot == SnapshotKind::Image);
+        if self.is_shared_file_system && !resumes_images {
             let is_resumed = plan.resume.is_some();
             let record = match is_resumed {
                 true => InitialRecord::find_latest(&self.directory)?,
@@ -254,9 +242,12 @@ impl Workspace {
             {
                 record.check_content(name, self.find_lower(name)?.as_ref())?;
             }
+            (View::Resuming, Some(record), Some((name, _))) if is_read_call(call) => {
+                record.check_changed_input(name, self.find_published(name)?.as_ref())?;
+            }
             _ => {}
         }
-        self.pair_created_name(call, located)
+        self.note_created_name(call, located).map(|()| false)
     }
 
     /// Returns whether an exclusive creation may succeed although the job has published its target.
@@ -275,13 +266,17 @@ impl Workspace {
     }
 
     /// Stores what local ranks have seen, if this is the first cut. Call it before the seal's round.
-    pub fn save_initial_record(&mut self) -> Result<()> {
+    pub fn save_initial_record(&mut self, uses_images: bool) -> Result<()> {
+        if uses_images {
+            self.initialization = Initialization::default();
+        }
         let is_recording = std::mem::take(&mut self.initialization.is_recording);
         self.initialization.is_first_seal = is_recording;
         let recording = std::mem::take(&mut *self.initialization.lock_recording());
         let Some(record) = &self.initialization.record else { return Ok(()) };
         if is_recording {
             self.initialization.outside_inputs.save_list(record, self.worker_index)?;
+            self.initialization.choices.save_launches(record, self.worker_index)?;
             let uncopied_inputs = recording.save(self, record)?;
             self.initialization.pending_checksums = PendingChecksums::start(uncopied_inputs)?;
         }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::{File, Metadata};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use respare_output_client::protocol::{INPUT_READ_FLAG, INPUT_STATUS_FLAG, PathCall, Reply};
@@ -24,7 +24,6 @@ use super::record::InitialRecord;
 use crate::code_files::{is_changed_since, locate_target};
 use crate::location::{Location, Policy};
 use crate::path_calls::reply_with_path;
-use crate::readers::compare_files;
 use crate::workspace::{Entry, Layer, Workspace};
 
 /// The limit on the content in one list. Further files are left to `input_copies`.
@@ -35,7 +34,6 @@ pub const SHARED_READ_BITS: u32 = 0o044;
 #[derive(Serialize, Deserialize)]
 struct OutsideInput {
     revision: Revision,
-    inode: u64,
     attributes: Attributes,
     /// `None` if the record has the state of its name instead.
     content: Option<Vec<u8>>,
@@ -109,15 +107,6 @@ impl OutsideInputs {
 }
 
 impl OutsideInput {
-    /// Returns whether `name` is still the file that `copy_path` was made from, and has only grown.
-    fn is_appended(&self, name: &OutputName, copy_path: &Path) -> bool {
-        find_current_entry(name).is_some_and(|Entry { path, metadata, .. }| {
-            metadata.ino() == self.inode
-                && metadata.len() > self.revision.length
-                && matches!(compare_files(copy_path, &path), Ok(true))
-        })
-    }
-
     fn is_changed(&self, name: &OutputName) -> bool {
         match (&self.content, find_current_entry(name)) {
             (Some(content), Some(entry)) if entry.metadata.is_file() => {
@@ -240,8 +229,6 @@ impl Workspace {
             return Ok(Reply::Unchanged);
         }
         let path = record.find_first_version(&name, input, has_flag(call, INPUT_READ_FLAG))?;
-        // A descriptor that outlives the initialization must follow another program's appends.
-        let path = path.filter(|path| !input.first_version.is_appended(&name, path));
         Ok(path.map_or(Reply::Unchanged, reply_with_path))
     }
 
@@ -287,8 +274,7 @@ impl Workspace {
         }
         let revision = Revision::from_metadata(&entry.metadata);
         let attributes = Attributes::from_metadata(&entry.metadata);
-        let inode = entry.metadata.ino();
-        let input = OutsideInput { revision, inode, attributes, content, is_temporary, is_shared };
+        let input = OutsideInput { revision, attributes, content, is_temporary, is_shared };
         self.initialization.outside_inputs.recorded.insert(name, input);
     }
 }

@@ -9,13 +9,14 @@ use respare_publisher::name::OutputName;
 use respare_types::Rank;
 
 use super::View;
+use super::divergence::report_divergence;
 use super::record::InitialRecord;
 use crate::location::LocatedCall;
 use crate::other_jobs::is_exclusive_creation;
 use crate::workspace::Workspace;
 
-/// After this time, the winner is assumed not to repeat its creation, and no local rank waits again.
-const WINNER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The winner may start later than the loser by this much.
+const WINNER_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub type LostRaces = BTreeSet<(Rank, OutputName)>;
 
@@ -67,7 +68,9 @@ impl Workspace {
                     if wait_time < WINNER_TIMEOUT {
                         return Err(OutputError::Locked);
                     }
-                    self.initialization.lost_races = Some(LostRaces::new());
+                    return Err(report_divergence(format!(
+                        "of rank {rank} has waited {WINNER_TIMEOUT:?} for another rank to create \"{name}\" again"
+                    )));
                 }
             }
             _ => {}

@@ -8,7 +8,7 @@
 //!     KEY.original             the entry before the job's first change, with content if that is needed
 //!     KEY.changed              a flag: the job has changed this outside name, or one of its entries
 //!     KEY.entries/NAME         a flag: the job has changed this entry, which the outside directory had
-//!     worker-W                 see `aliases`
+//!     launches-W               see `divergence`
 //! ```
 //!
 //! G is the last generation that has started fresh, from which every saved epoch descends.
@@ -134,13 +134,6 @@ impl InitialRecord {
 
     pub fn has_file(&self, name: &OutputName, suffix: &str) -> Result<bool> {
         Ok(find_metadata(&self.get_path(name, suffix))?.is_some())
-    }
-
-    /// Returns whether the job has changed any name outside the launch directory.
-    pub fn has_outside_change(&self) -> Result<bool> {
-        Ok(list_directory(&self.root)?
-            .iter()
-            .any(|it| it.to_string_lossy().ends_with(CHANGED_SUFFIX)))
     }
 
     /// Returns `false` if the marker exists already.

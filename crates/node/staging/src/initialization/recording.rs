@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use respare_publisher::error::Result;
 use respare_publisher::name::OutputName;
 
-use super::aliases::{ChosenNames, get_file_name};
 use super::input_copies::CopyTotals;
 use super::races::RaceResults;
 use super::record::{InitialRecord, InitialState};
@@ -23,7 +22,6 @@ pub struct Recording {
     inputs: BTreeMap<OutputName, bool>,
     /// Whether a step may have changed a file.
     pub has_early_steps: bool,
-    pub chosen_names: ChosenNames,
     pub race_results: RaceResults,
 }
 
@@ -57,11 +55,7 @@ impl Recording {
         workspace: &Workspace,
         record: &InitialRecord,
     ) -> Result<Vec<(OutputName, Entry)>> {
-        if self.states.is_empty()
-            && self.listings.is_empty()
-            && self.chosen_names.is_empty()
-            && !self.has_early_steps
-        {
+        if self.states.is_empty() && self.listings.is_empty() && !self.has_early_steps {
             return Ok(Vec::new());
         }
         record.create_directory()?;
@@ -95,9 +89,6 @@ impl Recording {
         }
         for (name, children) in &self.listings {
             record.write_listing(name, children)?;
-        }
-        if !self.chosen_names.is_empty() {
-            record.write_value(&get_file_name(workspace.worker_index), &self.chosen_names)?;
         }
         self.race_results.save_losses(record, workspace.worker_index)?;
         record.sync().map(|()| copy_totals.uncopied_inputs)

@@ -13,16 +13,13 @@ use crate::workspace::{Access, Entry, Workspace};
 
 impl Workspace {
     /// Call it once all ranks of the job have repeated their initialization.
-    pub fn finish_repetition(&mut self) -> Result<()> {
-        match std::mem::take(&mut self.initialization.is_repeating) {
-            true => self.load_aliases(),
-            false => Ok(()),
-        }
+    pub fn finish_repetition(&mut self) {
+        self.initialization.is_repeating = false;
     }
 
     /// Undoes what the repeated initialization did to `usages`, the names that this worker owns.
     pub fn reset_initialization(&mut self, mut usages: Usages) -> Result<()> {
-        self.finish_repetition()?;
+        self.finish_repetition();
         let mut removed_directories = BTreeSet::new();
         for (name, usage) in usages.iter_mut().filter(|(_, usage)| usage.access != Access::Read) {
             let is_directory = self.find_staged(name)?.is_some_and(|entry| entry.metadata.is_dir());

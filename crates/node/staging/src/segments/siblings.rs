@@ -1,7 +1,8 @@
 //! Leads a path that the program derives from a segment's path to the same path beside its name.
 //!
 //! `PATH.idx` stands for `NAME.idx`, and `index.txt` in the directory of a segment for that file in
-//! the directory of its name. Only a name that extends that of an `APPEND` stays, for `neighbors`.
+//! the directory of its name. A name that extends that of an `APPEND` is an `APPEND` itself: at once if
+//! the path is shared, and else when `neighbors` adopts it.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -29,6 +30,8 @@ enum DerivedKind {
     Segment(SegmentName),
     /// Has the path for which it stands.
     Sibling(PathBuf),
+    /// Stands for a segment of this other name.
+    SiblingSegment(OutputName, SegmentName),
 }
 
 /// Returns the file name beside `name` for which `file_name` stands, unless it contains an `APPEND`.
@@ -80,6 +83,16 @@ impl Workspace {
                 Some(_) => DerivedKind::Sibling(name_path),
                 None => DerivedKind::Segment(segment),
             }
+        } else if let Some((segment, extension)) = SegmentName::parse(&name, entry)
+            && segment.is_append
+            && entry == path
+            && self.segment_states.get(&name).is_some_and(|state| state.writer.is_none())
+            && !is_scratch_file_of_sibling(entry)
+        {
+            let mut sibling = name.as_path().as_os_str().to_owned();
+            sibling.push(extension);
+            let Some(sibling) = OutputName::from_path(sibling.as_ref()) else { return Ok(None) };
+            DerivedKind::SiblingSegment(sibling, segment)
         } else if let Some(file_name) = convert_file_name(&name, file_name)
             && !is_scratch_file_of_sibling(entry)
             && (file_name == Path::new("..") || find_metadata(entry)?.is_none())
@@ -121,7 +134,7 @@ impl Workspace {
             _ => None,
         };
         let paths = [self.classify_derived_path(call.get_path().0, must_wait)?, source];
-        if !paths.iter().flatten().any(|path| matches!(path.kind, DerivedKind::Sibling(_))) {
+        if paths.iter().flatten().all(|path| matches!(path.kind, DerivedKind::Segment(_))) {
             return self.redirect_early_path(call, must_wait);
         }
         if let [Some(DerivedPath { kind: DerivedKind::Segment(segment), .. }), Some(source)] =
@@ -143,6 +156,17 @@ impl Workspace {
         for (program_path, derived) in new_call.iterate_paths_mut().zip(paths) {
             let new_path = match derived {
                 Some(DerivedPath { kind: DerivedKind::Sibling(path), .. }) => path,
+                Some(DerivedPath { kind: DerivedKind::SiblingSegment(name, segment), .. }) => {
+                    let may_create = match call {
+                        PathCall::Open { flags, .. } => *flags as i32 & libc::O_CREAT != 0,
+                        call => matches!(call, PathCall::Rename { .. } | PathCall::Link { .. }),
+                    };
+                    if may_create {
+                        self.record_output_change(&name, segment.get_mode())?;
+                        self.prepare_segment(&name, segment)?;
+                    }
+                    self.get_segment_path(&name, "").join(segment.format(&name))
+                }
                 // A sibling replaces the segment or takes its file, so from now on it is its name.
                 Some(DerivedPath { name, kind: DerivedKind::Segment(segment), .. })
                     if !segment.is_append =>

@@ -14,6 +14,8 @@ impl Worker {
         let Phase::Ready(shard) = &open.phase else { return };
         let (shard, is_requested) = (shard.clone(), open.is_requested);
         self.checkpoints.record_saved_shard(&shard);
+        self.checkpoints.has_memory_shortage = false;
+        self.checkpoints.saved_state_bytes = Some(self.sum_state_bytes());
         self.record_commit(is_requested);
         let open = self.get_open_epoch();
         if open.mode == CheckpointMode::Blocking {
@@ -31,6 +33,13 @@ impl Worker {
         if !is_final {
             self.resize_stores();
         }
+    }
+
+    /// Returns the length of the rank's next copy. That of a blocking epoch can be packed.
+    pub(crate) fn get_copy_length(&self, index: usize) -> usize {
+        let open = self.checkpoints.open.as_ref().filter(|_| self.is_committing());
+        let live = open.and_then(|open| open.ranks[index].snapshot.as_ref());
+        live.map_or(self.ranks[index].size.total_bytes, |part| part.get_manifest().length)
     }
 
     /// Replaces a snapshot in live memory by its copy.

@@ -35,9 +35,6 @@ impl Worker {
     }
 
     pub(super) fn open_epoch(&mut self, epoch: Epoch) {
-        if !self.is_within_budget(CheckpointMode::Blocking) {
-            return self.report_exceeded_budget(CheckpointMode::Blocking);
-        }
         let mut open = OpenEpoch::new(epoch, Phase::Holding, self.ranks.len());
         let background_fits = self.is_within_budget(CheckpointMode::Background);
         open.background_fits = background_fits;
@@ -58,7 +55,8 @@ impl Worker {
             false => self.choose_limit(),
         };
         let call = self.ranks.iter().map(|rank| rank.final_call_count).fold(call, u64::max);
-        self.context.emit_event(RankEvent::CallLimit { epoch, call, background_fits });
+        let free_memory = self.compute_free_memory();
+        self.context.emit_event(RankEvent::CallLimit { epoch, call, background_fits, free_memory });
     }
 
     /// Sets and returns a limit that no rank has passed, and that none is expected to reach before
@@ -223,7 +221,7 @@ impl Worker {
                     self.admit_rank(index);
                     is_drained = false;
                 }
-                CutProgress::WritingFiles(_) | CutProgress::Preparing | CutProgress::Busy => {
+                CutProgress::WritingFiles | CutProgress::Preparing | CutProgress::Busy => {
                     is_drained = false
                 }
                 _ => self.release_rank(index, false),
@@ -238,6 +236,9 @@ impl Worker {
     pub(super) fn release_rank(&mut self, index: usize, is_stop_requested: bool) {
         let cut = &mut self.get_open_epoch().ranks[index];
         let progress = std::mem::replace(&mut cut.progress, CutProgress::Released);
+        if self.checkpoints.was_paused {
+            return;
+        }
         let limit = self.get_limit_after_cut();
         self.ranks[index].set_limit(limit);
         self.ranks[index].set_progress_paused(false);

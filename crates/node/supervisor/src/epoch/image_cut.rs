@@ -1,9 +1,10 @@
 //! The part of a cut that only images have: the ranks prepare it together, and can refuse it.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use respare_rank_ipc::{MonotonicTime, NO_LIMIT, SnapshotSize};
-use respare_types::Step;
+use respare_types::{Epoch, Step};
 
 use super::{CutProgress, Phase};
 use crate::generation::Worker;
@@ -20,6 +21,8 @@ pub(super) struct Refusals {
     /// In run time.
     first_at: Duration,
     count: u32,
+    /// The same two values for those since the last forced cut. Only they can end the job.
+    unforced: Option<(Duration, u32)>,
     /// The age of `first_at` at the last warning.
     warned_age: Duration,
 }
@@ -41,8 +44,22 @@ impl Worker {
         open.ranks.iter_mut().for_each(|cut| cut.progress = CutProgress::Preparing);
         let processes = self.ranks.iter().flat_map(|rank| &rank.process);
         processes.flat_map(|process| process.get_control()).for_each(|control| {
+            control.late_cut.is_late.store(false, Relaxed);
+            control.late_cut.is_forced.store(false, Relaxed);
+            control.late_cut.partial_collective.store(None);
             control.set_cut_requested(true);
         });
+        let epoch = self.get_open_epoch().epoch;
+        self.late_cuts.record_request(epoch, self.get_run_time());
+    }
+
+    /// Returns whether the cut of `epoch` is requested, and no local rank has answered.
+    pub(crate) fn is_cut_pending(&self, epoch: Epoch) -> bool {
+        self.checkpoints.open.as_ref().is_some_and(|open| open.epoch == epoch)
+            && self
+                .ranks
+                .iter()
+                .all(|rank| rank.get_control().is_some_and(|it| it.is_cut_requested()))
     }
 
     pub(crate) fn finish_preparation(
@@ -67,24 +84,33 @@ impl Worker {
         if !matches!(open.phase, Phase::Snapshotting) {
             return;
         }
+        // A forced cut can fall where the program holds what it never holds in an MPI call.
+        let epoch = open.epoch;
+        let is_forced = self.late_cuts.is_forced(epoch);
         let reason = format!("rank {} {obstacle}", self.ranks[index].rank);
         let now = self.get_run_time();
         let refusals = self.checkpoints.refusals.get_or_insert(Refusals {
             first_at: now,
             count: 0,
+            unforced: None,
             warned_age: Duration::ZERO,
         });
         refusals.count += 1;
+        if is_forced {
+            refusals.unforced = None;
+        } else {
+            refusals.unforced.get_or_insert((now, 0)).1 += 1;
+        }
         let age = now - refusals.first_at;
         let timeout =
             if is_transient { TRANSIENT_OBSTACLE_TIMEOUT } else { LASTING_OBSTACLE_TIMEOUT };
+        let is_lasting =
+            |(first_at, count)| count >= MIN_REFUSAL_COUNT && now >= first_at + timeout;
+        if !self.checkpoints.has_useful_epoch && refusals.unforced.is_some_and(is_lasting) {
+            return self.context.emit_misconfiguration(format!("no image can be saved: {reason}"));
+        }
         if refusals.count >= MIN_REFUSAL_COUNT && age >= timeout.max(2 * refusals.warned_age) {
             refusals.warned_age = age;
-            if !self.checkpoints.has_useful_epoch {
-                return self
-                    .context
-                    .emit_misconfiguration(format!("no image can be saved: {reason}"));
-            }
             (self.context.config.stderr_sink)(format!(
                 "respare: WARNING: protection is aging; every checkpoint of the last {age:.1?} was \
                  refused, and a failure would repeat all work since the last saved epoch: {reason}"
@@ -117,6 +143,7 @@ impl Worker {
     /// no work, and says nothing about the state that the program holds while it computes.
     pub(super) fn record_commit(&mut self, is_requested: bool) {
         self.checkpoints.refusals = None;
+        self.late_cuts.record_commit(self.get_run_time());
         self.checkpoints.has_useful_epoch |= !is_requested || self.checkpoints.has_saved_shard;
     }
 }

@@ -15,10 +15,10 @@ use respare_rank_ipc::{MonotonicTime, NO_LIMIT};
 use respare_shard::{Manifest, Part, PartLabel, Shard, SlotList};
 use respare_types::ranks::{CheckpointMode, GenerationPlan, MessageCount};
 use respare_types::{Epoch, Rank, Step};
-use tempfile::TempDir;
 
 pub(crate) use self::cut::CutVote;
 use crate::SharedShard;
+use crate::budget::MemoryUsage;
 use crate::generation::Worker;
 
 /// The assumed time from `CallLimit` to `TakeSnapshot` until it has been measured.
@@ -41,7 +41,12 @@ pub(crate) struct Checkpoints {
     /// Its snapshots, with which the next ones share slots. Only the shard keeps them in memory.
     saved_snapshots: HashMap<Rank, Weak<SlotList>>,
     /// Whether a saved epoch holds any of the program's work.
-    has_useful_epoch: bool,
+    pub has_useful_epoch: bool,
+    pub memory: MemoryUsage,
+    /// The length of the saved snapshots before packing, if this generation has saved them.
+    pub saved_state_bytes: Option<u64>,
+    /// Whether an epoch has lacked memory since the last saved one.
+    has_memory_shortage: bool,
     refusals: Option<image_cut::Refusals>,
     /// Whether the agent has stopped running ranks. No further snapshot is then reported.
     pub was_paused: bool,
@@ -60,6 +65,9 @@ impl Checkpoints {
             saved_manifest: None,
             saved_snapshots: HashMap::new(),
             has_useful_epoch: plan.resume.is_some(),
+            memory: MemoryUsage::UNMEASURED,
+            saved_state_bytes: None,
+            has_memory_shortage: false,
             refusals: None,
             was_paused: false,
         }
@@ -171,7 +179,7 @@ struct RankCut {
 enum CutProgress {
     #[default]
     Approaching,
-    WritingFiles(TempDir),
+    WritingFiles,
     /// The rank makes MPI quiescent together with the others, and lists its state.
     Preparing,
     AwaitingBuffer,
@@ -255,7 +263,7 @@ impl Worker {
 
     pub(crate) fn is_taking_snapshot(&self, index: usize) -> bool {
         self.is_held_by_epoch(index)
-            || matches!(self.get_cut_progress(index), Some(CutProgress::WritingFiles(_)))
+            || matches!(self.get_cut_progress(index), Some(CutProgress::WritingFiles))
     }
 
     /// Returns whether a rank has begun to record its state, for a shard that is still incomplete.

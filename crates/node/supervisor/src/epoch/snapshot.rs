@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use respare_coding::SegmentTable;
+use respare_coding::{PackingIndex, SegmentTable};
 use respare_rank_ipc::{LiveSnapshot, MonotonicTime, SupervisorMessage};
-use respare_shard::{LiveMemory, Manifest, Part, PartLabel, Shard};
+use respare_shard::{AllocationError, LiveMemory, Manifest, Part, PartLabel, Shard};
 use respare_types::ranks::{
-    CheckpointMode, RankEvent, RankFailureKind, SnapshotKind, SnapshotSummary,
+    CheckpointMode, MemoryShortage, RankEvent, RankFailureKind, SnapshotKind, SnapshotSummary,
 };
 use respare_types::{Epoch, Rank, Step};
 
@@ -49,7 +49,10 @@ impl Worker {
         }
         if has_unconfirmed_termination {
             self.refuse_snapshot("the ranks of one node have received SIGTERM".into());
+        } else if let Some(shortage) = self.find_commit_shortage() {
+            self.refuse_for_memory(shortage);
         } else {
+            let open = self.get_open_epoch();
             open.phase = Phase::Sealing;
             let epoch = open.epoch;
             match open.mode {
@@ -116,7 +119,9 @@ impl Worker {
                     let path = directory.path().to_owned();
                     self.ranks[index]
                         .send(&SupervisorMessage::WriteRestartFiles { directory: path }, None);
-                    CutProgress::WritingFiles(directory)
+                    let process = self.ranks[index].process.as_mut().expect("the rank runs");
+                    process.restart_directory = Some(directory);
+                    CutProgress::WritingFiles
                 }
                 Err(error) => {
                     self.context.emit_node_fault(error);
@@ -127,13 +132,12 @@ impl Worker {
 
     pub(crate) fn collect_restart_files(&mut self, index: usize, is_valid: bool) {
         let rank = self.ranks[index].rank;
+        let directory =
+            self.ranks[index].process.as_mut().and_then(|it| it.restart_directory.take());
+        let directory = directory.expect("the rank was asked for restart files");
         let open = self.get_open_epoch();
-        let (epoch, progress) = (open.epoch, &mut open.ranks[index].progress);
-        let CutProgress::WritingFiles(directory) =
-            std::mem::replace(progress, CutProgress::AwaitingBuffer)
-        else {
-            unreachable!("rank {rank} was not asked for restart files");
-        };
+        let epoch = open.epoch;
+        open.ranks[index].progress = CutProgress::AwaitingBuffer;
         if let Phase::Draining = open.phase {
             return;
         }
@@ -171,29 +175,65 @@ impl Worker {
     }
 
     fn request_snapshot(&mut self, index: usize) {
-        let OpenEpoch { epoch, mode, must_wait, background_fits, .. } = *self.get_open_epoch();
-        if !self.is_within_budget(mode) {
-            // State can move between ranks, so a sum with sizes of the previous cut proves nothing.
-            let has_old_size = |cut: &RankCut| {
-                matches!(cut.progress, CutProgress::Approaching | CutProgress::Preparing)
-                    || cut.restart_files.is_none()
+        let open = self.get_open_epoch();
+        let OpenEpoch { epoch, mode, must_wait, background_fits, .. } = *open;
+        // State can move between ranks, so a sum with sizes of the previous cut proves nothing.
+        let has_old_size = open.ranks.iter().any(|cut| {
+            matches!(cut.progress, CutProgress::Approaching | CutProgress::Preparing)
+                || cut.restart_files.is_none()
+        });
+        if mode == CheckpointMode::Background {
+            return match self.find_shortage(mode, 2 * self.sum_state_bytes()) {
+                None => self.request_copy(index, must_wait),
+                Some(_) if has_old_size => {}
+                Some(_) if background_fits => {
+                    self.refuse_snapshot("the state has outgrown background mode".into())
+                }
+                Some(shortage) => self.refuse_for_memory(shortage),
             };
-            if self.get_open_epoch().ranks.iter().any(has_old_size) {
-                return;
-            }
-            if background_fits && mode == CheckpointMode::Background {
-                return self.refuse_snapshot("the state has outgrown background mode".into());
-            }
-            self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
-            return self.report_exceeded_budget(mode);
         }
-        match mode {
-            CheckpointMode::Background => self.request_copy(index, must_wait),
-            CheckpointMode::Blocking => {
-                self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
-                self.ranks[index].send(&SupervisorMessage::DescribeSnapshot { epoch }, None);
-            }
+        let uses_images = self.ranks[index].uses_images;
+        if uses_images && has_old_size {
+            return;
         }
+        let message = match uses_images && self.needs_packing() {
+            true => SupervisorMessage::DescribePackedSnapshot { epoch },
+            false => SupervisorMessage::DescribeSnapshot { epoch },
+        };
+        self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
+        self.ranks[index].send(&message, None);
+    }
+
+    /// A blocking epoch allocates after its commit, when a failure would lose the shard.
+    fn find_commit_shortage(&mut self) -> Option<MemoryShortage> {
+        let open =
+            Some(self.get_open_epoch()).filter(|open| open.mode == CheckpointMode::Blocking)?;
+        let snapshots = open.ranks.iter().flat_map(|cut| &cut.snapshot);
+        let buffer_bytes = snapshots.map(|part| part.get_manifest().length as u64).sum();
+        self.measure_memory();
+        self.find_shortage(CheckpointMode::Blocking, buffer_bytes)
+    }
+
+    /// Refuses the open epoch if the rank waits for the buffer that `error` concerns.
+    pub(crate) fn refuse_missing_buffer(&mut self, index: usize, error: &AllocationError) {
+        let is_snapshotting =
+            matches!(self.checkpoints.open, Some(OpenEpoch { phase: Phase::Snapshotting, .. }));
+        if is_snapshotting && let Some(CutProgress::AwaitingBuffer) = self.get_cut_progress(index) {
+            self.refuse_snapshot(error.to_string());
+        }
+    }
+
+    fn refuse_for_memory(&mut self, shortage: MemoryShortage) {
+        let reason = format!("node {}: {}", self.context.config.node, shortage.reason);
+        if !std::mem::replace(&mut self.checkpoints.has_memory_shortage, true) && !shortage.is_fatal
+        {
+            (self.context.config.stderr_sink)(format!(
+                "respare: WARNING: protection is aging; a failure would repeat all work since the \
+                 last saved epoch, and the program is asked to stop if this lasts: {reason}"
+            ));
+        }
+        self.context.emit_event(RankEvent::MemoryExceeded(shortage));
+        self.refuse_snapshot(reason);
     }
 
     /// Lends a buffer to a rank in `CutProgress::AwaitingBuffer`, if one is ready.
@@ -229,7 +269,7 @@ impl Worker {
         let buffer = rank.process.as_mut().and_then(|process| process.lent_buffer.take());
         let buffer = buffer.expect("the rank was asked for a copy");
         let label = PartLabel::Snapshot(rank.rank);
-        let snapshot = Part::from_loan(label, buffer, rank.size.total_bytes, table);
+        let snapshot = Part::from_loan(label, buffer, self.get_copy_length(index), table);
         if self.is_committing() {
             return self.finish_commit_copy(index, snapshot);
         }
@@ -245,11 +285,16 @@ impl Worker {
         }
     }
 
-    pub(crate) fn store_live_snapshot(&mut self, index: usize, snapshot: LiveSnapshot) {
+    pub(crate) fn store_live_snapshot(
+        &mut self,
+        index: usize,
+        snapshot: LiveSnapshot,
+        packing: PackingIndex,
+    ) {
         let LiveSnapshot { header, ranges, checksums, started_at } = snapshot;
         let rank = &self.ranks[index];
         let pid = rank.process.as_ref().expect("the rank runs").get_rank_pid();
-        let memory = LiveMemory::new(pid, header, ranges);
+        let memory = LiveMemory::new(pid, header, ranges).with_packing(packing);
         let part = Part::from_live_memory(PartLabel::Snapshot(rank.rank), memory, checksums);
         // Otherwise every epoch would fail in its transfer, with no hint at the cause.
         let last_byte = part.get_manifest().length - 1..part.get_manifest().length;
@@ -303,7 +348,9 @@ impl Worker {
         let ranks = self.ranks.iter().take(open.ranks.len());
         let mut controls = ranks.clone().filter_map(|rank| rank.process.as_ref()?.get_control());
         let has_left_barrier = controls.any(|control| control.has_left_barrier.load(SeqCst));
-        let part_lengths = open.iterate_state_parts().map(|part| part.get_manifest().length);
+        let part_lengths = Vec::from_iter(
+            open.iterate_state_parts().map(|part| part.get_manifest().length as u64),
+        );
         let stall = stalls.max().unwrap_or_default() + output_stall;
         let summary = SnapshotSummary {
             step: shard.get_step(),
@@ -312,7 +359,8 @@ impl Worker {
                 .map(|rank| (rank.size.region_bytes + rank.restart_file_bytes) as u64)
                 .sum(),
             snapshot,
-            max_part_bytes: part_lengths.max().unwrap_or(0) as u64,
+            stored_bytes: part_lengths.iter().sum(),
+            max_part_bytes: part_lengths.into_iter().max().unwrap_or(0),
             stall,
             age: now.duration_since(first_copy_at),
             previous_slowdown: self.checkpoints.slowdown.record_stall(stall),

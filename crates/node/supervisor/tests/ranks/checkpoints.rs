@@ -94,7 +94,7 @@ fn discards_at_any_point_lose_nothing() {
             0 => drop(cluster.hold_ranks()),
             1 => {
                 cluster.epoch.0 += 1;
-                cluster.broadcast(RankCommand::HoldRanks { epoch: cluster.epoch });
+                cluster.broadcast(RankCommand::HoldRanks { epoch: cluster.epoch, interval: None });
             }
             2 => {
                 cluster.request_snapshots(mode, round % 3 == 0, 0);
@@ -205,16 +205,24 @@ fn unequal_steps_are_an_error() {
 fn memory_budget_limits_the_mode() {
     // The two ranks of node 0 have 350,001 bytes of state at step 0.
     let mut cluster = Cluster::start(&["safe"], |config| config.memory_budget_bytes = 800_000);
-    cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1) });
+    cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1), interval: None });
     assert!(
         !wait_for!(cluster.nodes[0], RankEvent::CallLimit { background_fits, .. } => background_fits)
     );
 
     let mut cluster = Cluster::start(&["safe"], |config| config.memory_budget_bytes = 600_000);
-    cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1) });
-    let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
+    cluster.broadcast(RankCommand::HoldRanks { epoch: respare_types::Epoch(1), interval: None });
+    let nodes = cluster.nodes.iter_mut();
+    let calls = nodes.map(|node| wait_for!(node, RankEvent::CallLimit { call, .. } => call));
+    let (call, mode) = (calls.max().unwrap(), respare_types::ranks::CheckpointMode::Blocking);
+    let cut = respare_types::ranks::Cut::AtCall { call, mode, wait: false, requests_stop: false };
+    cluster.broadcast(RankCommand::TakeSnapshot { epoch: respare_types::Epoch(1), cut });
+    let shortage = wait_for!(cluster.nodes[0], RankEvent::MemoryExceeded(shortage) => shortage);
+    let message = shortage.reason;
     assert!(
-        message.contains("not enough memory") && message.contains("--ranks-per-node"),
+        shortage.is_fatal
+            && message.contains("not enough memory")
+            && message.contains("--ranks-per-node"),
         "{message}"
     );
 }

@@ -111,6 +111,7 @@ impl Cluster {
             failure_timeout: TIMEOUT,
             step_timeout: None,
             memory_budget_bytes: u64::MAX,
+            has_memory_kill: Default::default(),
             checkpoint_mode: None,
             snapshot: Some(respare_types::ranks::SnapshotKind::Regions),
             is_single_stepping: false,
@@ -186,7 +187,7 @@ impl Cluster {
     /// Opens an epoch and returns its earliest cut.
     pub fn hold_ranks(&mut self) -> u64 {
         self.epoch.0 += 1;
-        self.broadcast(RankCommand::HoldRanks { epoch: self.epoch });
+        self.broadcast(RankCommand::HoldRanks { epoch: self.epoch, interval: None });
         let get_limit = |node: &mut Node| wait_for!(node, RankEvent::CallLimit { epoch, call, .. } if epoch == self.epoch => call);
         self.nodes.iter_mut().map(get_limit).max().unwrap()
     }

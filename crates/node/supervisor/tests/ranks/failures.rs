@@ -4,9 +4,9 @@ use std::fs;
 use std::time::Duration;
 
 use respare_supervisor::SupervisorConfig;
-use respare_types::ranks::CheckpointMode::Background;
-use respare_types::ranks::RankEvent;
-use respare_types::ranks::RankFailureKind::{Crashed, Errored, Killed};
+use respare_types::ranks::CheckpointMode::{Background, Blocking};
+use respare_types::ranks::RankFailureKind::{Crashed, Errored, Interrupted, Killed};
+use respare_types::ranks::{RankCommand, RankEvent};
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, send_signal, wait_for, wait_until};
@@ -18,6 +18,7 @@ pub fn list_trials() -> Vec<libtest_mimic::Trial> {
         exits_are_classified,
         signal_is_noticed_through_a_wrapper,
         stopped_rank_is_killed,
+        ranks_that_were_paused_in_a_blocking_epoch_stay_in_their_cut,
         hung_rank_reaches_the_step_timeout,
         hung_rank_that_ignores_a_rollback_is_relaunched,
         broken_channel_is_reported,
@@ -53,7 +54,7 @@ fn exits_are_classified() {
 fn signal_is_noticed_through_a_wrapper() {
     let mut cluster =
         Cluster::start(&["safe", "signal"], |config| wrap_in_shell(config, r#""$@"; true"#));
-    cluster.save_epoch(respare_types::ranks::CheckpointMode::Blocking, 0);
+    cluster.save_epoch(Blocking, 0);
     assert_eq!(cluster.nodes[0].wait_for_failure().kind, Crashed);
     cluster.roll_back();
     cluster.stop_and_check_output();
@@ -68,6 +69,24 @@ fn stopped_rank_is_killed() {
     assert!(failure.description.starts_with("was stopped"));
     cluster.roll_back();
     cluster.stop_and_check_output();
+}
+
+fn ranks_that_were_paused_in_a_blocking_epoch_stay_in_their_cut() {
+    let mut cluster =
+        Cluster::start(&["raw"], |config| config.failure_timeout = Duration::from_secs(2));
+    cluster.save_epoch(Background, 0);
+    cluster.request_snapshots(Blocking, false, 5);
+    let (shards, epoch) = (cluster.wait_for_snapshots(), cluster.epoch);
+    for (node, expected_shard) in cluster.nodes.iter_mut().zip(shards) {
+        node.supervisor.set_ranks_paused(true);
+        assert_eq!(node.wait_for_failure().kind, Interrupted);
+        node.supervisor.set_ranks_paused(false);
+        node.supervisor.send(RankCommand::CommitSnapshot { epoch, stop_requested: false });
+        let shard = wait_for!(node, RankEvent::SnapshotCommitted { shard, .. } => shard);
+        assert_eq!(shard.get_digest(), expected_shard.get_digest());
+    }
+    // These ranks do not communicate, so they would never stall outside the cut.
+    wait_for!(cluster.nodes[0], RankEvent::Stalled { .. } => ());
 }
 
 fn hung_rank_reaches_the_step_timeout() {

@@ -113,6 +113,7 @@ pub fn create_request(
         base_shards: Vec::new(),
         expected_digest,
         paced_duration: None,
+        pieces: None,
     }
 }
 

@@ -122,11 +122,14 @@ fn mpi_writes_in_the_spool_directory_of_the_launcher() -> Result<()> {
     );
     let command = command.with_option("--mpi-launcher", launcher);
     let reference = command.clone().with_option("--checkpoint-interval", "never").run(TIMEOUT)?;
-    workspace.run_under_kills(&command)?.check_identical(&reference)?;
-    // A staged file of a restored generation would not be there.
+    for snapshot in ["image", "regions"] {
+        let command = command.clone().with_option("--snapshot", snapshot);
+        workspace.run_under_kills(&command)?.check_identical(&reference)?;
+    }
+    // Only regions repeat the script. A staged file of a restored generation would not be there.
     let directories = std::fs::read_dir(&spools)?.flatten();
     let used_count = directories.filter(|it| it.path().join("pmi_attribs").exists()).count();
-    assert!(used_count >= 3, "only {used_count} launches have written pmi_attribs");
+    assert!(used_count >= 4, "only {used_count} launches have written pmi_attribs");
     Ok(())
 }
 

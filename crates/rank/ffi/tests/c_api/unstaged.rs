@@ -130,12 +130,13 @@ fn path_in_output_directory_never_changes_an_input() -> Result<()> {
 }
 
 #[test]
-fn only_stdout_through_a_pipeline_is_refused() -> Result<()> {
+fn regions_refuse_only_stdout_through_a_pipeline() -> Result<()> {
     let workspace = Workspace::create()?;
     let program = workspace.compile_program("cc", "output_append.c")?;
     let run_script = |redirection| {
         let script = format!("{} result 0 {redirection}", program.display());
-        workspace.create_job("sh", 1)?.with_arguments(["-c", &script]).run(TIMEOUT)
+        let command = workspace.create_job("sh", 1)?.with_option("--snapshot", "regions");
+        command.with_arguments(["-c", &script]).run(TIMEOUT)
     };
     for redirection in ["", "> log", "> /dev/null"] {
         run_script(redirection)?.check_success()?;

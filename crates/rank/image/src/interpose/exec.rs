@@ -1,14 +1,20 @@
 //! Gives `getenv`, and the programs that a restored process executes, the variables of this generation.
+//! `exec` also ignores the suspension signal until the new program can handle it.
 //!
 //! `exec` runs after `vfork`, or after a `fork` of several threads, so it takes no lock.
 
 use std::ffi::{CStr, c_char, c_long};
 use std::io;
 
+use respare_image_abi::signal_action::{SUSPENSION_SIGNAL, SignalAction};
 use respare_image_abi::system_call::{check_result, invoke};
 use respare_image_abi::{find_jump_target, patch_function_entries};
+use respare_rank_ipc::environment::PROCESS_IDS;
 
-use crate::environment::{find_substitute, find_substitute_value, has_substitutions};
+use super::identity::find_process_id_variable;
+use crate::environment::{
+    find_substitute, find_substitute_value, has_substitutions, split_variable,
+};
 
 /// The index of the environment among the arguments of `execveat`.
 const ENVIRONMENT_INDEX: usize = 3;
@@ -24,8 +30,7 @@ type SystemCall = unsafe extern "C" fn(c_long, &[usize; 6]) -> c_long;
 pub fn redirect_execve() -> io::Result<()> {
     // SAFETY: the entry is that of `execve`, and the target has its signature.
     unsafe {
-        let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
-        let entry = libc::dlsym(library, c"execve".as_ptr()) as usize;
+        let entry = super::find_libc_entry(c"execve");
         match find_jump_target(entry) {
             Some(_) => Ok(()),
             None => patch_function_entries(&[(entry, enter_execve as *const () as usize)]),
@@ -52,28 +57,43 @@ fn set_error(error: io::Error) -> c_long {
 /// Passes `execveat` to `call`, with a copy of the environment in `arguments`.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn respare_call_execveat(arguments: &[usize; 6], call: SystemCall) -> c_long {
+    let action = SignalAction::read(SUSPENSION_SIGNAL);
+    // SAFETY: the application keeps the contract of `execveat`, and the process has had `action`.
+    unsafe {
+        SignalAction { handler: libc::SIG_IGN, ..action }.install(SUSPENSION_SIGNAL);
+        let result = call_with_substitutes(arguments, call);
+        action.install(SUSPENSION_SIGNAL);
+        result
+    }
+}
+
+unsafe fn call_with_substitutes(arguments: &[usize; 6], call: SystemCall) -> c_long {
     let variables = arguments[ENVIRONMENT_INDEX] as *const Variable;
     // SAFETY: `variables` is null or an array of strings that ends with a null pointer. The mapping
     // replaces none, and has a slot for each element.
     unsafe {
-        if variables.is_null() || !has_substitutions() {
+        let id_variable = find_process_id_variable();
+        if variables.is_null() || !has_substitutions() && id_variable.is_none() {
             return call(libc::SYS_execveat, arguments);
         }
         let count = (0..).take_while(|&index| !variables.add(index).read().is_null()).count();
         let call_with_copy = |slots: *mut Variable| {
-            for index in 0..count {
-                let variable = CStr::from_ptr(variables.add(index).read());
-                slots.add(index).write(find_substitute(variable).unwrap_or(variable).as_ptr());
+            let entries = (0..count).map(|index| CStr::from_ptr(variables.add(index).read()));
+            let entries = entries.filter(|entry| split_variable(entry).0 != PROCESS_IDS.as_bytes());
+            let entries = entries.map(|entry| find_substitute(entry).unwrap_or(entry));
+            for (index, entry) in entries.chain(id_variable).enumerate() {
+                slots.add(index).write(entry.as_ptr());
             }
             let mut arguments = *arguments;
             arguments[ENVIRONMENT_INDEX] = slots as usize;
             call(libc::SYS_execveat, &arguments)
         };
-        if count < MAX_STACK_SLOT_COUNT {
+        let slot_count = count + 2;
+        if slot_count <= MAX_STACK_SLOT_COUNT {
             return call_with_copy([std::ptr::null(); MAX_STACK_SLOT_COUNT].as_mut_ptr());
         }
         // After `vfork`, a successful call leaves this mapping in the parent.
-        let length = (count + 1) * size_of::<Variable>();
+        let length = slot_count * size_of::<Variable>();
         let protection = (libc::PROT_READ | libc::PROT_WRITE) as usize;
         let flags = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS) as usize;
         let mapping =

@@ -3,25 +3,27 @@
 //! kernel's.
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_long, c_void};
+use std::ffi::{CStr, CString, c_int, c_long, c_void};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicUsize};
 
 use libc::pid_t;
-use respare_image_abi::ProcessIdChange;
 use respare_image_abi::system_call::{get_process_id, get_thread_id, invoke};
+use respare_image_abi::{
+    GENERATION_ID_STEP, ProcessIdChange, find_application_id, find_tree_kernel_id,
+};
+use respare_rank_ipc::environment;
 
-use super::{get_record, get_restore_count};
+use super::{get_record, get_restore_count, read_adjusted};
 use crate::CriticalSection;
 
-/// It is added to the id of a thread that starts after a restore, which could equal a saved id.
-/// Linux's ids are below it.
-const GENERATION_ID_STEP: pid_t = 1 << 22;
 const MAX_GENERATION_COUNT: u32 = (pid_t::MAX / GENERATION_ID_STEP) as u32;
 const MAX_THREAD_COUNT: usize = 1 << 14;
 
 /// Null before the first restore. Each restore leaks a small table, so that readers need no lock.
-static PROCESS_IDS: AtomicPtr<Vec<ProcessIdChange>> = AtomicPtr::new(std::ptr::null_mut());
+static PROCESS_IDS: AtomicPtr<ProcessIdTable> = AtomicPtr::new(std::ptr::null_mut());
+/// The kernel's id of the process that was last restored from this memory.
+static RESTORED_PROCESS_ID: AtomicI32 = AtomicI32::new(0);
 /// The application's and the kernel's id of each thread that the last restore has recreated.
 static THREAD_IDS: [[AtomicI32; 2]; MAX_THREAD_COUNT] =
     [const { [const { AtomicI32::new(0) }; _] }; _];
@@ -30,6 +32,14 @@ static RECREATED_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// Its value at the last cut, and at the cut that the process was restored from.
 static SAVED_COUNT: AtomicUsize = AtomicUsize::new(0);
 static RESTORED_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+struct ProcessIdTable {
+    changes: Vec<ProcessIdChange>,
+    /// Those of the generation that has saved the process.
+    previous_changes: &'static [ProcessIdChange],
+    /// Passes the changes of the tree to another program.
+    variable: Option<CString>,
+}
 
 pub struct ThreadIdentity {
     /// 0 until it is needed.
@@ -67,15 +77,43 @@ impl ThreadIdentity {
     }
 }
 
-/// The first entry is the rank's own.
-fn get_process_id_changes() -> &'static [ProcessIdChange] {
+fn find_table() -> Option<&'static ProcessIdTable> {
     // SAFETY: a table is never changed or freed.
-    unsafe { PROCESS_IDS.load(Relaxed).as_ref() }.map_or(&[], Vec::as_slice)
+    unsafe { PROCESS_IDS.load(Relaxed).as_ref() }
+}
+
+fn get_process_id_changes() -> &'static [ProcessIdChange] {
+    find_table().map_or(&[], |table| &table.changes)
+}
+
+/// Returns the variable from which a new program learns the ids of its tree, as `NAME=VALUE`.
+pub fn find_process_id_variable() -> Option<&'static CStr> {
+    find_table()?.variable.as_deref()
+}
+
+fn install_table(changes: Vec<ProcessIdChange>) {
+    let tree_changes = changes.iter().filter(|change| change.is_in_tree);
+    let pairs = Vec::from_iter(tree_changes.map(|change| format!("{}:{}", change.old, change.new)));
+    let variable = CString::new(format!("{}={}", environment::PROCESS_IDS, pairs.join(",")));
+    let variable = variable.ok().filter(|_| !pairs.is_empty());
+    let table = ProcessIdTable { changes, previous_changes: get_process_id_changes(), variable };
+    PROCESS_IDS.store(Box::into_raw(Box::new(table)), Relaxed);
+}
+
+/// Takes over the result of [`find_process_id_variable`] in the process that has executed this program.
+pub fn inherit_process_ids() {
+    let parse_change = |pair: &str| {
+        let (old, new) = pair.split_once(':')?;
+        Some(ProcessIdChange { old: old.parse().ok()?, new: new.parse().ok()?, is_in_tree: true })
+    };
+    if let Some(text) = crate::environment::find_initial_value(environment::PROCESS_IDS) {
+        install_table(text.to_string_lossy().split(',').filter_map(parse_change).collect());
+    }
 }
 
 /// It is `false` in a child, also in one of `vfork`.
 fn is_restored_process() -> bool {
-    get_restore_count() > 0 && get_process_id_changes()[0].new == get_process_id()
+    get_restore_count() > 0 && RESTORED_PROCESS_ID.load(Relaxed) == get_process_id()
 }
 
 fn get_application_process_id() -> pid_t {
@@ -83,19 +121,42 @@ fn get_application_process_id() -> pid_t {
     convert_to_application(get_process_id())
 }
 
-fn convert_to_application(process_id: pid_t) -> pid_t {
-    let change = get_process_id_changes().iter().find(|change| change.new == process_id);
-    change.map_or(process_id, |change| change.old)
+pub fn convert_to_application(process_id: pid_t) -> pid_t {
+    find_application_id(get_process_id_changes(), process_id)
+}
+
+/// Translates the `result` of a call that began after `restore_count` restores. If another has followed,
+/// the kernel can have returned before or after the cut, and `is_current` tells which.
+pub fn convert_child_id(result: pid_t, restore_count: u32, is_current: fn(pid_t) -> bool) -> pid_t {
+    let convert_result = || match find_table() {
+        Some(table) if get_restore_count() != restore_count && !is_current(result) => {
+            find_application_id(table.previous_changes, result)
+        }
+        _ => convert_to_application(result),
+    };
+    if result > 0 { read_adjusted(convert_result, |id| id) } else { result }
+}
+
+/// Returns whether the last restore has created a process with the kernel's `process_id`.
+pub fn is_recreated(process_id: pid_t) -> bool {
+    get_process_id_changes().iter().any(|change| change.new == process_id)
+}
+
+/// Returns `si_pid`.
+pub fn get_sender_field(information: &mut libc::siginfo_t) -> &mut pid_t {
+    /// Its index among the integers of the structure.
+    const SENDER_INDEX: usize = 4;
+    // SAFETY: the structure consists of integers.
+    unsafe { &mut *std::ptr::from_mut(information).cast::<pid_t>().add(SENDER_INDEX) }
 }
 
 /// Returns `information` with the id that the application knows for the sender of a signal. It
 /// uses no thread-local storage.
 pub fn translate_sender(mut information: libc::siginfo_t) -> libc::siginfo_t {
-    /// The index of `si_pid` among the integers of the structure.
-    const SENDER_INDEX: usize = 4;
-    if matches!(information.si_code, libc::SI_USER | libc::SI_QUEUE | libc::SI_TKILL) {
-        // SAFETY: with these codes the field exists.
-        let sender = unsafe { &mut *(&raw mut information).cast::<pid_t>().add(SENDER_INDEX) };
+    if matches!(information.si_code, libc::SI_USER | libc::SI_QUEUE | libc::SI_TKILL)
+        || information.si_signo == libc::SIGCHLD
+    {
+        let sender = get_sender_field(&mut information);
         *sender = convert_to_application(*sender);
     }
     information
@@ -106,20 +167,29 @@ pub fn save_thread_count() {
 }
 
 pub fn restore_process_ids(changes: &[ProcessIdChange]) {
-    PROCESS_IDS.store(Box::into_raw(Box::new(changes.to_vec())), Relaxed);
+    install_table(changes.to_vec());
+    RESTORED_PROCESS_ID.store(get_process_id(), Relaxed);
     RESTORED_COUNT.store(SAVED_COUNT.load(Relaxed), Relaxed);
 }
 
 /// A new child can get the id that the application has for a rank.
-fn is_child(process_id: pid_t) -> bool {
+pub fn is_child(process_id: pid_t) -> bool {
     let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
     let arguments = [libc::P_PID as usize, process_id as usize, 0, options as usize, 0];
     // SAFETY: the call accesses no memory.
     unsafe { invoke(libc::SYS_waitid, arguments) == 0 }
 }
 
-/// Translates the id of a rank or of its parent, and passes on any other.
+/// Like [`convert_process_id`]. A negative id is that of a process group.
+pub fn convert_signed_id(id: pid_t) -> pid_t {
+    if id < -1 { -convert_process_id(id.saturating_neg()) } else { convert_process_id(id) }
+}
+
+/// Translates the id of a rank, of its parent or of a member, and passes on any other.
 fn convert_process_id(id: pid_t) -> pid_t {
+    if let Some(kernel_id) = find_tree_kernel_id(get_process_id_changes(), id) {
+        return kernel_id;
+    }
     let change = get_process_id_changes().iter().find(|change| change.old == id);
     let is_own_id = || !is_restored_process() && id == get_process_id();
     change.filter(|_| !is_own_id() && !is_child(id)).map_or(id, |change| change.new)
@@ -240,9 +310,7 @@ interpose! {
     fn getppid() -> pid_t = |next| convert_to_application(next());
     fn gettid() -> pid_t = |_next| get_record().identity.get_application_id();
 
-    // A negative id is that of a process group.
-    fn kill(id: pid_t, signal: c_int) -> c_int
-        = |next| next(if id < -1 { -convert_process_id(id.saturating_neg()) } else { convert_process_id(id) }, signal);
+    fn kill(id: pid_t, signal: c_int) -> c_int = |next| next(convert_signed_id(id), signal);
     fn sigqueue(id: pid_t, signal: c_int, value: usize) -> c_int
         = |next| next(convert_process_id(id), signal, value);
     fn tgkill(process: pid_t, thread: pid_t, signal: c_int) -> c_int

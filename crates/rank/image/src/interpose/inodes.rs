@@ -27,8 +27,6 @@ pub fn apply_changes(changes: &[InodeChange]) {
     let apply = APPLY_FUNCTION.get().expect("no image is saved without it");
     // SAFETY: the function only reads `changes`.
     if unsafe { apply(changes.as_ptr(), changes.len()) } != 0 {
-        crate::lower::with_lower_half(|lower_half| {
-            lower_half.fail_restore("has no memory for its inode numbers")
-        });
+        crate::process::fail_restore("has no memory for its inode numbers");
     }
 }

@@ -6,11 +6,14 @@
 
 use std::ffi::{c_int, c_long};
 use std::mem::offset_of;
+use std::os::fd::BorrowedFd;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 use libc::{DIR, dirent64};
+
+use super::process_files::{convert_entry, lists_changed_ids};
 
 /// The stream of a higher descriptor is read as usual, and refuses cuts while it is partly read.
 const MAX_DESCRIPTOR_COUNT: usize = 1 << 16;
@@ -54,6 +57,7 @@ unsafe fn read_listing(stream: *mut DIR) -> *mut Listing {
         if memory.is_null() {
             return null_mut();
         }
+        let has_changed_ids = lists_changed_ids(BorrowedFd::borrow_raw(libc::dirfd(stream)));
         let error = loop {
             errno::set_errno(errno::Errno(0));
             let entry = get_libc_reader()(stream);
@@ -72,7 +76,10 @@ unsafe fn read_listing(stream: *mut DIR) -> *mut Listing {
             }
             let copy = memory.add(end_position);
             copy.copy_from_nonoverlapping(entry.cast(), entry_bytes);
-            end_position += entry_bytes;
+            if has_changed_ids {
+                convert_entry(&mut *copy.cast());
+            }
+            end_position += usize::from((*copy.cast::<dirent64>()).d_reclen);
             (*copy.cast::<dirent64>()).d_off = (end_position - start) as i64;
         };
         errno::set_errno(saved_errno);

@@ -213,7 +213,7 @@ pub fn find_loader_state() {
 }
 
 /// The loader locks its mutexes through internal calls.
-fn is_loader_locked() -> bool {
+pub fn is_loader_locked() -> bool {
     let Some(state) = LOADER_STATE.get() else { return false };
     (state.start..state.end - size_of::<Mutex>()).step_by(8).any(|address| {
         // SAFETY: the bytes lie in `_rtld_global`, and signal 0 only tests for the thread.

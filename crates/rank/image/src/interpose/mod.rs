@@ -36,31 +36,38 @@ macro_rules! interpose {
     )*};
 }
 
+mod children;
 mod clocks;
 mod deadlines;
 mod dumpable_flag;
 mod exec;
+mod executable_link;
 mod identity;
 mod inodes;
 mod listings;
 mod lock_owners;
 mod main_thread;
 mod memory_advice;
+mod process_files;
 mod sockets;
 mod streams;
 mod unsupported;
 mod waits;
+mod watches;
 
 use std::ffi::c_int;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicUsize, compiler_fence};
 
+pub(crate) use self::children::redirect_waits;
 pub(crate) use self::clocks::read_host_time;
 pub(crate) use self::dumpable_flag::emulate_dumpable_flag;
 pub(crate) use self::exec::redirect_execve;
 pub(crate) use self::identity::translate_sender;
-pub(crate) use self::lock_owners::is_in_locale_call;
+pub(crate) use self::lock_owners::{is_in_locale_call, is_loader_locked};
 pub(crate) use self::main_thread::{delay_main_thread_exit, has_main_thread_exited};
+pub(crate) use self::unsupported::record_obstacle;
+pub(crate) use self::watches::list_watched_paths;
 use crate::thread_storage::get_thread_storage;
 
 static RESTORE_COUNT: AtomicU32 = AtomicU32::new(0);
@@ -80,7 +87,7 @@ fn get_record() -> &'static ThreadRecord {
 }
 
 #[inline]
-fn get_restore_count() -> u32 {
+pub(crate) fn get_restore_count() -> u32 {
     RESTORE_COUNT.load(Relaxed)
 }
 
@@ -139,12 +146,22 @@ impl NextDefinition {
     }
 }
 
+/// Returns the address of libc's own function `name`, which must exist.
+fn find_libc_entry(name: &std::ffi::CStr) -> usize {
+    // SAFETY: both arguments are strings, and the calls load nothing.
+    unsafe {
+        let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+        libc::dlsym(library, name.as_ptr()) as usize
+    }
+}
+
 fn get_errno() -> c_int {
     errno::errno().0
 }
 
-/// Runs once when the process becomes a rank, before any thread is suspended.
+/// Runs once before `main`.
 pub(crate) fn initialize() {
+    identity::inherit_process_ids();
     lock_owners::find_loader_state();
     if inodes::find_library().is_none() {
         unsupported::record_obstacle("has removed one of respare's libraries from LD_PRELOAD");
@@ -178,12 +195,20 @@ pub(crate) fn restore_thread() {
     record.locks.replace_owner(old_id, new_id);
 }
 
+/// A member has no control block.
+fn announce_cut(is_in_cut: bool) {
+    if crate::lower::find_lower_half().is_some() {
+        crate::lower::get_control_block().is_in_cut.store(is_in_cut, SeqCst);
+    }
+}
+
 /// Runs before the image is saved, while the other threads are suspended. Returns what refuses the
 /// cut, which completes "rank N ...", and whether that is transient.
 pub(crate) fn prepare_cut() -> Option<(&'static str, bool)> {
-    crate::lower::get_control_block().is_in_cut.store(true, SeqCst);
+    announce_cut(true);
     clocks::save_process_clocks();
     identity::save_thread_count();
+    executable_link::save_target();
     if memory_advice::save_advice().is_err() {
         return Some(("cannot read /proc/self/smaps", true));
     }
@@ -193,15 +218,15 @@ pub(crate) fn prepare_cut() -> Option<(&'static str, bool)> {
 
 /// Runs after a cut, before the other threads continue.
 pub(crate) fn resume(is_restored: bool) {
-    crate::lower::get_control_block().is_in_cut.store(false, SeqCst);
+    announce_cut(false);
     if is_restored {
         clocks::restore_process_clocks();
-        let changes = crate::lower::get_lower_half().get_id_changes();
+        let changes = &crate::lower::get_restoration().id_changes;
         identity::restore_process_ids(&changes.process_ids);
         inodes::apply_changes(&changes.inodes);
         if let Err(error) = memory_advice::restore_advice() {
             let cause = format!("cannot repeat its madvise: errno {:?}", error.raw_os_error());
-            crate::lower::with_lower_half(|lower_half| lower_half.fail_restore(&cause));
+            crate::process::fail_restore(&cause);
         }
         RESTORE_COUNT.fetch_add(1, Relaxed);
     }

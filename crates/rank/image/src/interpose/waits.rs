@@ -20,6 +20,7 @@ const NANOSECONDS_PER_MILLISECOND: i64 = 1_000_000;
 
 /// Repeats `call` while it is interrupted, unless a handler of the application has run.
 fn retry_call<R: Copy>(mut call: impl FnMut() -> R, is_interrupted: impl Fn(R) -> bool) -> R {
+    crate::forced_cut::refresh_handler();
     let handler_count = &get_record().handler_count;
     let (initial_handler_count, initial_errno) = (handler_count.load(Relaxed), errno::errno());
     loop {

@@ -83,7 +83,7 @@ impl Directory {
         if !is_staged && !is_linked(first) {
             return Err(first.refuse("a directory that has been removed"));
         }
-        locks::check_shared(first, locks)?;
+        locks::check_shared(group, locks)?;
         for descriptor in group.iter().filter(|descriptor| descriptor.offset != 0) {
             let action = format_args!("list {}", descriptor.path.display());
             if has_unread_entries(descriptor).context(action)? {

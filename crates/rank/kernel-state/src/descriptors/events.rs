@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::OpenDescriptor;
 use super::epoll_set::{self, EpollTarget};
+use super::inotify::{self, Watch};
 use super::pipe::poll_events;
 use crate::error::{Context, Obstacle, check_result};
 use crate::timers::Schedule;
@@ -19,6 +20,7 @@ const PATH_PREFIX: &[u8] = b"anon_inode:";
 pub enum EventObject {
     Counter { count: u64, is_semaphore: bool },
     Epoll(Vec<EpollTarget>),
+    Inotify(Vec<Watch>),
     Signals { mask: u64 },
     Timer { clock: i32, schedule: Schedule },
 }
@@ -84,7 +86,7 @@ impl EventObject {
         }
     }
 
-    /// An epoll set is empty until [`Self::restore_targets`].
+    /// An epoll set or an inotify instance is empty until [`Self::restore_targets`].
     pub fn create(&self) -> io::Result<OwnedFd> {
         match *self {
             Self::Counter { count, is_semaphore } => {
@@ -94,6 +96,9 @@ impl EventObject {
                 add_to_counter(&counter, count).map(|()| counter)
             }
             Self::Epoll(_) => Ok(epoll::create(epoll::CreateFlags::CLOEXEC)?),
+            Self::Inotify(_) => {
+                Ok(rustix::fs::inotify::init(rustix::fs::inotify::CreateFlags::CLOEXEC)?)
+            }
             // SAFETY: the call reads the 8 bytes of `mask`, and returns a new descriptor.
             Self::Signals { mask } => unsafe {
                 let result = libc::syscall(libc::SYS_signalfd4, -1, &raw const mask, 8usize, 0);
@@ -110,7 +115,10 @@ impl EventObject {
     }
 
     pub fn restore_targets(&self, set: BorrowedFd<'_>) -> io::Result<()> {
-        let Self::Epoll(targets) = self else { return Ok(()) };
-        epoll_set::restore_targets(set, targets)
+        match self {
+            Self::Epoll(targets) => epoll_set::restore_targets(set, targets),
+            Self::Inotify(watches) => inotify::restore_watches(set, watches),
+            _ => Ok(()),
+        }
     }
 }

@@ -9,11 +9,12 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, fs, io};
 
 use respare_output_client::open_files::is_hidden_by_nfs;
+use respare_rank_ipc::ReferencedFile;
 use rustix::fs::{FileType, OFlags, Stat, major, minor};
 use serde::{Deserialize, Serialize};
 
 use super::locks::{self, Lock};
-use super::{Description, InheritedDescriptors, OpenDescriptor, generated_file};
+use super::{Description, OpenDescriptor, generated_file};
 use crate::error::{Obstacle, check_result};
 use crate::locations::{Location, Locations};
 
@@ -179,7 +180,7 @@ impl NamedFile {
                 Origin::Generated { is_text: generated_file::check_offsets(group)? }
             }
         };
-        locks::check_shared(first, locks)?;
+        locks::check_shared(group, locks)?;
         Ok(Some(Self { path, origin }))
     }
 
@@ -188,11 +189,27 @@ impl NamedFile {
         Self { path: SavedPath::new(path), origin: Origin::Output { needs_working_copy: true } }
     }
 
-    pub fn restore(
-        &self,
-        descriptions: &[Description],
-        inherited: &InheritedDescriptors,
-    ) -> io::Result<()> {
+    /// Makes an input that has changed since the cut refer to the result of `find_first_version`. A shell
+    /// keeps its script open, and reads the rest after the program.
+    pub fn redirect_edited_script(
+        &mut self,
+        find_first_version: impl Fn(&Path) -> Option<PathBuf>,
+    ) {
+        let Origin::Input(saved_version) = self.origin else { return };
+        let read_version = |path: &SavedPath| {
+            Some(FileVersion::new(&rustix::fs::fstat(path.open_directly(OFlags::PATH).ok()?).ok()?))
+        };
+        if read_version(&self.path) != Some(saved_version)
+            && let Some(path) =
+                find_first_version(self.path.as_path()).map(|it| SavedPath::new(&it))
+            && let Some(version) =
+                read_version(&path).filter(|it| it.size_bytes == saved_version.size_bytes)
+        {
+            *self = Self { path, origin: Origin::Input(version) };
+        }
+    }
+
+    pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
         let restore_description = |description: &Description| {
             let file = self.open(description.get_flags())?;
             if matches!(self.origin, Origin::Generated { is_text: true }) && description.offset != 0
@@ -202,10 +219,20 @@ impl NamedFile {
                 }
                 return description.install(file);
             }
-            description.install_file(file, inherited)
+            description.install_at_offset(file)
         };
         let result = descriptions.iter().try_for_each(restore_description);
         result.map_err(|error| self.path.add_to_error(error))
+    }
+
+    /// Returns `None` unless [`Self::open`] needs a certain version.
+    pub fn describe_input(&self) -> Option<ReferencedFile> {
+        let Origin::Input(version) = self.origin else { return None };
+        Some(ReferencedFile {
+            path: self.path.as_path().into(),
+            size_bytes: version.size_bytes,
+            modified_at: version.get_modification_time(),
+        })
     }
 
     pub fn open(&self, flags: OFlags) -> io::Result<OwnedFd> {

@@ -1,5 +1,6 @@
 //! Files of `/proc` and `/sys`. The kernel generates their text, so an offset in it means nothing to
-//! another process, and only the start and the end are saved.
+//! another process, and only the start and the end are saved. A monitor such as `vmstat` stays in the
+//! middle between its samples, and then rewinds, so a member gets its offset in the new text.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -14,7 +15,9 @@ const ADDRESSED_FILES: [&str; 2] = ["mem", "pagemap"];
 
 /// Returns whether the offsets of the file are positions in a text. `group` has one inode.
 pub fn check_offsets(group: &[&OpenDescriptor]) -> Result<bool, Obstacle> {
-    if ADDRESSED_FILES.iter().any(|name| group[0].path.ends_with(name)) {
+    if ADDRESSED_FILES.iter().any(|name| group[0].path.ends_with(name))
+        || group.iter().all(|it| it.is_of_member())
+    {
         return Ok(false);
     }
     let has_unread_text = |descriptor: &&&OpenDescriptor| {

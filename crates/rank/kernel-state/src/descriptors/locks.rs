@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::time::{Duration, Instant};
 
 pub use respare_output_client::file_lock::Lock;
 use respare_output_client::file_lock::LockKind;
@@ -12,6 +13,9 @@ use crate::error::Obstacle;
 
 /// The byte whose lock announces that a rank has saved the file's content.
 const MARKER_OFFSET: u64 = i64::MAX as u64 - 1;
+/// A killed process of the previous generation has this long to release a lock.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub fn capture_locks(descriptor: &OpenDescriptor) -> Result<Vec<Lock>, Obstacle> {
     let locks = descriptor.details.list_values("lock").map(Lock::parse);
@@ -20,9 +24,11 @@ pub fn capture_locks(descriptor: &OpenDescriptor) -> Result<Vec<Lock>, Obstacle>
 }
 
 /// Refuses an exclusive lock on an inode that a restore opens again: a paused rank of an earlier
-/// generation can still hold it then.
-pub fn check_shared(descriptor: &OpenDescriptor, locks: &[&Lock]) -> Result<(), Obstacle> {
-    if locks.iter().any(|lock| lock.is_exclusive) {
+/// generation can still hold it then. A wrapper script's lock is accepted, and its restore then fails.
+pub fn check_shared(group: &[&OpenDescriptor], locks: &[&Lock]) -> Result<(), Obstacle> {
+    if let Some(descriptor) = group.iter().find(|it| !it.is_of_member())
+        && locks.iter().any(|lock| lock.is_exclusive)
+    {
         return Err(
             descriptor.refuse("with an exclusive lock on a file that the job does not write")
         );
@@ -31,7 +37,20 @@ pub fn check_shared(descriptor: &OpenDescriptor, locks: &[&Lock]) -> Result<(), 
 }
 
 pub fn restore_locks(descriptor: BorrowedFd<'_>, locks: &[Lock]) -> io::Result<()> {
-    locks.iter().try_for_each(|lock| match (lock.kind, lock.is_exclusive) {
+    let started_at = Instant::now();
+    for lock in locks {
+        while let Err(error) = take_lock(descriptor, lock) {
+            if error.kind() != io::ErrorKind::WouldBlock || started_at.elapsed() > RELEASE_TIMEOUT {
+                return Err(error);
+            }
+            std::thread::sleep(RELEASE_POLL_INTERVAL);
+        }
+    }
+    Ok(())
+}
+
+fn take_lock(descriptor: BorrowedFd<'_>, lock: &Lock) -> io::Result<()> {
+    match (lock.kind, lock.is_exclusive) {
         (LockKind::Flock, true) => {
             Ok(rustix::fs::flock(descriptor, FlockOperation::NonBlockingLockExclusive)?)
         }
@@ -42,7 +61,7 @@ pub fn restore_locks(descriptor: BorrowedFd<'_>, locks: &[Lock]) -> io::Result<(
         (LockKind::OpenFileDescription, _) => {
             lock.run_command(descriptor, libc::F_OFD_SETLK).map(drop)
         }
-    })
+    }
 }
 
 /// Returns whether another rank holds this file too, and this `descriptor` can write it. Each rank locks the marker

@@ -1,5 +1,6 @@
 //! The application's descriptors: numbers refer to open file descriptions, and those to objects.
 
+mod datagram_socket;
 mod devices;
 mod directory;
 mod epoll_set;
@@ -7,9 +8,11 @@ mod events;
 mod file;
 mod generated_file;
 mod huge_page_file;
+mod inotify;
 mod listing_order;
 mod locks;
 mod mappings;
+mod members;
 mod name_service;
 mod nfs_paths;
 mod object;
@@ -19,7 +22,6 @@ mod scratch;
 mod socket;
 mod stdin;
 mod temporary;
-mod wrapper_handles;
 
 use std::collections::HashMap;
 use std::ffi::OsString;
@@ -33,12 +35,11 @@ use rustix::fs::{FileType, OFlags, SeekFrom, Stat, fcntl_getfl, fcntl_setfl};
 use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
 
-pub use self::file::SavedPath;
 use self::locks::Lock;
 pub use self::mappings::{PrivateMapping, SharedMapping};
+pub use self::members::{MemberDescriptor, MemberFiles};
 pub use self::name_service::SSSD_CACHE_DIRECTORY;
 pub use self::open_files::OpenFiles;
-pub use self::wrapper_handles::WrapperHandles;
 use crate::error::{Obstacle, check_result};
 use crate::locations::Locations;
 use crate::ownership::{borrow_descriptor, install_descriptor, open_directly};
@@ -66,6 +67,8 @@ struct OpenDescriptor {
     details: ProcFile,
     flags: OFlags,
     offset: u64,
+    /// Replaces "holds descriptor N" in an obstacle, if it is a member's.
+    holder: Option<String>,
 }
 
 impl OpenDescriptor {
@@ -77,7 +80,12 @@ impl OpenDescriptor {
         }
         let details = ProcFile::read(format!("/proc/self/fdinfo/{number}"))?;
         let flags = OFlags::from_bits_retain(details.get_number("flags", 8)? as u32);
-        Ok(Self { number, status, path, flags, offset: details.get_number("pos", 10)?, details })
+        let offset = details.get_number("pos", 10)?;
+        Ok(Self { number, status, path, flags, offset, details, holder: None })
+    }
+
+    fn is_of_member(&self) -> bool {
+        self.holder.is_some()
     }
 
     fn get_inode(&self) -> FileId {
@@ -109,8 +117,8 @@ impl OpenDescriptor {
 
     /// `kind` is a noun phrase. The obstacle is transient, since the program may close it.
     fn refuse(&self, kind: &str) -> Obstacle {
-        let (number, path) = (self.number, self.path.display());
-        Obstacle::transient(format!("holds descriptor {number} ({path}), {kind}"))
+        let holder = self.holder.clone().unwrap_or(format!("holds descriptor {}", self.number));
+        Obstacle::transient(format!("{holder} ({}), {kind}", self.path.display()))
     }
 
     /// Tests by changing a flag, because `kcmp` is optional in the kernel and in containers.
@@ -188,18 +196,6 @@ impl Description {
             rustix::fs::seek(&source, SeekFrom::Start(self.offset))?;
         }
         self.install(source)
-    }
-
-    /// A wrapper script that has opened the same `file` continues at the program's offset.
-    fn install_file(&self, file: OwnedFd, inherited: &InheritedDescriptors) -> io::Result<()> {
-        let status = rustix::fs::fstat(&file)?;
-        let shared = self.numbers.iter().find_map(|(number, _)| {
-            let (shared, shared_status) = inherited.get(number)?;
-            let flags = fcntl_getfl(shared).ok()? ^ self.get_flags();
-            let is_same = get_file_id(shared_status) == get_file_id(&status);
-            (is_same && !flags.intersects(OFlags::ACCMODE | OFlags::PATH)).then_some(shared)
-        });
-        self.install_at_offset(shared.unwrap_or(&file))
     }
 }
 

@@ -7,6 +7,7 @@ use respare_output_client::stdin::is_job_stdin;
 use rustix::fs::{FileType, OFlags};
 use serde::{Deserialize, Serialize};
 
+use super::datagram_socket::DatagramSocket;
 use super::directory::Directory;
 use super::events::{self, EventObject};
 use super::file::NamedFile;
@@ -36,6 +37,7 @@ pub enum Object {
     Event(EventObject),
     HugePageFile(HugePageFile),
     NameService(NameServiceLink),
+    DatagramSocket(DatagramSocket),
 }
 
 /// Groups the descriptors of each inode, and those of both ends of a socket pair.
@@ -48,8 +50,9 @@ pub fn group_by_object(
         let [device, mut inode] = descriptor.get_inode();
         if descriptor.get_type() == FileType::Socket
             && NameServiceLink::recognize(descriptor).is_none()
+            && DatagramSocket::recognize(descriptor).is_none()
         {
-            inode = inode.min(socket::find_peer_inode(descriptor)?);
+            inode = inode.min(socket::find_peer_inode(descriptor)?.unwrap_or(inode));
         } else if events::is_event_object(descriptor) {
             // All of these share one inode.
             let is_same = |other: &&OpenDescriptor| {
@@ -100,6 +103,8 @@ pub fn capture_object(
         return EventObject::capture(first, context.descriptors).map(Object::Event);
     } else if let Some(link) = NameServiceLink::recognize(first) {
         return Ok(Object::NameService(link));
+    } else if let Some(socket) = DatagramSocket::recognize(first) {
+        return Ok(Object::DatagramSocket(socket));
     } else if let Some(file) = HugePageFile::capture(first, !locks.is_empty())? {
         return Ok(Object::HugePageFile(file));
     }
@@ -142,11 +147,10 @@ pub fn restore_object(
             pipe::restore_stream(locations.stream_inodes[*index], descriptions, inherited)
         }
         Object::Stdin(stdin) => stdin.restore(descriptions, inherited),
-        Object::File(file) => file.restore(descriptions, inherited),
+        Object::File(file) => file.restore(descriptions),
         Object::ScratchFile(index) => descriptions.iter().try_for_each(|description| {
             let file = scratch_files.open_file(*index, description.get_flags())?;
-            description
-                .install_file(file.expect("an image holds each open scratch file"), inherited)
+            description.install_at_offset(file.expect("an image holds each open scratch file"))
         }),
         Object::Directory(directory) => directory.restore(descriptions),
         Object::Pipe(pipe) => pipe.restore(descriptions),
@@ -155,6 +159,7 @@ pub fn restore_object(
         Object::NameService(link) => {
             descriptions.iter().try_for_each(|description| description.install(link.create()?))
         }
+        Object::DatagramSocket(socket) => descriptions[0].install(socket.create()?),
         Object::Event(event) => descriptions[0].install(event.create()?),
     }
 }

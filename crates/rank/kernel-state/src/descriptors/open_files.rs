@@ -4,10 +4,11 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use respare_image_abi::InodeChange;
 use respare_image_abi::placeholders::{RESERVED_NUMBERS, open_placeholder};
+use respare_rank_ipc::ReferencedFile;
 use rustix::fs::OFlags;
 use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,6 @@ use super::object::{
 };
 use super::scratch::{self, RestoredFiles, ScratchFile, ScratchTable};
 use super::temporary::{self, TemporaryEntry};
-use super::wrapper_handles::{SavedHandle, WrapperHandles};
 use super::{
     CaptureContext, Description, InheritedDescriptors, OpenDescriptor, get_file_id, locks,
 };
@@ -29,7 +29,7 @@ use crate::error::{Context, Error, Obstacle};
 use crate::locations::Locations;
 use crate::ownership::{ExclusiveAccess, borrow_descriptor, close_descriptor, install_descriptor};
 use crate::ranks::RankGroup;
-use crate::{FileUses, run_with_listed_memory_files};
+use crate::{FileUses, KernelState, run_with_listed_memory_files};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenFiles {
@@ -39,9 +39,18 @@ pub struct OpenFiles {
     listing_orders: Vec<ListingOrder>,
     scratch_files: Vec<ScratchFile>,
     devices: Devices,
-    pub wrapper_handles: Vec<SavedHandle>,
     /// Whether any rank has scratch files, so that all restore them together.
     is_collective: bool,
+}
+
+impl KernelState {
+    /// Returns the open files whose version a restore checks.
+    pub fn list_inputs(&self) -> impl Iterator<Item = ReferencedFile> {
+        self.files.objects.iter().filter_map(|(object, _)| match object {
+            Object::File(file) => file.describe_input(),
+            _ => None,
+        })
+    }
 }
 
 impl OpenFiles {
@@ -95,7 +104,8 @@ impl OpenFiles {
         let mut descriptors = Vec::new();
         for (number, status) in access.list_application_descriptors().context("list descriptors")? {
             let descriptor = OpenDescriptor::inspect(number, status);
-            let descriptor = descriptor.context(format_args!("inspect descriptor {number}"))?;
+            let mut descriptor = descriptor.context(format_args!("inspect descriptor {number}"))?;
+            descriptor.holder = files.member_files.find_holder(number).map(Into::into);
             let unavailable_numbers = access.get_unavailable_numbers();
             if unavailable_numbers.contains(&number) {
                 let (first, last) = (unavailable_numbers.start, unavailable_numbers.end - 1);
@@ -137,7 +147,6 @@ impl OpenFiles {
                 listing_orders: Vec::new(),
                 scratch_files,
                 devices,
-                wrapper_handles: Vec::new(),
                 is_collective: false,
             },
             table,
@@ -149,16 +158,21 @@ impl OpenFiles {
         self.scratch_files.iter_mut().for_each(|file| file.keep_if_listed(&paths));
     }
 
-    pub fn drain_input_pipes(&self) -> io::Result<()> {
-        let mut pipes = self.objects.iter().filter(|(object, _)| matches!(object, Object::Pipe(_)));
-        pipes.try_for_each(|(_, descriptions)| super::pipe::drain_inherited_pipe(descriptions))
+    pub fn redirect_edited_scripts(
+        &mut self,
+        find_first_version: impl Fn(&Path) -> Option<PathBuf>,
+    ) {
+        for (object, _) in &mut self.objects {
+            if let Object::File(file) = object {
+                file.redirect_edited_script(&find_first_version);
+            }
+        }
     }
 
     /// Returns the new inodes of the files.
     pub fn restore(
         &self,
         locations: &Locations,
-        wrapper_handles: &WrapperHandles,
         ranks: RankGroup<'_>,
     ) -> Result<Vec<InodeChange>, Error> {
         let ranks = RankGroup(ranks.0.filter(|_| self.is_collective));
@@ -170,7 +184,7 @@ impl OpenFiles {
         ranks.wait_for_ranks();
         let mut scratch_files = run_with_listed_memory_files(|| {
             temporary::restore_entries(&self.temporary_entries)?;
-            RestoredFiles::create(&self.scratch_files, &inherited)
+            RestoredFiles::create(&self.scratch_files)
         })?;
         ranks.wait_for_ranks();
         let result = self.listing_orders.iter().try_for_each(ListingOrder::restore);
@@ -183,8 +197,6 @@ impl OpenFiles {
             restore_object(object, descriptions, &inherited, &scratch_files, locations)
                 .context(format_args!("restore descriptor {number}"))?;
         }
-        let result = wrapper_handles.restore_offsets(&self.wrapper_handles, self, &inherited);
-        result.context("restore the offsets of its wrapper script")?;
         self.mappings.iter().try_for_each(|mapping| mapping.restore(&scratch_files))?;
         ranks.wait_for_ranks();
         let mut inode_changes = scratch_files.finish()?;

@@ -1,18 +1,15 @@
-//! The pipes to the agent, and pipes that no other process uses.
+//! The pipes to the agent, and pipes that only the rank's tree uses.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 
-use respare_output_client::stdin::is_job_stdin;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{FileType, OFlags};
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Description, InheritedDescriptors, OpenDescriptor, borrow_descriptor, reopen_descriptor,
-};
+use super::{Description, InheritedDescriptors, OpenDescriptor, reopen_descriptor};
 use crate::error::{Context, Obstacle};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,26 +72,6 @@ impl Pipe {
                 .install(reopen_descriptor(&writer, description.get_flags() & OFlags::ACCMODE)?)
         })
     }
-}
-
-/// If the saved `descriptions` only read a pipe, reads the inherited pipe at their numbers to its end.
-/// Its writer would otherwise die of SIGPIPE when the restore closes it.
-pub fn drain_inherited_pipe(descriptions: &[Description]) -> io::Result<()> {
-    let is_reader = |flags: OFlags| flags & OFlags::ACCMODE == OFlags::RDONLY;
-    if !descriptions.iter().all(|description| is_reader(description.get_flags())) {
-        return Ok(());
-    }
-    for &(number, _) in descriptions.iter().flat_map(|description| &description.numbers) {
-        let pipe = borrow_descriptor(number);
-        let is_inherited_reader = rustix::fs::fstat(pipe)
-            .is_ok_and(|status| FileType::from_raw_mode(status.st_mode) == FileType::Fifo)
-            && rustix::fs::fcntl_getfl(pipe).is_ok_and(is_reader)
-            && rustix::io::fcntl_getfd(pipe).is_ok_and(|flags| flags.is_empty());
-        if is_inherited_reader && !is_job_stdin(pipe) {
-            io::copy(&mut File::from(pipe.try_clone_to_owned()?), &mut io::sink())?;
-        }
-    }
-    Ok(())
 }
 
 /// Connects `descriptions` to this generation's pipe to the agent, which has `inode`.

@@ -1,4 +1,5 @@
-//! Socket pairs with both ends in the process, as event loops use them to wake themselves.
+//! Socket pairs with both ends in the rank's tree, or one closed. Event loops use them to wake
+//! themselves, and ksh for its pipelines.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
@@ -7,7 +8,7 @@ use std::time::Duration;
 use rustix::event::PollFlags;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendFlags, SocketAddrAny,
+    AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendFlags, Shutdown, SocketAddrAny,
     SocketFlags, SocketType, netlink,
 };
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ use crate::error::{Context, Obstacle, check_result};
 const SOCK_DIAG_BY_FAMILY: u32 = 20;
 const UDIAG_SHOW_PEER: u32 = 4;
 const UNIX_DIAG_PEER: u32 = 2;
+const UNIX_DIAG_SHUTDOWN: u32 = 6;
+/// The bits of `UNIX_DIAG_SHUTDOWN`.
+const SHUTDOWN_BITS: [(u8, Shutdown); 2] = [(1, Shutdown::Read), (2, Shutdown::Write)];
 
 const INTEGER_OPTIONS: [i32; 2] = [libc::SO_RCVLOWAT, libc::SO_OOBINLINE];
 
@@ -28,6 +32,7 @@ struct SocketEnd {
     /// One of its descriptors.
     number: RawFd,
     send_buffer_bytes: usize,
+    shutdown_bits: u8,
     /// The values of [`INTEGER_OPTIONS`].
     options: [i32; INTEGER_OPTIONS.len()],
     /// For receiving and for sending.
@@ -39,11 +44,12 @@ struct SocketEnd {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SocketPair {
     socket_type: u32,
-    ends: [SocketEnd; 2],
+    /// The second is missing if it has been closed.
+    ends: Vec<SocketEnd>,
 }
 
-/// Returns the inode of the other end, or refuses a socket that `socketpair` has not created.
-pub fn find_peer_inode(descriptor: &OpenDescriptor) -> Result<u64, Obstacle> {
+/// Returns the inode of the other end unless that is closed, or refuses a socket that `socketpair` has not created.
+pub fn find_peer_inode(descriptor: &OpenDescriptor) -> Result<Option<u64>, Obstacle> {
     let is_unnamed = |address: SocketAddrAny| {
         address.address_family() == AddressFamily::UNIX
             && address.addr_len() as usize == size_of::<libc::sa_family_t>()
@@ -53,12 +59,14 @@ pub fn find_peer_inode(descriptor: &OpenDescriptor) -> Result<u64, Obstacle> {
     if !is_pair {
         return Err(descriptor.refuse("a socket whose connection cannot be saved"));
     }
-    query_peer_inode(descriptor.status.st_ino as u32).map_err(|error| {
+    query_socket(descriptor).map(|(inode, _)| (inode != 0).then_some(inode)).map_err(|error| {
         descriptor.refuse(&format!("a socket whose peer the kernel does not name: {error}"))
     })
 }
 
-fn query_peer_inode(inode: u32) -> io::Result<u64> {
+/// Returns the inode of the peer or 0, and the bits of [`SHUTDOWN_BITS`].
+fn query_socket(descriptor: &OpenDescriptor) -> io::Result<(u64, u8)> {
+    let inode = descriptor.status.st_ino as u32;
     let (family, protocol) = (AddressFamily::NETLINK, Some(netlink::SOCK_DIAG));
     let socket =
         rustix::net::socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol)?;
@@ -69,11 +77,16 @@ fn query_peer_inode(inode: u32) -> io::Result<u64> {
     let mut reply = [0u32; 32];
     rustix::net::recv(&socket, bytemuck::bytes_of_mut(&mut reply), RecvFlags::DONTWAIT)?;
     // A `nlmsghdr`, then an error number, or a `unix_diag_msg` and the attributes.
-    match reply[..10] {
+    match reply[..12] {
         [_, kind, _, _, error, ..] if kind & 0xffff == libc::NLMSG_ERROR as u32 => {
             Err(io::Error::from_raw_os_error(-(error as i32)))
         }
-        [.., attribute, peer] if attribute >> 16 == UNIX_DIAG_PEER => Ok(peer.into()),
+        [.., first_attribute, peer, second_attribute, bits]
+            if [first_attribute >> 16, second_attribute >> 16]
+                == [UNIX_DIAG_PEER, UNIX_DIAG_SHUTDOWN] =>
+        {
+            Ok((peer.into(), bits as u8))
+        }
         _ => Err(io::ErrorKind::NotConnected.into()),
     }
 }
@@ -103,12 +116,12 @@ fn write_option(socket: impl AsFd, option: i32, value: i32) -> io::Result<()> {
 }
 
 impl SocketEnd {
-    /// Returns `None` if the socket is shut down, or holds more than plain bytes of a stream.
+    /// Returns `None` if the socket has an error, or holds more than plain bytes of a stream.
     fn capture(descriptor: &OpenDescriptor, is_stream: bool) -> io::Result<Option<Self>> {
-        let events = poll_events(descriptor, PollFlags::IN | PollFlags::PRI | PollFlags::RDHUP)?;
+        let events = poll_events(descriptor, PollFlags::IN | PollFlags::PRI)?;
         // With a peek offset, reading the unread bytes would move it.
         let has_peek_offset = read_option(descriptor, libc::SO_PEEK_OFF)? >= 0;
-        if !(events - PollFlags::IN).is_empty()
+        if !(events - PollFlags::IN - PollFlags::HUP).is_empty()
             || !is_stream && !events.is_empty()
             || has_peek_offset
         {
@@ -128,6 +141,7 @@ impl SocketEnd {
         Ok((!sockopt::socket_passcred(descriptor)?).then_some(Self {
             options: [first?, second?],
             number: descriptor.number,
+            shutdown_bits: query_socket(descriptor)?.1,
             send_buffer_bytes: sockopt::socket_send_buffer_size(descriptor)?,
             timeouts: [
                 sockopt::socket_timeout(descriptor, Timeout::Recv)?,
@@ -137,7 +151,17 @@ impl SocketEnd {
         }))
     }
 
-    fn restore(&self, socket: impl AsFd, peer: &Self) -> io::Result<()> {
+    /// Sends the unread bytes from `peer`, whose buffer [`Self::restore`] reduces again.
+    fn restore_unread_bytes(&self, peer: impl AsFd) -> io::Result<()> {
+        let mut bytes = &self.unread_bytes[..];
+        sockopt::set_socket_send_buffer_size(&peer, 2 * bytes.len())?;
+        while !bytes.is_empty() {
+            bytes = &bytes[rustix::net::send(&peer, bytes, SendFlags::DONTWAIT)?..];
+        }
+        Ok(())
+    }
+
+    fn restore(&self, socket: impl AsFd) -> io::Result<()> {
         // The kernel doubles the value.
         sockopt::set_socket_send_buffer_size(&socket, self.send_buffer_bytes / 2)?;
         sockopt::set_socket_timeout(&socket, Timeout::Recv, self.timeouts[0])?;
@@ -145,9 +169,9 @@ impl SocketEnd {
         for (option, value) in INTEGER_OPTIONS.into_iter().zip(self.options) {
             write_option(&socket, option, value)?;
         }
-        let mut bytes = &peer.unread_bytes[..];
-        while !bytes.is_empty() {
-            bytes = &bytes[rustix::net::send(&socket, bytes, SendFlags::DONTWAIT)?..];
+        for (_, direction) in SHUTDOWN_BITS.iter().filter(|(bit, _)| self.shutdown_bits & bit != 0)
+        {
+            rustix::net::shutdown(&socket, *direction)?;
         }
         Ok(())
     }
@@ -158,18 +182,24 @@ impl SocketPair {
     pub fn capture(group: &[&OpenDescriptor]) -> Result<Self, Obstacle> {
         let (first, action) = (group[0], "inspect a socket pair");
         let second = group.iter().find(|end| end.get_inode() != first.get_inode());
-        let second = second.ok_or_else(|| first.refuse("a socket to another process"))?;
+        if second.is_none() && find_peer_inode(first)?.is_some() {
+            return Err(first.refuse("a socket to another process"));
+        }
         let socket_type = sockopt::socket_type(first).context(action)?;
         let capture_end = |end: &OpenDescriptor| {
             let saved =
                 SocketEnd::capture(end, socket_type == SocketType::STREAM).context(action)?;
             saved.ok_or_else(|| {
-                end.refuse("a socket with a shutdown, packets or ancillary data, or SO_PEEK_OFF")
+                end.refuse("a socket with an error, packets or ancillary data, or SO_PEEK_OFF")
             })
         };
         Ok(Self {
             socket_type: socket_type.as_raw(),
-            ends: [capture_end(first)?, capture_end(second)?],
+            ends: [first]
+                .into_iter()
+                .chain(second.copied())
+                .map(capture_end)
+                .collect::<Result<_, _>>()?,
         })
     }
 
@@ -177,9 +207,12 @@ impl SocketPair {
         let (family, socket_type) = (AddressFamily::UNIX, SocketType::from_raw(self.socket_type));
         let sockets: [_; 2] =
             rustix::net::socketpair(family, socket_type, SocketFlags::CLOEXEC, None)?.into();
+        for (end, peer) in self.ends.iter().zip(sockets.iter().rev()) {
+            end.restore_unread_bytes(peer)?;
+        }
         for description in descriptions {
             let index = usize::from(description.numbers[0].0 != self.ends[0].number);
-            self.ends[index].restore(&sockets[index], &self.ends[1 - index])?;
+            self.ends[index].restore(&sockets[index])?;
             description.install(&sockets[index])?;
         }
         Ok(())

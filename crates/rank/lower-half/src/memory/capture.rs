@@ -40,6 +40,14 @@ impl CapturedMemory {
         })
     }
 
+    /// Returns whether another process can have, and change, the pages of any mapping.
+    pub fn has_shared_pages(&self) -> bool {
+        self.space.mappings.iter().any(|mapping| {
+            mapping.is_shared
+                && !matches!(mapping.backing, Backing::File { .. } | Backing::InvalidCache)
+        })
+    }
+
     fn protect_unreadable_mappings(&self, added_protection: i32) {
         for mapping in &self.space.mappings {
             if mapping.saved_bytes > 0 && mapping.protection & libc::PROT_READ == 0 {

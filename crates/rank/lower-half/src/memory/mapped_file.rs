@@ -15,7 +15,7 @@ use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::{check_result, invoke};
 use respare_output_client::Agent;
 use respare_output_client::protocol::{Operation, PathCall, ProgramPath, Reply};
-use respare_rank_ipc::FileDigest;
+use respare_rank_ipc::{FileDigest, ReferencedFile};
 use serde::{Deserialize, Serialize};
 
 use super::maps::{MappingStatistics, MapsEntry};
@@ -77,9 +77,8 @@ impl FileCatalog {
             return None;
         }
         let digest = (*self.digests.entry((entry.inode, changed_at)).or_insert_with(|| {
-            let digest = FileDigest::compute(&file, &metadata);
-            // The copy that a repeated wrapper script makes has another modification time.
-            (digest != FileDigest::Unknown || !is_scratch_file(entry.get_path())).then_some(digest)
+            // The wrapper script of another rank can have written it before this process started.
+            (!is_scratch_file(entry.get_path())).then(|| FileDigest::compute(&file, &metadata))
         }))?;
         let (path, modified_at) = (entry.get_path().into(), metadata.modified().ok());
         Some(MappedFile { path, length: metadata.len(), modified_at, digest })
@@ -110,7 +109,7 @@ impl FileCatalog {
 }
 
 /// Returns the path at which the agent offers the first version of `path`, if the user has replaced it.
-fn find_held_path(path: &Path) -> Option<PathBuf> {
+pub(crate) fn find_held_path(path: &Path) -> Option<PathBuf> {
     let path = path.as_os_str().as_bytes().into();
     let path = ProgramPath { base: Vec::new(), path, base_descriptor: None };
     let operation = Operation::Path(PathCall::Inspect { path, flags: 0 });
@@ -124,7 +123,8 @@ fn find_held_path(path: &Path) -> Option<PathBuf> {
 /// Returns whether any rank of this host has changed the temporary file `path`.
 fn is_scratch_file(path: &Path) -> bool {
     let operation = Operation::FindScratchFile { path: path.as_os_str().as_bytes().into() };
-    matches!(Agent::from_environment().and_then(|agent| agent.call(operation)), Ok(Reply::Path(_)))
+    let call_agent = || Agent::from_environment()?.call(operation);
+    !path.starts_with("/usr/lib") && matches!(call_agent(), Ok(Reply::Path(_)))
 }
 
 impl MappedFile {
@@ -139,6 +139,15 @@ impl MappedFile {
                     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
                 }
             }
+    }
+
+    /// Returns `None` for a library that the agent provides.
+    pub fn describe_reference(&self) -> Option<ReferencedFile> {
+        (!self.path.as_bytes().starts_with(PRELOAD_PREFIX)).then(|| ReferencedFile {
+            path: self.path.clone(),
+            size_bytes: self.length,
+            modified_at: self.modified_at.unwrap_or(SystemTime::UNIX_EPOCH),
+        })
     }
 
     fn is_same_file(&self, file: &File, metadata: &Metadata) -> bool {

@@ -13,7 +13,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use capture::{CapturedMemory, capture_memory};
-pub(crate) use mapped_file::FileCatalog;
+pub(crate) use mapped_file::{FileCatalog, find_held_path};
 pub(crate) use page_reserve::PageReserve;
 pub(crate) use restore::MemoryRestorer;
 
@@ -26,6 +26,12 @@ pub(crate) struct AddressSpace {
     /// The pages whose bytes the image holds, in its order.
     pub extents: Vec<Range<usize>>,
     layout: process_layout::ProcessLayout,
+}
+
+impl AddressSpace {
+    pub fn list_files(&self) -> impl Iterator<Item = respare_rank_ipc::ReferencedFile> {
+        self.files.iter().filter_map(mapped_file::MappedFile::describe_reference)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use libc::{MAP_ANONYMOUS, MAP_FIXED_NOREPLACE, MAP_NORESERVE, MAP_PRIVATE, PROT_READ, PROT_WRITE};
-use respare_coding::{ChecksumMismatch, SnapshotView};
+use respare_coding::{ChecksumMismatch, PackingIndex, SnapshotView};
 use respare_image_abi::WINDOW;
 use respare_image_abi::system_call::{check_result, invoke};
 
@@ -77,15 +77,14 @@ impl MemoryRestorer {
         Ok(())
     }
 
-    /// Copies the saved pages into the mappings, and verifies every byte of `image`.
+    /// Copies the saved pages into the mappings, and verifies every byte of them.
     pub fn fill_mappings(
         &self,
         space: &AddressSpace,
         image: &SnapshotView,
+        packing: Option<&PackingIndex>,
         thread_count: usize,
     ) -> Result<(), ChecksumMismatch> {
-        let page_bytes: usize = space.extents.iter().map(Range::len).sum();
-        let mut trailer = vec![0; image.get_length() - page_bytes];
         // SAFETY: the pages are mapped for writing, extents are disjoint, and nothing else refers
         // to them.
         let pieces = space.extents.iter().map(|extent| unsafe {
@@ -95,7 +94,21 @@ impl MemoryRestorer {
             let start = piece.as_ptr().addr();
             advise_range(&(start..start + piece.len()), libc::MADV_POPULATE_WRITE);
         };
+        if let Some(index) = packing {
+            return index.unpack_verified(image, pieces, thread_count, populate_pages);
+        }
+        let page_bytes: usize = space.extents.iter().map(Range::len).sum();
+        let mut trailer = vec![0; image.get_length() - page_bytes];
         image.scatter_in_parallel(pieces.chain([&mut trailer[..]]), thread_count, populate_pages)
+    }
+
+    /// Copies `pages`, the bytes of all extents, into the mappings.
+    pub fn copy_pages(&self, space: &AddressSpace, mut pages: &[u8]) {
+        for extent in &space.extents {
+            let bytes = pages.split_off(..extent.len()).expect("an image has all its pages");
+            // SAFETY: the pages are mapped for writing, and nothing else refers to them.
+            unsafe { (extent.start as *mut u8).copy_from(bytes.as_ptr(), bytes.len()) };
+        }
     }
 
     /// Gives the mappings their protection, and tells the kernel where the heap is.

@@ -29,8 +29,9 @@ const FAN_OUT: i32 = if cfg!(test) { 3 } else { 32 };
 /// The timeout doubles when it expires, until it covers the program's phases without MPI calls.
 const MIN_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
-/// After this many timeouts without a cut, a rank runs for `COOLDOWN_FACTOR` times as long as it has
-/// waited. That bounds the slowdown of a program that allows no cut.
+/// After a timeout a rank runs for as long as it has waited, since the members that it leaves behind may wait for
+/// its next collectives. After this many without a cut, it runs for `COOLDOWN_FACTOR` times as long. That bounds
+/// the slowdown of a program that allows no cut.
 const FREE_TIMEOUT_COUNT: u32 = 3;
 const COOLDOWN_FACTOR: u32 = 4;
 /// A rank expects another collective, where waiting costs the least, if they are this frequent.
@@ -169,7 +170,11 @@ pub struct Negotiator {
     holding_since: Option<Duration>,
     timeout: Duration,
     timeout_count: u32,
+    /// The rank does not hold before this time, and the root does not freeze before the second.
     cooldown_end: Duration,
+    freeze_cooldown_end: Duration,
+    /// The first `advance` since the rank has begun a collective.
+    advanced_at: Option<Duration>,
     failed_round_count: u32,
     /// The rounds since the last cut whose checksums were not 0.
     mismatch_count: u32,
@@ -204,6 +209,7 @@ impl Negotiator {
         if self.phase != Phase::Idle {
             self.sequences.announce(sequence, count, &mut self.outbox);
             (self.holding_since, self.is_released) = (None, false);
+            self.advanced_at = None;
         }
     }
 
@@ -212,6 +218,13 @@ impl Negotiator {
     pub fn set_min_count(&mut self, id: u64, min_count: Option<u64>) {
         let outbox = (self.phase != Phase::Idle).then_some(&mut self.outbox);
         self.sequences.set_min_count(id, min_count, outbox);
+    }
+
+    /// Makes the rank settle at once, since others serve the cut only for a short time.
+    pub fn cancel_delays(&mut self) {
+        self.grace_period = Duration::ZERO;
+        self.cooldown_end = Duration::ZERO;
+        self.freeze_cooldown_end = Duration::ZERO;
     }
 
     /// Returns `false` after the decision, since later messages belong to the next negotiation.
@@ -262,7 +275,12 @@ impl Negotiator {
         let must_continue = self.sequences.is_behind();
         let can_vote = !must_continue && !activity.is_in_collective;
         self.arm(now);
-        if self.phase == Phase::Settling && self.is_settled(now, activity, can_vote) {
+        self.advanced_at.get_or_insert(now);
+        // A rank that is behind keeps the root from declining, and its supervisor bounds the delay.
+        if self.phase == Phase::Settling
+            && !must_continue
+            && self.is_settled(now, activity, can_vote)
+        {
             let is_root = !self.send_to_parent(Message::Settled { round: self.round });
             self.phase = if is_root { Phase::FreezeRequested } else { Phase::Settled };
         }
@@ -335,8 +353,15 @@ impl Negotiator {
             true => !self.is_released,
             false => elapsed >= self.grace_period,
         };
+        // It may wait for a rank that holds, whose timeout would start a cooldown that outlasts its own.
+        let is_waiting = can_vote
+            && !activity.is_at_collective
+            && self
+                .advanced_at
+                .is_some_and(|time| now >= time.max(self.phase_started_at) + MIN_TIMEOUT);
         self.answer_count == self.count_children()
-            && now >= self.cooldown_end
+            && now >= self.freeze_cooldown_end
+            && (now >= self.cooldown_end || is_waiting)
             && (can_vote && is_stopped || elapsed >= SETTLING_TIMEOUT)
     }
 
@@ -354,6 +379,7 @@ impl Negotiator {
             }
         } else if is_root && now >= self.phase_started_at + self.timeout {
             self.record_timeout(now);
+            self.freeze_cooldown_end = self.cooldown_end;
             self.fail_round(Obstacle::Timeout, now);
         }
     }
@@ -393,9 +419,8 @@ impl Negotiator {
 
     fn record_timeout(&mut self, now: Duration) {
         self.timeout_count = self.timeout_count.saturating_add(1);
-        if self.timeout_count > FREE_TIMEOUT_COUNT {
-            self.cooldown_end = now + COOLDOWN_FACTOR * self.timeout;
-        }
+        let factor = if self.timeout_count > FREE_TIMEOUT_COUNT { COOLDOWN_FACTOR } else { 1 };
+        self.cooldown_end = now + factor * self.timeout;
         self.timeout = MAX_TIMEOUT.min(2 * self.timeout);
     }
 

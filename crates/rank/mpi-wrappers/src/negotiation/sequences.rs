@@ -66,7 +66,7 @@ impl Sequence {
     }
 
     /// Returns the smallest count that this rank and, as far as it knows, all other members can use.
-    fn get_cut_count(&self) -> u64 {
+    pub fn get_cut_count(&self) -> u64 {
         self.announced_count.clamp(self.min_count.unwrap_or(self.count), self.count)
     }
 
@@ -214,6 +214,12 @@ impl Sequences {
         }
         let target = self.targets.entry(id).or_default();
         *target = count.max(*target);
+    }
+
+    /// Like `is_behind`, for one sequence.
+    pub fn is_sequence_behind(&self, handle: Handle) -> bool {
+        let sequence = &self.table[handle];
+        self.targets.get(&sequence.id).is_some_and(|&target| sequence.count < target)
     }
 
     /// Returns whether another rank has begun a collective that this one has not.

@@ -19,6 +19,8 @@ enum Instruction {
     Barrier(usize),
     /// The first member returns at once, and the others once it has begun.
     Broadcast(usize),
+    /// Like `Barrier`, but the rank serves cuts meanwhile, and counts it when it is complete.
+    WaitForMembers(usize),
     StartNonblocking(usize),
     WaitForNonblocking,
     Send(usize),
@@ -39,6 +41,8 @@ struct ModelRank {
     /// The communicator and the count of each nonblocking collective that is not waited for.
     nonblocking: Vec<(usize, u64)>,
     is_in_blocking_collective: bool,
+    /// The count that its latest `WaitForMembers` reaches, by communicator.
+    awaited_counts: BTreeMap<usize, u64>,
     busy_until: Duration,
     request_seen_at: Option<Duration>,
     /// The counts at each cut, or `None` for a declined one.
@@ -54,6 +58,8 @@ struct Model {
     ranks: Vec<ModelRank>,
     /// The identifiers of the messages that were sent, and of the flags that were set.
     signals: Vec<bool>,
+    /// The longest time for which a request has been open on rank 0.
+    max_cut_delay: Duration,
 }
 
 impl Model {
@@ -64,21 +70,30 @@ impl Model {
         let mut communicators = vec![Vec::from_iter(0..rank_count)];
         communicators.extend((0..4).map(|_| (0..rank_count).filter(|_| random.random()).collect()));
         communicators.retain(|members| !members.is_empty());
-        let ranks = (0..rank_count).map(|rank| {
-            let mut negotiator = Negotiator::new(rank, rank_count, Duration::ZERO);
-            let sequences = communicators.iter().enumerate().filter_map(|(id, members)| {
-                let own_index = members.iter().position(|&member| member == rank)?;
-                Some((id, negotiator.sequences.insert(id as u64, members[..].into(), own_index)))
-            });
-            ModelRank { sequences: sequences.collect(), negotiator, ..ModelRank::default() }
+        let ranks = (0..rank_count).map(|rank| ModelRank {
+            negotiator: Negotiator::new(rank, rank_count, Duration::ZERO),
+            ..ModelRank::default()
         });
-        Self {
+        let mut model = Self {
             ranks: ranks.collect(),
             random,
             now: Duration::ZERO,
-            communicators,
+            communicators: Vec::new(),
             signals: Vec::new(),
+            max_cut_delay: Duration::ZERO,
+        };
+        communicators.into_iter().for_each(|members| model.add_communicator(members));
+        model
+    }
+
+    fn add_communicator(&mut self, members: Vec<i32>) {
+        let id = self.communicators.len();
+        for (own_index, &member) in members.iter().enumerate() {
+            let rank = &mut self.ranks[member as usize];
+            let handle = rank.negotiator.sequences.insert(id as u64, members[..].into(), own_index);
+            rank.sequences.insert(id, handle);
         }
+        self.communicators.push(members);
     }
 
     fn add_collective(&mut self, communicator: usize, instruction: Instruction) {
@@ -174,6 +189,13 @@ impl Model {
         matches!(action, Action::Continue | Action::Finish(_))
     }
 
+    fn count_collective(&mut self, index: usize, communicator: usize) {
+        let rank = &mut self.ranks[index];
+        rank.negotiator.count_collective(rank.sequences[&communicator]);
+        *rank.counts.entry(communicator).or_default() += 1;
+        self.send_outbox(index);
+    }
+
     /// Returns whether the instruction is complete.
     fn execute(&mut self, index: usize, instruction: Instruction) -> bool {
         use Instruction::*;
@@ -183,10 +205,7 @@ impl Model {
                     if !self.serve_cut(index, true) {
                         return false;
                     }
-                    let rank = &mut self.ranks[index];
-                    rank.negotiator.count_collective(rank.sequences[&communicator]);
-                    *rank.counts.entry(communicator).or_default() += 1;
-                    self.send_outbox(index);
+                    self.count_collective(index, communicator);
                 }
                 let count = self.get_count(index as i32, communicator);
                 let is_complete = match instruction {
@@ -201,6 +220,20 @@ impl Model {
                 };
                 self.ranks[index].is_in_blocking_collective = !is_complete;
                 return is_complete;
+            }
+            WaitForMembers(communicator) => {
+                let count = self.get_count(index as i32, communicator) + 1;
+                let has_begun =
+                    |rank: &ModelRank| rank.awaited_counts.get(&communicator) >= Some(&count);
+                if !self.serve_cut(index, !has_begun(&self.ranks[index])) {
+                    return false;
+                }
+                self.ranks[index].awaited_counts.insert(communicator, count);
+                let members = &self.communicators[communicator];
+                if !members.iter().all(|&member| has_begun(&self.ranks[member as usize])) {
+                    return false;
+                }
+                self.count_collective(index, communicator);
             }
             WaitForNonblocking | Send(_) | Receive(_) if !self.serve_cut(index, false) => {
                 return false;
@@ -241,6 +274,8 @@ impl Model {
                 self.step_rank(index);
             }
             self.now += TICK;
+            let delay = self.ranks[0].request_seen_at.map(|time| self.now.saturating_sub(time));
+            self.max_cut_delay = self.max_cut_delay.max(delay.unwrap_or_default());
         }
         let decision_count = self.ranks.iter().map(|rank| rank.decisions.len()).min().unwrap();
         let cut_count = (0..decision_count).filter(|&index| self.check_decision(index)).count();
@@ -297,7 +332,7 @@ fn dependencies_outside_mpi_do_not_deadlock() {
 }
 
 #[test]
-fn collective_that_stays_incomplete_is_declined() {
+fn collective_that_only_some_ranks_have_begun_is_neither_cut_nor_declined() {
     let mut model = Model::new(1);
     assert!(model.ranks.len() > 1);
     model.signals.push(true);
@@ -306,7 +341,30 @@ fn collective_that_stays_incomplete_is_declined() {
     }
     model.add_collective(0, Instruction::StartNonblocking(0));
     let (cut_count, decline_count) = model.run();
-    assert!(cut_count == 0 && decline_count > 0, "{cut_count} cuts, {decline_count} declines");
+    assert!(cut_count == 0 && decline_count == 0, "{cut_count} cuts, {decline_count} declines");
+}
+
+#[test]
+fn sender_is_not_held_for_long_while_its_receivers_wait_for_it() {
+    use Instruction::*;
+    let delays = (0..40).map(|seed| {
+        let mut model = Model::new(seed);
+        model.add_communicator(model.communicators[0].clone());
+        let broadcasts = [Broadcast(model.communicators.len() - 1); 6];
+        for _ in 0..12 {
+            for (index, rank) in model.ranks.iter_mut().enumerate() {
+                rank.program.push_back(Compute(TICK * model.random.random_range(1..5000)));
+                rank.program.extend((index > 0).then_some(WaitForMembers(0)));
+                rank.program.extend(broadcasts);
+                rank.program.extend((index == 0).then_some(WaitForMembers(0)));
+            }
+        }
+        model.run();
+        model.max_cut_delay
+    });
+    let delays = Vec::from_iter(delays);
+    // A step takes up to 1 s, and the cooldowns until a timeout covers that add up to 5.2 s.
+    assert!(delays.iter().all(|&delay| delay < Duration::from_secs(10)), "{delays:.1?}");
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl RegionsOutput {
                  respare_get_output_path and pass --no-stage-relative-paths",
             )?;
         }
-        client.announce_regions()?;
+        client.announce_regions(is_rust_api)?;
         held_files::set_stdout_pipe(client.get_descriptor());
         held_files::set_append_flag_on_streams()?;
         // Ranks that roll back in place do not create again what they created up to here.

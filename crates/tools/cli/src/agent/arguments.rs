@@ -4,7 +4,6 @@ use crate::binding::Binding;
 use crate::domains::DomainOptions;
 use crate::network::ListenOptions;
 use crate::options::JobOptions;
-use crate::signals::parse_signal;
 use crate::values::parse_duration_or_zero;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -44,10 +43,6 @@ pub struct NodeOptions {
     /// [default: a tenth of the time limit, at most 30 minutes].
     #[arg(long, value_name = "D", value_parser = parse_duration_or_zero)]
     pub stop_margin: Option<Duration>,
-    /// The signal that the ranks get at the stop margin, such as `USR1` [default: none; only the
-    /// stop flag is set].
-    #[arg(long, value_name = "SIGNAL", value_parser = parse_signal)]
-    pub stop_signal: Option<i32>,
     /// Under Slurm, every node of the job starts its agent with an srun of its own. `respare run`
     /// does so by default, within the limits of the site.
     #[arg(long)]

@@ -93,7 +93,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         let watcher = lifetime::TimeLimitWatcher {
             slurm_job_id: step.job_id,
             margin: arguments.node.stop_margin,
-            signal: arguments.node.stop_signal,
+            signal: options.stop_signal,
             leaves_if_spare: arguments.join,
             secret: Secret::from_bytes(&secret),
             address,

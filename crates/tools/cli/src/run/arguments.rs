@@ -58,10 +58,11 @@ impl RunArguments {
             );
         }
         let has_stop_option = self.node.stop_margin.is_some_and(|margin| !margin.is_zero())
-            || self.node.stop_signal.is_some();
+            || self.job.stop_signal.is_some() && self.job.min_extra_nodes == 0;
         ensure!(
             !has_stop_option || respare_slurm::read_job_id().is_some(),
-            "--stop-margin and --stop-signal need a Slurm job, whose time limit they refer to"
+            "--stop-margin and --stop-signal need a Slurm job, whose time limit they refer to; \
+             --stop-signal also works with --min-extra-nodes"
         );
         Ok(())
     }

@@ -92,7 +92,8 @@ impl<'a> Launcher<'a> {
         let (secret, listener) =
             (Secret::from_bytes(&settings.secret), bind_listener(settings.address)?);
         let observer = JobObserver::start(&arguments.job, events, stdout, secret, listener)?;
-        let NodeOptions { stop_margin, stop_signal, .. } = arguments.node;
+        let NodeOptions { stop_margin, .. } = arguments.node;
+        let stop_signal = arguments.job.stop_signal;
         // A container can have the variables of a Slurm job without its commands.
         let has_default_margin = || stop_signal.is_some() || which::which("squeue").is_ok();
         if let Some(slurm_job_id) = respare_slurm::read_job_id()
@@ -189,10 +190,7 @@ impl<'a> Launcher<'a> {
 
     async fn start_agents(&mut self) -> anyhow::Result<()> {
         let node_count = self.settings.expected_node_count;
-        crate::console::print_diagnostic(&super::describe_start(
-            &self.arguments.get_layout(),
-            node_count,
-        ));
+        super::report_start(self.arguments, self.arguments.get_layout(), node_count);
         let seed_listeners =
             (0..node_count.min(SEED_COUNT)).map(|_| bind_listener(self.settings.address));
         let seed_listeners = seed_listeners.collect::<io::Result<Vec<_>>>()?;

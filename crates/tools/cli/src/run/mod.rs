@@ -6,6 +6,7 @@ mod cleanup;
 mod launcher;
 mod local_agent;
 mod observer;
+mod risk;
 mod signal_relay;
 mod signal_step;
 mod slurm_launcher;
@@ -16,7 +17,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::Context;
-use respare_publisher::directory::generate_unique_name;
+use respare_publisher::directory::{OutputDirectory, generate_unique_name};
+use respare_publisher::last_stdout::LastStdout;
 use respare_publisher::{BlockingWriter, StdoutMerger, StdoutUpdate, create_spooled_pipe};
 use respare_slurm::Allocation;
 use respare_types::Layout;
@@ -80,7 +82,10 @@ pub fn run_job(
     // A reader that pauses must not stop the job, so stdout has its own thread.
     let (stdout_sender, stdout_updates) = mpsc::channel();
     let worker_count = options.get_layout().get_worker_count();
-    let printer = std::thread::spawn(move || print_stdout(worker_count, stdout_updates));
+    let printer = std::thread::spawn(move || {
+        let mut last_stdout = LastStdout::default();
+        (print_stdout(worker_count, stdout_updates, &mut last_stdout), last_stdout)
+    });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let JobResult { ending, job, final_outcome } = runtime.block_on(async {
         let Some(allocation) = &allocation else {
@@ -102,7 +107,7 @@ pub fn run_job(
         Ending::Finished(outcome) => outcome.clone(),
         Ending::Interrupted(signal) => Outcome::describe_interruption(*signal),
     };
-    let stdout_result = printer.join().expect("the printer does not panic");
+    let (stdout_result, last_stdout) = printer.join().expect("the printer does not panic");
     // A worker sends the end of its stdout last, so the nodes were lost after they had published
     // everything. The staged output remains if no coordinator has recorded another result.
     if matches!((&outcome, &stdout_result), (Outcome::Unrecoverable(_), Ok(true)))
@@ -115,10 +120,9 @@ pub fn run_job(
     let mut is_directory_needed = job.is_some()
         && (!outcome.has_complete_output() || stdout_result.is_err() || spare_commands.is_some());
     if let Some(job) = job {
+        let directory = OutputDirectory::new(&options.output_directory, job);
         // Every agent that knew of the commit may have died.
         if let Some(epoch) = events.saved_epoch.filter(|_| !outcome.has_complete_output()) {
-            let directory =
-                respare_publisher::directory::OutputDirectory::new(&options.output_directory, job);
             respare_publisher::commit_plans(&directory, epoch)
                 .unwrap_or_else(|error| tracing::warn!("{error}"));
         }
@@ -128,6 +132,10 @@ pub fn run_job(
             }
             result => result.unwrap_or_else(|error| tracing::warn!("{error}")),
         }
+        let saved_epoch = events.saved_epoch.unwrap_or_default();
+        last_stdout
+            .print_saved_stdout(&directory, saved_epoch, &mut BlockingWriter(std::io::stdout()))
+            .unwrap_or_else(|error| tracing::warn!("cannot print the last saved stdout: {error}"));
         respare_supervisor::remove_undo_log(job);
         // The logs have the same stdout, and what remains does no harm.
         let _ = std::fs::remove_dir_all(get_spool_directory(&options.output_directory, job));
@@ -162,27 +170,35 @@ fn report_export_restriction() {
     }
 }
 
-fn describe_start(layout: &Layout, node_count: u32) -> String {
-    format!(
+fn report_start(arguments: &RunArguments, layout: Layout, node_count: u32) {
+    crate::console::print_diagnostic(&format!(
         "starting {} ranks on {node_count} nodes: {} workers, {} parity nodes in {} stripes, {} spares",
         layout.rank_count,
         layout.get_worker_count(),
         layout.get_stripe_count() * layout.parity_count,
         layout.get_stripe_count(),
         layout.spare_count,
-    )
+    ));
+    if let Some(risk) = risk::describe_risk(arguments, layout) {
+        crate::console::print_diagnostic(&risk);
+    }
 }
 
 const STDOUT_BUFFER_BYTES: usize = 256 << 10;
 
 /// Returns whether all of stdout is printed; it is not if its reader has left. It takes each update
 /// at once, so that what a paused reader has not taken goes to a spool.
-fn print_stdout(worker_count: u32, updates: mpsc::Receiver<StdoutUpdate>) -> anyhow::Result<bool> {
+fn print_stdout(
+    worker_count: u32,
+    updates: mpsc::Receiver<StdoutUpdate>,
+    last_stdout: &mut LastStdout,
+) -> anyhow::Result<bool> {
     let mut merger = StdoutMerger::new(worker_count);
     let (reader, writer) = create_spooled_pipe();
     let printer = std::thread::spawn(|| reader.copy_to(&mut BlockingWriter(std::io::stdout())));
     let mut writer = std::io::BufWriter::with_capacity(STDOUT_BUFFER_BYTES, writer);
-    let result = updates.into_iter().try_for_each(|update| merger.add_update(update, &mut writer));
+    let mut updates = updates.into_iter().filter_map(|update| last_stdout.filter_update(update));
+    let result = updates.try_for_each(|update| merger.add_update(update, &mut writer));
     drop(writer);
     match printer.join().expect("the printer does not panic").and(result) {
         // The reader has seen enough, as `head` has.
@@ -191,8 +207,9 @@ fn print_stdout(worker_count: u32, updates: mpsc::Receiver<StdoutUpdate>) -> any
             result.context("cannot write to stdout; the output directory has the ranks' logs")?
         }
     }
+    last_stdout.merger = (!merger.is_complete()).then_some(merger);
     anyhow::ensure!(
-        merger.is_complete(),
+        last_stdout.merger.is_none(),
         "stdout is incomplete; the output directory has the ranks' logs"
     );
     Ok(true)

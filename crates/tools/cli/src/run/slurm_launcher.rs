@@ -222,10 +222,11 @@ pub async fn run_in_allocation(
     let layout = options.get_layout();
     let used_count = layout.get_member_count() + layout.get_extra_voter_count();
     super::report_export_restriction();
-    print_diagnostic(&super::describe_start(
-        &respare_types::Layout { spare_count: allocation.get_node_count() - used_count, ..layout },
+    super::report_start(
+        arguments,
+        respare_types::Layout { spare_count: allocation.get_node_count() - used_count, ..layout },
         allocation.get_node_count(),
-    ));
+    );
     // Any other stdin is a pipe that stays open, so the job ends if rank 0 reads it.
     let (stdin_reader, _stdin_writer) = std::io::pipe()?;
     let stdin_file = has_stdin_file.then_some(&*stdin_path);

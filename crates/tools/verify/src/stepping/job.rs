@@ -9,7 +9,7 @@ use respare_shard::BufferPool;
 use respare_supervisor::{SharedShard, Supervisor, SupervisorConfig};
 use respare_types::event::Outcome;
 use respare_types::ranks::{
-    CheckpointMode, Cut, GenerationPlan, RankCommand, RankEvent, ResumePoint,
+    CheckpointMode, Cut, GenerationPlan, MemoryShortage, RankCommand, RankEvent, ResumePoint,
 };
 use respare_types::{Epoch, Generation, Step};
 
@@ -91,7 +91,7 @@ impl Job {
     /// Returns the earliest call for the new epoch, and whether background mode fits.
     fn open_epoch(&mut self) -> Result<(u64, bool), RunError> {
         self.epoch.0 += 1;
-        self.supervisor.send(RankCommand::HoldRanks { epoch: self.epoch });
+        self.supervisor.send(RankCommand::HoldRanks { epoch: self.epoch, interval: None });
         self.wait_for(|event| match event {
             RankEvent::CallLimit { call, background_fits, .. } => Some((call, background_fits)),
             _ => None,
@@ -189,7 +189,8 @@ impl Job {
                     let message = "a rank died or a region changed during a checkpoint call";
                     return Err(RunError::Ended(Outcome::Failed(message.into())));
                 }
-                RankEvent::NodeFault(reason) => {
+                RankEvent::NodeFault(reason)
+                | RankEvent::MemoryExceeded(MemoryShortage { reason, .. }) => {
                     return Err(RunError::Ended(Outcome::Misconfigured(reason)));
                 }
                 RankEvent::Fatal(outcome) => return Err(RunError::Ended(outcome)),

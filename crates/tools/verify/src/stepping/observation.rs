@@ -58,7 +58,10 @@ impl Observation {
                         (manifest.length, digest),
                     );
                 }
-                PartLabel::Output | PartLabel::Parity | PartLabel::SignalCounts(_) => {}
+                PartLabel::Output
+                | PartLabel::Parity
+                | PartLabel::Slice
+                | PartLabel::SignalCounts(_) => {}
             }
         }
         Ok(Self { call, step: shard.get_step(), is_after_restore, digests })

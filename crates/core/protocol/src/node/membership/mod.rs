@@ -135,6 +135,9 @@ impl<S: Clone> Membership<S> {
             Input::SpareRequestFailed { request, reason } => {
                 self.services.record_failed_request(request, reason)
             }
+            Input::MountChecked(epoch) => {
+                self.services.mount_check = self.services.mount_check.max(Some(epoch))
+            }
             Input::SpeedMeasured(id, speed) => self.services.speed = Some((id, speed)),
         }
     }

@@ -44,6 +44,7 @@ impl<S: Clone> Membership<S> {
             lost_ports: context.lost_ports.iter().map(|port| port.name.clone()).collect(),
             may_need_lost_port: self.ports.update_ports(state, own, &context.lost_ports),
             mount_fault: context.mount_fault.clone(),
+            mount_check: self.services.mount_check,
             has_verified_links: verify_links(state, own, &mut self.prober, now),
             stop_requested: self.requests.contains(&Request::Stop),
             signal: self.requests.iter().find_map(|request| match *request {
@@ -53,7 +54,9 @@ impl<S: Clone> Membership<S> {
             is_terminating: self.requests.contains(&Request::Terminate),
             has_direct_termination: self.requests.contains(&Request::ConfirmTermination),
             drain_requests: self.requests.iter().filter_map(get_drained).collect(),
-            speed: self.services.speed,
+            speed: self.services.speed.clone(),
+            memory_budget_bytes: context.config.memory_budget_bytes,
+            stop_signal: context.config.stop_signal,
             spare_timeout: context.config.spare_timeout,
             failed_spare_requests: self.services.list_failed_requests(),
             fault: context.fault.clone(),

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use respare_types::event::Outcome;
-use respare_types::ranks::{CheckpointMode, MessageCount, SnapshotSummary};
+use respare_types::pieces::PieceLayout;
+use respare_types::ranks::{CheckpointMode, MemoryShortage, MessageCount, SnapshotSummary};
 use respare_types::transfer::TransferCommand;
 use respare_types::{Epoch, Generation, Incarnation, TransferId};
 
@@ -15,7 +16,7 @@ use super::links::Stall;
 use super::{Action, Context};
 use crate::JobState;
 use crate::message::{EpochProgress, Queries, RanksReport, Report};
-use crate::state::Phase;
+use crate::state::{Phase, Stripe};
 use transfers::plan_transfer;
 
 /// After this many transfers in a row with a damaged segment, their links count as broken.
@@ -47,6 +48,7 @@ struct TransferPlan {
     is_speculative: bool,
     sources: Vec<u32>,
     destinations: Vec<u32>,
+    pieces: Option<PieceLayout>,
 }
 
 struct ActiveTransfer {
@@ -62,9 +64,12 @@ struct ActiveTransfer {
 pub(super) struct Participant<S> {
     pub fatal: Option<Outcome>,
     requested_epoch: Option<Epoch>,
+    memory_shortage: Option<MemoryShortage>,
     /// By epoch and shard index. Dropping the last handle frees a shard.
     shards: BTreeMap<(Epoch, u32), S>,
-    /// The stripe of `shards`. It changes only on a spare.
+    /// The same for an epoch with a `PieceLayout`. A worker's shard and piece are lost together.
+    pieces: BTreeMap<(Epoch, u32), Vec<S>>,
+    /// The stripe of `shards` and `pieces`. It never changes on a worker.
     stripe_index: Option<usize>,
     ranks: Option<RanksReport>,
     /// The last generation whose ranks the supervisor was told to kill.
@@ -100,7 +105,9 @@ impl<S> Default for Participant<S> {
         Self {
             fatal: None,
             requested_epoch: None,
+            memory_shortage: None,
             shards: BTreeMap::new(),
+            pieces: BTreeMap::new(),
             stripe_index: None,
             ranks: None,
             killed_generation: None,
@@ -128,10 +135,26 @@ impl<S> Default for Participant<S> {
 
 impl<S: Clone> Participant<S> {
     pub fn get_shards(&self) -> impl Iterator<Item = (Epoch, u32, &S)> {
-        self.shards.iter().map(|(&(epoch, shard_index), shard)| (epoch, shard_index, shard))
+        let pieces =
+            self.pieces.iter().flat_map(|(key, pieces)| std::iter::repeat(key).zip(pieces));
+        let shards = self.shards.iter().chain(pieces);
+        shards.map(|(&(epoch, shard_index), shard)| (epoch, shard_index, shard))
+    }
+
+    /// Returns whether this node has everything of slot `shard_index` in the saved `epoch`.
+    fn has_saved_shard(&self, stripe: &Stripe, epoch: Epoch, shard_index: u32) -> bool {
+        let key = (epoch, shard_index);
+        let has_shard = self.shards.contains_key(&key);
+        match stripe.pieces {
+            None => has_shard,
+            Some(_) => {
+                self.pieces.contains_key(&key) && (has_shard || shard_index >= stripe.worker_count)
+            }
+        }
     }
 
     pub fn drop_shard(&mut self, epoch: Epoch, shard_index: u32) {
+        self.pieces.remove(&(epoch, shard_index));
         if self.shards.remove(&(epoch, shard_index)).is_some() {
             self.dropped_epoch = Some(epoch);
         }
@@ -172,7 +195,7 @@ impl<S: Clone> Participant<S> {
         {
             missing_shard_indexes.extend(stripe.get_shard_indexes(own).filter(|&index| {
                 stripe.slots[index as usize].intact_since.is_some()
-                    && !self.shards.contains_key(&(epoch, index))
+                    && !self.has_saved_shard(stripe, epoch, index)
             }));
         }
         let queried = self.snapshot.as_ref().filter(|snapshot| {
@@ -189,6 +212,7 @@ impl<S: Clone> Participant<S> {
             publication_error: self.publication_error.clone(),
             fatal: self.fatal.clone(),
             requested_epoch: self.requested_epoch,
+            memory_shortage: self.memory_shortage.clone(),
             ..Report::default()
         }
     }
@@ -203,6 +227,7 @@ impl<S: Clone> Participant<S> {
         let stripe_index = state.get_working_stripe_index(own);
         if std::mem::replace(&mut self.stripe_index, stripe_index) != stripe_index {
             self.shards.clear();
+            self.pieces.clear();
         }
         let stripe = stripe_index.map(|index| &state.stripes[index]);
         let plan = stripe.and_then(|stripe| plan_transfer(state, stripe));
@@ -215,11 +240,13 @@ impl<S: Clone> Participant<S> {
         let Some(stripe) = stripe else { return };
         // Only the log frees a shard: its epoch is superseded or aborted, or its slot has moved.
         let live_epochs = [state.get_saved_epoch(), state.open.map(|open| open.epoch)];
-        self.shards.retain(|&(epoch, index), _| {
+        let is_needed = |&(epoch, index): &(Epoch, u32)| {
             live_epochs.contains(&Some(epoch))
                 && [stripe.slots[index as usize].holder, stripe.get_transfer_node(index)]
                     .contains(&Some(own))
-        });
+        };
+        self.shards.retain(|key, _| is_needed(key));
+        self.pieces.retain(|key, _| is_needed(key));
         if let Some(shard_index) = stripe.get_worker_shard_index(own) {
             self.end_snapshot(context, state);
             // In blocking mode, a promoted parity node has no memory for ranks beside its two shards.

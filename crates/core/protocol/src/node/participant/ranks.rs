@@ -156,7 +156,8 @@ impl<S: Clone> Participant<S> {
                 message_counts: Vec::new(),
             });
             if open.cut.is_none() {
-                context.push_action(Action::Rank(RankCommand::HoldRanks { epoch }));
+                let interval = state.get_checkpoint_interval(state.run_time);
+                context.push_action(Action::Rank(RankCommand::HoldRanks { epoch, interval }));
             }
         }
         if let Some((snapshot, cut)) = self.snapshot.as_mut().zip(open.cut)
@@ -203,10 +204,11 @@ impl<S: Clone> Participant<S> {
             {
                 ranks.failure = Some(failure);
             }
-            (RankEvent::CallLimit { epoch, call, background_fits }, ..)
+            (RankEvent::CallLimit { epoch, call, background_fits, free_memory }, ..)
                 if current_epoch == Some(epoch) =>
             {
-                self.epoch_progress = Some((epoch, EpochProgress::Held { call, background_fits }));
+                self.epoch_progress =
+                    Some((epoch, EpochProgress::Held { call, background_fits, free_memory }));
             }
             (RankEvent::SnapshotRefused { epoch, reason }, ..) if current_epoch == Some(epoch) => {
                 self.epoch_progress = Some((epoch, EpochProgress::Refused(reason)));
@@ -217,6 +219,7 @@ impl<S: Clone> Participant<S> {
                 Some(snapshot),
             ) if snapshot.epoch == epoch => {
                 self.shards.insert((epoch, snapshot.shard_index), shard);
+                self.memory_shortage = None;
                 (snapshot.summary, snapshot.message_counts) =
                     (Some((summary, context.clock.real_now)), message_counts);
                 self.epoch_progress =
@@ -257,6 +260,7 @@ impl<S: Clone> Participant<S> {
             (RankEvent::EpochRequested, ..) => {
                 self.requested_epoch = Some(Epoch(state.counters.last_epoch.0 + 1))
             }
+            (RankEvent::MemoryExceeded(shortage), ..) => self.memory_shortage = Some(shortage),
             (RankEvent::Fatal(outcome), ..) => self.fatal = self.fatal.take().or(Some(outcome)),
             _ => {}
         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use respare_types::Epoch;
 use respare_types::ranks::{MessageCount, SnapshotSummary};
 use respare_types::transfer::{
-    self, TransferCommand, TransferEnded, TransferError, TransferOutcome, TransferRequest,
+    self, PieceRequest, TransferCommand, TransferEnded, TransferError, TransferOutcome,
+    TransferRequest,
 };
 
 use super::{ActiveTransfer, Participant, TransferPlan};
@@ -30,13 +31,17 @@ impl<S: Clone> Participant<S> {
         let (source, destination) = (find_own(&plan.sources), find_own(&plan.destinations));
         let local_shard = source.and_then(|index| self.shards.get(&(plan.epoch, index))).cloned();
         let has_data = !plan.is_repair || state.saved.is_some();
-        if has_data && source.is_some() && local_shard.is_none() {
+        let has_input = |index| match plan.is_repair {
+            true => self.has_saved_shard(stripe, plan.epoch, index),
+            false => local_shard.is_some(),
+        };
+        if has_data && !source.is_none_or(has_input) {
             return;
         }
         self.last_transfer = plan.id;
         if !has_data {
             self.repair_result = Some((plan.id, Ok(Duration::ZERO)));
-        } else if plan.destinations.is_empty() {
+        } else if plan.destinations.is_empty() && plan.pieces.is_none() {
             self.acknowledge_epoch(context, plan.epoch, None);
         } else if source.or(destination).is_some() {
             let get_participants = |indexes: &[u32]| {
@@ -52,6 +57,15 @@ impl<S: Clone> Participant<S> {
                 .into_iter()
                 .chain(destination)
                 .filter_map(|index| Some((index, self.shards.get(&(base_epoch?, index))?.clone())));
+            let get_pieces = |key: Option<(Epoch, u32)>| {
+                key.and_then(|key| self.pieces.get(&key)).cloned().unwrap_or_default()
+            };
+            let base_key = base_epoch.zip(source.or(destination));
+            let pieces = plan.pieces.clone().map(|layout| PieceRequest {
+                layout,
+                local_pieces: get_pieces(source.map(|index| (plan.epoch, index))),
+                base_pieces: get_pieces(base_key.filter(|_| stripe.pieces == plan.pieces)),
+            });
             context.push_action(Action::Transfer(TransferCommand::Start(TransferRequest {
                 id: plan.id,
                 epoch: plan.epoch,
@@ -61,6 +75,7 @@ impl<S: Clone> Participant<S> {
                 base_shards: base_shards.collect(),
                 expected_digest: plan.is_repair.then_some(stripe.digest),
                 paced_duration: state.get_paced_duration().filter(|_| !plan.is_repair),
+                pieces,
             })));
             let started_at = context.clock;
             self.transfer = Some(ActiveTransfer {
@@ -83,7 +98,7 @@ impl<S: Clone> Participant<S> {
             return;
         };
         let ActiveTransfer {
-            plan: TransferPlan { epoch, is_repair, is_speculative, .. },
+            plan: TransferPlan { epoch, is_repair, is_speculative, ref pieces, .. },
             source,
             destination,
             base_epoch,
@@ -116,6 +131,11 @@ impl<S: Clone> Participant<S> {
             Ok(mut outcome) => {
                 if let Some((shard_index, shard)) = destination.zip(outcome.shard.take()) {
                     self.shards.insert((epoch, shard_index), shard);
+                }
+                if let Some(shard_index) = destination.or(source).filter(|_| pieces.is_some())
+                    && (destination.is_some() || !is_repair)
+                {
+                    self.pieces.insert((epoch, shard_index), std::mem::take(&mut outcome.pieces));
                 }
                 match is_repair {
                     true => {
@@ -173,6 +193,7 @@ pub(super) fn plan_transfer(state: &JobState, stripe: &Stripe) -> Option<Transfe
             is_speculative: false,
             sources: repair.sources.clone(),
             destinations: repair.destinations.clone(),
+            pieces: stripe.pieces.clone(),
         });
     }
     if let Some((speculation, epoch)) = stripe.speculation.as_ref().zip(state.get_saved_epoch()) {
@@ -183,6 +204,7 @@ pub(super) fn plan_transfer(state: &JobState, stripe: &Stripe) -> Option<Transfe
             is_speculative: true,
             sources: speculation.sources.clone(),
             destinations: vec![speculation.destination],
+            pieces: stripe.pieces.clone(),
         });
     }
     state.open.filter(|open| open.cut.is_some()).map(|open| TransferPlan {
@@ -192,6 +214,7 @@ pub(super) fn plan_transfer(state: &JobState, stripe: &Stripe) -> Option<Transfe
         is_speculative: false,
         sources: (0..stripe.worker_count).collect(),
         destinations: stripe.get_parity_shard_indexes().collect(),
+        pieces: stripe.open_pieces.clone(),
     })
 }
 

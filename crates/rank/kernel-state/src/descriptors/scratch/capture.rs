@@ -104,7 +104,6 @@ impl<'a> ScratchTable<'a> {
                 is_held: false,
                 has_dependents: false,
                 needs_new_inode: false,
-                inherited_number: None,
                 has_lock: false,
                 is_kept: false,
                 content: Content::Unneeded,
@@ -165,9 +164,6 @@ impl<'a> ScratchTable<'a> {
         let writer = group.iter().find(|descriptor| descriptor.is_writable());
         let listed = &mut self.files[index];
         listed.file.is_held = true;
-        let mut inherited_files = self.locations.inherited_files.iter();
-        listed.file.inherited_number =
-            inherited_files.find_map(|&(id, number)| (id == first.get_inode()).then_some(number));
         listed.is_writable |= writer.is_some();
         listed.is_locked |= !locks.is_empty();
         if let Placement::Memory { seals, .. } = &mut listed.file.placement {

@@ -62,8 +62,6 @@ pub struct ScratchFile {
     has_dependents: bool,
     /// Whether a paused rank of an earlier generation can still write or lock the inode.
     needs_new_inode: bool,
-    /// The descriptor at which the process has inherited it without a name.
-    inherited_number: Option<std::os::fd::RawFd>,
     /// Whether any rank has a lock on it.
     has_lock: bool,
     /// Whether the restore leaves the file as it is.
@@ -72,11 +70,11 @@ pub struct ScratchFile {
 }
 
 impl ScratchFile {
-    /// Makes a restore leave the file as it is, if it is not locked and among `paths`.
+    /// Makes a restore leave the file as it is, if it is not locked and all its names are among `paths`.
     pub fn keep_if_listed(&mut self, paths: &std::collections::HashSet<&std::path::Path>) {
-        if !self.has_lock
-            && matches!(&self.names[..], [name] if paths.contains(name.as_path()) && name.as_path().is_file())
-        {
+        let is_listed =
+            |name: &SavedPath| paths.contains(name.as_path()) && name.as_path().is_file();
+        if !self.has_lock && !self.names.is_empty() && self.names.iter().all(is_listed) {
             self.is_kept = true;
         }
     }

@@ -8,14 +8,13 @@ use std::path::Path;
 
 use respare_image_abi::{FileId, InodeChange};
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
-use rustix::fs::{FileType, MemfdFlags, Mode, OFlags, SealFlags, Timespec, Timestamps};
+use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, Timespec, Timestamps};
 use serde::{Deserialize, Serialize};
 
 use super::content::read_bytes;
 use super::{Content, InodeKey, Placement, ScratchFile, SparseBytes};
-use crate::children::list_wrapper_files;
 use crate::descriptors::file::{FileVersion, SavedPath};
-use crate::descriptors::{InheritedDescriptors, get_file_id, reopen_descriptor};
+use crate::descriptors::{get_file_id, reopen_descriptor};
 use crate::error::{Context, Error};
 use crate::ownership::open_directly;
 use crate::ranks::{RankGroup, get_host_id};
@@ -54,15 +53,8 @@ fn change_mode(handle: &OwnedFd, mode: u32) -> io::Result<()> {
 impl<'a> RestoredFiles<'a> {
     /// Creates the files whose content this rank has saved. It makes its calls on names through
     /// libc, so that the agent lists them again.
-    pub fn create(
-        files: &'a [ScratchFile],
-        inherited: &InheritedDescriptors,
-    ) -> Result<Self, Error> {
-        let mut wrapper_files = if files.is_empty() { Vec::new() } else { list_wrapper_files() };
-        wrapper_files.extend(inherited.values().map(|(_, status)| get_file_id(status)));
-        let create_file = |file: &ScratchFile| {
-            file.create(inherited, &wrapper_files).context(file.describe_action())
-        };
+    pub fn create(files: &'a [ScratchFile]) -> Result<Self, Error> {
+        let create_file = |file: &ScratchFile| file.create().context(file.describe_action());
         let handles = files.iter().map(create_file).collect::<Result<_, _>>()?;
         Ok(Self { files, handles })
     }
@@ -127,16 +119,12 @@ impl ScratchFile {
     }
 
     /// Returns the handle of a file without a name.
-    fn create(
-        &self,
-        inherited: &InheritedDescriptors,
-        wrapper_files: &[FileId],
-    ) -> io::Result<Option<OwnedFd>> {
+    fn create(&self) -> io::Result<Option<OwnedFd>> {
         let Content::Bytes(content) = &self.content else { return Ok(None) };
         let mut file = match (&self.names[..], &self.placement) {
             _ if self.is_kept => return Ok(None),
             ([first, others @ ..], _) => {
-                self.create_named(first, content, wrapper_files)?;
+                self.create_named(first, content)?;
                 others.iter().try_for_each(|name| create_link(first, name))?;
                 return Ok(None);
             }
@@ -144,26 +132,14 @@ impl ScratchFile {
                 let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
                 rustix::fs::memfd_create(name.as_path(), flags)?.into()
             }
-            ([], Placement::Directory(directory)) => match self.reopen_inherited_file(inherited) {
-                Some(file) => file.into(),
-                None => (directory.as_ref().map(SavedPath::as_path))
-                    .filter(|path| path.is_dir())
-                    .map_or_else(tempfile::tempfile, tempfile::tempfile_in)?,
-            },
+            ([], Placement::Directory(directory)) => (directory.as_ref().map(SavedPath::as_path))
+                .filter(|path| path.is_dir())
+                .map_or_else(tempfile::tempfile, tempfile::tempfile_in)?,
         };
         self.fill_file(&mut file, content)?;
         // The kernel refuses this seal once a mapping exists, and the others would prevent one.
         self.add_seals(&file, SealFlags::WRITE)?;
         reopen_descriptor(file, OFlags::PATH).map(Some)
-    }
-
-    /// Empties the file that the repeated wrapper script has passed in place of this one. The script
-    /// can read it after the rank.
-    fn reopen_inherited_file(&self, inherited: &InheritedDescriptors) -> Option<OwnedFd> {
-        let (file, status) = inherited.get(&self.inherited_number?)?;
-        let is_file = FileType::from_raw_mode(status.st_mode) == FileType::RegularFile;
-        let reopen_file = || reopen_descriptor(file, OFlags::RDWR | OFlags::TRUNC).ok();
-        (is_file && status.st_nlink == 0).then(reopen_file)?
     }
 
     /// Adds those of its seals that are in `mask`.
@@ -192,12 +168,7 @@ impl ScratchFile {
     }
 
     /// Other ranks can do the same for `path` meanwhile, with equal `content`.
-    fn create_named(
-        &self,
-        path: &SavedPath,
-        content: &SparseBytes,
-        wrapper_files: &[FileId],
-    ) -> io::Result<()> {
+    fn create_named(&self, path: &SavedPath, content: &SparseBytes) -> io::Result<()> {
         let is_equal = |file: OwnedFd| {
             let status = rustix::fs::fstat(&file).ok()?;
             let has_attributes =
@@ -208,14 +179,8 @@ impl ScratchFile {
             !self.needs_new_inode
                 && path.open_directly(OFlags::RDONLY).ok().and_then(is_equal) == Some(true)
         };
-        let is_inherited = |status| wrapper_files.contains(&get_file_id(&status));
         if has_equal_file() {
             return Ok(());
-        } else if rustix::fs::stat(path.as_path()).is_ok_and(is_inherited)
-            && let Ok(file) = path.open_staged(OFlags::WRONLY | OFlags::TRUNC)
-        {
-            // A wrapper script holds this inode, and can use it after the rank.
-            return self.fill_file(&mut file.into(), content);
         }
         let mut file =
             tempfile::NamedTempFile::with_prefix_in(RESTORED_FILE_PREFIX, create_parent(path)?)?;

@@ -1,0 +1,76 @@
+//! Decisions about a worker whose state has outgrown its memory.
+
+use std::time::Duration;
+
+use respare_types::event::{Outcome, Role};
+use respare_types::ranks::MemoryShortage;
+use respare_types::signal::JobSignal;
+
+use super::epochs::PROMPT_ATTEMPT_COUNT;
+use super::{Coordinator, View};
+use crate::JobState;
+use crate::entry::Entry;
+use crate::message::Report;
+
+/// The budgets of equal nodes differ by less than this fraction.
+const BUDGET_TOLERANCE_DIVISOR: u64 = 16;
+
+impl Coordinator {
+    pub(super) fn decide_memory_shortage(&mut self, view: View) -> Option<Entry> {
+        let state = view.state;
+        state.get_workers().find_map(|worker| {
+            let report = self.get_report(worker)?;
+            let shortage = report.memory_shortage.as_ref()?;
+            if self.can_replacement_help(state, report, shortage)
+                && let entry @ Entry::Fence { .. } =
+                    self.decide_faulty_node(view, worker, &shortage.reason)?
+            {
+                return Some(entry);
+            }
+            if shortage.is_fatal {
+                let message = format!("node {}: {}", state.members[&worker].node, shortage.reason);
+                return Some(Entry::End(Outcome::Misconfigured(message)));
+            }
+            // The program may hold the memory only while it writes its output.
+            if state.counters.refusal_count <= PROMPT_ATTEMPT_COUNT {
+                return None;
+            }
+            match report.stop_signal.map(|number| JobSignal::create_shared(number, true)) {
+                Some(signal) => (!state.has_signal(&signal)).then_some(Entry::Signal(signal)),
+                None => (!state.stop_requested).then_some(Entry::RequestStop),
+            }
+        })
+    }
+
+    fn can_replacement_help(
+        &self,
+        state: &JobState,
+        report: &Report,
+        shortage: &MemoryShortage,
+    ) -> bool {
+        let own_bytes = report.memory_budget_bytes;
+        // Another process may have taken memory of this node. If the shortage follows the ranks to the
+        // next node, it is theirs.
+        let may_be_local = shortage.required_bytes
+            < own_bytes - own_bytes / BUDGET_TOLERANCE_DIVISOR
+            && state.counters.fault_count == 0;
+        let candidates = state.members.iter().filter(|(_, member)| member.role != Role::Worker);
+        candidates.filter_map(|(&candidate, _)| self.get_report(candidate)).any(|candidate| {
+            let bytes = candidate.memory_budget_bytes;
+            bytes >= shortage.required_bytes
+                && (may_be_local || bytes - bytes / BUDGET_TOLERANCE_DIVISOR > own_bytes)
+        })
+    }
+
+    /// Returns the delay of the next epoch while a worker lacks memory. Each attempt holds all ranks.
+    pub(super) fn get_shortage_delay(
+        &self,
+        state: &JobState,
+        interval: Option<Duration>,
+    ) -> Duration {
+        let mut reports = state.get_workers().filter_map(|worker| self.get_report(worker));
+        let is_lasting = state.counters.refusal_count >= PROMPT_ATTEMPT_COUNT
+            && reports.any(|report| report.memory_shortage.is_some());
+        interval.filter(|_| is_lasting).unwrap_or_default()
+    }
+}

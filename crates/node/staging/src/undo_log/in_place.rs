@@ -1,0 +1,220 @@
+//! Applies the histories of inodes. A file that this restores needs neither its entries nor its image.
+
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, fs};
+
+use procfs::process::{Process, all_processes};
+use respare_output_client::open_files::list_descriptors;
+use respare_output_client::protocol::{RESTORED_FILE_PREFIX, SOCKET_VARIABLE};
+use respare_publisher::error::IoTolerance;
+use respare_publisher::other_writers::has_writer;
+
+use super::{Original, RootLink, UndoLog, read_entry, run_with_writable_parent, write_entry};
+use crate::append_log::{fence_log, list_logs, parse_records, read_logs};
+use crate::cache_entries;
+use crate::inode_history::{ForeignWrites, InodeHistory};
+use crate::path_status::has_symbolic_link_ancestor;
+
+/// The total time for killed processes to close their files, and again for the search of hard links.
+const UNDO_TIMEOUT: Duration = Duration::from_secs(3);
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Returns whether `process` can be an agent, or a process that one has started.
+fn may_belong_to_job(process: &Process) -> bool {
+    process.exe().ok() == env::current_exe().ok()
+        || process.environ().map_or(true, |variables| {
+            variables.is_empty() || variables.keys().any(|name| name == SOCKET_VARIABLE)
+        })
+}
+
+/// Returns whether the file at `path` has a writer, and no writer belongs to the job.
+fn has_only_foreign_writers(path: &Path) -> bool {
+    let read_identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    let identity = read_identity(path);
+    let is_writer = |process: &Process| {
+        list_descriptors(process.pid as u32).into_iter().flatten().any(|descriptor| {
+            let link = format!("/proc/{}/fd/{}", process.pid, descriptor.number);
+            descriptor.is_writable && read_identity(link.as_ref()) == identity
+        })
+    };
+    let writers = Vec::from_iter(all_processes().into_iter().flatten().flatten().filter(is_writer));
+    !writers.is_empty() && !writers.iter().any(may_belong_to_job)
+}
+
+/// Returns `false` if a process of the lost generation, such as a paused rank, may still write the file at `path`.
+fn wait_for_lost_writers(path: &Path, deadline: Instant) -> bool {
+    loop {
+        match has_writer(path) {
+            Some(false) => return true,
+            Some(true) if has_only_foreign_writers(path) => return true,
+            Some(true) if Instant::now() < deadline => std::thread::sleep(CLOSE_POLL_INTERVAL),
+            _ => return false,
+        }
+    }
+}
+
+/// Applies the histories in one directory of an undo log.
+pub(super) struct InPlaceUndo<'a> {
+    log: &'a UndoLog,
+    link: &'a RootLink,
+    directory: &'a Path,
+    /// Each is set at its first use.
+    close_deadline: Option<Instant>,
+    search_deadline: Option<Instant>,
+    /// The files whose restore can affect other processes or hard links.
+    inexact_paths: Vec<PathBuf>,
+}
+
+impl<'a> InPlaceUndo<'a> {
+    pub fn apply_histories(
+        log: &'a UndoLog,
+        directory: &'a Path,
+        link: &'a RootLink,
+    ) -> io::Result<()> {
+        let mut undo = Self {
+            log,
+            link,
+            directory,
+            close_deadline: None,
+            search_deadline: None,
+            inexact_paths: Vec::new(),
+        };
+        for history in InodeHistory::list_histories(&link.get_path(directory))?.iter().rev() {
+            if history.generation < log.generation {
+                undo.apply_history(history)?;
+                history.remove_history()?;
+            }
+        }
+        if let Some((first, others)) = undo.inexact_paths.split_first() {
+            tracing::warn!(
+                "the rollback restores all of {} and of {} more temporary files that the job has not \
+                 created, so it can undo another process's writes or split their hard links; pass a \
+                 directory that the job shares to --unprotected-directory",
+                first.display(),
+                others.len()
+            );
+        }
+        Ok(())
+    }
+
+    fn apply_history(&mut self, history: &InodeHistory) -> io::Result<()> {
+        let epoch = self.log.resumed_epoch;
+        let old_log = UndoLog { generation: history.generation, ..self.log.clone() };
+        let names = history.list_names(epoch)?;
+        // A rank with regions has removed its entries.
+        let Some(first_name) = names.keys().find(|name| old_log.has_entry(name)) else {
+            return Ok(());
+        };
+        let version = history.find_version(epoch)?;
+        let saved_names = Vec::from_iter(names.iter().filter(|it| *it.1).map(|it| it.0));
+        let mut path = names.keys().find(|name| history.is_inode_at(name)).cloned();
+        if path.is_none() && (version.is_some() || !saved_names.is_empty()) {
+            let launch_directory = env::current_dir().unwrap_or_default();
+            let parents = [first_name, self.directory].into_iter().flat_map(Path::parent);
+            let deadline = self.search_deadline.get_or_insert(Instant::now() + UNDO_TIMEOUT);
+            let directories = Vec::from_iter(parents.chain([&*launch_directory]));
+            path = history.search_other_name(&directories, *deadline);
+        }
+        let deadline = *self.close_deadline.get_or_insert(Instant::now() + UNDO_TIMEOUT);
+        let is_revertible = |path: &PathBuf| {
+            version.as_ref().is_none_or(|it| it.exists()) && wait_for_lost_writers(path, deadline)
+        };
+        let Some(path) = path.filter(is_revertible) else {
+            self.inexact_paths.extend(version.map(|_| first_name.clone()));
+            return Ok(());
+        };
+        let entries = Vec::from_iter(names.keys().flat_map(|name| old_log.find_entry_path(name)));
+        let has_one_name = saved_names == [&path] && path.metadata()?.nlink() == 1;
+        let is_restored = match version {
+            Some(version) => {
+                self.revert_content(&version, &path, has_one_name, &entries, deadline)?
+            }
+            None => true,
+        };
+        // In a generation between the two, the rank can have changed another host's file.
+        if is_restored && history.generation.0 + 1 == self.log.generation.0 {
+            for name in saved_names {
+                self.keep_name(&old_log, history, &path, name)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `entries` are those of the names of the file at `path`. Returns `false` if it should get a new inode.
+    fn revert_content(
+        &mut self,
+        version: &Path,
+        path: &Path,
+        has_one_name: bool,
+        entries: &[PathBuf],
+        deadline: Instant,
+    ) -> io::Result<bool> {
+        let epoch = self.log.resumed_epoch;
+        let mut logs = Vec::new();
+        for entry in entries {
+            logs.extend(list_logs(&cache_entries::get_append_logs_path(entry), |it| it >= epoch)?);
+        }
+        let is_logged = entries.iter().all(|it| cache_entries::has_only_logged_writes(it, epoch));
+        // Only a logged write can be fenced, so the image restores a file that nobody else needs.
+        if !is_logged && has_one_name && has_writer(path) == Some(false) {
+            self.inexact_paths.push(path.into());
+            return Ok(false);
+        }
+        logs.iter().try_for_each(|log| fence_log(&self.link.get_path(log)))?;
+        wait_for_lost_writers(path, deadline);
+        let logs = read_logs(&logs).filter(|_| is_logged);
+        let writes = logs.as_deref().and_then(parse_records);
+        let foreign_writes =
+            InodeHistory::revert_content(version, &self.link.get_path(path), writes)?;
+        if foreign_writes == ForeignWrites::PossiblyUndone {
+            self.inexact_paths.push(path.into());
+        }
+        Ok(true)
+    }
+
+    /// Makes `name` a link to the file at `path`, and carries it over to the new generation.
+    fn keep_name(
+        &self,
+        old_log: &UndoLog,
+        history: &InodeHistory,
+        path: &Path,
+        name: &Path,
+    ) -> io::Result<()> {
+        let entries = old_log.find_entry_path(name).zip(self.log.find_entry_path(name));
+        let Some((old_entry, new_entry)) = entries.filter(|(old, _)| old.exists()) else {
+            return Ok(());
+        };
+        let root = old_entry.ancestors().nth(2).expect("an entry lies two levels below its root");
+        if name.is_dir() || has_symbolic_link_ancestor(name, root)? {
+            return Ok(());
+        }
+        // The entry of an ancestor can replace that directory.
+        for ancestor in name.ancestors().skip(1) {
+            let entry = old_log.find_entry_path(ancestor).map(|it| read_entry(&it)).transpose()?;
+            let is_directory =
+                |it: &Original| matches!(it, Original::Absent | Original::Directory { .. });
+            if ancestor.is_file() || entry.flatten().is_some_and(|it| !is_directory(&it.1)) {
+                return Ok(());
+            }
+        }
+        if !history.is_inode_at(name) {
+            let name = self.link.get_path(name);
+            let parent = name.parent().expect("the path lies in a root");
+            fs::create_dir_all(parent)?;
+            run_with_writable_parent(&name, || {
+                let mut builder = tempfile::Builder::new();
+                let builder = builder.prefix(RESTORED_FILE_PREFIX);
+                Ok(builder.make_in(parent, |link| fs::hard_link(path, link))?.persist(&name)?)
+            })?;
+        }
+        // Another rollback can come before the restored rank uses the file.
+        let directory = self.link.get_path(self.directory);
+        InodeHistory::new(&directory, self.log.generation, &name.metadata()?).add_name(name)?;
+        write_entry(&self.link.get_path(&new_entry), name, true)?;
+        cache_entries::keep_path(&self.link.get_path(&old_entry), name, self.log.generation)?;
+        self.log.remove_applied_entry(&old_entry, self.link).tolerate(ErrorKind::NotFound).map(drop)
+    }
+}

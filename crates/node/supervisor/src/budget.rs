@@ -1,0 +1,189 @@
+//! Decides which snapshots fit into this node's memory.
+//!
+//! Two limits apply. The configured budget covers the state and its snapshots. The kernel's
+//! available memory covers everything else too, such as MPI's memory and unregistered state.
+
+use bytesize::ByteSize;
+use respare_shard::{count_buffer_bytes, read_available_memory_bytes};
+use respare_types::ranks::{CheckpointMode, FreeMemory, MemoryShortage};
+
+use crate::generation::Worker;
+use crate::growth::read_anonymous_bytes;
+use crate::rank::LocalRank;
+
+/// This fraction of the node's memory is left to socket buffers, page tables and the page cache.
+const RESERVE_DIVISOR: u64 = 32;
+const MIN_RESERVE_BYTES: u64 = 8 << 20;
+/// A saved snapshot cannot shrink before the next epoch. So it is packed unless the state could still
+/// grow by this fraction beside it.
+const GROWTH_DIVISOR: u64 = 2;
+
+/// Returns an `oom_score_adj` with which the OOM killer takes any rank before the agent, whose death
+/// would lose the saved shard.
+pub(crate) fn choose_rank_oom_adjustment() -> Option<i16> {
+    /// In thousandths of the memory. An agent holds at most two of the three copies.
+    const MAX_AGENT_SHARE: i16 = 700;
+    const MAX_ADJUSTMENT: i16 = 1000;
+    let agent_adjustment = procfs::process::Process::myself().ok()?.oom_score_adj().ok()?;
+    Some(MAX_ADJUSTMENT.min(agent_adjustment + MAX_AGENT_SHARE))
+}
+
+/// The latest measurement.
+#[derive(Clone, Copy)]
+pub(crate) struct MemoryUsage {
+    /// The anonymous memory of the agent and the ranks.
+    process_bytes: u64,
+    /// The present buffers, and what the kernel could add to them.
+    max_buffer_bytes: u64,
+}
+
+impl MemoryUsage {
+    pub const UNMEASURED: Self = Self { process_bytes: 0, max_buffer_bytes: u64::MAX };
+
+    /// Returns the usage once the processes hold at least `state_bytes`.
+    fn extend_to_state(self, state_bytes: u64) -> Self {
+        let growth_bytes = state_bytes.saturating_sub(self.process_bytes);
+        Self {
+            process_bytes: self.process_bytes + growth_bytes,
+            max_buffer_bytes: self.max_buffer_bytes.saturating_sub(growth_bytes),
+        }
+    }
+
+    fn get_reserve_bytes(self) -> u64 {
+        MIN_RESERVE_BYTES
+            .max(self.max_buffer_bytes.saturating_add(self.process_bytes) / RESERVE_DIVISOR)
+    }
+}
+
+impl Worker {
+    pub(crate) fn measure_memory(&mut self) {
+        let rank_bytes = self.ranks.iter().filter_map(LocalRank::read_resident_bytes);
+        let process_bytes: usize = rank_bytes.chain(read_anonymous_bytes(std::process::id())).sum();
+        // Other threads can allocate or free buffers meanwhile.
+        let earlier_buffer_bytes = count_buffer_bytes();
+        let max_buffer_bytes = read_available_memory_bytes()
+            .map_or(u64::MAX, |bytes| bytes + count_buffer_bytes().max(earlier_buffer_bytes));
+        self.checkpoints.memory =
+            MemoryUsage { process_bytes: process_bytes as u64, max_buffer_bytes };
+    }
+
+    /// Returns whether the program's peak between two cuts has exceeded what the snapshots left to it.
+    pub(crate) fn has_memory_kill(&self) -> bool {
+        self.context.config.has_memory_kill.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    fn sum_rank_bytes(&self, get_bytes: fn(&LocalRank) -> usize) -> u64 {
+        self.ranks.iter().map(get_bytes).sum::<usize>() as u64
+    }
+
+    /// Returns the length of all local snapshots before packing.
+    pub(crate) fn sum_state_bytes(&self) -> u64 {
+        self.sum_rank_bytes(|rank| rank.size.total_bytes)
+    }
+
+    /// Returns the memory that `state_bytes` and `buffer_bytes` need, and the memory that they may have.
+    fn compare_with_limits(
+        &self,
+        memory: MemoryUsage,
+        state_bytes: u64,
+        buffer_bytes: u64,
+    ) -> (u64, u64) {
+        // Restart files are a copy from the start, of a live state that is about as large.
+        let other_bytes = state_bytes + 3 * self.sum_rank_bytes(|rank| rank.restart_file_bytes);
+        let max_buffer_bytes = memory.max_buffer_bytes.saturating_sub(memory.get_reserve_bytes());
+        let budget_bytes = self.context.config.memory_budget_bytes;
+        (other_bytes + buffer_bytes, budget_bytes.min(max_buffer_bytes.saturating_add(other_bytes)))
+    }
+
+    /// Returns whether `buffer_bytes` fit beside `state_bytes` with a margin, which optional buffers need.
+    fn has_room(&self, state_bytes: u64, buffer_bytes: u64) -> bool {
+        let memory = self.checkpoints.memory.extend_to_state(state_bytes);
+        let (required_bytes, limit_bytes) =
+            self.compare_with_limits(memory, state_bytes, buffer_bytes);
+        !self.has_memory_kill()
+            && required_bytes <= limit_bytes
+            && memory.process_bytes + buffer_bytes <= self.context.config.memory_budget_bytes
+            && buffer_bytes + 2 * memory.get_reserve_bytes() <= memory.max_buffer_bytes
+    }
+
+    /// Returns whether `mode` has room for unpacked snapshots of the lengths that `get_length` returns.
+    pub(crate) fn has_room_for_mode(
+        &self,
+        mode: CheckpointMode,
+        get_length: fn(&LocalRank) -> usize,
+    ) -> bool {
+        let state_bytes = self.sum_rank_bytes(get_length);
+        self.has_room(state_bytes, (mode.get_copy_count() - 1) * state_bytes)
+    }
+
+    pub(crate) fn is_within_budget(&self, mode: CheckpointMode) -> bool {
+        self.has_room_for_mode(mode, |rank| rank.size.total_bytes)
+    }
+
+    /// A packed shard is expected to be as long as the saved one and the growth since.
+    pub(crate) fn compute_free_memory(&self) -> FreeMemory {
+        let state_bytes = self.sum_state_bytes();
+        let compute_bytes = |buffer_bytes| {
+            let (required_bytes, limit_bytes) =
+                self.compare_with_limits(self.checkpoints.memory, state_bytes, buffer_bytes);
+            limit_bytes.saturating_sub(required_bytes)
+        };
+        // An image's size is that of its last cut.
+        let process_bytes =
+            if self.uses_images() { self.checkpoints.memory.process_bytes } else { 0 };
+        let unpacked_bytes = state_bytes.max(process_bytes);
+        let growth_bytes = unpacked_bytes
+            .saturating_sub(self.checkpoints.saved_state_bytes.unwrap_or(state_bytes));
+        let saved = self.checkpoints.saved_manifest.as_ref().filter(|_| self.needs_packing());
+        let shard_bytes = saved.map_or(unpacked_bytes, |saved| {
+            growth_bytes + saved.parts.iter().map(|part| part.length as u64).sum::<u64>()
+        });
+        FreeMemory {
+            background_bytes: compute_bytes(2 * state_bytes),
+            blocking_bytes: compute_bytes(unpacked_bytes.min(shard_bytes)),
+        }
+    }
+
+    /// Returns whether a blocking epoch should pack its images.
+    pub(crate) fn needs_packing(&self) -> bool {
+        let state_bytes = self.sum_state_bytes();
+        !self.has_room(state_bytes, state_bytes + state_bytes / GROWTH_DIVISOR)
+    }
+
+    /// Returns whether the state is growing, and could not triple beside two copies.
+    pub(crate) fn needs_room_for_growth(&self) -> bool {
+        let state_bytes = self.sum_state_bytes();
+        self.preallocation.is_outgrown
+            || self.ranks.iter().any(|rank| rank.growth.is_growing)
+                && !self.has_room(3 * state_bytes, 2 * state_bytes)
+    }
+
+    /// Returns why an epoch in `mode` cannot have `buffer_bytes`, if so.
+    pub(crate) fn find_shortage(
+        &self,
+        mode: CheckpointMode,
+        buffer_bytes: u64,
+    ) -> Option<MemoryShortage> {
+        let (state_bytes, memory) = (self.sum_state_bytes(), self.checkpoints.memory);
+        let (memory, advice) = match mode {
+            CheckpointMode::Background => {
+                (memory.extend_to_state(state_bytes), "use --checkpoint-mode blocking or auto")
+            }
+            // This measurement is from the cut itself.
+            CheckpointMode::Blocking => (memory, "lower --ranks-per-node or the size of the state"),
+        };
+        let (required_bytes, limit_bytes) =
+            self.compare_with_limits(memory, state_bytes, buffer_bytes);
+        (required_bytes > limit_bytes).then(|| MemoryShortage {
+            required_bytes,
+            is_fatal: !self.checkpoints.has_useful_epoch,
+            reason: format!(
+                "not enough memory: the state of its {} ranks and its checkpoints need {} in {mode} \
+                 mode, but {} are available; {advice}",
+                self.ranks.len(),
+                ByteSize(required_bytes),
+                ByteSize(limit_bytes),
+            ),
+        })
+    }
+}

@@ -1,0 +1,54 @@
+//! Observes and signals the thread of a rank that has initialized MPI.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use procfs::process::Process;
+use respare_rank_ipc::FORCED_CUT_MARKER;
+
+use crate::rank::LocalRank;
+
+/// glibc's `SIGSETXID`, with which the image runtime suspends threads.
+const SUSPENSION_SIGNAL: i32 = 33;
+
+#[derive(Clone, Copy)]
+pub(super) struct ThreadSample {
+    /// It grows whenever the thread runs.
+    pub activity_count: u64,
+    /// The thread waits in an interruptible system call, and has no child process.
+    pub is_sleeping: bool,
+    pub is_running: bool,
+    /// What the thread has read and written, or 0 if the kernel does not count that.
+    pub io_bytes: u64,
+}
+
+/// Returns the process id and the thread id.
+fn find_thread(rank: &LocalRank) -> Option<(i32, i32)> {
+    let thread_id = rank.get_control()?.late_cut.thread_id.load(Relaxed);
+    (thread_id != 0).then_some((rank.process.as_ref()?.get_rank_pid() as i32, thread_id))
+}
+
+pub(super) fn sample_thread(rank: &LocalRank) -> Option<ThreadSample> {
+    let (pid, thread_id) = find_thread(rank)?;
+    let thread = Process::new(pid).ok()?.task_from_tid(thread_id).ok()?;
+    let (stat, status) = (thread.stat().ok()?, thread.status().ok()?);
+    let switch_count = status.voluntary_ctxt_switches? + status.nonvoluntary_ctxt_switches?;
+    Some(ThreadSample {
+        activity_count: stat.utime + stat.stime + switch_count,
+        is_sleeping: stat.state == 'S' && thread.children().unwrap_or_default().is_empty(),
+        is_running: stat.state == 'R',
+        io_bytes: thread.io().map_or(0, |io| io.rchar + io.wchar),
+    })
+}
+
+/// Makes the rank serve the requested cut for a short time, wherever it is.
+pub(super) fn force_cut(rank: &LocalRank) {
+    let Some((pid, thread_id)) = find_thread(rank) else { return };
+    // SAFETY: zeros are a valid value, and the kernel only reads it.
+    unsafe {
+        let mut information: libc::siginfo_t = std::mem::zeroed();
+        information.si_code = libc::SI_QUEUE;
+        information.si_errno = FORCED_CUT_MARKER;
+        let address = &raw const information;
+        libc::syscall(libc::SYS_rt_tgsigqueueinfo, pid, thread_id, SUSPENSION_SIGNAL, address);
+    }
+}

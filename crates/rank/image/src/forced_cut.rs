@@ -1,0 +1,83 @@
+//! Serves a late cut in a signal handler, on a rank that makes no MPI call.
+//!
+//! The interrupted code is in the same situation as any other thread at a cut. A thread of the runtime
+//! would instead make libc take its locks in every program, and need a higher thread level of MPI.
+
+use std::ffi::c_void;
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicPtr, AtomicU8};
+
+use respare_image_abi::signal_action::replace_signal_mask;
+use respare_image_abi::system_call::get_thread_id;
+use respare_rank_ipc::LateCutState;
+
+use crate::cut::{find_mpi_layer, is_cut_requested};
+use crate::lower::get_control_block;
+use crate::runtime_stack::{CUT_STACK_BYTES, run_on_runtime_stack};
+use crate::signal_frame::find_lost_component;
+use crate::suspension::{CriticalSection, check_restored_registers, install_handler};
+use crate::thread_storage::get_thread_storage;
+use crate::{interpose, staging};
+
+/// glibc's `__libc_single_threaded`, until [`refresh_handler`] has seen it cleared.
+static SINGLE_THREADED_FLAG: AtomicPtr<AtomicU8> = AtomicPtr::new(null_mut());
+
+#[inline(always)]
+pub fn get_late_cut_state() -> &'static LateCutState {
+    &get_control_block().late_cut
+}
+
+/// Runs at the end of `MPI_Init`.
+pub(crate) fn allow_forced_cuts() {
+    // SAFETY: the name is a string.
+    let flag = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"__libc_single_threaded".as_ptr()) };
+    SINGLE_THREADED_FLAG.store(flag.cast(), Relaxed);
+    install_handler();
+    publish_thread();
+}
+
+/// Runs on each restored thread. Only the one that has initialized MPI is forced.
+pub(crate) fn publish_thread() {
+    if find_mpi_layer().is_some() && get_thread_storage().is_lower_main_thread.load(Relaxed) {
+        get_late_cut_state().thread_id.store(get_thread_id(), Relaxed);
+    }
+}
+
+/// glibc replaces the handler of the suspension signal when it creates its first thread.
+#[inline]
+pub(crate) fn refresh_handler() {
+    // SAFETY: the pointer is null, or refers to a variable of libc.
+    let flag = unsafe { SINGLE_THREADED_FLAG.load(Relaxed).as_ref() };
+    if flag.is_some_and(|flag| flag.load(Relaxed) == 0) {
+        let _section = CriticalSection::enter();
+        SINGLE_THREADED_FLAG.store(null_mut(), Relaxed);
+        install_handler();
+    }
+}
+
+/// Runs outside a critical section. `context` is that of the signal handler. The supervisor repeats
+/// a signal that has interrupted code in which no cut can fall.
+pub(crate) fn serve_forced_cut(context: *mut c_void) {
+    let Some(layer) = find_mpi_layer() else { return };
+    let (saved_errno, restore_count) = (errno::errno(), interpose::get_restore_count());
+    if is_cut_requested()
+        && !get_control_block().is_waiting()
+        && !staging::is_in_call()
+        && !interpose::is_in_locale_call()
+        && !interpose::is_loader_locked()
+    {
+        // The kernel ends a process that blocks these.
+        let faults = [libc::SIGSYS, libc::SIGSEGV, libc::SIGBUS];
+        replace_signal_mask(
+            faults.iter().fold(u64::MAX, |mask, signal| mask & !(1 << (signal - 1))),
+        );
+        run_on_runtime_stack(CUT_STACK_BYTES, || layer.serve_forced_cut());
+        replace_signal_mask(u64::MAX);
+    }
+    if interpose::get_restore_count() != restore_count {
+        // SAFETY: `context` is that of the handler, which blocks all signals.
+        check_restored_registers(unsafe { find_lost_component(context.cast()) });
+    }
+    errno::set_errno(saved_errno);
+}

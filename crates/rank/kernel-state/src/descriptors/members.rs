@@ -1,0 +1,155 @@
+//! The descriptors of a rank's members.
+//!
+//! During a cut and a restore, the rank holds a duplicate of each. One table therefore has both ends of
+//! every pipe in the tree, and knows which processes share an open file description.
+
+use std::io;
+use std::os::fd::{BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+
+use respare_image_abi::{FileId, WatchedPath};
+use respare_output_client::file_lock::LockKind;
+use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
+
+use super::events::EventObject;
+use super::inotify::capture_watches;
+use super::locks::{self, Lock};
+use super::{OpenDescriptor, get_file_id};
+use crate::error::{Context, Obstacle};
+use crate::ownership::{ExclusiveAccess, borrow_descriptor, close_descriptor, forget_number};
+
+/// What a duplicate in another process does not show.
+#[derive(Serialize, Deserialize)]
+pub struct MemberDescriptor {
+    pub number: RawFd,
+    pub closes_on_exec: bool,
+    pub file_id: FileId,
+    posix_locks: Vec<Lock>,
+    /// The targets of an epoll set or an inotify instance are the member's, so the rank gets no duplicate.
+    own_object: Option<EventObject>,
+    is_nonblocking: bool,
+}
+
+fn list_posix_locks(descriptor: &OpenDescriptor) -> Result<Vec<Lock>, Obstacle> {
+    let locks = locks::capture_locks(descriptor)?.into_iter();
+    Ok(locks.filter(|lock| lock.kind == LockKind::Posix).collect())
+}
+
+impl MemberDescriptor {
+    /// `numbers` are all descriptors of this process.
+    pub fn capture_all(
+        numbers: impl Iterator<Item = RawFd>,
+        watched_paths: &[WatchedPath],
+    ) -> Result<Vec<Self>, Obstacle> {
+        let inspect =
+            |number| OpenDescriptor::inspect(number, rustix::fs::fstat(borrow_descriptor(number))?);
+        let descriptors: Vec<_> =
+            numbers.map(inspect).collect::<io::Result<_>>().context("inspect its descriptors")?;
+        let capture_descriptor = |descriptor: &OpenDescriptor| {
+            let own_object = match descriptor.path.to_str() {
+                Some("anon_inode:[eventpoll]") => {
+                    Some(EventObject::capture(descriptor, &descriptors)?)
+                }
+                Some("anon_inode:inotify") => Some(EventObject::Inotify(capture_watches(
+                    descriptor,
+                    &descriptors,
+                    watched_paths,
+                )?)),
+                _ => None,
+            };
+            let is_duplicate = |other: &OpenDescriptor| {
+                other.number < descriptor.number
+                    && other.path == descriptor.path
+                    && other.shares_description(descriptor).unwrap_or(true)
+            };
+            if own_object.is_some() && descriptors.iter().any(is_duplicate) {
+                return Err(descriptor.refuse("a duplicate of another descriptor"));
+            }
+            Ok(Self {
+                number: descriptor.number,
+                closes_on_exec: descriptor.flags.contains(OFlags::CLOEXEC),
+                file_id: descriptor.get_inode(),
+                posix_locks: list_posix_locks(descriptor)?,
+                own_object,
+                is_nonblocking: descriptor.flags.contains(OFlags::NONBLOCK),
+            })
+        };
+        descriptors.iter().map(capture_descriptor).collect()
+    }
+
+    pub fn is_saved_by_rank(&self) -> bool {
+        self.own_object.is_none()
+    }
+
+    /// Returns the new object, unless the rank restores it.
+    pub fn create_own_object(&self) -> io::Result<Option<OwnedFd>> {
+        let Some(object) = &self.own_object else { return Ok(None) };
+        let descriptor = object.create()?;
+        rustix::io::ioctl_fionbio(&descriptor, self.is_nonblocking)?;
+        Ok(Some(descriptor))
+    }
+
+    /// Call it once all descriptors have their numbers.
+    pub fn finish_restore(&self) -> io::Result<()> {
+        self.own_object
+            .iter()
+            .try_for_each(|set| set.restore_targets(borrow_descriptor(self.number)))?;
+        locks::restore_locks(borrow_descriptor(self.number), &self.posix_locks)
+    }
+}
+
+/// The rank's duplicates. They count as the application's descriptors until `self` is dropped.
+#[derive(Default)]
+pub struct MemberFiles {
+    /// Each number, and a text that replaces "holds descriptor N" in an obstacle.
+    holders: Vec<(RawFd, String)>,
+}
+
+impl MemberFiles {
+    /// Takes over the `numbers` that a restore has given the rank.
+    pub fn from_restored(numbers: impl Iterator<Item = RawFd>) -> Self {
+        Self { holders: numbers.map(|number| (number, String::new())).collect() }
+    }
+
+    /// Call it before the rank receives descriptors of `file_ids`. Closing one would release its locks.
+    pub fn check_reception(file_ids: &[FileId]) -> Result<(), Obstacle> {
+        let descriptors = ExclusiveAccess::acquire()?.list_application_descriptors();
+        for (number, status) in descriptors.context("list descriptors")? {
+            if status.st_mode & libc::S_IFMT == libc::S_IFREG
+                && file_ids.contains(&get_file_id(&status))
+            {
+                let descriptor =
+                    OpenDescriptor::inspect(number, status).context("inspect a lock")?;
+                if !list_posix_locks(&descriptor)?.is_empty() {
+                    return Err(descriptor
+                        .refuse("with a POSIX lock, while its wrapper script holds that file"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of `descriptor`.
+    pub fn add_descriptor(&mut self, descriptor: OwnedFd, holder: String) -> RawFd {
+        let number = descriptor.into_raw_fd();
+        forget_number(number);
+        self.holders.push((number, holder));
+        number
+    }
+
+    pub fn get_descriptor(&self, number: RawFd) -> BorrowedFd<'_> {
+        assert!(self.find_holder(number).is_some(), "descriptor {number} is no member's");
+        borrow_descriptor(number)
+    }
+
+    pub(super) fn find_holder(&self, number: RawFd) -> Option<&str> {
+        self.holders.iter().find(|(other, _)| *other == number).map(|(_, holder)| &**holder)
+    }
+}
+
+impl Drop for MemberFiles {
+    /// Staging must not see these calls, since no file is closed for the application.
+    fn drop(&mut self) {
+        self.holders.iter().for_each(|&(number, _)| close_descriptor(number));
+    }
+}

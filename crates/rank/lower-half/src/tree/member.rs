@@ -1,0 +1,133 @@
+//! The lower half of a member. It exists only during one cut or one restore, and starts no thread.
+
+use std::io::{self, Read, Write};
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsRawFd, FromRawFd, IntoRawFd, RawFd};
+use std::os::unix::net::UnixStream;
+
+use respare_image_abi::system_call::wait_for_kill;
+use respare_image_abi::{Restoration, ResumeFunction, WatchedPath};
+use respare_kernel_state::{MemberState, Obstacle};
+use respare_output_client::Agent;
+use respare_output_client::protocol::Operation;
+use respare_rank_ipc::process_tree::{receive_message, send_message};
+use serde::{Deserialize, Serialize};
+
+use super::suspension::create_obstacle;
+use super::{CaptureReply, ImageHeader, ResumeRequest, convert_cpus, join_group};
+use crate::memory::{AddressSpace, FileCatalog, MemoryRestorer, PageReserve, capture_memory};
+
+/// The start of a member's image. Its pages follow.
+#[derive(Serialize, Deserialize)]
+struct MemberDescription<Space> {
+    space: Space,
+    state: MemberState,
+    resume_address: usize,
+}
+
+/// Sends the image to the rank when it asks for it. Returns once the rank has closed `link`.
+pub(crate) fn save_member(
+    link: RawFd,
+    mut catalog: FileCatalog,
+    resume: ResumeFunction,
+    watched_paths: &[WatchedPath],
+) {
+    // SAFETY: the upper half owns the descriptor, and does not run.
+    let link = ManuallyDrop::new(unsafe { UnixStream::from_raw_fd(link) });
+    if receive_message::<()>(&*link).is_ok()
+        && let Err(obstacle) = send_image(&link, &mut catalog, resume, watched_paths)
+    {
+        let _ = send_message(&*link, &CaptureReply::Err(obstacle), None);
+        let _ = link.shutdown(std::net::Shutdown::Write);
+    }
+    let _ = receive_message::<()>(&*link);
+}
+
+fn send_image(
+    mut link: &UnixStream,
+    catalog: &mut FileCatalog,
+    resume: ResumeFunction,
+    watched_paths: &[WatchedPath],
+) -> Result<(), Obstacle> {
+    announce_member().map_err(create_obstacle)?;
+    let state = MemberState::capture(link.as_raw_fd(), watched_paths)?;
+    let memory = capture_memory(catalog, &[], std::iter::empty()).map_err(Obstacle::permanent)?;
+    if memory.has_shared_pages() {
+        return Err(Obstacle::transient("has a shared mapping that the job can change"));
+    }
+    let description =
+        MemberDescription { space: &memory.space, state, resume_address: resume as usize };
+    let mut image = postcard::to_stdvec(&description).expect("a description is serializable");
+    memory.iterate_pieces().for_each(|piece| image.extend_from_slice(piece));
+    let descriptors = Vec::from_iter(description.state.iterate_descriptors());
+    let header = ImageHeader {
+        image_bytes: image.len(),
+        descriptors: descriptors.iter().map(|(it, file_id)| (it.as_raw_fd(), *file_id)).collect(),
+    };
+    let send_parts = || {
+        send_message(link, &CaptureReply::Ok(header), None)?;
+        link.write_all(&image)?;
+        descriptors
+            .iter()
+            .try_for_each(|&(descriptor, _)| send_message(link, &(), Some(descriptor)))
+    };
+    send_parts().map_err(create_obstacle)
+}
+
+fn announce_member() -> io::Result<()> {
+    Agent::from_environment()?.call(Operation::AnnounceMember).map(drop)
+}
+
+fn fail_restore(cause: &str) -> ! {
+    crate::agent_link::fail_restore(&format!("a wrapper or background process: {cause}"))
+}
+
+/// An error means that the rank has ended, which the supervisor knows.
+fn require_rank<T>(result: io::Result<T>) -> T {
+    result.unwrap_or_else(|_| wait_for_kill())
+}
+
+/// Replaces the upper half by the image that the rank sends on `link`.
+///
+/// # Safety
+/// No thread uses the upper half any more, and the caller gives up `link`.
+pub(crate) unsafe fn restore_member(
+    link: RawFd,
+    catalog: &FileCatalog,
+    generation_variables: Vec<std::ffi::CString>,
+) -> ! {
+    // SAFETY: the caller's obligations are the same.
+    let (mut link, restorer) =
+        unsafe { (UnixStream::from_raw_fd(link), MemoryRestorer::new(std::iter::empty())) };
+    let restorer =
+        restorer.unwrap_or_else(|error| fail_restore(&format!("cannot clear its memory: {error}")));
+    let mut image = vec![0; require_rank(receive_message(&link)).0];
+    require_rank(link.read_exact(&mut image));
+    let (MemberDescription::<AddressSpace> { space, state, resume_address }, pages) =
+        postcard::take_from_bytes(&image).expect("a verified image is well formed");
+    let result = restorer.create_mappings(&space, catalog, PageReserve::allocate(0, || false));
+    let result = result.and_then(|()| {
+        restorer.copy_pages(&space, pages);
+        restorer.finish(&space)
+    });
+    result.unwrap_or_else(|cause| fail_restore(&cause));
+    require_rank(send_message(&link, &(), None));
+
+    let request: ResumeRequest = require_rank(receive_message(&link)).0;
+    let link = state.restore(link, |link| require_rank(receive_message::<()>(link)).1);
+    let link = link.unwrap_or_else(|error| fail_restore(&error.to_string()));
+    join_group(request.group_id).unwrap_or_else(|cause| fail_restore(&cause));
+    require_rank(announce_member());
+    let restoration = Restoration {
+        lower_half: None,
+        link: Some(link.into_raw_fd()),
+        generation_variables,
+        launch_cpus: convert_cpus(request.launch_cpus),
+        id_changes: request.id_changes,
+        fail: fail_restore,
+    };
+    // SAFETY: the address is that of `Task::SaveMember`, and its memory is restored.
+    unsafe {
+        std::mem::transmute::<usize, ResumeFunction>(resume_address)(Box::leak(restoration.into()))
+    }
+}

@@ -1,0 +1,37 @@
+# The stdout of the last saved epoch
+
+## Problem
+
+A job that is interrupted or cannot recover publishes its last saved epoch. Three parts of it could be missing:
+
+- After SIGINT during a publication, the text was in the logs and was not printed (`interruption-omits-saved-stdout`). The
+  workers' publishers stop, and the process that completes the publication has no stdout.
+- An epoch without file changes stored no stdout, so a worker's text was lost with it.
+- Only a process that knew of the commit could publish the prepared plans of dead workers.
+
+## Options
+
+The merged order needs every worker's text, and its watermark even if it printed nothing.
+
+| Option | Result |
+|---|---|
+| An agent finishes its publication before it exits | The signal can precede its knowledge of the commit, and it can be dead. |
+| Print all saved text, without watermarks | The stdout of a failed job would not be a prefix of a successful one's. |
+| Every worker writes a file in every epoch | A silent job of 1,000 workers would create 1,000 files per epoch. |
+| The watermarks are part of the commit | The log and the manifests change, and the launcher reads neither. |
+| **A worker with text stores it, and every worker sends its watermark at the seal** | Chosen. |
+
+These were compared by argument. The cost is one message per worker and epoch, and one synced file for each worker that has
+printed; it was not measured. If that file cannot be written, the epoch is saved anyway, since the record has the text too. The
+merger applies no watermark beyond a gap, so the printed text stays a prefix.
+
+The file now stays until the text has left the node, not only until the logs have it. Whoever completes the logs moves it to
+`unprinted-JOB`, from where `respare run` prints it. Its format is unchanged.
+
+One committed plan proves the commit, so the next command commits the others. If every process dies between the commit and the
+first such rename, the files are those of the epoch before. Closing that window would put the file system into the commit.
+
+## Tests
+
+The cases `interruption-omits-saved-stdout` and `interruption-during-recovery-loses-saved-stdout`, and
+`publisher/tests/last_epoch.rs`.

@@ -1,0 +1,62 @@
+# Packed images and the measured budget
+
+## Problem
+
+Blocking mode held 2 S on workers and on parity nodes, so a state S could fill at most 46% of a node. The budget omitted MPI's
+memory, and a state that outgrew it fenced one equal node after another.
+
+## Options
+
+c is the packed size, and f the changed fraction, about 0.8 in real models. Only the last row was built; the others are projections.
+
+| Option | Worker | Parity node | Verdict |
+|---|---|---|---|
+| Keep unwritten pages in an idle fork | (1 + f) S | 2 S | Gains 0.2 S, or 0.2 c S beside packing. A launcher's teardown could kill every fork at once. |
+| Pack only the worker's store | (1 + c) S | 2 S | The parity node is then the limit. |
+| Pack each segment by itself | (1 + c) S | Up to 2 S | Parity is as long as the worst of k segments. |
+| Encode one packed stream per image | (1 + c) S | 2 c S | Chosen. The data plane is unchanged, but an epoch sends c S whatever has changed. |
+
+No buffer exists before the commit, so each page is packed three times: by the rank for the checksums, by the agent for the
+encoding, and by the rank for the copy. The agent holds the store, as before.
+
+## The code
+
+Each cell has c and the packing rate of one thread in GB/s, from one run on a heavily loaded Xeon. The libraries ran through
+python-blosc2 4.18.0, in blocks of 64 KiB. The inputs are the anonymous memory of one process.
+
+| Code | LAMMPS, Lennard-Jones, 160 MiB | `respare-ocean`, 129 MiB |
+|---|---|---|
+| LZ4 | 0.557, 0.45 | 0.998, 2.08 |
+| Zstandard 1 | 0.372, 0.23 | 0.949, 0.44 |
+| Byte shuffle, LZ4 | 0.361, 1.00 | 0.840, 1.31 |
+| Bit shuffle, LZ4 | 0.372, 0.86 | 0.814, 1.14 |
+| Byte shuffle, byte delta, Zstandard 1 | 0.256, 0.33 | 0.808, 0.37 |
+| Six predictors, AVX-512 | 0.356, 3.7 | 0.838, 3.6 |
+| Six predictors, AVX2 | 0.356, 2.5 | 0.838, 3.9 |
+| Six predictors, portable | 0.356, 0.1 | 0.838, 0.1 |
+
+Unpacking ran at 1.1 to 1.9 GB/s. A seventh predictor, for consecutive indexes, lowered LAMMPS from 0.355 to 0.316 in a model of the code.
+Choosing the predictor from 4 of 64 lines loses 0.001. In jobs of four ranks c was higher, 0.41 to 0.48 with six predictors; the cause is unknown.
+With c = 0.84, a state can fill at most 54% of a node.
+
+## LAMMPS under faults
+
+Two workers ran two ranks each, with two parity nodes. No run's output was compared with `mpiexec`'s.
+
+| Run | Result |
+|---|---|
+| S = 336 MiB, `--node-memory 512MiB`, no cgroup, 8 faults | Succeeded. A parity node peaked at 1.02 S, and a worker at 1.84 S. In a second run, a worker stayed within 1.59 S until the final `write_restart`. |
+| S = 239 MiB in cgroups of 400 MiB, with `write_restart` | Failed with 10 OOM kills, probably in `write_restart`, whose buffer takes the program itself to about 75%. Two epochs were refused, for 2 and 4 MiB. |
+| The same size without `write_restart`, seven predictors | Succeeded through 4 recoveries without an OOM kill. Peaks: worker 387 MiB, parity node 218 MiB. But replacement workers lacked 0.4 to 1.9 MiB: one was fenced, and three epochs were refused. |
+
+## The budget
+
+Summing resident sizes cannot separate MPI's shared memory from the mapped stores. So the second limit is the kernel's available
+memory plus the agent's own buffers. A blocking epoch checks it before the commit, since a failed allocation afterwards loses the shard.
+
+## Open
+
+- The checkpoint cost was not compared with 64bc346's, nor that of a packed epoch with an unpacked one.
+- 60% of a cgroup of 400 MiB is not reached. A promoted parity node peaks 28 MiB above an original worker; the cause is unknown.
+- The checksum pass does not overlap the transfer. Regions are not packed, and `respare plan` assumes two unpacked copies.
+- The check before a commit counts a worker's parity pieces as free buffers. Only the estimate in `compute_free_memory` leaves room for them.

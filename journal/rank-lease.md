@@ -1,0 +1,43 @@
+# A lease for ranks
+
+## Problem
+Only the agent stopped the ranks of a node that might be fenced. With only the agent paused, old ranks ran 11 steps beside their
+successors in the node-faults campaign, and 109 to 122 in the case `rank-of-paused-agent-runs-beside-successor`.
+
+## Options
+| Option | Verdict |
+|---|---|
+| A process per node that sends SIGSTOP at the deadline | Not built. It would also stop ranks between MPI calls, and their children. But a program can observe SIGSTOP, so every false expiry under load would need a rollback. |
+| That process asks the other nodes whether it is fenced | Not built. It races with the successor, and fails in a partition. |
+| **A deadline in the control block, checked in each send, collective and checkpoint call** | Chosen. Such a call may take any time, so a false expiry costs only the wait. |
+
+The agent's control thread renews the lease at every poll, for three quarters of the failure timeout, since the leader counts from a
+report that can be one quarter old. After an expiry it waits one tick of the supervisor, so that a fenced node can learn of its fence first.
+
+## Wrong guesses
+- The first version read `CLOCK_MONOTONIC_COARSE` through rustix. The image runtime builds rustix on libc and replaces libc's clocks, so a restored
+  rank compared its continued clock with the agent's. On a host with a shorter uptime it would have waited forever. The case had passed for images; an unexpected
+  system call number showed it. Images now call the vDSO, and the case's hosts have different uptimes.
+- A rank can be in another time namespace than its agent, so the clock is `CLOCK_REALTIME_COARSE`.
+
+## Measurements
+The case passed 20 of 20 runs on a loaded host, with no overlapping step under images, checkpoint calls and regions, and no rollback after all agents were paused.
+`call_cost.c` with one rank and Open MPI, in ns, alternating between two builds that differ only by the lease, on a fully loaded host.
+The best runs differ by at most 15 ns, and the load moves a run by more.
+
+| Call | Without | With |
+|---|---|---|
+| `MPI_Allreduce` | 96, 95, 95, 86 | 110, 85, 89, 88 |
+| `MPI_Sendrecv` | 201, 332, 192, 254 | 214, 207, 332, 216 |
+| `MPI_Irecv`, `MPI_Send`, `MPI_Wait`, per call | 81, 82, 77, 81 | 78, 79, 79, 97 |
+
+## Overload and outages
+A false expiry puts the ranks to sleep, which gives their agent the CPU. The lease does not depend on a leader or on the file system, so an outage
+does not end it: a live agent stops its ranks itself.
+
+That stop had a gap. If it met the commit of a blocking epoch, all processes were continued for the copy, and ran until the rollback. Now only the ranks that
+are still in the cut are continued, and none is released from it. Test: `ranks_that_were_paused_in_a_blocking_epoch_stay_in_their_cut`.
+
+## Limits
+A rank runs until its next such call, and its child processes are not suspended, so `returning-rank-writes-unprotected-directory` stays open. An agent that
+returns from a pause into a partition renews the lease until it notices that it is cut off. A backward step of the clock during a pause extends the lease.
