@@ -54,9 +54,14 @@ They leave out the cost between checkpoints, which was about 1.5% for ROMS.
   A third parity node costs the same as the spare, and replaces a worker just as well.
 - The job first waited until all missing workers could be replaced together. A node that had joined then restored no redundancy.
 - The wait first ended with the next failed request. The oldest request fails first, possibly a moment after the wait has started.
+- A stripe first took another's parity node as soon as its own worker had exited. If m nodes of the other stripe had died in the same moment,
+  that made m + 1. The simulation of `plan` showed it for failures of 3 nodes. Such a fence now waits for the failure timeout.
 
 ## Not built
 
 - While the job waits, the shards of the missing workers exist only as parity. Each of them counts as one of the stripe's m failures.
 - A live worker that reports a fault of its own, when no node is left, ends the job instead of waiting.
 - No transfer with pieces was measured on separate machines.
+- Replacements can still put more than m members of a stripe on neighboring hosts. The design: order all hosts by address, count each
+  stripe's groups of m + 1 holders within m times the stripe count of hosts, and hand one role to a spare whenever that lowers the count.
+  A parity node moves first, and its former host rejoins as a spare.

@@ -59,10 +59,10 @@ waits meanwhile; any other job is lost. A repair without a spare lasts until the
 | Layout | Replacement | Failures of several nodes | Simulated | Model over simulation |
 |---|---|---|---|---|
 | 1 stripe, m = 3, no spare | 1 h | 5% take 2 | 0.043% | 1.08 |
-| 2 stripes, m = 2, no spare | 1 h | 5% take 2 | 0.0092% | 1.23 |
+| 2 stripes, m = 2, no spare | 1 h | 5% take 2 | 0.0070% | 0.93 |
 | The same with 0; 1; 2 spares | 6 h | none | 7.5%; 2.3%; 0.52% | 1.30; 1.19; 1.31 |
 | The same with 20; 28 spares | never | none | 34%; 3.3% | 0.97; 0.97 |
-| 16 stripes, m = 1, 1 spare | 1 h | 5% take 2 | 0.16% | 0.93 |
+| 16 stripes, m = 1, 1 spare | 1 h | 5% take 2 | 0.16% | 0.91 |
 
-The second row was 0.70 at first. A stripe without parity nodes takes one from another stripe, so its failure costs two shards.
-The model now treats such a failure as one of a further node.
+The second row was 0.70 at first, and a term for parity nodes that change their stripe seemed to be missing. That was wrong:
+the simulation, like the coordinator, gave a parity node away before it knew all failures of that moment. Both now wait.

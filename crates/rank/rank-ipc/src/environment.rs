@@ -56,10 +56,15 @@ pub const REDUCTION_ORDER_VARIABLES: &[(&str, &str)] = &[
     ("OMPI_MCA_coll_adapt_priority", "0"),
 ];
 
-/// Returns the value that replaces the library's for the communicator attribute `keyval`.
-pub fn find_attribute_override(keyval: i32, is_open_mpi: bool) -> Option<&'static i32> {
+/// Returns the value of [`APPLICATION_INDEX`].
+pub fn find_application_index() -> Option<&'static i32> {
     static VALUE: std::sync::LazyLock<Option<i32>> =
         std::sync::LazyLock::new(|| std::env::var(APPLICATION_INDEX).ok()?.parse().ok());
+    VALUE.as_ref()
+}
+
+/// Returns the value that replaces the library's for the communicator attribute `keyval`.
+pub fn find_attribute_override(keyval: i32, is_open_mpi: bool) -> Option<&'static i32> {
     let appnum_keyval = if is_open_mpi { 4 } else { 0x6440_000d };
-    if keyval == appnum_keyval { VALUE.as_ref() } else { None }
+    if keyval == appnum_keyval { find_application_index() } else { None }
 }

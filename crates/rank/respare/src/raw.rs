@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::env;
 use std::path::PathBuf;
 
-pub use respare_rank_ipc::environment::find_attribute_override;
+pub use respare_rank_ipc::environment::{find_application_index, find_attribute_override};
 use respare_rank_ipc::{AgentAddress, Greeting, environment};
 pub use respare_rank_ipc::{dumpable_flag, finalization};
 pub use respare_types::Rank;

@@ -168,7 +168,11 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         job,
         disk_checkpoints: scenario.estimate_disk_checkpoints(),
         other_stripe_widths,
-        reliable_layout: scenario.choose_reliable_layout(mode),
+        reliable_layout: arguments
+            .spares
+            .is_none()
+            .then(|| scenario.choose_reliable_layout(mode))
+            .flatten(),
     };
     crate::console::print_result(&if arguments.json {
         serde_json::to_string_pretty(&plan)?
@@ -263,7 +267,6 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
             ),
         ),
         ("Correlated failures", correlated_loss),
-        ("Cheapest reliable layout", describe_reliable_layout(plan.reliable_layout)),
         (
             "With disk checkpoints",
             format!(
@@ -274,7 +277,12 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
             ),
         ),
     ];
-    let summary = summary.into_iter().map(|(name, value)| vec![name.to_owned(), value]);
+    let offer = arguments
+        .spares
+        .is_none()
+        .then(|| ("Cheapest reliable layout", describe_reliable_layout(plan.reliable_layout)));
+    let summary =
+        summary.into_iter().chain(offer).map(|(name, value)| vec![name.to_owned(), value]);
     [
         format_table(&[], summary),
         format_comparison(&plan.other_spare_counts),

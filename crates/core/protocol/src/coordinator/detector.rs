@@ -102,10 +102,19 @@ impl Detector {
             |node| suspects.contains(&node) && state.members[&node].role != Role::Worker;
         for &incarnation in &suspects {
             let Some(reason) = self.confirm_failure(view, incarnation) else { continue };
+            // Another stripe gives up a parity node only once its own failures of that moment are known.
+            let needs_other_stripe = state.is_established()
+                && state.get_stripe_of(incarnation).is_some_and(|stripe| {
+                    state.needs_other_stripe(stripe, |holder| view.prober.is_gone(holder))
+                });
+            let silence = view.now - self.members[&incarnation].heard_at;
+            if needs_other_stripe && silence < self.timeout {
+                continue;
+            }
             // If more nodes are silent than the stripe can lose, each of them may be the one whose
             // return saves the job, so only those that have exited are fenced.
             let is_lost = |holder| match reason {
-                FenceReason::Exited => view.prober.is_gone(holder),
+                FenceReason::Exited if !needs_other_stripe => view.prober.is_gone(holder),
                 _ => suspects.contains(&holder),
             };
             match state.members[&incarnation].stripe.map(|stripe| stripe as usize) {

@@ -24,6 +24,15 @@ impl JobState {
         !self.is_established() || spares.count() as isize + surplus.sum::<isize>() >= 0
     }
 
+    /// Returns whether those workers of `stripe` for which `is_lost` holds outnumber its parity nodes.
+    pub(crate) fn needs_other_stripe(
+        &self,
+        stripe: &Stripe,
+        is_lost: impl Fn(Incarnation) -> bool,
+    ) -> bool {
+        self.can_decode(stripe, &is_lost) && self.count_surplus_nodes(stripe, &is_lost) < 0
+    }
+
     /// Returns how many parity nodes `stripe` can give to other stripes, or minus the number of
     /// workers that it needs from them.
     fn count_surplus_nodes(&self, stripe: &Stripe, is_lost: impl Fn(Incarnation) -> bool) -> isize {

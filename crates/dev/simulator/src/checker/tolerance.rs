@@ -125,7 +125,8 @@ impl Tolerance {
                 let member_count = state.members.values().filter(|it| it.stripe == Some(0)).count();
                 let lacks_voter = index == 0
                     && old_holder != holder
-                    && member_count < state.config.layout.get_voter_count() as usize;
+                    && (member_count < state.config.layout.get_voter_count() as usize
+                        || old_holder.is_some_and(|old| state.voters.contains(&old)));
                 if stripe.is_row_on_workers(position as u32) && !has_left && !lacks_voter {
                     continue;
                 }

@@ -119,6 +119,8 @@ const STANDARD_ABI: Abi = Abi {
     source_offset: 0,
 };
 pub(crate) const STANDARD_COMM_WORLD: usize = 0x101;
+const STANDARD_APPNUM_KEYVAL: c_int = 505;
+const STANDARD_LAST_ERROR_CODE: c_int = 0x3fff;
 
 /// Holds an `MPI_Status` of any ABI.
 type Status = [u64; 4];
@@ -270,13 +272,33 @@ impl Call {
         result
     }
 
+    /// Intel MPI's `libmpi_abi` follows a draft of the standard ABI, in which `MPI_APPNUM` has the keyval
+    /// that `MPI_LASTUSEDCODE` has now. Both report the same version of the ABI.
+    fn find_standard_appnum_keyval(&self) -> c_int {
+        type GetAttribute =
+            unsafe extern "C" fn(usize, c_int, &mut Option<&c_int>, &mut c_int) -> c_int;
+        let (mut value, draft_keyval) = (None, STANDARD_APPNUM_KEYVAL + 1);
+        // SAFETY: `target` gets an attribute, and a predefined one is the address of an integer.
+        unsafe {
+            transmute::<usize, GetAttribute>(self.target)(
+                STANDARD_COMM_WORLD,
+                draft_keyval,
+                &mut value,
+                &mut 0,
+            )
+        };
+        if value >= Some(&STANDARD_LAST_ERROR_CODE) { STANDARD_APPNUM_KEYVAL } else { draft_keyval }
+    }
+
     fn override_attribute(&self, operation: Operation) {
         let [_, keyval, result, flag, ..] = self.arguments;
-        let is_open_mpi = self.library.abi.has_pointer_handles;
-        if !self.library.abi.is_standard
-            && let Some(value) =
-                rank_library::raw::find_attribute_override(keyval as c_int, is_open_mpi)
-        {
+        let (abi, keyval) = (&self.library.abi, keyval as c_int);
+        let value = match abi.is_standard {
+            true => rank_library::raw::find_application_index()
+                .filter(|_| keyval == self.find_standard_appnum_keyval()),
+            false => rank_library::raw::find_attribute_override(keyval, abi.has_pointer_handles),
+        };
+        if let Some(value) = value {
             // SAFETY: see `Call`.
             unsafe {
                 match operation {
