@@ -23,6 +23,8 @@ use crate::priority::{compute_data_plane_niceness, get_background_niceness, run_
 
 /// Bounds the connections that wait for this node to learn that it is a worker.
 const MAX_EARLY_CONNECTION_COUNT: usize = 8192;
+/// A reservation has no buffer for a remainder below this fraction of the longest part.
+const MIN_REMAINDER_DIVISOR: u64 = 16;
 
 pub(crate) struct Components<'a> {
     pub transfer_engine: TransferEngine,
@@ -191,7 +193,9 @@ impl<'a> Components<'a> {
         // Each buffer takes a descriptor.
         let buffers_per_rank = if is_parity { 1 } else { MAX_FILE_DESCRIPTORS_PER_RANK as u64 };
         let max_buffer_count = buffers_per_rank * u64::from(self.config.job.layout.ranks_per_node);
-        let buffer_count = total_bytes.div_ceil(buffer_bytes).min(max_buffer_count);
+        // The total includes short parts, such as the region tables of ranks with restart files.
+        let long_part_bytes = total_bytes.saturating_sub(buffer_bytes / MIN_REMAINDER_DIVISOR);
+        let buffer_count = long_part_bytes.div_ceil(buffer_bytes).min(max_buffer_count);
         // Parity needs no buffer per part, and ranks of unequal sizes would inflate its reservation.
         let mean_bytes = total_bytes / buffer_count.max(1);
         let buffer_bytes = match is_parity {

@@ -89,6 +89,13 @@ fn list_buffer_lengths(pid: u32) -> Vec<u64> {
     buffers.filter_map(|path| Some(fs::metadata(path).ok()?.len())).collect()
 }
 
+/// Returns whether process `pid` has the thread that allocates a reservation.
+fn is_reserving(pid: u32) -> Result<bool> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+    let mut names = threads.filter_map(|entry| fs::read_to_string(entry.path().join("comm")).ok());
+    Ok(names.any(|name| name.trim_end() == "respare-reserve"))
+}
+
 #[test]
 fn spare_reserves_one_buffer_per_restart_file() -> Result<()> {
     const FILE_BYTES: u64 = 4 << 20;
@@ -102,8 +109,8 @@ fn spare_reserves_one_buffer_per_restart_file() -> Result<()> {
     let cluster = job.get_cluster();
     let pid = cluster.nodes[&cluster.list_spares()[0]].pid.expect("the spare has started");
     let lengths = poll_until(TIMEOUT, || {
-        let lengths = list_buffer_lengths(pid);
-        Ok((lengths.iter().sum::<u64>() >= 2 * FILE_BYTES).then_some(lengths))
+        let has_both_files = list_buffer_lengths(pid).iter().sum::<u64>() >= 2 * FILE_BYTES;
+        Ok((has_both_files && !is_reserving(pid)?).then(|| list_buffer_lengths(pid)))
     })?;
     assert_eq!(lengths.map(|lengths| lengths.len()), Some(2));
     workspace.finish_throttled(job).map(drop)
