@@ -7,6 +7,8 @@ use std::{fs, io};
 use procfs::process::{MountInfos, Process};
 use procfs::{Current, Meminfo, ProcessCGroups};
 
+use crate::pool::count_buffer_bytes;
+
 /// The files of a cgroup's limit and usage, and the prefix of the statistics that include its
 /// descendants, in versions 2 and 1.
 const FILE_NAMES: [[&str; 3]; 2] = [
@@ -25,6 +27,13 @@ pub fn read_available_memory_bytes() -> io::Result<u64> {
     let host_bytes =
         host_bytes.ok_or_else(|| io::Error::other("/proc/meminfo lacks MemAvailable"))?;
     Ok(DIRECTORIES.iter().filter_map(|path| read_cgroup_headroom(path)).fold(host_bytes, u64::min))
+}
+
+/// Returns the memory of this process's buffers, and what the kernel could add to them.
+pub fn read_max_buffer_bytes() -> io::Result<u64> {
+    // Other threads can allocate or free buffers meanwhile.
+    let earlier_buffer_bytes = count_buffer_bytes();
+    Ok(read_available_memory_bytes()? + count_buffer_bytes().max(earlier_buffer_bytes))
 }
 
 /// A memfd has no size limit, so the kernel would answer with the OOM killer, not an error.

@@ -5,8 +5,8 @@
 
 use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, Weak};
 use std::{fmt, io, thread};
 
 use respare_coding::SEGMENT_BYTES;
@@ -48,6 +48,8 @@ struct SharedPool {
     state: Mutex<PoolState>,
     reservation_progressed: Condvar,
     rank_numa_nodes: Vec<Option<u32>>,
+    piece_pool: OnceLock<BufferPool>,
+    has_shortage: AtomicBool,
 }
 
 #[derive(Default)]
@@ -69,14 +71,56 @@ impl BufferPool {
         Self { shared: Arc::new(SharedPool { rank_numa_nodes, ..SharedPool::default() }) }
     }
 
+    /// Returns the pool of a worker's parity pieces, which must not take the idle buffers of its ranks.
+    pub fn get_piece_pool(&self) -> &Self {
+        self.shared.piece_pool.get_or_init(Self::new)
+    }
+
+    /// Records that a user of this pool has lacked memory, until `take_shortage`.
+    pub fn record_shortage(&self) {
+        self.shared.has_shortage.store(true, Ordering::Relaxed);
+    }
+
+    pub fn take_shortage(&self) -> bool {
+        self.shared.has_shortage.swap(false, Ordering::Relaxed)
+    }
+
     /// Returns a buffer of at least `length` bytes with unspecified contents. It prefers one that
     /// `rank` used last, which that rank still has mapped. Blocks while pages are allocated.
     pub fn acquire(&self, length: usize, rank: Option<Rank>) -> Result<Buffer, AllocationError> {
+        self.fit_to_rank(self.take_idle_for_rank(length, rank), length, rank)
+    }
+
+    /// Returns for each length and rank the idle buffer that `acquire` would take, and frees all
+    /// other idle buffers and pieces. It shrinks the buffers that are too long, and grows none. So
+    /// the memory never exceeds its final size while the caller grows or acquires the rest.
+    pub fn reclaim_idle(&self, requests: &[(usize, Rank)]) -> Vec<Option<Buffer>> {
+        let take_idle = |&(length, rank): &_| self.take_idle_for_rank(length, Some(rank));
+        let allocations = Vec::from_iter(requests.iter().map(take_idle));
+        self.trim(0);
+        self.get_piece_pool().trim(0);
+        let buffers = allocations.into_iter().zip(requests).map(|(idle, &(length, rank))| {
+            let length = length.min(idle.as_ref()?.mapping.len());
+            self.fit_to_rank(idle, length, Some(rank)).ok()
+        });
+        buffers.collect()
+    }
+
+    fn take_idle_for_rank(&self, length: usize, rank: Option<Rank>) -> Option<Allocation> {
         let numa_node = rank.and_then(|rank| self.shared.find_numa_node(rank.0 as usize));
-        let idle = self.take_idle(|idle| {
+        self.take_idle(|idle| {
             let length_difference = idle.mapping.len().abs_diff(length);
             (idle.last_rank != rank, !idle.is_on_node(numa_node), length_difference)
-        });
+        })
+    }
+
+    fn fit_to_rank(
+        &self,
+        idle: Option<Allocation>,
+        length: usize,
+        rank: Option<Rank>,
+    ) -> Result<Buffer, AllocationError> {
+        let numa_node = rank.and_then(|rank| self.shared.find_numa_node(rank.0 as usize));
         let mut allocation = Allocation::fit_to_length(idle, length, numa_node)?;
         if let Some(node) = numa_node.filter(|_| !allocation.is_on_node(numa_node)) {
             allocation.mapping.move_to_numa_node(node);
@@ -197,7 +241,7 @@ const POISONED: &str = "a thread panicked while it held the buffer pool";
 static BUFFER_FILES: Mutex<Vec<Weak<OwnedFd>>> = Mutex::new(Vec::new());
 
 /// Returns the memory that all buffers of this process occupy, with the slots of their stores.
-pub fn count_buffer_bytes() -> u64 {
+pub(crate) fn count_buffer_bytes() -> u64 {
     let files = BUFFER_FILES.lock().expect(POISONED);
     let statuses = files.iter().filter_map(|file| rustix::fs::fstat(file.upgrade()?).ok());
     statuses.map(|status| status.st_blocks as u64 * 512).sum()

@@ -73,6 +73,17 @@ fn trim_frees_pages_that_are_still_open_elsewhere() {
 }
 
 #[test]
+fn reclaiming_shrinks_and_frees_but_grows_nothing() {
+    let pool = BufferPool::new();
+    let lengths = [(MIB, Some(Rank(0))), (8 * MIB, Some(Rank(1))), (2 * MIB, None)];
+    drop(lengths.map(|(length, rank)| pool.acquire(length, rank).unwrap()));
+    drop(pool.get_piece_pool().acquire(MIB, None).unwrap());
+    let buffers = pool.reclaim_idle(&[(8 * MIB, Rank(0)), (MIB, Rank(1))]);
+    assert!(buffers.iter().all(|buffer| buffer.as_ref().unwrap().is_fitting(MIB)));
+    assert_eq!([pool.get_idle_bytes(), pool.get_piece_pool().get_idle_bytes()], [0, 0]);
+}
+
+#[test]
 fn too_little_memory_is_an_error() {
     let error = BufferPool::new().acquire(1 << 46, None).unwrap_err();
     assert_eq!(error.source.kind(), std::io::ErrorKind::OutOfMemory);

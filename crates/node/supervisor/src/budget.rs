@@ -4,7 +4,8 @@
 //! available memory covers everything else too, such as MPI's memory and unregistered state.
 
 use bytesize::ByteSize;
-use respare_shard::{count_buffer_bytes, read_available_memory_bytes};
+use respare_coding::SEGMENT_BYTES;
+use respare_shard::{is_within_limits, read_max_buffer_bytes};
 use respare_types::ranks::{CheckpointMode, FreeMemory, MemoryShortage};
 
 use crate::generation::Worker;
@@ -59,10 +60,7 @@ impl Worker {
     pub(crate) fn measure_memory(&mut self) {
         let rank_bytes = self.ranks.iter().filter_map(LocalRank::read_resident_bytes);
         let process_bytes: usize = rank_bytes.chain(read_anonymous_bytes(std::process::id())).sum();
-        // Other threads can allocate or free buffers meanwhile.
-        let earlier_buffer_bytes = count_buffer_bytes();
-        let max_buffer_bytes = read_available_memory_bytes()
-            .map_or(u64::MAX, |bytes| bytes + count_buffer_bytes().max(earlier_buffer_bytes));
+        let max_buffer_bytes = read_max_buffer_bytes().unwrap_or(u64::MAX);
         self.checkpoints.memory =
             MemoryUsage { process_bytes: process_bytes as u64, max_buffer_bytes };
     }
@@ -122,6 +120,10 @@ impl Worker {
 
     /// A packed shard is expected to be as long as the saved one and the growth since.
     pub(crate) fn compute_free_memory(&self) -> FreeMemory {
+        // The pieces were planned for the saved shards. One epoch without them shows the new size.
+        if self.context.pool.get_piece_pool().take_shortage() {
+            return FreeMemory { background_bytes: 0, blocking_bytes: 0 };
+        }
         let state_bytes = self.sum_state_bytes();
         let compute_bytes = |buffer_bytes| {
             let (required_bytes, limit_bytes) =
@@ -156,6 +158,18 @@ impl Worker {
         self.preallocation.is_outgrown
             || self.ranks.iter().any(|rank| rank.growth.is_growing)
                 && !self.has_room(3 * state_bytes, 2 * state_bytes)
+    }
+
+    /// Returns why no buffer can hold a snapshot of `length` bytes, if so.
+    pub(crate) fn find_file_size_shortage(&self, length: usize) -> Option<MemoryShortage> {
+        (!is_within_limits(length.next_multiple_of(SEGMENT_BYTES), 0)).then(|| MemoryShortage {
+            required_bytes: u64::MAX,
+            is_fatal: !self.checkpoints.has_useful_epoch,
+            reason: format!(
+                "a snapshot of {} exceeds the hard limit on file sizes; raise `ulimit -Hf`",
+                ByteSize(length as u64)
+            ),
+        })
     }
 
     /// Returns why an epoch in `mode` cannot have `buffer_bytes`, if so.

@@ -2,7 +2,8 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, Instant};
 
 use respare_shard::{
     AllocationError, BufferDescription, SlotList, SlotLoan, run_in_background,
@@ -13,6 +14,8 @@ use respare_types::ranks::CheckpointMode;
 
 use crate::event_loop::Input;
 use crate::generation::Worker;
+
+const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) enum NextBuffer {
     Absent,
@@ -82,10 +85,12 @@ impl Worker {
     /// Sets aside slots for the expected size of the rank, at once or through `store_buffer`. They
     /// are in the store of its saved snapshot if possible, and otherwise in a buffer of the pool.
     pub(crate) fn prepare_buffer(&mut self, index: usize) {
-        let (exact_length, is_committing) = (self.get_copy_length(index), self.is_committing());
+        if self.is_committing() {
+            return;
+        }
         let rank = &mut self.ranks[index];
-        let length = if is_committing { exact_length } else { rank.get_expected_bytes() };
-        let (number, is_forecast) = (rank.rank, length != exact_length);
+        let length = rank.get_expected_bytes();
+        let (number, is_forecast) = (rank.rank, length != rank.size.total_bytes);
         let base = self.checkpoints.find_saved_snapshot(number);
         match &rank.next_buffer {
             NextBuffer::Allocating => return,
@@ -104,11 +109,6 @@ impl Worker {
             None => pool.try_acquire(length, number).map(SlotLoan::from_buffer),
         };
         let acquire_loan = move || {
-            if is_committing {
-                // Blocking mode has no memory for the superseded snapshots beside the new ones.
-                wait_for_superseded_shards();
-                wait_for_background_drops();
-            }
             if let Some(base) = base {
                 drop(old_buffer.take_if(|_| base.can_store_successor(length)));
                 // A former spare or parity node has idle buffers, which the store cannot use.
@@ -131,6 +131,38 @@ impl Worker {
             None => {
                 self.context.run_blocking(move || Input::BufferAcquired(number, acquire_loan()))
             }
+        }
+    }
+
+    /// Turns the memory of the superseded shard into the buffers of a blocking epoch that is saved.
+    /// All that shrinks or is freed does so before anything grows.
+    pub(crate) fn request_commit_buffers(&mut self) {
+        let lengths = (0..self.ranks.len()).map(|index| self.get_copy_length(index));
+        let requests = Vec::from_iter(lengths.zip(self.ranks.iter().map(|rank| rank.rank)));
+        self.ranks.iter_mut().for_each(|rank| rank.next_buffer = NextBuffer::Allocating);
+        let (pool, all_requests) = (self.context.pool.clone(), requests.clone());
+        let reclaimed = Arc::new(LazyLock::new(move || {
+            wait_for_superseded_shards();
+            wait_for_background_drops();
+            Mutex::new(pool.reclaim_idle(&all_requests))
+        }));
+        let timeout = self.context.config.failure_timeout;
+        for (index, (length, rank)) in requests.into_iter().enumerate() {
+            let (pool, reclaimed) = (self.context.pool.clone(), Arc::clone(&reclaimed));
+            self.context.run_blocking(move || {
+                let buffer = reclaimed.lock().expect("no holder panics")[index].take();
+                let started_at = Instant::now();
+                let mut result = match buffer {
+                    Some(buffer) => buffer.fit_to_length(length),
+                    None => pool.acquire(length, Some(rank)),
+                };
+                // The memory was available just before the commit, and a failure costs the shard.
+                while result.is_err() && started_at.elapsed() < timeout {
+                    std::thread::sleep(COMMIT_RETRY_INTERVAL);
+                    result = pool.acquire(length, Some(rank));
+                }
+                Input::BufferAcquired(rank, result.map(SlotLoan::from_buffer))
+            });
         }
     }
 
@@ -159,7 +191,7 @@ impl Worker {
             Err(error)
                 if error.source.kind() == io::ErrorKind::OutOfMemory
                     && error.source.raw_os_error().is_none()
-                    && !self.is_committing() =>
+                    && !self.has_requested_commit_buffers() =>
             {
                 self.ranks[index].next_buffer = NextBuffer::Absent;
                 self.refuse_missing_buffer(index, &error);
@@ -174,6 +206,9 @@ impl Worker {
     /// Frees the buffers that no shard uses, so that memory stays flat. Call it when every rank has
     /// its buffer for an epoch, or needs none.
     pub(crate) fn free_unused_buffers(&mut self) {
+        if self.is_committing() {
+            return;
+        }
         for rank in &mut self.ranks {
             if let NextBuffer::Ready(_) = rank.next_buffer {
                 rank.next_buffer = NextBuffer::Absent;

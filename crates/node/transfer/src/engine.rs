@@ -19,6 +19,7 @@ use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::clock::JobClock;
+use crate::commit_memory::check_commit_memory;
 use crate::connections::Connections;
 use crate::lane_thread::CpuSelector;
 use crate::layout::IndexedShard;
@@ -83,7 +84,6 @@ impl TransferEngine {
         let resources = Resources {
             config,
             pool,
-            piece_pool: BufferPool::new(),
             allocation_lock: Arc::default(),
             connections: Arc::clone(&connections),
             cpu_selector: CpuSelector::default(),
@@ -139,8 +139,6 @@ impl Drop for RuntimeThread {
 pub(crate) struct Resources {
     pub config: TransferConfig,
     pub pool: BufferPool,
-    /// Holds a worker's pieces, which must not take the idle buffers of its ranks.
-    pub piece_pool: BufferPool,
     /// Locked during an allocation, so that one of a cancelled transfer ends before the next begins.
     allocation_lock: Arc<Mutex<()>>,
     pub connections: Arc<Connections>,
@@ -211,12 +209,18 @@ impl Resources {
         let mut cancellation = std::pin::pin!(cancellation);
         let mut lanes = JoinSet::new();
         let transfer = async {
-            if let Some(pieces) = &request.pieces {
-                return run_codewords(self, &request, pieces, &mut lanes).await;
+            let max_rate = self.config.max_encoding_rate;
+            let completion = match &request.pieces {
+                Some(pieces) => run_codewords(self, &request, pieces, &mut lanes).await?,
+                None => {
+                    self.pool.get_piece_pool().trim(0);
+                    run_transfer(self, &self.pool, max_rate, &request, &mut lanes).await?
+                }
+            };
+            if let Some(shard) = &request.local_shard {
+                check_commit_memory(shard, &completion.pieces)?;
             }
-            self.piece_pool.trim(0);
-            run_transfer(self, &self.pool, self.config.max_encoding_rate, &request, &mut lanes)
-                .await
+            Ok(completion)
         };
         let result = tokio::select! {
             result = transfer => result,
@@ -242,6 +246,9 @@ impl Resources {
         self.connections.retain_peers(&[]);
         // The snapshot of a cancelled encoding is discarded, and a rebuild may be waiting to start.
         let is_encoding = request.expected_digest.is_none();
+        if request.pieces.is_some() && matches!(error, TransferError::OutOfMemory(_)) {
+            self.pool.get_piece_pool().record_shortage();
+        }
         if is_encoding && error == TransferError::Cancelled {
             return Err(error);
         }

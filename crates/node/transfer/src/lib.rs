@@ -15,6 +15,7 @@
 //! An encoding beside the running program has a lane on every CPU, and runs in `slices`.
 
 mod clock;
+mod commit_memory;
 mod connections;
 mod destination;
 mod engine;

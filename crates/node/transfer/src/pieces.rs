@@ -73,7 +73,9 @@ pub async fn run_codewords(
         let output = layout.get_symbol(codeword, output_index);
         let pool = match output {
             Symbol::Slice(_) => &slice_pool,
-            Symbol::Piece(_) if output_index < layout.worker_count => &resources.piece_pool,
+            Symbol::Piece(_) if output_index < layout.worker_count => {
+                resources.pool.get_piece_pool()
+            }
             Symbol::Piece(_) => &resources.pool,
         };
         let result = run_transfer(resources, pool, max_rate, &codeword_request, lanes).await;

@@ -20,7 +20,12 @@ impl Worker {
         let open = self.get_open_epoch();
         if open.mode == CheckpointMode::Blocking {
             let record = shard.find_part(&PartLabel::Output).expect("a shard has a record").clone();
-            open.phase = Phase::Committing { is_stop_requested, is_lost: false, record };
+            open.phase = Phase::Committing {
+                is_stop_requested,
+                has_requested_buffers: false,
+                is_lost: false,
+                record,
+            };
             open.ranks.iter_mut().for_each(|cut| cut.progress = CutProgress::AwaitingBuffer);
             return;
         }
@@ -35,6 +40,11 @@ impl Worker {
         }
     }
 
+    pub(crate) fn has_requested_commit_buffers(&self) -> bool {
+        let phase = self.checkpoints.open.as_ref().map(|open| &open.phase);
+        matches!(phase, Some(Phase::Committing { has_requested_buffers: true, .. }))
+    }
+
     /// Returns the length of the rank's next copy. That of a blocking epoch can be packed.
     pub(crate) fn get_copy_length(&self, index: usize) -> usize {
         let open = self.checkpoints.open.as_ref().filter(|_| self.is_committing());
@@ -45,7 +55,7 @@ impl Worker {
     /// Replaces a snapshot in live memory by its copy.
     pub(super) fn finish_commit_copy(&mut self, index: usize, copy: Part) {
         let open = self.get_open_epoch();
-        let Phase::Committing { is_stop_requested, ref mut is_lost, .. } = open.phase else {
+        let Phase::Committing { ref mut is_lost, .. } = open.phase else {
             return;
         };
         let cut = &mut open.ranks[index];
@@ -53,15 +63,30 @@ impl Worker {
         *is_lost |= cut.snapshot.as_ref().map(Part::get_manifest) != Some(copy.get_manifest());
         cut.snapshot = Some(copy);
         cut.progress = CutProgress::Waiting;
-        self.release_rank(index, is_stop_requested);
     }
 
+    /// No rank continues before all have copied. Otherwise its temporary memory could make another's
+    /// allocation fail, or the OOM killer end another, on all workers at once.
     pub(super) fn advance_commit(&mut self) {
+        let is_allocating = self.is_allocating();
+        let Phase::Committing { is_stop_requested, ref mut has_requested_buffers, .. } =
+            self.get_open_epoch().phase
+        else {
+            return;
+        };
+        if !*has_requested_buffers {
+            // An allocation from before the commit holds memory that the snapshots may need.
+            if !is_allocating {
+                *has_requested_buffers = true;
+                self.request_commit_buffers();
+            }
+            return;
+        }
         let (mut is_finished, mut has_lost_rank) = (true, false);
         for index in 0..self.ranks.len() {
             let has_failed = self.ranks[index].stage == Stage::Failed;
             match self.get_open_epoch().ranks[index].progress {
-                CutProgress::Released => {}
+                CutProgress::Waiting => {}
                 _ if has_failed => has_lost_rank = true,
                 CutProgress::AwaitingBuffer => {
                     self.request_copy(index, true);
@@ -73,6 +98,7 @@ impl Worker {
         if !is_finished {
             return;
         }
+        (0..self.ranks.len()).for_each(|index| self.release_rank(index, is_stop_requested));
         let open = self.checkpoints.open.take().expect("an epoch is open");
         let Phase::Committing { is_lost, record, .. } = &open.phase else { return };
         let epoch = open.epoch;

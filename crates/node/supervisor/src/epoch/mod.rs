@@ -156,6 +156,7 @@ enum Phase {
     /// Blocking mode only: the ranks copy their live state.
     Committing {
         is_stop_requested: bool,
+        has_requested_buffers: bool,
         is_lost: bool,
         record: Part,
     },

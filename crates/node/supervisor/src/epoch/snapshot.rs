@@ -204,14 +204,16 @@ impl Worker {
         self.ranks[index].send(&message, None);
     }
 
-    /// A blocking epoch allocates after its commit, when a failure would lose the shard.
+    /// A blocking epoch allocates after its commit, when a failure would lose the shard. The data
+    /// plane checks again at the end of the encoding.
     fn find_commit_shortage(&mut self) -> Option<MemoryShortage> {
         let open =
             Some(self.get_open_epoch()).filter(|open| open.mode == CheckpointMode::Blocking)?;
         let snapshots = open.ranks.iter().flat_map(|cut| &cut.snapshot);
-        let buffer_bytes = snapshots.map(|part| part.get_manifest().length as u64).sum();
+        let lengths = Vec::from_iter(snapshots.map(|part| part.get_manifest().length));
         self.measure_memory();
-        self.find_shortage(CheckpointMode::Blocking, buffer_bytes)
+        self.find_shortage(CheckpointMode::Blocking, lengths.iter().sum::<usize>() as u64)
+            .or_else(|| self.find_file_size_shortage(lengths.into_iter().max()?))
     }
 
     /// Refuses the open epoch if the rank waits for the buffer that `error` concerns.

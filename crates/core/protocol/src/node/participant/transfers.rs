@@ -111,6 +111,8 @@ impl<S: Clone> Participant<S> {
             (&Err(TransferError::BaseShardCorrupt(shard_index)), _) => {
                 self.drop_shard(base_epoch.expect("the request had a base shard"), shard_index)
             }
+            // A worker's next epoch has no piece, or is refused with the size of the shortage.
+            (Err(TransferError::OutOfMemory(_)), Some(_)) if !is_repair => {}
             (Err(error @ TransferError::OutOfMemory(_)), _) if !is_speculative => {
                 context.fault.get_or_insert(error.to_string());
             }
