@@ -80,3 +80,11 @@ and a sixth save exceeds its timeout of 100 s. Its passes took 91 s; it fails be
 | 10 | 8b4422d1 | Beside eight builds | Cancelled at its first tests. |
 | 11 | f801134e, process trees | Load of 100 to 190 | 14 of 1,904 tests and the linters failed, in 1,432 s. Nine were expected failures that now passed. |
 | 12 | 27726a56, six designs merged | The same | 27 of 1,987 tests and the linters failed, in 1,352 s. Most repeated run 11 or were expected failures that now passed; five were simulator tests with pinned seeds or messages. |
+| 13 | 874400b7 | A little other load | 2 of 1,992 failed, in 1,105 s: `kill_with_the_final_output_half_published` and `spare_reserves_one_buffer_per_restart_file`. |
+| 14 | 9ed1f9a7, without the designs of run 12 | Another host, idle | 2 of 1,885 failed, in 1,021 s: a pinned simulator seed, and `queries::intel`, where `MPI_Comm_create_group` was missing from the negotiation of a cut. |
+| 15 | 9ccc6123 | Load of 150 | 4 of 1,993 failed, in 1,646 s: those of run 13, and three rollbacks without a fault in `thousand-ranks-save-no-epoch`. |
+
+`kill_with_the_final_output_half_published` was a wrong test under images. Its program wrote the 2,000 final files before
+`MPI_Finalize`, so an ordinary epoch could publish some of them, and a kill then rightly caused a rollback. The bounded cut made that
+likely, since it also saves a rank that makes no MPI call. With a sleep of 4 s after the files, both variants failed; with the files and
+the sleep after `MPI_Finalize`, both passed. The assertions are unchanged.

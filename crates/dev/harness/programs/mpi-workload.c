@@ -523,9 +523,10 @@ int main(int argc, char **argv) {
     is_finished = 1;
     while (thread_count) pthread_join(threads[--thread_count], 0);
     for (int index = 0; index < BLOCK_COUNT; index++) check_block(index);
-    write_final_files(argc == 4 ? atoi(argv[3]) : 0);
     pass_point("Finish");
     MPI_Finalize();
+    /* No cut follows MPI_Finalize, so only the final epoch contains these files. */
+    write_final_files(argc == 4 ? atoi(argv[3]) : 0);
     printf("digest %016lx of rank %d\n", digest, rank);
     pass_point("Exit");
     return 0;
