@@ -131,3 +131,23 @@ The model of the negotiation reproduces that with 40 seeds of 12 steps of up to 
 `interruption-during-recovery-loses-saved-stdout` failed once under load, with 1,113 files and 1,111 lines. Its two ranks write 2,000 files without
 an MPI call, so only a forced cut can have published a part, and each rank can then have created a file whose line it has not printed. That is an
 inference from the counts. The case now passes `--step-timeout`, under which no cut is forced, and keeps its exact comparison.
+
+## A rank that was held while another waited for it in `MPI_Comm_create_group`
+`queries::intel` failed in CI, before the bounded cut: one epoch took 28 s, and later all ranks waited in MPI for 30 s, also after a rollback.
+Without any kill, 4 of 5 runs of its program on 4 loaded CPUs had an epoch of over 2.5 s, one of 8 s, and one run then saved none in its last 20 s. In such a wait, three ranks were held before
+`MPI_Comm_dup(MPI_COMM_SELF)`, and the fourth was in the library.
+
+`MPI_Comm_create_group` belonged to no sequence, so a member entered it without an announcement. The other member was held until its timeout, and
+ran during its cooldown. By then the first one could be held in the next step. Each timeout doubled the next, up to 120 s, and the image kept that value.
+The library only decided the timing. The first guess, that a restore had made Intel MPI slow, was wrong.
+
+The rule is that **no rank enters a blocking call before all ranks that it waits for are told to continue**. Of the callers of `run_blocking_call`, two broke it:
+
+| Call | Fix |
+|---|---|
+| `MPI_Comm_create_group` | The members wait for each other in a tree of messages that a cut can save, so a long wait allows cuts too. Then they announce the call in a sequence that votes omit. A permanent sequence per group and tag would never be freed. |
+| `MPI_Intercomm_create`, which each group announced only to itself | Once the leaders have met, each announces the two remaining collectives of its group. This one was found by reading, and not reproduced. |
+
+The id of a communicator from `MPI_Comm_create_group` now includes its parent. Two threads may use one group and tag on different parents, and timing then decided their ids.
+
+A cut of that program still takes up to four steps, since its ranks make no MPI call for most of a step. The test is `cuts rank_in_group_constructor`.

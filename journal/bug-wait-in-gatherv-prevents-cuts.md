@@ -18,7 +18,7 @@ Tester of MPI.
 A sender of over 64 KiB in `MPI_Gatherv` waits for a message from the root. The leaders of `MPI_Intercomm_create`
 exchange one between two local barriers.
 
-Still open: the root of a long `MPI_Scatterv`, rooted calls on intercommunicators, `MPI_Comm_create_group`, and a long
+Still open: the root of a long `MPI_Scatterv`, rooted calls on intercommunicators, and a long
 sender whose root is idle too.
 
 ## Cost

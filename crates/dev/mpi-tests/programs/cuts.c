@@ -207,6 +207,16 @@ static void run_rank_in_constructor(void) {
     MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
 }
 
+static void run_rank_in_group_constructor(void) {
+    MPI_Group world_group, group;
+    MPI_Comm communicator;
+    MPI_Comm_group(MPI_COMM_WORLD, &world_group);
+    MPI_Group_incl(world_group, 3, (int[]){1, rank_count - 1, 0}, &group);
+    compute_without_last_rank();
+    MPI_Comm_create_group(MPI_COMM_WORLD, group, 0, &communicator);
+    if (communicator != MPI_COMM_NULL) MPI_Bcast(&digest, 1, MPI_UINT64_T, 1, communicator);
+}
+
 /* The standard forbids relying on a root that does not wait, but every library allows it. */
 static void run_send_after_broadcast(void) {
     FOR_EACH_STEP {
@@ -385,4 +395,4 @@ MAIN(VARIANT(sparse_exchange), VARIANT(finalizing_rank), VARIANT(rank_in_barrier
      VARIANT(long_wildcard_receives), VARIANT(printing_thread, MPI_THREAD_FUNNELED), VARIANT(library_fault),
      VARIANT(library_fault_beside_kill), VARIANT(finalizing_sender), VARIANT(sender_in_barrier),
      VARIANT(finalizing_leaf), VARIANT(idle_rank_past_scans), VARIANT(idle_rank_past_scatterv),
-     VARIANT(idle_rank_past_user_objects))
+     VARIANT(idle_rank_past_user_objects), VARIANT(rank_in_group_constructor))

@@ -1,4 +1,4 @@
-//! Waits for a single rank before a blocking collective, by a message that a cut can save.
+//! Waits for other ranks before a blocking collective, by messages that a cut can save.
 //!
 //! The message holds a key, which keeps apart the calls of concurrent threads. A rank sends no second
 //! message with one key before the receiver has joined the collective.
@@ -7,7 +7,7 @@ use crate::abi::{Handle, Status};
 use crate::call::Call;
 use crate::communicator::{self, INTERNAL};
 use crate::function::Function;
-use crate::negotiation::compute_hash;
+use crate::negotiation::{compute_hash, find_parent, list_children};
 use crate::point_to_point::{ARRIVAL_TAG, send_internal};
 use crate::probe::{BufferedMessage, take_buffered};
 use crate::state::{State, lock_state};
@@ -41,6 +41,19 @@ fn wait_for_arrival(peer: i32, key: Box<[u8]>) {
         collect_arrivals(state, peer);
         state.traffic.arrivals.remove(&arrival).then_some(())
     });
+}
+
+/// Waits until all `members`, which are world ranks, have called this with `id`.
+pub fn wait_for_group(id: u64, members: &[i32], own_index: usize) {
+    let create_key = || Box::from(id.to_ne_bytes());
+    let get_rank = |index: i32| members[index as usize];
+    let children = list_children(own_index as i32, members.len() as i32).map(get_rank);
+    children.clone().for_each(|child| wait_for_arrival(child, create_key()));
+    if let Some(parent) = find_parent(own_index as i32).map(get_rank) {
+        send_internal(&mut lock_state(), parent, ARRIVAL_TAG, create_key());
+        wait_for_arrival(parent, create_key());
+    }
+    children.for_each(|child| send_internal(&mut lock_state(), child, ARRIVAL_TAG, create_key()));
 }
 
 /// Makes each sender of over `max_eager_size` bytes in `MPI_Gatherv` wait for the root. Only those

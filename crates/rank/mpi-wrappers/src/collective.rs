@@ -27,7 +27,7 @@ pub(crate) fn record_collective(state: &mut State, sequence: Handle) {
 
 /// Precedes a collective, and takes a cut if one is due.
 #[inline(always)]
-fn hold_for_cut(mut state: StateGuard) -> StateGuard {
+pub(crate) fn hold_for_cut(mut state: StateGuard) -> StateGuard {
     let (mut backoff, mut was_held) = (Backoff::default(), false);
     respare_image::check_first_call_timeout();
     while is_cut_requested() && cut::serve_cut(&mut state, true) {

@@ -1,6 +1,6 @@
 //! Communicators.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::abi::{self, Handle, Kind, RealHandle};
@@ -21,7 +21,7 @@ use crate::reentry::call_virtual;
 use crate::request::Operation;
 use crate::state::{State, StateGuard, lock_state};
 use crate::topology::Topology;
-use crate::{attribute, completion, cut, error_handler, group, merge_order, require_real};
+use crate::{attribute, completion, error_handler, group, merge_order, require_real};
 
 /// The first entries of the table.
 pub const WORLD: Handle = VIRTUAL_HANDLES.start;
@@ -45,6 +45,8 @@ pub struct Communicator {
     pub(crate) message_balance: i64,
     pub(crate) buffered_messages: VecDeque<BufferedMessage>,
     pub(crate) arrivals: Arrivals,
+    /// The number of calls of `MPI_Comm_create_group` on it, by the hash of their group and tag.
+    pub(crate) group_creation_counts: BTreeMap<u64, u64>,
     pub(crate) nonblocking_call: Option<NonblockingCall>,
     pub(crate) guard: Guard,
     /// Whether a thread is in a blocking collective of the library.
@@ -136,6 +138,7 @@ fn insert(
         message_balance: 0,
         buffered_messages: VecDeque::new(),
         arrivals: Arrivals::default(),
+        group_creation_counts: BTreeMap::new(),
         lazy_setup: LazySetup::default(),
         orders_stdout: None,
         constructor,
@@ -276,9 +279,6 @@ fn register(
     let (members, remote_members) =
         membership.unwrap_or_else(|| (parent.members.clone(), parent.remote_members.clone()));
     let origin = match (call.function, &remote_members) {
-        (Function::Comm_create_group, _) => {
-            count_creation(state, compute_hash((&members, call.arguments[2].get_integer())))
-        }
         (Function::Intercomm_create, Some(remote)) => {
             count_creation(state, compute_hash(&members) ^ compute_hash(remote))
         }
@@ -309,9 +309,8 @@ fn publish(call: Call, handle: Handle) -> Outcome {
     if is_duplication(call.function) { attribute::finish_duplicate(call, handle) } else { Ok(()) }
 }
 
-fn run_constructor(mut state: StateGuard, call: Call) -> Outcome {
+pub(crate) fn run_constructor(mut state: StateGuard, call: Call, origin: u64) -> Outcome {
     let parent = resolve(&state, call.arguments[0].get_word())?;
-    let origin = get_origin(&state, parent);
     let mut real_call = RealCall::translate(&state, call);
     if call.function == Function::Intercomm_merge {
         merge_order::resolve_equal_high(&mut state, call, parent, &mut real_call);
@@ -339,23 +338,20 @@ pub fn create(call: Call) -> Outcome {
     let handle = resolve(&state, parent)?;
     drop(arrival::wait_for_members(state, call, handle, arrival::Class::Barrier)?);
     if call.function == Function::Intercomm_create {
-        crate::arrival_messages::wait_for_remote_leader(call, handle);
+        if crate::arrival_messages::wait_for_remote_leader(call, handle).is_some() {
+            // The remote group can now enter the library's call, and announces that only to itself.
+            let mut state = lock_state();
+            let sequence = state.communicators[handle].sequence;
+            state.negotiator.require_collectives(sequence, 2);
+        }
         drop(arrival::wait_for_members(lock_state(), call, handle, arrival::Class::Barrier)?);
     }
     let mut state = begin_collective(parent)?;
     if let Some(update) = call_history::begin_call(&state, call, handle) {
         call_history::finish_call(&mut state, handle, update, true);
     }
-    run_constructor(state, call)
-}
-
-/// The call belongs to no sequence. A cut after it needs the new communicator on all its members.
-pub fn create_for_group(call: Call) -> Outcome {
-    let state = cut::enter_communication();
-    group::create_local_group(
-        state.communicators[resolve(&state, call.arguments[0].get_word())?].real,
-    );
-    run_constructor(state, call)
+    let origin = get_origin(&state, handle);
+    run_constructor(state, call, origin)
 }
 
 pub fn start_duplication(call: Call) -> Outcome {

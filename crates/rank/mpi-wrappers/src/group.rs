@@ -1,13 +1,19 @@
 //! Groups, as lists of world ranks.
 
 use crate::abi::RealHandle;
+use crate::handle_table::Entry;
 use crate::predefined::Predefined;
 use crate::require_real;
 
 #[derive(Default)]
 pub struct Group {
-    /// Read from the lower half at the first cut.
+    /// Read from the lower half when first needed.
     pub(crate) members: Option<Vec<i32>>,
+}
+
+/// Returns the world ranks of `group`.
+pub(crate) fn read_members(group: &mut Entry<Group>) -> &[i32] {
+    group.value.members.get_or_insert_with(|| list_world_ranks(group.real))
 }
 
 fn with_world_group(run: impl FnOnce(RealHandle)) {

@@ -30,6 +30,7 @@ mod fortran;
 pub mod function;
 mod generalized;
 pub mod group;
+mod group_constructor;
 mod guard;
 pub mod handle_table;
 mod history_probe;

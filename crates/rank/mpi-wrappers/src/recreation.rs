@@ -18,7 +18,7 @@ const TAG_COUNT: u64 = 32768;
 /// Copies to upper memory what the constructors have not recorded.
 pub fn capture_objects(state: &mut State) {
     for (_, group) in state.groups.iter_mut() {
-        group.value.members.get_or_insert_with(|| group::list_world_ranks(group.real));
+        group::read_members(group);
     }
     for (_, info) in state.infos.iter_mut() {
         info.value = Hints::read(info.real);

@@ -213,6 +213,15 @@ impl Negotiator {
         }
     }
 
+    /// Keeps the members of `sequence` from holding or voting before its next `count` collectives,
+    /// for which ranks outside it may wait in a blocking call. No member may have another call between them.
+    pub fn require_collectives(&mut self, sequence: Handle, count: u64) {
+        self.sequences.raise_target(sequence, count);
+        if self.phase != Phase::Idle {
+            self.sequences.announce_targets(&mut self.outbox);
+        }
+    }
+
     /// Lets cuts count the sequence `id` as any number from `min_count` up, or with `None` only as its
     /// own count. The caller must repeat the uncounted collectives after a restore.
     pub fn set_min_count(&mut self, id: u64, min_count: Option<u64>) {

@@ -36,6 +36,8 @@ pub struct Sequence {
     /// World ranks, in the same order on all members.
     pub members: Arc<[i32]>,
     pub own_index: usize,
+    /// It only announces one blocking call, and no cut needs it on all members.
+    is_temporary: bool,
     /// The application has freed it.
     is_retired: bool,
     /// Some member has said in this negotiation that it has not freed it.
@@ -104,12 +106,21 @@ impl Sequences {
             voted_count: 0,
             members,
             own_index,
+            is_temporary: false,
             is_retired: false,
             is_needed: false,
             was_needed_in_vote: false,
         };
         let handle = self.table.insert(0, sequence);
         self.handles.insert(id, handle);
+        handle
+    }
+
+    /// Like [`Self::insert`], for one collective that no member can leave before all have entered it.
+    /// Votes omit the sequence, so members need not insert or remove it at the same cut.
+    pub fn insert_temporary(&mut self, id: u64, members: Arc<[i32]>, own_index: usize) -> Handle {
+        let handle = self.insert(id, members, own_index);
+        self.table[handle].is_temporary = true;
         handle
     }
 
@@ -195,6 +206,24 @@ impl Sequences {
         {
             self.announce(handle, self.table[handle].get_cut_count(), outbox);
         }
+        self.announce_targets(outbox);
+    }
+
+    /// Makes this rank behind until it has begun `count` more collectives.
+    pub(super) fn raise_target(&mut self, handle: Handle, count: u64) {
+        let sequence = &self.table[handle];
+        let target = self.targets.entry(sequence.id).or_default();
+        *target = (sequence.count + count).max(*target);
+    }
+
+    pub(super) fn announce_targets(&mut self, outbox: &mut Vec<(i32, Message)>) {
+        for (id, target) in self.targets.clone() {
+            if let Some(handle) = self.find_handle(id)
+                && self.is_sequence_behind(handle)
+            {
+                self.announce(handle, target, outbox);
+            }
+        }
     }
 
     pub(super) fn add_target(
@@ -245,7 +274,8 @@ impl Sequences {
     }
 
     fn compute_checksum(&self, retention: Retention) -> u128 {
-        let sequences = self.table.iter().filter(|(_, sequence)| sequence.is_kept(retention));
+        let sequences =
+            self.table.iter().filter(|(_, it)| !it.is_temporary && it.is_kept(retention));
         sequences.fold(0, |checksum, (_, sequence)| {
             let [high, low] =
                 [0, 1].map(|salt| compute_hash((salt, sequence.id, sequence.voted_count)));
