@@ -11,6 +11,7 @@ use respare_plan::{
     RELIABLE_LOSS_PROBABILITY, Scenario,
 };
 use respare_types::Layout;
+use respare_types::ranks::CheckpointMode;
 
 use crate::table::{format_seconds, format_table};
 use crate::values::{
@@ -33,6 +34,10 @@ pub struct PlanArguments {
     /// log of a trial run.
     #[arg(long, value_name = "F", default_value = "1", value_parser = parse_fraction)]
     changed_fraction: f64,
+    /// The packed size of the state, as a share of it: `max_shard_bytes` over a node's `state_bytes` in
+    /// the event log of a trial run whose state takes half of --node-memory.
+    #[arg(long, value_name = "F", default_value = "1", value_parser = parse_fraction)]
+    packed_fraction: f64,
     /// The nodes that can fail together, such as those of a blade [default: none are known].
     #[arg(long, value_name = "N")]
     nodes_per_domain: Option<NonZeroU32>,
@@ -111,6 +116,7 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         layout,
         rank_state_bytes: arguments.state_size as f64,
         changed_fraction: arguments.changed_fraction,
+        packed_fraction: arguments.packed_fraction,
         domain_size: arguments.nodes_per_domain.map_or(1, NonZeroU32::get),
         node_memory_bytes: arguments.node_memory.map(|bytes| bytes as f64),
         node_cpu_count: arguments.node_cpus.unwrap_or(layout.ranks_per_node).into(),
@@ -137,7 +143,11 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         "the state of one node is {shard_size}; the limit is 1 PB"
     );
     let mode = scenario.choose_mode().with_context(|| {
-        format!("too little memory: --node-memory must hold 2 copies of a node's {shard_size}; lower --ranks-per-node")
+        let required_size = ByteSize(scenario.get_worker_bytes(CheckpointMode::Blocking) as u64);
+        format!(
+            "too little memory: a node's {shard_size} and their checkpoint need a --node-memory of \
+             {required_size}; lower --ranks-per-node, or give --packed-fraction if the state packs"
+        )
     })?;
     let estimate_job = |scenario: Scenario| match arguments.spares {
         Some(_) => scenario.estimate_job(mode),

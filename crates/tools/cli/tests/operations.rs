@@ -82,6 +82,10 @@ fn plan_sizes_the_production_case() {
     assert_eq!(tight["mode"], "blocking");
     assert!(tight["goodput"].as_f64() < plan["goodput"].as_f64());
     expect_refusal(&format!("{PRODUCTION_CASE} --node-memory 100GB"), None, "too little memory");
+    let packed =
+        read_json(&format!("{PRODUCTION_CASE} --node-memory 100GB --packed-fraction 0.5"), None);
+    assert_eq!(packed["worker_memory_bytes"], 96_000_000_000_u64);
+    assert_eq!(packed["parity_memory_bytes"], 64_000_000_000_u64);
 }
 
 #[test]

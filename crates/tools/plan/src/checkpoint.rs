@@ -20,13 +20,20 @@ impl Scenario {
     pub(crate) fn estimate_checkpoint(&self, mode: CheckpointMode) -> Times {
         let k = self.layout.get_stripe_workers(0).len() as f64;
         let m = f64::from(self.layout.parity_count);
-        let encoded_fraction = if m == 0.0 { 0.0 } else { self.changed_fraction };
+        let (sent_fraction, packing_seconds) = match self.is_packed(mode) {
+            true => {
+                (self.packed_fraction, self.get_gigabytes_per_cpu() * rates::SECONDS_PER_PACKED_GB)
+            }
+            false => (self.changed_fraction, 0.0),
+        };
+        let encoded_fraction = if m == 0.0 { 0.0 } else { sent_fraction };
         let encoded_bytes = self.get_shard_bytes() * encoded_fraction;
         let traffic_factor = (k + m - 1.0) / k;
         let encoding_seconds = self.get_transfer_seconds(encoded_bytes, traffic_factor);
         let copy_seconds = self.get_copy_seconds();
         if mode == CheckpointMode::Blocking {
-            let modelled = rates::BLOCKING_FACTOR * (encoding_seconds + copy_seconds);
+            let modelled =
+                rates::BLOCKING_FACTOR * (encoding_seconds + copy_seconds) + packing_seconds;
             let seconds = self.checkpoint_cost.unwrap_or(modelled);
             return Times { stall_seconds: seconds, save_seconds: seconds, cost_seconds: seconds };
         }

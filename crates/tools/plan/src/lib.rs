@@ -23,6 +23,8 @@ pub const MULTIPLE_FAILURE_SIZE: u32 = 2;
 pub const RELIABLE_LOSS_PROBABILITY: f64 = 1e-3;
 /// The widest stripe that it considers.
 const WIDE_STRIPE_WIDTH: u32 = 128;
+/// A worker packs its images unless its memory holds this multiple of its state.
+const UNPACKED_MEMORY_FACTOR: f64 = 2.5;
 
 /// Times are in seconds, sizes in bytes and rates in bytes per second.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +33,8 @@ pub struct Scenario {
     pub rank_state_bytes: f64,
     /// The share of the state that an epoch encodes and sends.
     pub changed_fraction: f64,
+    /// The packed size of the state, as a share of it.
+    pub packed_fraction: f64,
     /// The nodes of one failure domain.
     pub domain_size: u32,
     pub node_memory_bytes: Option<f64>,
@@ -106,14 +110,30 @@ impl Scenario {
         self.rank_state_bytes * f64::from(self.layout.ranks_per_node)
     }
 
-    /// Returns the mode that `auto` chooses, or `None` if not even two copies fit.
+    /// Returns the mode that `auto` chooses, or `None` if not even a packed copy fits.
     pub fn choose_mode(&self) -> Option<CheckpointMode> {
-        let modes = [CheckpointMode::Background, CheckpointMode::Blocking].into_iter();
-        let get_bytes =
-            |mode: CheckpointMode| self.get_shard_bytes() * mode.get_copy_count() as f64;
-        modes
-            .into_iter()
-            .find(|&mode| self.node_memory_bytes.is_none_or(|bytes| get_bytes(mode) <= bytes))
+        let mut modes = [CheckpointMode::Background, CheckpointMode::Blocking].into_iter();
+        modes.find(|&mode| self.has_memory_for(self.get_worker_bytes(mode)))
+    }
+
+    fn has_memory_for(&self, required_bytes: f64) -> bool {
+        self.node_memory_bytes.is_none_or(|bytes| required_bytes <= bytes)
+    }
+
+    pub(crate) fn is_packed(&self, mode: CheckpointMode) -> bool {
+        mode == CheckpointMode::Blocking
+            && self.packed_fraction < 1.0
+            && !self.has_memory_for(UNPACKED_MEMORY_FACTOR * self.get_shard_bytes())
+    }
+
+    /// Returns the length of a saved shard.
+    fn get_stored_bytes(&self, mode: CheckpointMode) -> f64 {
+        self.get_shard_bytes() * if self.is_packed(mode) { self.packed_fraction } else { 1.0 }
+    }
+
+    /// Returns the memory of a worker's state and snapshots.
+    pub fn get_worker_bytes(&self, mode: CheckpointMode) -> f64 {
+        self.get_shard_bytes() + (mode.get_copy_count() - 1) as f64 * self.get_stored_bytes(mode)
     }
 
     /// Returns this scenario with `spare_count` spares.
@@ -175,16 +195,15 @@ impl Scenario {
     fn can_hold_parity(&self) -> bool {
         let min_width = self.layout.get_worker_count() / self.layout.get_stripe_count();
         let slice_count = (min_width / self.layout.parity_count.max(1)).saturating_sub(1);
-        let copy_count =
-            CheckpointMode::Blocking.get_copy_count() as f64 + 2.0 / f64::from(slice_count);
-        self.node_memory_bytes.is_none_or(|bytes| copy_count * self.get_shard_bytes() <= bytes)
+        let piece_bytes = self.get_stored_bytes(CheckpointMode::Blocking) / f64::from(slice_count);
+        self.has_memory_for(self.get_worker_bytes(CheckpointMode::Blocking) + 2.0 * piece_bytes)
     }
 
     pub fn estimate_job(&self, mode: CheckpointMode) -> Estimate {
-        let (layout, shard_bytes) = (self.layout, self.get_shard_bytes());
+        let (layout, stored_bytes) = (self.layout, self.get_stored_bytes(mode));
         let checkpoint::Times { stall_seconds, save_seconds, cost_seconds } =
             self.estimate_checkpoint(mode);
-        let rebuild_seconds = self.get_transfer_seconds(shard_bytes, 1.0);
+        let rebuild_seconds = self.get_transfer_seconds(stored_bytes, 1.0);
         let cost = Duration::from_secs_f64(cost_seconds);
         let mean_time = Duration::from_secs_f64(self.mean_time_between_failures);
         let interval_seconds = compute_interval(cost, Some(mean_time)).as_secs_f64();
@@ -228,8 +247,8 @@ impl Scenario {
             node_count,
             expected_failure_count: node_failure_rate * f64::from(member_count) * wall_seconds,
             mode,
-            worker_memory_bytes: shard_bytes as u64 * mode.get_copy_count(),
-            parity_memory_bytes: shard_bytes as u64 * 2,
+            worker_memory_bytes: self.get_worker_bytes(mode) as u64,
+            parity_memory_bytes: stored_bytes as u64 * 2,
             stall_seconds,
             save_seconds,
             cost_seconds,

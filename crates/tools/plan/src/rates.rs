@@ -13,5 +13,7 @@ pub const SECONDS_PER_SENT_GB: f64 = 4.3;
 pub const SECONDS_PER_COPIED_GB: f64 = 0.5;
 /// The CPU time of the data plane per GB that it encodes or decodes, the network stack included.
 pub const CPU_SECONDS_PER_ENCODED_GB: f64 = 0.6;
+/// Three passes of the packing code, at the 3.7 GB/s of journal/packed-images.md.
+pub const SECONDS_PER_PACKED_GB: f64 = 0.8;
 /// The cost of a blocking checkpoint over the sum of its link time and its copy time.
 pub const BLOCKING_FACTOR: f64 = 1.25;
