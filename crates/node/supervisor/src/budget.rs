@@ -146,10 +146,17 @@ impl Worker {
         }
     }
 
-    /// Returns whether a blocking epoch should pack its images.
+    /// Returns whether a blocking epoch should pack its snapshots. Registered state rarely grows, and
+    /// without packing its epochs are incremental.
     pub(crate) fn needs_packing(&self) -> bool {
         let state_bytes = self.sum_state_bytes();
-        !self.has_room(state_bytes, state_bytes + state_bytes / GROWTH_DIVISOR)
+        if self.uses_images() {
+            return !self.has_room(state_bytes, state_bytes + state_bytes / GROWTH_DIVISOR);
+        }
+        // A single-stepping job reads the regions in its shards.
+        !self.context.config.is_single_stepping
+            && (self.has_memory_kill()
+                || self.find_shortage(CheckpointMode::Blocking, state_bytes).is_some())
     }
 
     /// Returns whether the state is growing, and could not triple beside two copies.
@@ -189,7 +196,8 @@ impl Worker {
         let (required_bytes, limit_bytes) =
             self.compare_with_limits(memory, state_bytes, buffer_bytes);
         (required_bytes > limit_bytes).then(|| MemoryShortage {
-            required_bytes,
+            // Any other node would need the memory of MPI and of the agent too.
+            required_bytes: required_bytes.max(memory.process_bytes + buffer_bytes),
             is_fatal: !self.checkpoints.has_useful_epoch,
             reason: format!(
                 "not enough memory: the state of its {} ranks and its checkpoints need {} in {mode} \

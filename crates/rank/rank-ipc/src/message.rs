@@ -124,7 +124,7 @@ pub enum RankMessage {
     },
     /// Images: precedes `CutPrepared`, and the first `Computing` after a restore.
     FilesReferenced(Vec<crate::ReferencedFile>),
-    /// Images: answers `DescribePackedSnapshot`. The checksums are those of the packed image.
+    /// Answers `DescribePackedSnapshot`. The checksums are those of the packed snapshot.
     PackedSnapshotDescribed(LiveSnapshot, Box<PackingIndex>),
     /// Images: the rank has restored a packed image.
     ImageUnpacked {
@@ -172,7 +172,7 @@ pub enum SupervisorMessage {
     },
     /// Images: every rank receives it in the same checkpoint call.
     PrepareCut,
-    /// Images: like `DescribeSnapshot`, but the rank packs its pages if that makes them shorter.
+    /// Like `DescribeSnapshot`, but the rank packs its pages if that makes them shorter.
     DescribePackedSnapshot {
         epoch: Epoch,
     },

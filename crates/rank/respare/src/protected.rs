@@ -339,6 +339,10 @@ impl ProtectedRank {
                     self.link
                         .send(&RankMessage::SnapshotDescribed(state.describe_live_memory()))?;
                 }
+                (SupervisorMessage::DescribePackedSnapshot { epoch }, _) => {
+                    self.output.mark_cut(epoch).map_err(Error::wrap_io(STAGE_OUTPUT))?;
+                    self.link.send(&state.describe_packed_memory())?;
+                }
                 (message, _) => unreachable!("{message:?} is no answer in a checkpoint call"),
             }
         }

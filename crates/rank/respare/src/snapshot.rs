@@ -1,14 +1,17 @@
 //! The copies between a snapshot and a rank's regions.
 
+use std::cell::OnceCell;
 use std::iter::once;
 use std::marker::PhantomData;
 use std::slice;
 
 use respare_coding::{
-    ChecksumMismatch, SegmentHasher, SegmentTable, SlotOffer, SnapshotView, gather_into_slots,
+    ChecksumMismatch, PAGE_BYTES, PackingIndex, PageList, SegmentHasher, SegmentTable, SlotOffer,
+    SnapshotView, gather_into_slots, unpack_records,
 };
 use respare_rank_ipc::{
-    LiveSnapshot, MonotonicTime, RegionTable, SnapshotSize, choose_copy_thread_count, encode_header,
+    LiveSnapshot, MonotonicTime, RankMessage, RegionTable, SnapshotSize, choose_copy_thread_count,
+    encode_header,
 };
 
 use crate::{Error, Result};
@@ -42,6 +45,11 @@ impl<'a> RegionView<'a> {
         unsafe { slice::from_raw_parts(self.address, self.size) }
     }
 
+    /// Returns the part that is packed, which is a multiple of `PAGE_BYTES`, and the rest.
+    fn split_pages(&self) -> (&'a [u8], &'a [u8]) {
+        self.get_bytes().split_at(self.size / PAGE_BYTES * PAGE_BYTES)
+    }
+
     /// Asks for huge pages where they fit, which are faster to allocate and to copy.
     pub fn request_huge_pages(&self) {
         self.advise_pages(HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);
@@ -69,12 +77,14 @@ impl<'a> RegionView<'a> {
 pub(crate) struct LiveState<'a> {
     header: Vec<u8>,
     regions: Vec<RegionView<'a>>,
+    /// The index of the packed pages and the bytes that follow them, once the snapshot is packed.
+    packing: OnceCell<(PackingIndex, Vec<u8>)>,
 }
 
 impl<'a> LiveState<'a> {
     pub fn new(regions: Vec<RegionView<'a>>) -> Self {
         let table: Vec<_> = regions.iter().map(|region| (region.name, region.size)).collect();
-        Self { header: encode_header(&table), regions }
+        Self { header: encode_header(&table), regions, packing: OnceCell::new() }
     }
 
     pub fn get_size(&self) -> SnapshotSize {
@@ -86,7 +96,11 @@ impl<'a> LiveState<'a> {
         once(&self.header[..]).chain(self.regions.iter().map(RegionView::get_bytes))
     }
 
-    /// Writes the snapshot to the offered slots of `store`.
+    fn iterate_pages(&self) -> impl Iterator<Item = &[u8]> {
+        self.regions.iter().map(|region| region.split_pages().0)
+    }
+
+    /// Writes the snapshot to the offered slots of `store`, packed if it was described so.
     pub fn gather_regions(
         &self,
         store: &mut [u8],
@@ -94,7 +108,34 @@ impl<'a> LiveState<'a> {
         max_thread_count: usize,
     ) -> SegmentTable {
         let thread_count = choose_copy_thread_count(self.get_size().total_bytes, max_thread_count);
-        gather_into_slots(self.get_pieces(), store, offer, thread_count)
+        let Some((index, trailer)) = self.packing.get() else {
+            return gather_into_slots(self.get_pieces(), store, offer, thread_count);
+        };
+        let pages = PageList::new(self.iterate_pages());
+        pages.pack_into_slots(index, trailer, store, offer, thread_count)
+    }
+
+    /// Like `describe_live_memory`, but packs the regions if that makes them shorter. The agent reads
+    /// the snapshot for as long as `self` exists.
+    pub fn describe_packed_memory(&self) -> RankMessage {
+        let (started_at, pages) = (MonotonicTime::now(), PageList::new(self.iterate_pages()));
+        if !pages.is_packable() {
+            return RankMessage::SnapshotDescribed(self.describe_live_memory());
+        }
+        let (mut hasher, mut trailer) = (SegmentHasher::default(), self.header.clone());
+        let index = pages.build_index(&mut hasher);
+        self.regions.iter().for_each(|region| trailer.extend(region.split_pages().1));
+        trailer.extend((index.get_packed_bytes() as u64).to_le_bytes());
+        hasher.update(&trailer);
+        self.packing.set((index, trailer)).expect("a cut describes its snapshot once");
+        let (index, trailer) = self.packing.get().expect("it was just set");
+        let ranges = self.iterate_pages().chain([&trailer[..]]).map(|piece| {
+            let start = piece.as_ptr().expose_provenance();
+            start..start + piece.len()
+        });
+        let (header, ranges) = (Vec::new(), ranges.collect());
+        let snapshot = LiveSnapshot { header, ranges, checksums: hasher.finish(), started_at };
+        RankMessage::PackedSnapshotDescribed(snapshot, index.clone().into())
     }
 
     pub fn describe_live_memory(&self) -> LiveSnapshot {
@@ -150,10 +191,20 @@ pub(crate) fn scatter_regions(
     snapshot: &SnapshotView,
     regions: &[RegionView<'_>],
 ) -> std::result::Result<(), ChecksumMismatch> {
-    let mut header = vec![0; table.header_bytes];
     // SAFETY: the regions are valid, and each slice is dropped before the next is created.
     let slices = regions
         .iter()
         .map(|region| unsafe { slice::from_raw_parts_mut(region.address, region.size) });
-    snapshot.scatter_verified(once(&mut header[..]).chain(slices))
+    if table.packed_bytes == 0 {
+        let mut header = vec![0; table.header_bytes];
+        return snapshot.scatter_verified(once(&mut header[..]).chain(slices));
+    }
+    let trailer = snapshot.read_verified(table.packed_bytes..snapshot.get_length())?;
+    let mut rests = &trailer[table.header_bytes..];
+    for bytes in slices.clone() {
+        let rest = bytes.as_chunks_mut::<PAGE_BYTES>().1;
+        rest.copy_from_slice(rests.split_off(..rest.len()).expect("the trailer has each rest"));
+    }
+    let pages = slices.flat_map(|bytes| bytes.as_chunks_mut().0);
+    unpack_records(snapshot, 0..table.packed_bytes, pages)
 }

@@ -209,8 +209,9 @@ impl PackingIndex {
     }
 }
 
-/// Unpacks the whole records in the range `records` of `snapshot` into `pages`.
-fn unpack_records<'r>(
+/// Verifies the whole records in the range `records` of `snapshot`, and unpacks them into `pages`, one
+/// page at a time.
+pub fn unpack_records<'r>(
     snapshot: &SnapshotView,
     mut records: Range<usize>,
     pages: impl Iterator<Item = &'r mut Page>,

@@ -107,6 +107,8 @@ struct OpenEpoch {
     /// The age of the epoch at the last warning that its cut is late.
     warned_age: Duration,
     mode: CheckpointMode,
+    /// Whether the ranks of a blocking epoch pack their snapshots; `None` until all sizes are known.
+    is_packed: Option<bool>,
     /// Whether ranks wait for the log's decision.
     must_wait: bool,
     /// Whether the workers' agreement on the cut sets the program's stop flag in `call`.
@@ -130,6 +132,7 @@ impl OpenEpoch {
             is_requested: false,
             warned_age: Duration::ZERO,
             mode: CheckpointMode::Background,
+            is_packed: None,
             must_wait: false,
             requests_stop: false,
             first_step: None,

@@ -184,6 +184,8 @@ impl Worker {
         });
         if mode == CheckpointMode::Background {
             return match self.find_shortage(mode, 2 * self.sum_state_bytes()) {
+                // The other ranks have probably grown too, and left no room for this copy.
+                None if has_old_size && self.ranks[index].growth.is_growing => {}
                 None => self.request_copy(index, must_wait),
                 Some(_) if has_old_size => {}
                 Some(_) if background_fits => {
@@ -192,11 +194,15 @@ impl Worker {
                 Some(shortage) => self.refuse_for_memory(shortage),
             };
         }
-        let uses_images = self.ranks[index].uses_images;
-        if uses_images && has_old_size {
+        if has_old_size {
             return;
         }
-        let message = match uses_images && self.needs_packing() {
+        let is_packed = self.get_open_epoch().is_packed.unwrap_or_else(|| {
+            self.measure_memory();
+            self.needs_packing()
+        });
+        self.get_open_epoch().is_packed = Some(is_packed);
+        let message = match is_packed {
             true => SupervisorMessage::DescribePackedSnapshot { epoch },
             false => SupervisorMessage::DescribeSnapshot { epoch },
         };

@@ -24,6 +24,7 @@ pub fn list_trials() -> Vec<libtest_mimic::Trial> {
         finalized_rank_refuses_the_snapshot,
         unequal_steps_are_an_error,
         memory_budget_limits_the_mode,
+        packed_regions_survive_rollbacks,
     ]
 }
 
@@ -200,6 +201,23 @@ fn unequal_steps_are_an_error() {
             .description
             .starts_with("is at step 1 in its checkpoint call 0, but rank 0 is at step 0")
     );
+}
+
+fn packed_regions_survive_rollbacks() {
+    for interface in ["safe", "raw"] {
+        // After an OOM kill, every blocking epoch is packed.
+        let mut cluster = Cluster::start(&[interface, "packable"], |config| {
+            config.has_memory_kill = Arc::new(true.into())
+        });
+        for _ in 0..3 {
+            cluster.save_epoch(Blocking, 5);
+            let parts = cluster.nodes[0].saved_shard.as_ref().unwrap().get_parts();
+            let length = parts[0].get_manifest().length;
+            assert!(length < 150_000, "a state of at least 150000 bytes is saved in {length}");
+            cluster.roll_back();
+        }
+        cluster.stop_and_check_output();
+    }
 }
 
 fn memory_budget_limits_the_mode() {

@@ -1,5 +1,5 @@
 //! The ranks' program. Its state is a function of rank and step, which every step checks, and it
-//! runs until a stop is requested. The arguments are an interface and an optional fault.
+//! runs until a stop is requested. The arguments are an interface and an optional fault, or `packable`.
 
 use std::fs::{self, File};
 use std::process::ExitCode;
@@ -17,7 +17,10 @@ const RAW_REGION_COUNT: usize = 1500;
 /// The length changes in every step, and spans several segments.
 fn create_state(rank: u32, step: u64) -> Vec<u8> {
     let length = 150_000 + (step as usize * 7919 + rank as usize * 50_001) % 100_000;
-    (0..length).map(|index| (index as u64 / 3 + step * 31 + u64::from(rank)) as u8).collect()
+    let run_length = if env::args().nth(2).is_some_and(|it| it == "packable") { 300 } else { 3 };
+    (0..length)
+        .map(|index| (index as u64 / run_length + step * 31 + u64::from(rank)) as u8)
+        .collect()
 }
 
 fn has_fault(name: &str) -> bool {
