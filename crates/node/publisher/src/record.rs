@@ -31,6 +31,9 @@ pub struct OutputRecord {
     pub last_changed_epoch: Epoch,
     /// With regions, the label of the step that last wrote each temporary file, by a checksum of its path.
     pub step_files: BTreeMap<u64, u64>,
+    /// With regions, what the repeated commands of the worker's ranks must reproduce. Only staging reads it.
+    #[serde(with = "serde_bytes")]
+    pub saved_progress: Vec<u8>,
 }
 
 /// The output between two seals.

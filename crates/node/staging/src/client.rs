@@ -24,6 +24,7 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 
 use self::process_set::ProcessSet;
+use crate::initialization::CommandObserver;
 use crate::readers::tolerate_exit;
 use crate::renamed_inputs::{HeldInputs, list_held_files};
 use crate::rounds::{Usage, Usages, add_usage};
@@ -50,6 +51,7 @@ pub struct Client {
     recent_stdout: RecentStdout,
     marks: VecDeque<Mark>,
     pub unstaged_files: UnstagedFiles,
+    pub command: CommandObserver,
     /// The process that makes the checkpoint calls.
     pub rank_process_id: Option<u32>,
     /// Those of `processes` that preceded it.
@@ -116,6 +118,7 @@ impl Client {
             recent_stdout: RecentStdout::register(rank, generation),
             marks: VecDeque::new(),
             unstaged_files: UnstagedFiles::default(),
+            command: CommandObserver::default(),
             early_process_ids: Vec::new(),
             rank_process_id: None,
             write_logs: WriteLogs::default(),

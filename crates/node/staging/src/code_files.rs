@@ -29,7 +29,7 @@ use respare_types::Generation;
 use respare_types::ranks::{GenerationPlan, SnapshotKind};
 
 use self::held::{CodeFile, HeldFile, LISTS_DIRECTORY, get_held_files};
-pub use self::held::{FileVersion, hold_code_files, open_version};
+pub use self::held::{FileVersion, hold_code_files, is_version_held, open_version};
 use crate::client::Client;
 use crate::initialization::is_input_report;
 use crate::location::{LocatedCall, Location, Policy, ResolvedPath};
@@ -100,6 +100,12 @@ impl CodeFiles {
                 file.take_if(|file| Path::new(&file.canonical_path).starts_with(path));
             }
         }
+    }
+
+    pub fn iterate_recorded(&self) -> impl Iterator<Item = (&OsStr, FileVersion)> {
+        let files = if let Self::Recording { files, .. } = self { Some(files) } else { None };
+        let files = files.into_iter().flat_map(BTreeMap::values).flatten();
+        files.map(|file| (&*file.absolute_path, file.version))
     }
 
     /// Stores the recorded files, if this is the first seal. Workers with equal lists share one file.

@@ -32,6 +32,7 @@ use crate::client::{Client, list_written_names};
 use crate::code_files::{CodeFiles, is_code_report};
 use crate::file_locks::LockTable;
 use crate::identities::IdentifiedTarget;
+use crate::initialization::NameChange;
 use crate::listener::{Call, Listener};
 use crate::location::{Location, UnstagedDirectories};
 use crate::lost_mount::{
@@ -313,6 +314,9 @@ impl Server {
                     return Ok(());
                 }
                 if !is_final {
+                    if !timeline.workspace.is_shared_file_system {
+                        timeline.saved_progress.add_code_files(self.code_files.iterate_recorded());
+                    }
                     self.code_files.save_list(&self.directory)?;
                 }
                 self.file_locks.final_epoch = is_final.then_some(epoch);
@@ -526,11 +530,11 @@ impl Server {
         paths.cut_epoch = Epoch(client.page.cut_epoch.load(Acquire));
         paths.published_epoch = self.background.get_published().map_or(Epoch(0), |it| it.0);
         let mut identified_target = None;
+        let mut name_change = None;
         let reply = match &call.request.operation {
             Operation::Attach => {
                 client.set_rank_process(call.process_id);
                 self.file_locks.add_rank(call.process_id, &client.iterate_process_ids().collect());
-                workspace.note_rank_arguments(call.process_id)?;
                 call.reply(&Reply::Done, &[&client.page_file, &client.pipe]);
                 return Ok(());
             }
@@ -575,6 +579,8 @@ impl Server {
             Operation::AnnounceRegions { can_roll_back_in_place } => {
                 let paths = &mut client.unstaged_files.temporary_paths;
                 paths.switch_to_regions(call.process_id, *can_roll_back_in_place)?;
+                client.command.set_rank_process(workspace, call.process_id);
+                timeline.saved_progress.add_new_process(call.process_id);
                 Reply::Done
             }
             Operation::FindProtectedPath { paths } => {
@@ -730,6 +736,7 @@ impl Server {
                 }
                 workspace.record_unstaged_creation(path_call, &located)?;
                 identified_target = IdentifiedTarget::find(path_call, &located);
+                name_change = NameChange::find(path_call, &located);
                 let published = workspace.bypass_outdated_copy(path_call, &located)?;
                 let reply = published.map(|entry| reply_with_path(entry.path));
                 match reply.or(client.unstaged_files.serve_call(path_call, &located, label)?) {
@@ -747,14 +754,19 @@ impl Server {
             }
             Operation::GetOutputPath { name, mode, is_shared, call } => {
                 let writer = (!is_shared).then_some(client.rank);
-                let path =
-                    workspace.get_output_path(&OutputName::parse(name)?, *mode, writer, *call);
+                let name = OutputName::parse(name)?;
+                client.command.add_created_name(&name);
+                let path = workspace.get_output_path(&name, *mode, writer, *call);
                 reply_with_path(path.map_err(refuse_old_lock)?)
             }
         };
         if matches!(&reply, Reply::Path(path) | Reply::CopiedPath { path, .. } if self.directory.split_staging_path(OsStr::from_bytes(path).as_ref()).is_some())
         {
             client.note_file_use();
+        }
+        if let Some(change) = name_change.filter(|_| is_current && !client.uses_images()) {
+            let saved = timeline.saved_progress.get_command(client.rank);
+            client.command.add_change(change, call.process_id, is_reinitializing, saved)?;
         }
         if !client.unstaged_files.temporary_paths.is_empty() {
             client.page.uses_temporary_files.store(true, Release);

@@ -233,6 +233,7 @@ impl OutputService {
         let (library, variables) = &self.preload;
         library.add_to_command(command);
         command.envs(variables.clone()).envs(self.code_variables.clone());
+        client.command = crate::initialization::CommandObserver::new(command);
         self.sender
             .send(Command::AddClient { client_id: self.client_count, client: client.into() });
         Ok(stdout.into())

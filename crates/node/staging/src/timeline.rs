@@ -17,6 +17,7 @@ use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Rank};
 
 use crate::client::{Client, ClientCut, get_position};
+use crate::initialization::SavedProgress;
 use crate::rounds::{Action, Contribution, Round, Rounds, Usage, Usages, add_usage};
 use crate::sealer::Sealer;
 use crate::service::OutputEvent;
@@ -37,6 +38,7 @@ pub struct Timeline {
     pub workspace: Workspace,
     pub rounds: Rounds,
     pub step_files: StepFiles,
+    pub saved_progress: SavedProgress,
     /// Whether a round has shown that no rank uses the files of earlier generations.
     pub has_superseded_predecessors: bool,
     /// The last record; `None` until that of the resumed epoch is published.
@@ -72,6 +74,7 @@ impl Timeline {
             workspace,
             rounds: Rounds::new(plan.resume.is_some()),
             step_files: StepFiles::default(),
+            saved_progress: SavedProgress::default(),
             has_superseded_predecessors: false,
             record: None,
             resumed_epoch: plan.resume.map(|resume| resume.epoch),
@@ -99,6 +102,7 @@ impl Timeline {
         if self.record.is_none() && self.resumed_epoch == Some(epoch) {
             self.record = Some(record.clone());
             self.step_files.labels = record.step_files.clone();
+            self.saved_progress.load(&record.saved_progress);
         }
         if let Some(record) = self.record.as_mut().filter(|_| self.workspace.is_shared_file_system)
         {
@@ -140,6 +144,9 @@ impl Timeline {
             clients.values().try_for_each(Client::check_background_files)?;
             self.workspace.save_initial_record(clients.values().all(Client::uses_images))?;
         }
+        for client in clients.values_mut() {
+            client.command.check_repeated_changes(&self.workspace)?;
+        }
         let cuts = clients.iter_mut().map(|(&rank, client)| (rank, client.read_cut(is_final)));
         self.pending_seals.insert(epoch, PendingSeal { is_final, cuts: cuts.collect() });
         self.rounds.add_seal(epoch);
@@ -158,7 +165,8 @@ impl Timeline {
         {
             let is_abstention = self.rounds.start_round();
             if round == Round::Reset {
-                self.workspace.check_repetition()?;
+                self.saved_progress.check_repetition(&self.workspace, clients)?;
+                self.workspace.record_changed_directories();
             }
             let usages = if is_abstention || round == Round::Start {
                 Usages::new()
@@ -307,8 +315,7 @@ impl Timeline {
                     self.finish_seal(epoch, clients)
                 } else {
                     self.workspace.seal_imports(None)?;
-                    self.workspace.finish_repetition();
-                    Ok(())
+                    self.workspace.finish_repetition()
                 }
             }
         }
@@ -338,6 +345,7 @@ impl Timeline {
     fn finish_seal(&mut self, epoch: Epoch, clients: &mut Clients) -> Result<()> {
         let mut record = self.record.take().map_or_else(|| self.create_first_record(), Ok)?;
         record.step_files.clone_from(&self.step_files.labels);
+        record.saved_progress = self.saved_progress.encode_update(&self.workspace, clients)?;
         let preceding_bytes = record.ranks.iter().map(|state| state.stdout_length).sum();
         let changes = std::mem::take(&mut self.changes);
         let (plan_count, previous_epoch) = (self.plan_count, record.last_changed_epoch);

@@ -2,7 +2,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
@@ -137,6 +137,19 @@ pub fn get_held_files(directory: &OutputDirectory) -> Result<Arc<[HeldFile]>> {
         HeldFile { description, file }
     });
     Ok(entry.insert(files.collect()).clone())
+}
+
+/// Returns whether a process that asks for `path` gets `version` from this agent.
+pub fn is_version_held(
+    directory: &OutputDirectory,
+    path: &OsStr,
+    version: FileVersion,
+) -> Result<bool> {
+    Ok(get_held_files(directory)?.iter().any(|held| {
+        held.description.absolute_path == path
+            && held.description.version == version
+            && held.is_replaced()
+    }))
 }
 
 /// Every agent calls it once the job has a saved epoch, since any of them can get ranks later.

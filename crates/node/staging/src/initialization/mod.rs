@@ -13,21 +13,29 @@
 //! | `outside_inputs` | The same outside the launch directory. |
 //! | `input_checksums` | Detects edits of the files that have no copy. |
 //! | `job_changes` | Finds the inputs that the job has changed. |
-//! | `divergence` | Stops the job if the repetition has other names, arguments or libraries. |
+//! | `divergence` | Stops the job if the repetition has other names. |
+//! | `saved_progress` | Saves with each epoch what a repetition must reproduce, and compares it. |
+//! | `command` | Its part for one rank: the arguments, `variables`, `wrapper_changes` and `wrapper_handles`. |
 //! | `outdated_copies` | Shows the published files once a rank learns that it resumes. |
 //! | `races` | Gives a race between ranks to create a name the same winner. |
 //! | `reset` | Returns the directories to their state at the resumed epoch. |
 
+mod command;
 mod divergence;
 mod input_checksums;
 mod input_copies;
 mod job_changes;
+mod lineage;
 mod outdated_copies;
 mod outside_inputs;
 mod races;
 mod record;
 mod recording;
 mod reset;
+mod saved_progress;
+mod variables;
+mod wrapper_changes;
+mod wrapper_handles;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Acquire;
@@ -41,12 +49,13 @@ use respare_publisher::record::{Change, ChangeKind};
 use respare_types::ranks::{GenerationPlan, SnapshotKind};
 use respare_types::{Epoch, Rank};
 
-use self::divergence::InitialChoices;
+pub use self::command::{CommandObserver, NameChange};
 use self::input_checksums::PendingChecksums;
 use self::outside_inputs::OutsideInputs;
 pub use self::outside_inputs::is_input_report;
 use self::record::{InitialRecord, InitialState};
 use self::recording::Recording;
+pub use self::saved_progress::SavedProgress;
 use crate::client::Client;
 use crate::location::LocatedCall;
 use crate::path_calls::{is_change, is_write_open};
@@ -75,7 +84,10 @@ pub struct Initialization {
     /// Whether this generation resumes an epoch, and has yet to reset its files.
     pub is_repeating: bool,
     recording: Mutex<Recording>,
-    choices: InitialChoices,
+    /// The names that a repeated initialization has created, and that the first one did not know.
+    new_names: BTreeSet<OutputName>,
+    /// Those that the reset can have made writable. It includes the names of other entries.
+    changed_directories: BTreeSet<OutputName>,
     outside_inputs: OutsideInputs,
     pending_checksums: Option<PendingChecksums>,
     /// `None` until a repeated initialization needs them.
@@ -276,7 +288,6 @@ impl Workspace {
         let Some(record) = &self.initialization.record else { return Ok(()) };
         if is_recording {
             self.initialization.outside_inputs.save_list(record, self.worker_index)?;
-            self.initialization.choices.save_launches(record, self.worker_index)?;
             let uncopied_inputs = recording.save(self, record)?;
             self.initialization.pending_checksums = PendingChecksums::start(uncopied_inputs)?;
         }

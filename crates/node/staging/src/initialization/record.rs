@@ -8,7 +8,6 @@
 //!     KEY.original             the entry before the job's first change, with content if that is needed
 //!     KEY.changed              a flag: the job has changed this outside name, or one of its entries
 //!     KEY.entries/NAME         a flag: the job has changed this entry, which the outside directory had
-//!     launches-W               see `divergence`
 //! ```
 //!
 //! G is the last generation that has started fresh, from which every saved epoch descends.

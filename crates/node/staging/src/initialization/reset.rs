@@ -1,10 +1,12 @@
 //! Ends a repeated initialization: the generation then sees the files of the epoch that it resumes.
 
 use std::collections::BTreeSet;
+use std::fs::{self, Permissions};
 use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
 
 use respare_publisher::directory::remove_tree_if_present;
-use respare_publisher::error::Result;
+use respare_publisher::error::{IoContext, Result};
 use respare_publisher::name::OutputName;
 
 use crate::rounds::Usages;
@@ -12,14 +14,32 @@ use crate::sealer::reset_names;
 use crate::workspace::{Access, Entry, Workspace};
 
 impl Workspace {
-    /// Call it once all ranks of the job have repeated their initialization.
-    pub fn finish_repetition(&mut self) {
+    /// Call it once all workers have reset their names, for which they need writable directories.
+    pub fn finish_repetition(&mut self) -> Result<()> {
         self.initialization.is_repeating = false;
+        for name in std::mem::take(&mut self.initialization.changed_directories) {
+            if let Some(mode) = self.find_read_only_mode(&name)?
+                && let Some(entry) = self.find_staged(&name)?.filter(|it| it.metadata.is_dir())
+            {
+                fs::set_permissions(&entry.path, Permissions::from_mode(mode))
+                    .context("change", &entry.path)?;
+                self.remove_directory_mode(&name)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs before the reset's round.
+    pub fn record_changed_directories(&mut self) {
+        let names = self.accesses.keys().cloned();
+        let names =
+            names.flat_map(|name| std::iter::successors(Some(name), OutputName::get_parent));
+        self.initialization.changed_directories = names.filter(|name| !name.is_root()).collect();
     }
 
     /// Undoes what the repeated initialization did to `usages`, the names that this worker owns.
     pub fn reset_initialization(&mut self, mut usages: Usages) -> Result<()> {
-        self.finish_repetition();
+        self.initialization.is_repeating = false;
         let mut removed_directories = BTreeSet::new();
         for (name, usage) in usages.iter_mut().filter(|(_, usage)| usage.access != Access::Read) {
             let is_directory = self.find_staged(name)?.is_some_and(|entry| entry.metadata.is_dir());
