@@ -9,7 +9,6 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::time::{Duration, Instant};
 
 use respare_output_client::open_files::{list_descriptors, list_open_files, parse_path};
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage};
@@ -34,9 +33,6 @@ use crate::write_log::{ChangedBlocks, WriteLogs};
 
 /// The default capacity of a pipe.
 const PIPE_BYTES: usize = 64 << 10;
-/// A seal waits this long for a monitor to close a staged file.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Client {
     pub rank: Rank,
@@ -54,8 +50,6 @@ pub struct Client {
     pub command: CommandObserver,
     /// The process that makes the checkpoint calls.
     pub rank_process_id: Option<u32>,
-    /// Those of `processes` that preceded it.
-    early_process_ids: Vec<u32>,
     write_logs: WriteLogs,
     held_inputs: HeldInputs,
     /// Whether the rank can have written a staged file in the current interval of `write_logs`.
@@ -119,7 +113,6 @@ impl Client {
             marks: VecDeque::new(),
             unstaged_files: UnstagedFiles::default(),
             command: CommandObserver::default(),
-            early_process_ids: Vec::new(),
             rank_process_id: None,
             write_logs: WriteLogs::default(),
             held_inputs: HeldInputs::default(),
@@ -131,7 +124,6 @@ impl Client {
 
     pub fn set_rank_process(&mut self, process_id: u32) {
         self.rank_process_id = Some(process_id);
-        self.early_process_ids = self.processes.iterate_ids().collect();
     }
 
     pub fn uses_images(&self) -> bool {
@@ -189,25 +181,12 @@ impl Client {
             .then_some(name)
     }
 
-    /// Like [`Self::find_background_file`], but lets a wrapper script's monitor close its file.
-    fn wait_for_background_file(&self, process_id: u32) -> Option<PathBuf> {
-        let started_at = Instant::now();
-        loop {
-            let name = self.find_background_file(process_id)?;
-            if started_at.elapsed() > CLOSE_TIMEOUT || !self.early_process_ids.contains(&process_id)
-            {
-                return Some(name);
-            }
-            std::thread::sleep(CLOSE_POLL_INTERVAL);
-        }
-    }
-
     /// Fails if [`Self::find_background_file`] finds any, since no restore of regions resumes its process.
     pub fn check_background_files(&self) -> Result<()> {
         if self.uses_images() {
             return Ok(());
         }
-        match self.processes.iterate_ids().find_map(|id| self.wait_for_background_file(id)) {
+        match self.processes.iterate_ids().find_map(|id| self.find_background_file(id)) {
             None => Ok(()),
             Some(name) => Err(OutputError::Unprotected(format!(
                 "a background process of rank {} is writing {name:?} at a checkpoint, so a restore \

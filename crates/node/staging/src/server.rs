@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use respare_output_client::open_files::parse_path;
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL};
@@ -53,6 +53,16 @@ const MAX_UNSEALED_BYTES: usize = 8 << 30;
 /// waiter therefore tries again after an eighth of the time that it has waited, within these bounds.
 const MIN_LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_LOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A seal is deferred for this long while a wrapper script, such as a monitor, writes a file.
+const WRAPPER_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The arguments of a [`Command::Seal`].
+#[derive(Clone, Copy)]
+struct DeferredSeal {
+    epoch: Epoch,
+    is_final: bool,
+    requested_at: Instant,
+}
 
 pub enum Command {
     StartGeneration { plan: GenerationPlan, ranks: Range<u32> },
@@ -92,6 +102,7 @@ pub struct Server {
     calls: Vec<Call>,
     /// Set while a call waits for a lock.
     lock_retry_delay: Option<Duration>,
+    deferred_seal: Option<DeferredSeal>,
     has_failed: bool,
     /// Whether a round of `timeline` has failed.
     has_round_failed: bool,
@@ -125,6 +136,7 @@ impl Server {
             new_names: NewNames::default(),
             calls: Vec::new(),
             lock_retry_delay: None,
+            deferred_seal: None,
             has_failed: false,
             has_round_failed: false,
         })
@@ -151,6 +163,10 @@ impl Server {
                     return;
                 }
                 let result = self.execute_command(command);
+                self.report_failure(result);
+            }
+            if let Some(DeferredSeal { epoch, is_final, .. }) = self.deferred_seal {
+                let result = self.execute_command(Command::Seal { epoch, is_final });
                 self.report_failure(result);
             }
             let result = self.advance_timeline();
@@ -200,7 +216,8 @@ impl Server {
         let descriptors = descriptors.chain(self.listener.get_descriptors());
         let mut entries: Vec<_> =
             descriptors.map(|descriptor| PollFd::new(descriptor, PollFlags::IN)).collect();
-        let timeout = self.lock_retry_delay.and_then(|delay| Timespec::try_from(delay).ok());
+        let timeout = self.deferred_seal.map(|_| MIN_LOCK_RETRY_DELAY).or(self.lock_retry_delay);
+        let timeout = timeout.and_then(|delay| Timespec::try_from(delay).ok());
         let result =
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut entries, timeout.as_ref()));
         result.map_err(|error| OutputError::Other(format!("cannot wait for output: {error}")))?;
@@ -229,6 +246,10 @@ impl Server {
     }
 
     fn execute_command(&mut self, command: Command) -> Result<()> {
+        let deferred_seal = self.deferred_seal.take_if(|seal| match command {
+            Command::Discard { epoch } => seal.epoch <= epoch,
+            _ => matches!(command, Command::Seal { .. } | Command::StartGeneration { .. }),
+        });
         if matches!(command, Command::Seal { is_final: false, .. }) && self.check_mount().is_err() {
             return Ok(());
         }
@@ -302,6 +323,18 @@ impl Server {
             }
             (Command::FinishSealing(result), _) => (self.on_event)(result?),
             (Command::Seal { epoch, is_final }, Some(timeline)) => {
+                // The writer reports its close to this thread, which must therefore not sleep.
+                let seal = deferred_seal.filter(|seal| seal.epoch == epoch);
+                let requested_at = seal.map_or_else(Instant::now, |seal| seal.requested_at);
+                match timeline.check_wrappers(is_final, &mut self.clients) {
+                    Err(OutputError::Unprotected(_))
+                        if requested_at.elapsed() < WRAPPER_WRITE_TIMEOUT =>
+                    {
+                        self.deferred_seal = Some(DeferredSeal { epoch, is_final, requested_at });
+                        return Ok(());
+                    }
+                    result => result?,
+                }
                 if let Some(name) = self.new_names.find_collision(&timeline.workspace, is_final)? {
                     self.has_round_failed = true;
                     (self.on_event)(OutputEvent::RoundFailed {
@@ -582,6 +615,15 @@ impl Server {
                 client.command.set_rank_process(workspace, call.process_id);
                 timeline.saved_progress.add_new_process(call.process_id);
                 Reply::Done
+            }
+            Operation::FindLostCreation => {
+                let paths = &mut client.unstaged_files.temporary_paths;
+                let epoch = timeline.resumed_epoch.unwrap_or_default();
+                // Without such a path, the process enters the current generation.
+                let (directories, job_id) = (&self.unstaged_directories, self.directory.job_id);
+                let undo_log = UndoLog::new(directories, job_id, timeline.generation);
+                paths.undo_log.insert(undo_log).resumed_epoch = epoch;
+                paths.find_creation_since(epoch).cloned().map_or(Reply::Done, reply_with_path)
             }
             Operation::FindProtectedPath { paths } => {
                 let path = paths.iter().find(|path| workspace.is_protected_path(path));

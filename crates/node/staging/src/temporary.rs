@@ -78,8 +78,8 @@ pub struct TemporaryPaths {
     pub may_use_images: bool,
     /// Whether the rank has announced regions.
     uses_regions: bool,
-    /// Whether the rank saves regions, and every rollback replaces its process.
-    undoes_creations: bool,
+    /// The paths that such a rank has created and not removed, each with the last cut before that.
+    creation_epochs: BTreeMap<PathBuf, Epoch>,
     /// The last cut that the rank has passed.
     pub cut_epoch: Epoch,
     /// Whether the rank itself makes the call, after the point at which its image replaces a new process.
@@ -174,7 +174,7 @@ impl TemporaryPaths {
         {
             return Err(OutputError::Locked);
         }
-        if self.undoes_creations {
+        if self.uses_regions {
             return self
                 .record_creation(call, source, target.filter(|_| is_temporary))
                 .map(|()| false);
@@ -327,9 +327,11 @@ impl TemporaryPaths {
         });
         let change = self.changes.entry(path.into()).or_insert(change);
         change.call_index = self.call_count;
-        if let Some(undo_log) = self.undo_log.as_ref().filter(|_| {
-            self.is_imaged || self.may_use_images || change.is_new && !self.uses_regions
-        }) && !change.has_undo_entry
+        if let Some(undo_log) = self
+            .undo_log
+            .as_ref()
+            .filter(|_| self.is_imaged || self.may_use_images || change.is_new)
+            && !change.has_undo_entry
         {
             let entry = is_before_images.then(|| path.symlink_metadata().ok()).flatten();
             let length = entry.filter(|entry| entry.is_file()).map_or(0, |entry| entry.len());
@@ -566,7 +568,7 @@ impl TemporaryPaths {
     }
 
     /// Answers `Operation::AnnounceRegions`. No snapshot holds the rank's files, so a rollback only removes the
-    /// paths that the job creates again. A rank that can roll back in place keeps all.
+    /// paths that the job creates again. A rank that can roll back in place keeps those of its start.
     pub fn switch_to_regions(
         &mut self,
         process_id: u32,
@@ -574,7 +576,6 @@ impl TemporaryPaths {
     ) -> Result<()> {
         self.may_use_images = false;
         self.uses_regions = true;
-        self.undoes_creations = !can_roll_back_in_place;
         let Some(undo_log) = &self.undo_log else { return Ok(()) };
         let held_paths = tolerate_exit(list_writable_paths(process_id), process_id)?;
         for (path, change) in &mut self.changes {
@@ -584,7 +585,7 @@ impl TemporaryPaths {
                 history.remove_history().context("remove the history of", path)?;
             }
             // Other processes can share a file to which the job has only appended.
-            let is_created_again = self.undoes_creations
+            let is_created_again = !can_roll_back_in_place
                 && change.is_new
                 && change.rewrite_epoch.is_some()
                 && !held_paths.contains(path);
@@ -597,7 +598,7 @@ impl TemporaryPaths {
 
     /// Replaces the rest of [`Self::record_call`] for a rank with regions.
     fn record_creation(
-        &self,
+        &mut self,
         call: &PathCall,
         source: Option<&Path>,
         target: Option<&Path>,
@@ -605,11 +606,16 @@ impl TemporaryPaths {
         let Some(undo_log) = &self.undo_log else { return Ok(()) };
         if let (PathCall::Rename { .. }, Some(source)) = (call, source) {
             undo_log.remove_entry(source);
+            self.creation_epochs.remove(source);
         }
         let Some(path) = target else { return Ok(()) };
         if is_absent(path) {
-            if self.may_create_path(call, path) && !is_append_open(call) {
-                undo_log.add_creation(path, self.get_last_epoch())?;
+            let epoch = self.get_last_epoch();
+            if self.may_create_path(call, path)
+                && !is_append_open(call)
+                && undo_log.add_creation(path, epoch)?
+            {
+                self.creation_epochs.insert(path.into(), epoch);
             }
         } else if !path.is_dir() || matches!(call, PathCall::RemoveDirectory { .. }) {
             // The repeated creation would lack what a saved step has written.
@@ -617,9 +623,15 @@ impl TemporaryPaths {
                 || undo_log.was_absent(path)
             {
                 undo_log.remove_entry(path);
+                self.creation_epochs.remove(path);
             }
         }
         Ok(())
+    }
+
+    /// Answers `Operation::FindLostCreation` for a rollback to `epoch`.
+    pub fn find_creation_since(&self, epoch: Epoch) -> Option<&PathBuf> {
+        self.creation_epochs.iter().find(|&(_, &last_cut)| last_cut >= epoch).map(|(path, _)| path)
     }
 }
 

@@ -124,6 +124,17 @@ impl Timeline {
         self.record.is_none() && self.resumed_epoch.is_some()
     }
 
+    /// Fails if a seal would save a wrapper script's unfinished or repeated change.
+    pub fn check_wrappers(&self, is_final: bool, clients: &mut Clients) -> Result<()> {
+        for client in clients.values_mut() {
+            if !is_final {
+                client.check_background_files()?;
+            }
+            client.command.check_repeated_changes(&self.workspace)?;
+        }
+        Ok(())
+    }
+
     pub fn request_seal(
         &mut self,
         epoch: Epoch,
@@ -141,11 +152,7 @@ impl Timeline {
         self.step_files.check_accesses()?;
         self.workspace.adopt_segment_neighbors(is_final)?;
         if !is_final {
-            clients.values().try_for_each(Client::check_background_files)?;
             self.workspace.save_initial_record(clients.values().all(Client::uses_images))?;
-        }
-        for client in clients.values_mut() {
-            client.command.check_repeated_changes(&self.workspace)?;
         }
         let cuts = clients.iter_mut().map(|(&rank, client)| (rank, client.read_cut(is_final)));
         self.pending_seals.insert(epoch, PendingSeal { is_final, cuts: cuts.collect() });

@@ -160,6 +160,11 @@ impl OutputClient {
         self.agent.call(Operation::AnnounceRegions { can_roll_back_in_place }).map(drop)
     }
 
+    /// Returns whether the lost steps have left an entry in a temporary directory.
+    pub(crate) fn has_lost_creation(&self) -> io::Result<bool> {
+        Ok(matches!(self.agent.call(Operation::FindLostCreation)?, Reply::Path(_)))
+    }
+
     /// Lists the paths that the rank has changed in temporary directories, in ascending order.
     pub fn list_temporary_paths(&self) -> io::Result<Vec<PathBuf>> {
         self.request_path_list(|paths| Operation::ListTemporaryPaths {

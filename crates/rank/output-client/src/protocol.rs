@@ -106,6 +106,9 @@ pub enum Operation {
     UpdateOpenFiles,
     /// A rank with temporary files is about to continue after a cut of its image.
     FinishCut,
+    /// Answered with a temporary path that the rank has created after the cut which the job resumes, or else
+    /// with [`Reply::Done`].
+    FindLostCreation,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 
-use respare_output_client::regions::{RegionsOutput, encode_changed_names, find_rollback_obstacle};
+use respare_output_client::regions::{RegionsOutput, encode_changed_names};
 use respare_rank_ipc::{
     AgentAddress, CallArrival, Greeting, MappingCache, MonotonicTime, RankMessage, RegionTable,
     ResumeState, SnapshotSource, SupervisorMessage,
@@ -92,7 +92,7 @@ impl ProtectedRank {
     pub fn start_next_generation(&mut self) -> Result<()> {
         let (generation, resume) = self.link.wait_for_generation()?;
         if let Some(cause) =
-            find_rollback_obstacle().map_err(Error::wrap_io("inspect the process"))?
+            self.output.find_rollback_obstacle().map_err(Error::wrap_io("inspect the process"))?
         {
             // Before `GenerationStarted`, the agent answers a failure with a new process.
             AgentAddress::exit_with_failure(cause, |identity, cause| Greeting::Crashed {

@@ -10,6 +10,7 @@ VARIANTS = {
     "link": ('ln -s "$(mktemp -u)" work; "$1" done', 'has linked "work"'),
     "argument": ('"$1" done $$', "has given rank 0 the arguments"),
     "library": (f'LD_PRELOAD="$LD_PRELOAD {LIBRARY_PATH}" "$1" done', f'another build of "{LIBRARY_PATH}"'),
+    "late-library": (f'LATE_LIBRARY={LIBRARY_PATH} "$1" done', f'another build of "{LIBRARY_PATH}"'),
     "temporary": ('mv "$(mktemp input.XXXXXX)" input; "$1" done "--scratch=$(mktemp -u)"', None),
 }
 
@@ -20,12 +21,12 @@ def install_library(version: int) -> None:
 
 
 subprocess.run(["mount", "-t", "tmpfs", "tmpfs", LIBRARY_PATH.parent], check=True)
-model = case.compile_source("../common/argument_printer.c", uses_api=True)
+model = case.compile_source(uses_api=True)
 for variant in case.select_variants(" ".join(VARIANTS)):
     script, error_text = VARIANTS[variant]
     install_library(1)
     job = case.start_job(variant, ["bash", "-c", script, "wrapper", model], ["--snapshot", "regions"], rank_count=1, gate_steps=[200])
-    case.require_precondition(job.wait_for_saved_step(1), job.get_stderr_tail())
+    case.require_precondition(job.wait_for_saved_step(2), job.get_stderr_tail())
     install_library(2)
     if not case.is_control:
         case.kill_first_worker(job, 1)

@@ -2,7 +2,7 @@ import compile_and_compare as case
 
 # The first lookup precedes the program, so a repeated script finds `started` only after the reset.
 PROLOGUE = '[ -e started ]; wait_for_start() { until [ -e started ]; do sleep 0.02; done; }; '
-# Each script, a pattern of the file that the resumed epoch has and its text, and the job's error.
+# Each script, a pattern of the file that the resumed epoch has and the start of its text, and the job's error.
 VARIANTS = {
     "rotation": ('echo 1 > log; "$0" "touch started" & wait_for_start; mv log log.1; echo new > log; wait',
                  "log", "new\n", 'has replaced or removed "log.1" a second time'),
@@ -11,8 +11,8 @@ VARIANTS = {
     "finished-writer": ('(wait_for_start; echo 1 >> log; echo 2 >> log) & writer=$!; (tail -s 0.02 --pid $writer -f /dev/null; '
                         'echo done > done) & "$0" "touch started"; wait', "done", "done\n", 'appends to "log" a second time'),
     "same-content": ('"$0" "touch started" & wait_for_start; echo running > status; wait', "status", "running\n", None),
-    "monitor": ('(wait_for_start; while :; do echo sample >> samples; date +%N > heartbeat; sleep 0.1; '
-                '[ $((++count)) != 3 ] || echo ready > ready; done) & "$0" "touch started"; kill $!', "ready", "ready\n", None),
+    "monitor": ('(wait_for_start; while :; do sleep 0.05 >> samples; date +%N > heartbeat; echo 1 >> samples; done) & '
+                '"$0" "touch started"; kill $!', "samples", "1\n" * 10, None),
     "variable": ('export OUT=out.$$; "$0" \'echo 1 > $OUT\'; cp $OUT final', "out.*", "1\n", 'has given OUT a value without "out.'),
     "unused-variable": ('export RUN=run.$$; "$0" "echo 1 > out"; cp out final', "out", "1\n", None),
     "renamed-log": ('exec >> log; echo 1; "$0" "mv log old"; echo 2', "old", "1\n", 'has opened "log" in its wrapper script'),
@@ -31,7 +31,7 @@ for variant in case.select_variants(" ".join(VARIANTS)):
     def read_texts(job=job, pattern=pattern):
         return [path.read_text() for path in job.output_directory.glob(pattern)]
 
-    case.require_precondition(job.wait_until(lambda text=expected_text: read_texts() == [text]), job.get_stderr_tail())
+    case.require_precondition(job.wait_until(lambda start=expected_text: "".join(read_texts()).startswith(start)), job.get_stderr_tail())
     if not case.is_control:
         case.kill_first_worker(job, 15)
     status, _ = case.get_job_result(job)

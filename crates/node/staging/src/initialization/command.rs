@@ -132,12 +132,14 @@ impl CommandObserver {
 
     /// Runs before a seal. Fails if the script has made a saved change again, with another result.
     pub fn check_repeated_changes(&mut self, workspace: &Workspace) -> Result<()> {
-        for name in self.changes.take_repeated_names() {
-            if !has_equal_content(workspace.find_entry(&name)?, workspace.find_lower(&name)?) {
+        let names = self.changes.get_repeated_names();
+        while let Some(name) = names.first() {
+            if !has_equal_content(workspace.find_entry(name)?, workspace.find_lower(name)?) {
                 return Err(report_repeated_wrapper(format!(
                     "has replaced or removed \"{name}\" a second time"
                 )));
             }
+            names.pop_first();
         }
         Ok(())
     }

@@ -99,8 +99,8 @@ impl WrapperChanges {
     }
 
     /// Returns the names that must still have their published content.
-    pub fn take_repeated_names(&mut self) -> BTreeSet<OutputName> {
-        std::mem::take(&mut self.repeated_names)
+    pub fn get_repeated_names(&mut self) -> &mut BTreeSet<OutputName> {
+        &mut self.repeated_names
     }
 
     pub fn has_concurrent_change(&self, name: &OutputName) -> bool {

@@ -20,7 +20,6 @@ use respare_types::{Epoch, Generation};
 pub use self::append_file::AppendFile;
 use self::audit::Audit;
 pub use self::held_files::{encode_changed_names, number_initial_files};
-pub use self::rollback::find_rollback_obstacle;
 use crate::protocol::LAUNCH_DIRECTORY_VARIABLE;
 use crate::symbols::{find_function, find_symbol};
 use crate::{OutputClient, OutputMode, StdoutFlusher};
@@ -86,6 +85,11 @@ impl RegionsOutput {
     /// Call it before the program learns whether it resumes. It then sees the resumed epoch's files.
     pub fn note_resume_query(&self) {
         self.client.note_resume_query();
+    }
+
+    /// Returns why this process cannot roll back in place. It completes "rank N ...".
+    pub fn find_rollback_obstacle(&self) -> io::Result<Option<&'static str>> {
+        rollback::find_rollback_obstacle(&self.client)
     }
 
     /// Rolls back in place. Output up to the next [`Self::enter_step`] is discarded.
