@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use respare_publisher::{StdoutSink, claim_output_directory};
-use respare_staging::{OutputConfig, OutputEvent, OutputService};
+use respare_staging::{OutputConfig, OutputEvent, OutputService, remove_undo_log};
 use respare_types::event::Outcome;
 use respare_types::ranks::GenerationPlan;
 use respare_types::{Epoch, Generation, Incarnation, JobId, Peer, Rank};
@@ -27,6 +27,8 @@ use tempfile::TempDir;
 /// The only worker of a job, with directories of its own.
 struct Node {
     service: OutputService,
+    /// It names the undo log in `$TMPDIR`, which the tests of one process share.
+    job_id: JobId,
     events: Receiver<OutputEvent>,
     launch_directory: TempDir,
     output_directory: PathBuf,
@@ -42,11 +44,12 @@ impl Node {
     fn start_with_sink(stdout_sink: Option<StdoutSink>) -> Self {
         let launch_directory = tempfile::tempdir().unwrap();
         let output_directory = launch_directory.path().join("output");
-        claim_output_directory(&output_directory, JobId(1), false).unwrap();
+        let job_id = JobId(rand::random());
+        claim_output_directory(&output_directory, job_id, false).unwrap();
         fs::write(launch_directory.path().join("input"), "input\n").unwrap();
         let config = OutputConfig {
             output_directory: output_directory.clone(),
-            job_id: JobId(1),
+            job_id,
             launch_directory: Some(launch_directory.path().into()),
             unprotected_directories: Vec::new(),
             stdout_sink,
@@ -60,7 +63,7 @@ impl Node {
             drop(sender.send(event));
         };
         let service = OutputService::spawn(config, on_event).unwrap();
-        Self { service, events, launch_directory, output_directory, output_thread }
+        Self { service, job_id, events, launch_directory, output_directory, output_thread }
     }
 
     fn launch_rank(&mut self, generation: u64, shared_file_system: bool, script: &str) -> Child {
@@ -106,6 +109,12 @@ impl Node {
 
     fn read_output(&self, name: &str) -> String {
         fs::read_to_string(self.output_directory.join(name)).unwrap()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        remove_undo_log(self.job_id);
     }
 }
 

@@ -15,7 +15,7 @@ use respare_publisher::error::OutputError;
 use respare_publisher::faults::run_with_handler;
 use respare_publisher::publisher::Publisher;
 use respare_publisher::record::OutputRecord;
-use respare_types::{Epoch, JobId};
+use respare_types::Epoch;
 
 use crate::Node;
 use crate::overlay::run_natively;
@@ -201,7 +201,7 @@ fn check_order(
         let publish = || match seed % 2 == 1 && attempt_index > 0 {
             true => complete_last_publication(root),
             false => {
-                Publisher::new(OutputDirectory::new(root, JobId(1)), 0, None, Default::default())
+                Publisher::new(OutputDirectory::new(root, node.job_id), 0, None, Default::default())
                     .publish(Epoch(2), &record)
             }
         };
@@ -276,7 +276,7 @@ fn versions_of_a_scratch_file_are_merged() {
     assert!(node.launch_rank(0, true, script).wait().unwrap().success());
     let record = node.seal(1);
     assert!(record.len() < 2000, "the record has {} bytes", record.len());
-    let sealed = OutputDirectory::new(&node.output_directory, JobId(1)).get_sealed_path();
+    let sealed = OutputDirectory::new(&node.output_directory, node.job_id).get_sealed_path();
     assert_eq!(list_directory(&sealed).unwrap().len(), 2);
     node.publish(1, record);
     assert_eq!(node.read_output("scratch"), format!("{:20000}", 9999));

@@ -5,8 +5,8 @@ use std::io::{Read, Write};
 use std::process::Child;
 
 use respare_publisher::mark_job_finished;
+use respare_types::Epoch;
 use respare_types::event::Outcome;
-use respare_types::{Epoch, JobId};
 
 use crate::Node;
 use crate::overlay::run_natively;
@@ -67,7 +67,8 @@ fn change_by_another_writer_before_the_publication_keeps_both_versions() {
             node.service.publish(Epoch(2), 0, record);
             let event = format!("{:?}", node.receive_event());
             assert!(event.contains("give each job its own file"), "{script}; {edit}: {event}");
-            mark_job_finished(&node.output_directory, JobId(1), &Outcome::Failed(event)).unwrap();
+            mark_job_finished(&node.output_directory, node.job_id, &Outcome::Failed(event))
+                .unwrap();
             assert_eq!(node.read_output("log"), other_content, "{script}");
             let kept = node.output_directory.join(".respare/unpublished/files/log");
             assert_eq!(fs::read_to_string(kept).ok().as_deref(), own_content, "{script}");

@@ -9,7 +9,6 @@ use std::process::Command;
 use respare_driver::Mpi;
 use respare_publisher::mark_job_finished;
 use respare_staging::OutputEvent;
-use respare_types::JobId;
 use respare_types::event::Outcome;
 
 use crate::Node;
@@ -46,7 +45,7 @@ pub fn check_scripts(scripts: &[&str], changes_generation: bool) {
             node.publish(epoch, node.seal(epoch));
         }
     }
-    mark_job_finished(&node.output_directory, JobId(1), &Outcome::Succeeded).unwrap();
+    mark_job_finished(&node.output_directory, node.job_id, &Outcome::Succeeded).unwrap();
     assert_eq!(node.read_output("log"), expected_log);
     fs::remove_file(node.output_directory.join("log")).unwrap();
     let [actual, expected] =
@@ -421,7 +420,7 @@ fn lines_that_another_job_appends_after_the_seal_are_not_overwritten() {
         node.service.publish(respare_types::Epoch(1), 0, record);
         let event = format!("{:?}", node.receive_event());
         assert!(event.contains("give each job its own file"), "{event}");
-        mark_job_finished(&node.output_directory, JobId(1), &Outcome::Failed(event)).unwrap();
+        mark_job_finished(&node.output_directory, node.job_id, &Outcome::Failed(event)).unwrap();
         for name in ["log", ".respare/unpublished/files/log"] {
             assert_eq!(node.read_output(name), format!("{old_content}line\n"), "{name}");
         }
