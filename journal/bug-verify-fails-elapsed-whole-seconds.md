@@ -14,11 +14,11 @@ An elapsed time on which the plain runs agree was skipped only if it was zero or
 
 ## Fix
 
-An elapsed time of at most 3 digits is skipped, with or without a decimal point.
+`--trust-labels` accepts an elapsed time of at most 3 digits, with or without a decimal point.
 
 ## Cost
 
-Without `--strict`, such an integer is listed in the report and not compared.
+By default the verdict is inconclusive, since a wrong result can have that label too; see verify.md.
 
 ## Test
 

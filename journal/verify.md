@@ -67,11 +67,21 @@ the label "memory usage" got OK (case `verify-skips-wrong-memory-value`), since 
 |---|---|
 | Compare such numbers like any other | Fails a correct ROMS for its `VmSize`. Not built. |
 | A control run with extra memory and pauses | Cannot change every figure that a restore changes. Not built. |
-| **A verdict each for data files and logs, with `inconclusive` as a third value** | Chosen. A label no longer makes a number equal; it only makes a difference inconclusive. That passes in a log beside exact data files, and nowhere else. |
+| **A verdict each for data files and logs, with `inconclusive` as a third value** | Chosen. A label no longer makes a number equal; it only makes a difference inconclusive. At first that passed in a log beside exact data files. |
 
 A log is recognized by its name, so an unknown text file gets the strict verdict. The ocean model was not run again for this.
 
-## What can still pass
+## No guess passes
 
-A wrong value is accepted, and listed, if it has at most three digits and is labelled as an elapsed time or stands in a varying column of a timing
-table. Plain runs agree on such timings by chance, so failing them would fail correct programs at random.
+Three guesses still gave status 0: an inconclusive log beside exact data files, a number of at most three digits that looks like a timing, and a
+byte within 7 of a varying one. A model's only record of a diagnostic can be its log, and a script sees only the status.
+
+| Option | Result |
+|---|---|
+| A third exit status | A script that tests for 1 would take it for a pass, and 1 already means "cannot be shown". Not built. |
+| Only `--ignore-lines` | Plain runs agree on different lines each time, so the patterns for ROMS would be found one failure at a time. |
+| A plain run with paused ranks | It would vary whole seconds, but no CPU time or `VmSize`. Not built. |
+| **Inconclusive is status 1, and `--trust-labels` takes the guess** | Chosen. The default needs evidence from plain runs for each number that it skips. A correct ROMS needs the option. |
+
+A timing also counts as varying if plain runs differ in the same field of another line with the same words. Otherwise every program that prints
+a coarse time per step would fail. A model time and a wall time with the same words, on different lines, are thus still confused.

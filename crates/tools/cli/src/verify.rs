@@ -68,6 +68,9 @@ pub struct VerifyArguments {
     /// Compare timings and dates too, unless a pattern excludes them.
     #[arg(long)]
     strict: bool,
+    /// Accept a number that only the restores change if it is labelled as a timing or as resource usage.
+    #[arg(long, conflicts_with = "strict")]
+    trust_labels: bool,
     /// Keep the output of every run in this new directory.
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
@@ -81,11 +84,10 @@ pub fn verify_program(
     matches: &ArgMatches,
 ) -> anyhow::Result<ExitCode> {
     let VerifyArguments { ignore_lines, ignore_files, ignore_variables, .. } = arguments;
-    let settings = Settings {
-        restore_count: arguments.restores,
-        filter: Filter::new(ignore_lines, ignore_files, ignore_variables, arguments.strict)?,
-        report_progress: print_diagnostic,
-    };
+    let mut filter = Filter::new(ignore_lines, ignore_files, ignore_variables, arguments.strict)?;
+    filter.trusts_labels = arguments.trust_labels;
+    let settings =
+        Settings { restore_count: arguments.restores, filter, report_progress: print_diagnostic };
     match create_report(arguments, matches, &settings) {
         Ok(report) if report.has_passed() => print_result(&report.to_string()),
         Ok(report) => print_result(&report.to_string()).map(|_| ExitCode::FAILURE),

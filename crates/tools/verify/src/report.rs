@@ -55,8 +55,9 @@ impl Problem {
                  --ignore-lines, --ignore-variables or --ignore-files."
             }
             Self::ResourceDifference => {
-                "the restores change numbers that are labelled as resource usage, so exactness \
-                 cannot be shown. If they are not results, exclude them with --ignore-lines."
+                "the restores change numbers that look like timings or resource usage, so \
+                 exactness cannot be shown. If none of them is a result, pass --trust-labels, or \
+                 exclude them with --ignore-lines."
             }
             Self::UnstagedWrites => {
                 "the program writes outside staging. Use relative paths or respare_get_output_path."
@@ -179,23 +180,18 @@ impl Report {
             ),
             (
                 Problem::ResourceDifference,
-                "Numbers that only the restores change, and that are labelled as resource usage",
+                "Numbers that only the restores change, and that look like timings or resource usage",
                 comparison.list_entries(|it| &it.resource_differences),
             ),
         ] {
-            // Without exact data files, the logs are the only results.
-            if self.add_list(heading, entries)
-                && comparison.data_files.get_verdict() != Verdict::Exact
-            {
-                self.add_problem(problem);
-            }
+            self.add_findings(problem, heading, entries);
         }
         self.add_ignored_parts(
             "Ignored, because timings and dates differ here between plain runs too",
             comparison.list_entries(|it| &it.varying),
         );
         self.add_ignored_parts(
-            "Ignored, because plain runs can agree on these timings by chance",
+            "Accepted by --trust-labels, although only the restores change these numbers",
             comparison.list_entries(|it| &it.assumed),
         );
         let excluded = comparison.list_entries(|it| &it.excluded);
@@ -223,10 +219,6 @@ impl std::fmt::Display for Report {
         }
         match self.problem {
             Some(problem) => write!(formatter, "FAILED: {}", problem.get_advice()),
-            None if self.verdicts.contains(&Verdict::Inconclusive) => write!(
-                formatter,
-                "OK: the data files restore exactly. Check that the log lines listed above are not results."
-            ),
             None if self.has_ignored_parts => {
                 write!(
                     formatter,

@@ -3,9 +3,10 @@
 
 use std::collections::BTreeSet;
 
+use super::filter::Filter;
 use super::result::Comparison;
 
-/// Two timings can share some bytes, so a varying byte also excuses its neighbors.
+/// Two timings can share some bytes, so a difference this close to a varying byte is inconclusive.
 const VARYING_BYTE_RADIUS: usize = 7;
 /// More varying bytes than this, or than one in `MIN_BYTES_PER_VARYING_BYTE`, are not a time stamp.
 const MAX_VARYING_BYTE_COUNT: usize = 64;
@@ -19,7 +20,7 @@ fn list_mismatches<'a>(first: &'a [u8], second: &'a [u8]) -> impl Iterator<Item 
 pub fn compare_bytes(
     label: &str,
     contents: &[&[u8]],
-    is_strict: bool,
+    filter: &Filter,
     comparison: &mut Comparison,
 ) {
     let (expected, actual, repetitions) = (contents[0], contents[1], &contents[2..]);
@@ -30,19 +31,25 @@ pub fn compare_bytes(
         .collect();
     if let (Some(first), Some(last)) = (varying.first(), varying.last()) {
         let do_lengths_vary = repetitions.iter().any(|content| content.len() != expected.len());
-        if is_strict || do_lengths_vary || varying.len() > max_count {
+        if filter.is_strict || do_lengths_vary || varying.len() > max_count {
             return comparison.nondeterministic.push(format!("{label}, from byte {first}"));
         }
         comparison
             .varying
             .push(format!("{label}, {} bytes at offsets {first} to {last}", varying.len()));
     }
-    let is_varying = |offset: usize| {
+    let has_varying_neighbor = |offset: usize| {
         let neighbors = offset.saturating_sub(VARYING_BYTE_RADIUS)..=offset + VARYING_BYTE_RADIUS;
         offset < expected.len().min(actual.len()) && varying.range(neighbors).next().is_some()
     };
-    let offset = list_mismatches(expected, actual).find(|&offset| !is_varying(offset));
-    comparison.differences.extend(offset.map(|offset| format!("{label}, from byte {offset}")));
+    let is_compared = |offset: &usize| !varying.contains(offset) || *offset >= actual.len();
+    let list_offsets = || list_mismatches(expected, actual).filter(is_compared);
+    if let Some(offset) = list_offsets().find(|&offset| !has_varying_neighbor(offset)) {
+        comparison.differences.push(format!("{label}, from byte {offset}"));
+    } else if let Some(offset) = list_offsets().next() {
+        let entry = format!("{label}, byte {offset}, beside bytes that differ between plain runs");
+        comparison.add_resource_difference(entry, filter);
+    }
 }
 
 /// Every element is a result, so none is ignored.

@@ -13,6 +13,8 @@ pub struct Filter {
     variables: GlobSet,
     /// Whether timings and dates count as results, unless a pattern excludes them.
     pub is_strict: bool,
+    /// Whether a label of a timing or of resource usage excuses a number that only the restores change.
+    pub trusts_labels: bool,
 }
 
 fn compile_globs(patterns: &[String]) -> Result<GlobSet, globset::Error> {
@@ -42,6 +44,7 @@ impl Filter {
             files: compile_globs(files).context("--ignore-files is not a glob")?,
             variables: compile_globs(variables).context("--ignore-variables is not a glob")?,
             is_strict,
+            trusts_labels: false,
         })
     }
 

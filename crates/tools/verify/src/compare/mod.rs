@@ -167,7 +167,7 @@ fn compare_parts(label: &str, parts: &[Part], filter: &Filter, comparison: &mut 
     comparison.compared_byte_count += contents[0].len();
     match &parts[0] {
         Part::Array { shape, .. } => bytes::compare_arrays(label, shape, &contents, comparison),
-        _ => bytes::compare_bytes(label, &contents, filter.is_strict, comparison),
+        _ => bytes::compare_bytes(label, &contents, filter, comparison),
     }
 }
 

@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
+use super::filter::Filter;
+
 static LOG_NAME: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?i)(?:^|[^a-z])(?:log|logfile|out|output|err|stdout|stderr|timings?)(?:[^a-z]|$)")
         .expect("the pattern is valid")
@@ -20,13 +22,13 @@ pub fn has_log_name(path: &Path) -> bool {
 pub struct Comparison {
     /// What differs although all repetitions agree.
     pub differences: Vec<String>,
-    /// Such differences in numbers that are labelled as resource usage, which a correct restore can change.
+    /// Such differences in numbers that look like timings or resource usage, which a correct restore can change.
     pub resource_differences: Vec<String>,
     /// What differs between repetitions and can be a result.
     pub nondeterministic: Vec<String>,
     /// Timings and dates that differ between repetitions.
     pub varying: Vec<String>,
-    /// Differences in timings on which the repetitions can agree by chance.
+    /// The `resource_differences` that `--trust-labels` accepts.
     pub assumed: Vec<String>,
     /// What the user's patterns match.
     pub excluded: Vec<String>,
@@ -46,6 +48,13 @@ pub enum Verdict {
 }
 
 impl Comparison {
+    pub fn add_resource_difference(&mut self, entry: String, filter: &Filter) {
+        match filter.trusts_labels {
+            true => self.assumed.push(entry),
+            false => self.resource_differences.push(entry),
+        }
+    }
+
     pub fn get_verdict(&self) -> Verdict {
         if !self.differences.is_empty() {
             Verdict::Different

@@ -23,10 +23,19 @@ fn compare_logs(contents: &[impl AsRef<[u8]>]) -> Comparison {
 
 #[track_caller]
 fn check_accepted(comparison: &Comparison) {
-    assert!(
-        comparison.differences.is_empty() && comparison.nondeterministic.is_empty(),
-        "{comparison:#?}"
-    );
+    assert!(comparison.get_verdict() <= Verdict::Exact, "{comparison:#?}");
+}
+
+/// Checks that `contents` are inconclusive, and that `--trust-labels` accepts them and lists `expected_text`.
+#[track_caller]
+fn check_needs_trust(contents: &[impl AsRef<[u8]>], expected_text: &str) {
+    let comparison = compare_logs(contents);
+    assert_eq!(comparison.get_verdict(), Verdict::Inconclusive, "{comparison:#?}");
+    let mut filter = Filter::default();
+    filter.trusts_labels = true;
+    let comparison = compare_files("log", contents, &filter);
+    check_accepted(&comparison);
+    assert!(comparison.assumed.concat().contains(expected_text), "{comparison:#?}");
 }
 
 #[test]
@@ -73,23 +82,34 @@ fn duration_is_compared_if_plain_runs_agree_on_nanoseconds() {
 }
 
 #[test]
-fn timing_on_which_plain_runs_agree_by_chance_is_listed_and_accepted() {
+fn timing_on_which_plain_runs_agree_needs_trust() {
     let format_table = |reading: &str, kernel: &str, calls: u32| {
         format!(
             "Elapsed CPU time profile:\n\n  Reading ....  {reading}   {calls} calls\n  Kernel .....  {kernel}   7 calls\n"
         )
     };
-    let compare = |actual| {
-        compare_logs(&[
-            format_table("0.001", "8.154", 3),
-            actual,
-            format_table("0.001", "8.377", 3),
-        ])
+    let list_runs =
+        |actual| [format_table("0.001", "8.154", 3), actual, format_table("0.001", "8.377", 3)];
+    check_needs_trust(&list_runs(format_table("0.039", "9.001", 3)), "0.039");
+    assert_eq!(compare_logs(&list_runs(format_table("0.001", "9.001", 4))).differences.len(), 1);
+    for (expected, actual) in [
+        ("Elapsed time: 2 seconds\n", "Elapsed time: 3 seconds\n"),
+        ("Total wall time: 0:00:27\n", "Total wall time: 0:00:41\n"),
+        ("memory usage 1234\n", "memory usage 1235\n"),
+    ] {
+        check_needs_trust(&[expected, actual, expected], actual.trim_end());
+    }
+}
+
+#[test]
+fn timing_that_varies_on_another_line_of_its_pattern_is_accepted() {
+    let format_log = |first, energy| format!("energy 1 took {first}\nenergy {energy} took 0.1\n");
+    let list_runs = |energy| {
+        let actual = format_log("0.2", energy).replace("took 0.1", "took 0.9");
+        [format_log("0.2", 2), actual, format_log("0.3", 2)]
     };
-    let comparison = compare(format_table("0.039", "9.001", 3));
-    check_accepted(&comparison);
-    assert!(comparison.assumed.concat().contains("0.039"), "{comparison:?}");
-    assert_eq!(compare(format_table("0.001", "9.001", 4)).differences.len(), 1);
+    check_accepted(&compare_logs(&list_runs(2)));
+    assert_eq!(compare_logs(&list_runs(3)).get_verdict(), Verdict::Different);
 }
 
 #[test]
@@ -101,7 +121,7 @@ fn breakdown_of_a_total_time_needs_no_heading() {
         )
     };
     let compare = |total_label, last_lines: [&str; 3]| {
-        let runs = [(1, "0.000001"), (2, "0.000004"), (3, "0.000001")].into_iter().zip(last_lines);
+        let runs = [(1, "0.000001"), (2, "0.000004"), (3, "0.000002")].into_iter().zip(last_lines);
         compare_logs(&Vec::from_iter(
             runs.map(|((digit, mixing), line)| format_log(total_label, digit, mixing, line)),
         ))
@@ -132,7 +152,7 @@ fn dates_and_resource_usage_are_accepted() {
             "Friday - January 8, 2027 - 12:00:09 AM\n",
         ],
         ["on  7Jan2027 at 23: 9:15\n", "on  7Jan2027 at 23: 9:28\n", "on  7Jan2027 at 23:10: 1\n"],
-        ["Total wall time: 0:00:27\n", "Total wall time: 0:00:41\n", "Total wall time: 0:00:27\n"],
+        ["Total wall time: 0:00:27\n", "Total wall time: 0:00:41\n", "Total wall time: 0:00:28\n"],
         ["VmSize = 1,467.5898\n", "VmSize = 967.5898\n", "VmSize = 1,467.6012\n"],
         ["solver : 58.10s CPU\n", "solver : 1m 3.20s CPU\n", "solver : 57.90s CPU\n"],
     ] {
@@ -165,8 +185,8 @@ fn data_files_and_logs_have_separate_verdicts() {
     let varying = ["solver 0.31\n", "solver 0.32\n", "solver 0.33\n"];
     let memory = ["VmSize = 1,467.5898\n", "VmSize = 967.5898\n", "VmSize = 1,467.5898\n"];
     for (name, contents, states, expected) in [
-        ("model.log", varying, Some(equal), "equal\nLogs: inconclusive\nOK: the data files"),
-        ("model.log", memory, Some(equal), "equal\nLogs: inconclusive\nOK: the data files"),
+        ("model.log", varying, Some(equal), "equal\nLogs: inconclusive\nFAILED"),
+        ("model.log", memory, Some(equal), "equal\nLogs: inconclusive\nFAILED"),
         ("model.log", equal, Some(equal), "equal\nLogs: equal\nOK: the program"),
         ("model.log", wrong, Some(equal), "equal\nLogs: different\nFAILED"),
         ("model.log", varying, Some(wrong), "different\nLogs: inconclusive\nFAILED"),
@@ -220,11 +240,12 @@ fn patterns_exclude_lines_and_files() {
 }
 
 #[test]
-fn few_varying_bytes_excuse_only_their_neighbors() {
+fn few_varying_bytes_are_ignored_and_their_neighbors_need_trust() {
     let change_byte =
         |offset: usize| Vec::from_iter((0..1000).map(|other| u8::from(other == offset)));
     let compare = |actual, repetition| compare_logs(&[vec![0; 1000], actual, repetition]);
-    check_accepted(&compare(change_byte(7), change_byte(0)));
+    check_accepted(&compare(change_byte(0), change_byte(0)));
+    check_needs_trust(&[vec![0; 1000], change_byte(7), change_byte(0)], "byte 7");
     assert_eq!(compare(change_byte(8), change_byte(0)).differences, ["log, from byte 8"]);
     assert_eq!(compare(vec![0; 999], change_byte(999)).differences, ["log, from byte 999"]);
     assert_eq!(compare(vec![0; 1000], vec![1; 1000]).nondeterministic, ["log, from byte 0"]);

@@ -149,8 +149,15 @@ impl<'a> Variation<'a> {
             .is_some_and(|fields| fields.as_ref().is_none_or(|fields| fields.contains(&field)))
     }
 
-    /// Returns whether a field on which all repetitions agree is a timing all the same.
-    fn is_assumed_timing(&self, expected: &[Line], index: usize, field: usize) -> bool {
+    /// Returns whether `field` of `line` is a timing that differs between the repetitions on a line with the
+    /// same pattern.
+    fn is_varying_elsewhere(&self, line: &Line, field: usize) -> bool {
+        line.can_be_timing_field(field)
+            && self.labelled_fields.contains(&(line.pattern.as_str(), field))
+    }
+
+    /// Returns whether the label or the column of a field suggests a timing or resource usage.
+    fn has_resource_label(&self, expected: &[Line], index: usize, field: usize) -> bool {
         let line = &expected[index];
         let is_in_varying_column = || {
             let range = &line.fields[field];
@@ -162,8 +169,7 @@ impl<'a> Variation<'a> {
             })
         };
         line.is_resource_field(field) && line.has_few_digits(field) && line.has_time_label(field)
-            || line.can_be_timing_field(field)
-                && self.labelled_fields.contains(&(line.pattern.as_str(), field))
+            || line.is_certain_resource_field(field) && !line.is_precise_duration(field)
             || self.is_in_table[index] && line.is_coarse_fraction(field) && is_in_varying_column()
     }
 }
@@ -243,21 +249,18 @@ pub fn compare_texts(label: &str, texts: &[&str], filter: &Filter, comparison: &
             if fields.is_empty() {
                 return None;
             }
-            fields.retain(|&field| !variation.is_assumed_timing(expected, index, field));
-            let has_resource_label = |&field: &usize| {
-                old.is_certain_resource_field(field) && !old.is_precise_duration(field)
-            };
+            fields.retain(|&field| !variation.is_varying_elsewhere(old, field));
+            let has_label = |&field: &usize| variation.has_resource_label(expected, index, field);
             // Without a repetition nothing is assumed, so that the caller makes one.
-            if filter.is_strict || repetitions.is_empty() || !fields.iter().all(has_resource_label)
-            {
+            if filter.is_strict || repetitions.is_empty() || !fields.iter().all(has_label) {
                 return Some(describe_change(Some(old), Some(line)));
             }
             if listed_patterns.insert((&line.pattern, fields.is_empty())) {
+                let entry = describe_change(Some(old), Some(line));
                 match fields.is_empty() {
-                    true => &mut comparison.assumed,
-                    false => &mut comparison.resource_differences,
+                    true => comparison.varying.push(entry),
+                    false => comparison.add_resource_difference(entry, filter),
                 }
-                .push(describe_change(Some(old), Some(line)));
             }
             None
         }

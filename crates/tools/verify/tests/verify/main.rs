@@ -103,6 +103,13 @@ fn timings_are_not_blamed_on_a_restore() {
 }
 
 #[test]
+fn wrong_number_with_a_resource_label_does_not_pass_beside_equal_data_files() {
+    let (options, arguments) = ("--ranks 2 --restores 1", "40 forget-counter print-counter");
+    check_report(options, arguments, 1, "Data files: equal\nLogs: inconclusive\nFAILED");
+    check_report(&format!("{options} --trust-labels"), arguments, 0, "Accepted by --trust-labels");
+}
+
+#[test]
 fn nondeterministic_program_does_not_pass() {
     check_report("", "40 random", 1, "exactness cannot be shown");
 }
@@ -216,7 +223,7 @@ fn kills_give_advice_for_each_cause() {
 
 #[test]
 fn images_are_verified_by_kills_and_need_no_registration() {
-    let options = "--snapshot auto --restores 2 --ranks 2";
+    let options = "--snapshot auto --restores 2 --ranks 2 --trust-labels";
     let report =
         check_report(options, "400 slow timings peak-memory forget-counter forget-sum", 0, "\nOK:");
     assert!(

@@ -95,6 +95,7 @@ int main(int argument_count, char **arguments) {
                    has_option("timings") ? timer : 0);
         }
     }
+    if (has_option("print-counter")) printf("memory usage %" PRIu64 "\n", counter);
     if (has_option("peak-memory")) report_peak_memory();
     return check(respare_finalize());
 }
