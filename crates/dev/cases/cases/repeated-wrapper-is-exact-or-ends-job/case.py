@@ -1,7 +1,8 @@
 import compile_and_compare as case
 
-# The first lookup precedes the program, so a repeated script finds `started` only after the reset.
-PROLOGUE = '[ -e started ]; wait_for_start() { until [ -e started ]; do sleep 0.02; done; }; '
+# While it exists, a repeated script waits, so that its changes follow the reset.
+GATE_PATH = case.work_directory / "wrapper-gate"
+PROLOGUE = f'wait_for_start() {{ until [ -e started ] && [ ! -e "{GATE_PATH}" ]; do sleep 0.02; done; }}; '
 # Each script, a pattern of the file that the resumed epoch has and the start of its text, and the job's error.
 VARIANTS = {
     "rotation": ('echo 1 > log; "$0" "touch started" & wait_for_start; mv log log.1; echo new > log; wait',
@@ -33,7 +34,12 @@ for variant in case.select_variants(" ".join(VARIANTS)):
 
     case.require_precondition(job.wait_until(lambda start=expected_text: "".join(read_texts()).startswith(start)), job.get_stderr_tail())
     if not case.is_control:
-        case.kill_first_worker(job, 15)
+        case.require_precondition(job.wait_for_saved_step(15), job.get_stderr_tail())
+        GATE_PATH.touch()
+        job.kill_node(job.get_live_nodes("worker")[0])
+        job.wait_until(lambda job=job: job.read_events("recovery_completed"))
+        GATE_PATH.unlink()
+        job.wait_until(lambda job=job: job.count_epochs_after_recovery(1) > 2)
     status, _ = case.get_job_result(job)
     if error_text and not case.is_control:
         case.compare_values(variant, (2, True, [expected_text]), (status, error_text in job.stderr_path.read_text(), read_texts()))
