@@ -1,4 +1,4 @@
-# Packed images and the measured budget
+# Packed snapshots and the measured budget
 
 ## Problem
 
@@ -54,9 +54,54 @@ Two workers ran two ranks each, with two parity nodes. No run's output was compa
 Summing resident sizes cannot separate MPI's shared memory from the mapped stores. So the second limit is the kernel's available
 memory plus the agent's own buffers. A blocking epoch checks it before the commit, since a failed allocation afterwards loses the shard.
 
+### Bug: a spare reserved a third buffer for two restart files
+
+`max_node_state_bytes` became the stored length, which includes each rank's region table. Two files and a few hundred bytes were rounded
+up to three buffers. `spare_reserves_one_buffer_per_restart_file` failed only when it sampled after the third allocation, so it looked
+like a race. A remainder below a sixteenth of a buffer now gets none, and the test waits for the end of the reservation.
+
+### Bug: the allocation after a commit could fail on all workers
+
+The commit frees the previous epoch, and workers are alike, so such a failure loses the job. Reading the code gave five ways.
+
+| Cause | Fix |
+|---|---|
+| The check preceded the encoding, which can take minutes, and which allocates the new parity piece | The data plane checks again before the acknowledgement |
+| The superseded piece counted as free, but stayed idle in its own pool | The commit frees it |
+| One rank's buffer grew before another's had shrunk | Everything shrinks or is freed first |
+| A rank continued after its own copy, and could take the memory of another's | All ranks of a node continue together |
+| A snapshot outgrew `ulimit -Hf` | It is checked before the commit |
+
+`memory-lost-during-blocking-encoding` holds an encoding and removes the workers' memory; before the fix, the epoch was saved and the job
+never ended. A pool test covers the second and third rows. The last two have no test of their own.
+
+Allocating before the commit would need no check. But it takes the sum of each rank's larger size, which state that moves between ranks
+exceeds. Another process can still take the memory between the acknowledgement and the copy. The allocation is then repeated for one failure
+timeout, after which that node counts as failed.
+
+## Regions
+
+The whole pages of each region are packed, and the header and the remainders follow them. Regions are packed only if an unpacked copy
+does not fit, so no job that ran before loses its incremental epochs. For `respare-ocean` that raises the limit from 50% of
+`--node-memory` to a projected 54%; 51% ran through three faults. Restart files gain nothing in the peak unless the saved copy is packed
+while the program writes the next, which was not built.
+
+## Peaks
+
+docs/data-plane.md has the table. Its jobs had two workers of two ranks and two parity nodes.
+
+- A promoted parity node peaked at 1.57 to 1.61 S with LAMMPS, and an original worker at 1.62 S. The 28 MiB above did not recur. The ranks of
+  either hold up to 4 MiB more for some time after a restore, and parity pieces add to every worker alike: 29 MiB in a job of 8 workers
+  with S = 201 MiB.
+- A node was fenced because its shortage omitted the memory of MPI and of the agent, and so looked like another process's doing. It now includes it.
+- The first epoch after a growth copied one rank's image before the others had reported their sizes: 115 MiB beside S = 232 MiB. It now waits for them.
+- ROMS peaks at its start, with the forecast buffers of background mode. Afterwards it needs 1.11 S without pieces.
+- A cgroup of 400 MiB leaves 351 MiB to the state and its copy, so 60% of it needs c below 0.46. Most of the rest is a fixed cost.
+
 ## Open
 
 - The checkpoint cost was not compared with 64bc346's, nor that of a packed epoch with an unpacked one.
-- 60% of a cgroup of 400 MiB is not reached. A promoted parity node peaks 28 MiB above an original worker; the cause is unknown.
-- The checksum pass does not overlap the transfer. Regions are not packed, and `respare plan` assumes two unpacked copies.
-- The check before a commit counts a worker's parity pieces as free buffers. Only the estimate in `compute_free_memory` leaves room for them.
+- Unwritten pages are held twice, so a worker needs (1 + c) S and not (1 + c f) S. 60% at c = 0.68, and 52% without packing, need the
+  idle fork of the first option, and parity nodes that share unchanged segments. Neither is built.
+- The checksum pass does not overlap the transfer. `respare plan` projects the cost of packing from the rate of one thread.
+- A rank that cannot map its grown buffer under `ulimit -v` still fails after the commit.
