@@ -1,6 +1,7 @@
 /* Attaches the agent's filter against old ranks to a socket before it listens. The agent itself can
  * attach it only with pidfd_getfd, which Linux 4.18 lacks and containers often forbid.
- * Kernels with the fix for CVE-2026-53236 deny TCP filters to users; `accept` then checks the peer.
+ * Kernels with the fix for CVE-2026-53236 deny TCP filters to users, and all limit their size; `accept`
+ * then checks the peer.
  * It also lets a rank listen on a port that only the closed connections of a killed rank hold. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -74,7 +75,7 @@ static void attach_filter(int descriptor, const char *directory) {
     close(file);
     struct sock_fprog program = {length / sizeof *instructions, instructions};
     struct stat status;
-    if (length > 0 && !fstat(descriptor, &status) &&
+    if (length >= 0 && !fstat(descriptor, &status) &&
         (!setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) ||
          add_listener(status.st_ino, directory))) {
         char path[PATH_MAX];

@@ -3,8 +3,10 @@
 
 #include <arpa/inet.h>
 #include <errno.h>
+#include <sys/syscall.h>
 
 int setsockopt(int descriptor, int level, int name, const void *value, socklen_t length) {
+    if (!getenv("DENIES_FILTERS")) return syscall(SYS_setsockopt, descriptor, level, name, value, length);
     errno = EPERM;
     return -1;
 }

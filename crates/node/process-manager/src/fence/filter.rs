@@ -49,9 +49,10 @@ pub(super) fn fold_address(address: &IpAddr) -> u32 {
 }
 
 /// Returns the filter for a job with the `current` addresses, whose ranks have also run at the
-/// `former` ones.
+/// `former` ones. One that is too long for the kernel is empty, so that it is refused as a whole.
 pub(super) fn build_job_filter(current: &BTreeSet<u32>, former: &BTreeSet<u32>) -> Vec<SockFilter> {
-    apply_job_policy(current, former, build_filter)
+    let filter = apply_job_policy(current, former, build_filter);
+    if filter.len() <= libc::BPF_MAXINSNS as usize { filter } else { Vec::new() }
 }
 
 /// Returns the policy of [`build_job_filter`] as 1 to allow or 0 to deny, and then the addresses.

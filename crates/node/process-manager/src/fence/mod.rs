@@ -188,8 +188,12 @@ impl Fence {
         }
         let Some(Some(hosts)) = self.hosts.get() else { return Ok(false) };
         let result = match self.filter_listeners(hosts, &pids, is_before_exchange) {
+            // The last two refuse a filter for its size.
             Err(error)
-                if matches!(Errno::from_io_error(&error), Some(Errno::NOSYS | Errno::PERM)) =>
+                if matches!(
+                    Errno::from_io_error(&error),
+                    Some(Errno::NOSYS | Errno::PERM | Errno::NOMEM | Errno::INVAL)
+                ) =>
             {
                 self.check_preloaded_filters(&pids, &error).map(|()| false)
             }
@@ -202,7 +206,7 @@ impl Fence {
     }
 
     /// Fails unless every listener of `pids` has had the filter since its start.
-    fn check_preloaded_filters(&self, pids: &[Pid], pidfd_error: &io::Error) -> io::Result<()> {
+    fn check_preloaded_filters(&self, pids: &[Pid], filter_error: &io::Error) -> io::Result<()> {
         // The barrier of `MPI_Finalize` follows the program's own listeners.
         if !preloaded_filter::is_published(&self.directory) {
             return Ok(());
@@ -212,7 +216,7 @@ impl Fence {
             {
                 let message = format!(
                     "its TCP listener on {address} needs pidfd_getfd for a filter, which fails: \
-                     {pidfd_error}; link the program dynamically, keep respare's LD_PRELOAD, and \
+                     {filter_error}; link the program dynamically, keep respare's LD_PRELOAD, and \
                      listen only after MPI_Init"
                 );
                 return Err(io::Error::new(io::ErrorKind::Unsupported, message));

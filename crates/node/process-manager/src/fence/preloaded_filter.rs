@@ -47,19 +47,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn accept_drops_old_hosts_if_the_kernel_denies_filters() -> io::Result<()> {
+    fn accept_drops_old_hosts_if_the_kernel_refuses_the_filter() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
         let program = directory.path().join("program");
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/preload/test_listeners.c");
         assert!(Command::new("cc").args([source, "-ldl", "-o"]).arg(&program).status()?.success());
-        // The larger job lists the hosts that have left it.
-        for host_count in [1, 1000] {
+        // The larger jobs list the hosts that have left them, and the last list is too long for a filter.
+        for (host_count, former_count) in [(1, 1), (1000, 1), (2048, 8000)] {
             let current = BTreeSet::from_iter((0..host_count).map(|index| 0x7f00_0003 + index));
-            let former = BTreeSet::from([0x7f00_0002]);
+            let former = BTreeSet::from_iter((0..former_count).map(|index| 0x7f00_0002 - index));
             let policy = encode_job_policy(&current, &former);
             publish_filter(directory.path(), &build_job_filter(&current, &former), &policy)?;
-            let output =
-                Command::new(&program).env(FILTER_DIRECTORY_VARIABLE, directory.path()).output()?;
+            let output = Command::new(&program)
+                .env(FILTER_DIRECTORY_VARIABLE, directory.path())
+                .envs((former_count == 1).then_some(("DENIES_FILTERS", "1")))
+                .output()?;
             assert_eq!(String::from_utf8_lossy(&output.stdout), "127.0.0.3\n");
         }
         Ok(())
