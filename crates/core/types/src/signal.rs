@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub const SIGTERM: i32 = 15;
 /// A scheduler signals all nodes of a job within this time.
 pub const BROADCAST_WINDOW: Duration = Duration::from_secs(2);
+/// Slurm's copy for a node can be this late, after a timeout on an unresponsive node.
+const SLURM_BROADCAST_WINDOW: Duration = Duration::from_secs(60);
 
 /// One signal for all ranks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub struct JobSignal {
     /// if enough nodes have received it.
     pub needs_quorum: bool,
     pub burst: Burst,
+    /// If Slurm has sent it to an agent, the number of such signals that have closely preceded it.
+    pub slurm_index: Option<u32>,
 }
 
 /// The signals with one number that one process has received in quick succession.
@@ -64,6 +68,7 @@ impl JobSignal {
             is_broadcast: false,
             needs_quorum: false,
             burst: Burst::default(),
+            slurm_index: None,
         }
     }
 
@@ -76,6 +81,23 @@ impl JobSignal {
         }
     }
 
+    /// Returns the `slurm_index` of a signal at `received_at`, if its receiver's `previous` one from
+    /// Slurm had the same number.
+    pub fn compute_slurm_index(previous: Option<&Self>, received_at: Duration) -> u32 {
+        let is_recent = |previous: &&Self| {
+            received_at.saturating_sub(previous.received_at) < 2 * SLURM_BROADCAST_WINDOW
+        };
+        previous.filter(is_recent).and_then(|it| it.slurm_index).map_or(0, |index| index + 1)
+    }
+
+    /// Slurm signals all agents, so each one's n-th signal is the same.
+    fn is_slurm_copy_of(&self, other: &Self) -> bool {
+        self.slurm_index.is_some()
+            && self.slurm_index <= other.slurm_index
+            && self.receiver != other.receiver
+            && self.received_at.abs_diff(other.received_at) < SLURM_BROADCAST_WINDOW
+    }
+
     /// Returns whether `log` has this signal, which a request may have repeated or which another
     /// process may have received too. A job is terminated only once.
     pub fn is_logged_in<'a>(&self, log: impl IntoIterator<Item = &'a Self>) -> bool {
@@ -84,7 +106,7 @@ impl JobSignal {
             ..self.received_at.saturating_add(BROADCAST_WINDOW);
         let earliest_time = self.received_at.saturating_sub(self.max_delay);
         for other in log.into_iter().filter(|other| other.number == self.number) {
-            if self == other || self.number == SIGTERM {
+            if self == other || self.number == SIGTERM || self.is_slurm_copy_of(other) {
                 return true;
             }
             if self.receiver != 0 && other.receiver != 0 {
@@ -105,6 +127,10 @@ mod tests {
 
     /// Returns how many signals are logged of `arrivals`, which are receivers and milliseconds.
     fn count_logged_signals(number: i32, arrivals: &[(u64, u64)]) -> usize {
+        count_signals_of_sender(number, arrivals, false)
+    }
+
+    fn count_signals_of_sender(number: i32, arrivals: &[(u64, u64)], is_slurm: bool) -> usize {
         let (mut received, mut log) = (Vec::<JobSignal>::new(), Vec::new());
         for &(receiver, milliseconds) in arrivals {
             let received_at = Duration::from_millis(milliseconds);
@@ -112,7 +138,9 @@ mod tests {
             let first_burst = Burst { started_at: received_at, earlier_count: 0 };
             let burst = previous.map_or(first_burst, |signal| signal.extend_burst(received_at));
             let shared = JobSignal::create_shared(number, false);
-            let signal = JobSignal { receiver, received_at, burst, ..shared };
+            let slurm_index =
+                is_slurm.then(|| JobSignal::compute_slurm_index(previous, received_at));
+            let signal = JobSignal { receiver, received_at, burst, slurm_index, ..shared };
             received.push(signal);
             if !signal.is_logged_in(&log) {
                 log.push(signal);
@@ -120,6 +148,20 @@ mod tests {
         }
         assert!(received.iter().all(|signal| signal.is_logged_in(&log)));
         log.len()
+    }
+
+    #[test]
+    fn a_late_copy_from_slurm_is_no_further_signal() {
+        for (arrivals, expected) in [
+            (&[(1, 5000), (2, 5000), (3, 15_000)][..], 1),
+            (&[(1, 5000), (1, 10_000), (2, 15_000), (2, 20_000)], 2),
+            (&[(1, 5000), (2, 15_000), (2, 20_000), (1, 30_000)], 2),
+            // Receiver 2 misses the first signal, and receiver 1 dies.
+            (&[(1, 5000), (2, 70_000)], 2),
+            (&[(1, 5000), (1, 6000), (1, 300_000), (2, 310_000), (2, 320_000)], 4),
+        ] {
+            assert_eq!(count_signals_of_sender(10, arrivals, true), expected, "{arrivals:?}");
+        }
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod event_queue;
 mod inbox;
 mod incarnation;
 pub mod inspection;
+mod link_events;
 mod link_probe;
 mod loss_probe;
 mod memory_kills;
@@ -68,6 +69,7 @@ pub fn run_agent(config: &AgentConfig, listener: &TcpListener) -> io::Result<Age
 fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<AgentExit> {
     let mut history = History::new(config)?;
     respare_supervisor::record_termination_senders()?;
+    signals::record_signal_senders(config.forwarded_signals)?;
     loop {
         // Dropping the runtime closes every connection of the incarnation.
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

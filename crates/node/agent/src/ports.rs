@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::inbox::{Inbox, Received};
+use crate::link_events::LinkEvents;
 use crate::loss_probe::{Finding, assess_interfaces};
 
 /// Shorter than the time for which the coordinator collects the failures of ranks.
@@ -98,6 +99,8 @@ pub(crate) async fn probe_ports(inbox: Inbox, dialer: Dialer, failure_timeout: D
 /// Delivers every change of the lost ports.
 pub(crate) async fn watch_ports(inbox: Inbox) {
     let mut reported_ports = Vec::new();
+    let link_events = LinkEvents::subscribe()
+        .inspect_err(|error| tracing::debug!("cannot watch the network interfaces: {error}"));
     // The kernel holds a lock for the list of interfaces, which a driver can keep for seconds.
     while let Ok(result) = tokio::task::spawn_blocking(list_lost_ports).await {
         match result {
@@ -112,6 +115,15 @@ pub(crate) async fn watch_ports(inbox: Inbox) {
             Err(error) => tracing::debug!("cannot list the network interfaces: {error}"),
         }
         sleep(POLL_INTERVAL).await;
+        // An outage can begin and end between two lists.
+        let lost_names = link_events.as_ref().map(LinkEvents::take_lost_interfaces);
+        let is_unreported = |name: &String| {
+            KNOWN_PORTS.lock().expect("no holder panics").contains(name)
+                && reported_ports.iter().all(|port| port.name != *name)
+        };
+        if lost_names.iter().flatten().any(is_unreported) {
+            inbox.deliver_input(Received::PortRestored);
+        }
     }
 }
 

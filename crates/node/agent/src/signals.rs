@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::{AtomicI32, Ordering};
 use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,28 @@ pub const MAX_IDLE_TIME: Duration = Duration::from_millis(500);
 const MIN_STALL_TIME: Duration = Duration::from_secs(1);
 
 static INTERRUPTION: LazyLock<watch::Sender<bool>> = LazyLock::new(Default::default);
+
+/// For each signal number, the process that has last sent it to this agent.
+static SENDER_PIDS: [AtomicI32; 65] = [const { AtomicI32::new(0) }; _];
+
+/// Call it before [`watch_signals`], and only in an agent: Slurm can signal `respare run` alone.
+pub(crate) fn record_signal_senders(numbers: &[i32]) -> io::Result<()> {
+    for &number in numbers {
+        let sender_pid = &SENDER_PIDS[number as usize];
+        // SAFETY: the handler only stores an atomic. Without a sender, `si_pid` is another integer.
+        unsafe {
+            signal_hook_registry::register_sigaction(number, |information| {
+                sender_pid.store(information.si_pid(), Ordering::SeqCst)
+            })
+        }?;
+    }
+    Ok(())
+}
+
+fn is_last_sender_slurm(number: i32) -> bool {
+    let sender_pid = SENDER_PIDS[number as usize].load(Ordering::SeqCst);
+    std::fs::read(format!("/proc/{sender_pid}/comm")).is_ok_and(|name| name == b"slurmstepd\n")
+}
 
 /// Ends the agent of this process as SIGINT does where it is not forwarded.
 pub fn interrupt_agent() {
@@ -78,6 +101,8 @@ pub fn create_job_signal(number: i32, is_broadcast: bool, max_delay: Duration) -
         burst: last_signals
             .get(&number)
             .map_or(first_burst, |last| last.extend_burst(earliest_time)),
+        slurm_index: is_last_sender_slurm(number)
+            .then(|| JobSignal::compute_slurm_index(last_signals.get(&number), received_at)),
     };
     last_signals.insert(number, signal);
     signal
