@@ -280,12 +280,19 @@ pub struct ProgramEnding {
     pub has_finalized: bool,
     /// Whether the rank's wrapper still runs. A second report then has the wrapper's `exit_status`.
     pub is_status_pending: bool,
+    /// Whether a wrapper could not execute the program, which only this node may lack.
+    pub is_launch_failure: bool,
 }
 
 impl ProgramEnding {
     /// Returns the ending of a rank that has not finalized, and whose `exit_status` is known.
     pub fn from_exit_status(exit_status: u8) -> Self {
-        Self { exit_status, has_finalized: false, is_status_pending: false }
+        Self {
+            exit_status,
+            has_finalized: false,
+            is_status_pending: false,
+            is_launch_failure: false,
+        }
     }
 }
 
@@ -294,6 +301,10 @@ impl RankFailure {
     pub fn is_process_crash(&self) -> bool {
         self.kind == RankFailureKind::NotResumed
             || self.kind == RankFailureKind::Crashed && self.ending.is_some()
+    }
+
+    pub fn is_launch_failure(&self) -> bool {
+        self.ending.is_some_and(|ending| ending.is_launch_failure)
     }
 
     pub fn is_status_pending(&self) -> bool {

@@ -11,12 +11,18 @@ use crate::direct_signals::FORWARDED_SIGNALS;
 use crate::event_loop::ProcessInput;
 use crate::generation::Worker;
 use crate::program_end::find_abort_code;
-use crate::rank::Stage;
+use crate::rank::{RankProcess, Stage};
 
 /// A shell exits with this status if SIGKILL ended its command.
 const SHELL_STATUS_AFTER_SIGKILL: i32 = 128 + libc::SIGKILL;
 /// A shell or the dynamic loader exits with these if it cannot execute the program.
 const LAUNCH_FAILURE_STATUSES: [i32; 2] = [126, 127];
+
+/// Returns whether `process` has exited because it could not execute the program.
+pub(crate) fn is_launch_failure(process: &RankProcess) -> bool {
+    let code = process.exit_status.and_then(|status| status.code());
+    process.session.is_none() && code.is_some_and(|code| LAUNCH_FAILURE_STATUSES.contains(&code))
+}
 
 impl Worker {
     pub(crate) fn handle_process_end(&mut self, index: usize, input: &ProcessInput) {
@@ -83,11 +89,7 @@ impl Worker {
                 (RankFailureKind::Killed, "was killed by SIGKILL inside its wrapper".into())
             }
             // The program has run before, so this node lacks one of its files.
-            (Some(code), _)
-                if LAUNCH_FAILURE_STATUSES.contains(&code)
-                    && process.session.is_none()
-                    && self.plan.generation.0 > 0 =>
-            {
+            (Some(code), _) if is_launch_failure(process) && self.plan.resume.is_some() => {
                 rank.stage = Stage::Failed;
                 let fault =
                     format!("rank {} exited with status {code} before it started", rank.rank);

@@ -4,6 +4,7 @@ use respare_process_manager::SECONDARY_FAILURE_DELAY;
 use respare_types::ranks::{ProgramEnding, RankFailure, RankFailureKind};
 
 use crate::event_loop::TaskResult;
+use crate::exits::is_launch_failure;
 use crate::generation::Worker;
 use crate::rank::{LocalRank, RankProcess, Stage};
 use crate::restore::RestoreProgress;
@@ -32,6 +33,7 @@ impl Worker {
             has_finalized: rank.is_finalized(),
             is_status_pending: kind == RankFailureKind::Crashed
                 && rank.process.as_ref().is_some_and(|process| process.exit_status.is_none()),
+            is_launch_failure: rank.process.as_ref().is_some_and(is_launch_failure),
         };
         let failure = RankFailure { rank: rank.rank, kind, description, ending: Some(ending) };
         let failure = self.attribute_failure(failure);

@@ -9,7 +9,7 @@ use respare_types::{Generation, Incarnation, TransferId};
 use super::outages::is_failure_postponed;
 use super::signals::resolve_signaled_failure;
 use super::{ChangeTimer, Coordinator, View};
-use crate::entry::{AbortCause, Entry};
+use crate::entry::{AbortCause, Entry, FenceReason};
 use crate::message::RanksReport;
 use crate::state::{Phase, Repair, Stripe};
 use crate::{JobConfig, JobState};
@@ -231,6 +231,17 @@ impl Coordinator {
                 .all(|worker| self.get_report(worker).is_some_and(|report| report.probe == probe))
             {
                 return None;
+            }
+        }
+        if let Some(worker) = self.find_worker_without_program(state, &failure) {
+            // The other workers may yet fail in the same way.
+            let elapsed = self.recovery_timers.rank_failure.get_elapsed(generation, now);
+            if elapsed < state.config.failure_timeout {
+                return None;
+            }
+            let reason = FenceReason::FailingRanks(failure.clone());
+            if let Some(fence) = self.fence_live_worker(state, worker, reason) {
+                return Some(fence);
             }
         }
         if let Some(fence) = self.replace_suspect_worker(state, &failure) {

@@ -6,7 +6,7 @@ use respare_types::event::Role;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 
 use super::Coordinator;
-use super::recovery::get_rollback_budget;
+use super::recovery::{MAX_CRASH_COUNT, get_rollback_budget};
 use crate::JobState;
 use crate::entry::{Entry, FenceReason, Removal};
 
@@ -25,6 +25,22 @@ impl Coordinator {
             let worker = find_failing_worker(state, failure, self.has_healthy_spare(state))?;
             self.fence_live_worker(state, worker, FenceReason::FailingRanks(failure.clone()))
         })
+    }
+
+    /// Returns the node of a rank whose wrapper could not execute the program, unless that has also
+    /// happened on all other workers, or on the rank's previous node.
+    pub(super) fn find_worker_without_program(
+        &self,
+        state: &JobState,
+        failure: &RankFailure,
+    ) -> Option<Incarnation> {
+        let replaced_workers = &state.rank_failures.replaced_workers;
+        let mut failures = self.get_ranks_reports(state).map(|ranks| ranks?.failure.as_ref());
+        let is_suspect = failure.is_launch_failure()
+            && replaced_workers.len() < MAX_CRASH_COUNT as usize
+            && !replaced_workers.contains(&state.config.layout.get_worker_index(failure.rank))
+            && !failures.all(|other| other.is_some_and(RankFailure::is_launch_failure));
+        state.find_rank_worker(failure.rank).filter(|_| is_suspect)
     }
 
     /// Returns the entry that fences `incarnation`, if the job certainly survives that.
