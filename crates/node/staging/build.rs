@@ -15,6 +15,7 @@ const SOURCES: &[&str] = &[
     "preload/generated_code.c",
     "preload/identity.c",
     "preload/inline_calls.c",
+    "preload/lease.c",
     "preload/libc_entries.c",
     "preload/libraries.c",
     "preload/listings.c",

@@ -215,6 +215,7 @@ bool is_write_call(long number) {
 long call_with_append_record(long number, const long arguments[6], long (*call)(long number, const long arguments[6])) {
     int descriptor = arguments[0];
     if (descriptor == logged_descriptor) return call(number, arguments);
+    wait_for_lease();
     bool is_vector = number == SYS_writev || number == SYS_pwritev;
     struct iovec single_part = {(void *)arguments[1], arguments[2]}, *parts = is_vector ? (void *)arguments[1] : &single_part;
     int count = is_vector ? arguments[2] : 1;

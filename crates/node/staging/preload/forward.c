@@ -268,6 +268,7 @@ void read_descriptor_path(int descriptor, char *path) {
 /* Appends a ProgramPath. Returns 1 if the agent must see it, 0 if not, and -1 if it does not fit. */
 static int put_path(struct message *message, int directory, const char *path, bool is_change,
                     bool is_open, bool checks_temporary_files, bool is_code) {
+    if (is_change) wait_for_lease();
     char base[PATH_MAX];
     base[0] = 0;
     bool is_base_removed = false;

@@ -124,6 +124,8 @@ void protect_input(int descriptor, const char *path);
 void check_failed_change(int descriptor);
 /* The same for a write that has stored only some of its bytes, and may have left errno unchanged. */
 void check_short_write(int descriptor);
+/* Call it just before a change of a file; see lease.c. */
+void wait_for_lease(void);
 bool has_agent(void);
 const char *get_launch_directory(void);
 const char *get_output_directory(void);

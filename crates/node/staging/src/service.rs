@@ -180,6 +180,11 @@ impl OutputService {
         })
     }
 
+    /// Returns the abstract address through which the ranks reach this service.
+    pub fn get_socket_name(&self) -> &str {
+        &self.socket_name
+    }
+
     /// Discards unsaved output. Call it before any of `ranks` is launched or rolls back.
     pub fn start_generation(&mut self, plan: &GenerationPlan, ranks: Range<u32>) {
         (self.generation, self.is_resumed) = (plan.generation, plan.resume.is_some());

@@ -9,7 +9,7 @@ use std::process::ExitStatus;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use respare_net::{Accepted, Dialer, Service};
 use respare_process_manager::{ManagerFailure, ProcessManager};
@@ -27,6 +27,7 @@ use crate::descendants::kill_descendants;
 use crate::epoch::CutVote;
 use crate::generation::Worker;
 use crate::images::LaunchRuns;
+use crate::pause::STOP_DELAY_FACTOR;
 use crate::rank::RankProcess;
 use crate::{SharedShard, SupervisorConfig};
 
@@ -157,7 +158,10 @@ struct EventLoop {
     early_connections: VecDeque<Accepted>,
     /// Killed processes. They keep what they were lent until they are gone.
     dying_processes: Vec<RankProcess>,
+    /// No timeout applies to paused ranks.
     is_paused: bool,
+    /// When the ranks of the current pause are stopped, until they are.
+    stop_at: Option<Instant>,
 }
 
 pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiver<Input>) {
@@ -170,6 +174,7 @@ pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiv
         early_connections: VecDeque::new(),
         dying_processes: Vec::new(),
         is_paused: false,
+        stop_at: None,
     };
     loop {
         let input = tokio::select! {
@@ -225,10 +230,16 @@ impl EventLoop {
                 worker.request_rollback_after_pause();
                 worker.check_ranks();
             }
+            (Input::Tick, Some(worker)) => {
+                if self.stop_at.take_if(|time| Instant::now() >= *time).is_some() {
+                    worker.stop_ranks();
+                }
+            }
             (Input::SetPaused(is_paused), worker) => {
                 self.is_paused = is_paused;
-                let update = if is_paused { Worker::pause_ranks } else { Worker::end_pause };
-                worker.iter_mut().for_each(update);
+                let delay = STOP_DELAY_FACTOR * self.context.config.failure_timeout;
+                self.stop_at = is_paused.then(|| Instant::now() + delay);
+                worker.iter_mut().filter(|_| !is_paused).for_each(Worker::end_pause);
             }
             (Input::NetworkOutage, Some(worker)) if !self.is_paused => {
                 worker.repeat_disturbed_restore()

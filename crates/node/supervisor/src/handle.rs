@@ -13,7 +13,7 @@ use respare_types::ranks::{RankCommand, RankEvent};
 use tokio::sync::mpsc;
 
 use crate::event_loop::{Context, Input, InputSender, run_event_loop};
-use crate::lease::{LeaseRenewer, create_lease};
+use crate::lease::{self, LeaseRenewer, create_lease};
 use crate::output::spawn_output_service;
 use crate::{SharedShard, SupervisorConfig, connection};
 
@@ -63,10 +63,17 @@ impl Supervisor {
         let has_direct_termination = Arc::<AtomicBool>::default();
         let (lease_registry, lease_renewer) =
             create_lease(config.failure_timeout, crate::watchdog::get_tick_interval(&config));
+        let output = spawn_output_service(&config, inputs.clone())?;
+        // Staging rejects what a fenced rank writes anywhere else.
+        if !config.unprotected_directories.is_empty() {
+            let _guard = runtime.enter();
+            let name = [output.get_socket_name(), lease::SOCKET_SUFFIX].concat();
+            runtime.spawn(lease_registry.serve_processes(connection::bind_listener(&name)?));
+        }
         let context = Context {
             lease_registry,
             has_direct_termination: has_direct_termination.clone(),
-            output: spawn_output_service(&config, inputs.clone())?.into(),
+            output: output.into(),
             ram_directory: config.ram_directory.join(incarnation.to_string()),
             image_runtime: Default::default(),
             config,
@@ -101,8 +108,10 @@ impl Supervisor {
         self.has_direct_termination.load(Ordering::Relaxed) && !crate::is_termination_from_rank()
     }
 
-    /// Stops the ranks and their descendants, or ends that pause. A paused generation rolls back.
+    /// Ends the ranks' leases, or that pause. A long pause stops the ranks and their descendants, and
+    /// then needs a rollback.
     pub fn set_ranks_paused(&self, is_paused: bool) {
+        self.lease_renewer.withhold_leases(is_paused);
         self.inputs.send(Input::SetPaused(is_paused));
     }
 

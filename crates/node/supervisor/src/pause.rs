@@ -1,4 +1,4 @@
-//! Stops the ranks of a node that the job may have replaced, and then rolls them back.
+//! Stops the ranks of a node that stays cut off after their lease has ended, and then rolls them back.
 //!
 //! A program can observe SIGSTOP: a blocking `write` returns a short count, and a shell with job
 //! control stops waiting for its command. So nothing that a paused generation computes is saved.
@@ -9,8 +9,12 @@ use rustix::process::{Pid, Signal};
 use crate::descendants::{continue_process, signal_descendants};
 use crate::generation::Worker;
 
+/// In failure timeouts: how long only the lease holds the ranks. It covers the elections of an overloaded
+/// job. After a longer outage, TCP's backoff could delay MPI by more than a rollback costs.
+pub(crate) const STOP_DELAY_FACTOR: u32 = 5;
+
 impl Worker {
-    pub(crate) fn pause_ranks(&mut self) {
+    pub(crate) fn stop_ranks(&mut self) {
         self.checkpoints.was_paused |= !self.have_ranks_exited();
         let processes = self.ranks.iter().flat_map(|rank| &rank.process);
         let identities = processes.map(|process| process.identity).collect();
@@ -18,10 +22,10 @@ impl Worker {
         self.request_rollback_after_pause();
     }
 
-    /// All processes stay stopped until the rollback, except the ranks on whose copy the saved shard
+    /// Stopped processes stay so until the rollback, except the ranks on whose copy the saved shard
     /// may depend. Those never leave their cut.
     pub(crate) fn end_pause(&mut self) {
-        if self.is_shard_in_live_memory() {
+        if self.checkpoints.was_paused && self.is_shard_in_live_memory() {
             let indexes = (0..self.ranks.len()).filter(|&index| self.is_held_by_epoch(index));
             let processes = indexes.flat_map(|index| &self.ranks[index].process);
             let processes = processes.filter(|process| !process.is_gone());

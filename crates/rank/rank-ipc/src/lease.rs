@@ -39,6 +39,12 @@ impl Lease {
         self.deadline_nanoseconds.store(source.deadline_nanoseconds.load(Relaxed), Relaxed);
     }
 
+    /// Returns `None` if the agent grants no leases.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.deadline_nanoseconds.load(Relaxed)))
+            .filter(|deadline| !deadline.is_zero())
+    }
+
     #[inline]
     pub fn has_expired(&self, now: Duration) -> bool {
         (1..=now.as_nanos() as u64).contains(&self.deadline_nanoseconds.load(Relaxed))

@@ -15,11 +15,11 @@ def is_process_stopped(pid):
 
 
 def interrupt_quorum(job):
-    """Pauses two of the three voters until rank 0 is stopped, or for 4 failure timeouts."""
+    """Pauses two of the three voters until rank 0 is stopped, or for 12 failure timeouts."""
     agent_pids = {event["node"]: event["pid"] for event in job.read_events("node_started")}
     nodes = job.get_live_nodes("parity") + job.get_live_nodes("worker")[1:]
     rank_pid = next(event["pid"] for event in job.read_events("rank_started") if event["rank"] == 0)
-    deadline = time.monotonic() + 4
+    deadline = time.monotonic() + 12
     for node in nodes:
         os.killpg(agent_pids[node], signal.SIGSTOP)
     job.wait_until(lambda: is_process_stopped(rank_pid) or time.monotonic() > deadline)

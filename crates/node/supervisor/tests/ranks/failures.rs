@@ -19,6 +19,7 @@ pub fn list_trials() -> Vec<libtest_mimic::Trial> {
         signal_is_noticed_through_a_wrapper,
         stopped_rank_is_killed,
         ranks_that_were_paused_in_a_blocking_epoch_stay_in_their_cut,
+        short_pause_needs_no_rollback,
         hung_rank_reaches_the_step_timeout,
         hung_rank_that_ignores_a_rollback_is_relaunched,
         broken_channel_is_reported,
@@ -77,8 +78,8 @@ fn ranks_that_were_paused_in_a_blocking_epoch_stay_in_their_cut() {
     cluster.save_epoch(Background, 0);
     cluster.request_snapshots(Blocking, false, 5);
     let (shards, epoch) = (cluster.wait_for_snapshots(), cluster.epoch);
+    cluster.nodes.iter().for_each(|node| node.supervisor.set_ranks_paused(true));
     for (node, expected_shard) in cluster.nodes.iter_mut().zip(shards) {
-        node.supervisor.set_ranks_paused(true);
         assert_eq!(node.wait_for_failure().kind, Interrupted);
         node.supervisor.set_ranks_paused(false);
         node.supervisor.send(RankCommand::CommitSnapshot { epoch, stop_requested: false });
@@ -87,6 +88,17 @@ fn ranks_that_were_paused_in_a_blocking_epoch_stay_in_their_cut() {
     }
     // These ranks do not communicate, so they would never stall outside the cut.
     wait_for!(cluster.nodes[0], RankEvent::Stalled { .. } => ());
+}
+
+fn short_pause_needs_no_rollback() {
+    let mut cluster = Cluster::start(&["raw"], |_| {});
+    cluster.save_epoch(Background, 0);
+    for node in &cluster.nodes {
+        node.supervisor.set_ranks_paused(true);
+        node.supervisor.set_ranks_paused(false);
+    }
+    cluster.save_epoch(Background, 0);
+    cluster.stop_and_check_output();
 }
 
 fn hung_rank_reaches_the_step_timeout() {
