@@ -19,7 +19,8 @@ Agents record all members. The job counts as dead only if, in addition, fewer of
 at most one.
 
 Left: a job that has moved to nodes which joined after the seed's death. To the seed, that job looks exactly like a
-killed one, which the next job must be able to replace.
+killed one, which the next job must be able to replace. A node normally joins through a seed, so requiring all seeds after an unfinished job would nearly
+close the gap. It would also refuse the ordinary job that follows the crash of a seed, and the two runs share no file.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# A rank that returns from a pause writes to an unprotected directory (open)
+# A rank that returns from a pause writes to an unprotected directory
 
 ## Found by
 
@@ -14,14 +14,20 @@ Writes through an open descriptor go directly to the kernel.
 
 ## Fix
 
-None is possible from user space: a host can pause between any check and the system call that follows it. Only the file
-server could refuse the write, or staging, which such a directory is exempt from. A returning rank's RDMA traffic was
-not tried.
+In a job with an `--unprotected-directory`, the staging library checks [the lease](rank-lease.md) before each write to a file and each
+change of a path, in the rank and in its children.
+
+The first verdict was that no fix is possible, since a host can pause between a check and its system call. That is true of one call
+per thread, and not of all the calls until the rank's next send.
+
+Left: that call, what the host's page cache held, and writes through a mapping or an inline system call. Only the file server could
+refuse those. A returning rank's RDMA traffic was not tried.
 
 ## Cost
 
-None.
+In such a job, one more system call per write, and a round trip to the agent per 100 ms of writing. In any other, one refused
+connection per process.
 
 ## Test
 
-The case `returning-rank-writes-unprotected-directory`, which is expected to fail.
+The case `returning-rank-writes-unprotected-directory`.

@@ -16,7 +16,8 @@ Open MPI had started without an interface. Only a worker that had lost its leade
 
 A worker also repeats it if one of its network ports returns before its ranks have resumed.
 
-Left: the ports are read every 200 ms, so a shorter outage can be missed.
+The ports are read every 200 ms, so the agent also reads the kernel's notifications of a lost link or address. Counting every
+notification was rejected, since each IPv6 router advertisement causes one.
 
 ## Cost
 
@@ -24,4 +25,4 @@ Such a restore is repeated even if MPI does not use that port.
 
 ## Test
 
-The case `short-outage-during-restore-hangs-job`.
+The case `short-outage-during-restore-hangs-job`, and `privileged_loss_that_has_ended_is_reported_once` for the notifications.

@@ -15,12 +15,13 @@ command's status, 127 for `env`, although a spare is idle.
 
 ## Fix
 
-Open; no fix has been attempted. A program that all nodes lack must still end the job promptly.
+Before the first epoch, the coordinator compares the workers. If all report that status, the job ends with it at once. Otherwise
+it waits one failure timeout for the others, and replaces the worker. A failure that follows the rank to its next node is the program's.
 
 ## Cost
 
-None.
+If only some ranks' command is missing, as in one section of the colon form, the job ends after one replacement.
 
 ## Test
 
-The case `worker-without-wrapped-program-ends-job`, which is expected to fail.
+The case `worker-without-wrapped-program-ends-job`.

@@ -52,3 +52,8 @@ error. The message blamed `pidfd_getfd`, and that was the first guess. The cause
 in Debian's 6.1.197 and in 7.3: `SO_ATTACH_FILTER` on a TCP socket needs a privilege. Every other test of the
 fence runs as root. Where the call fails, the preloaded library now checks the peer's address in `accept`, and
 closes the connection before MPI sees it. The old rank's `connect` succeeds, but nothing is delivered.
+
+## A filter that is too large
+
+A job with over 512 addresses lists its former hosts, and the kernel refuses about 1,000 of those. Ranges would not shorten the list, since each host has a
+link-local IPv6 address. Such a job now uses the check in `accept`, which has no limit. The test has 2,048 current and 8,000 former addresses.

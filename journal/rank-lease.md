@@ -32,12 +32,24 @@ The best runs differ by at most 15 ns, and the load moves a run by more.
 | `MPI_Irecv`, `MPI_Send`, `MPI_Wait`, per call | 81, 82, 77, 81 | 78, 79, 79, 97 |
 
 ## Overload and outages
-A false expiry puts the ranks to sleep, which gives their agent the CPU. The lease does not depend on a leader or on the file system, so an outage
-does not end it: a live agent stops its ranks itself.
+A false expiry puts the ranks to sleep, which gives their agent the CPU.
+
+At first the lease did not depend on a leader: an agent that had heard none for a failure timeout sent SIGSTOP, which needs a rollback. With 1,000 ranks on a
+host with a load of 150 from other work, three rollbacks without a fence aborted the first three epochs. Now that agent ends the lease, and sends
+SIGSTOP only 5 timeouts later. Without SIGSTOP at all, MPI's TCP connections could back off for as long again as the outage, and the ranks would poll throughout.
+Test: `short_pause_needs_no_rollback`.
 
 That stop had a gap. If it met the commit of a blocking epoch, all processes were continued for the copy, and ran until the rollback. Now only the ranks that
 are still in the cut are continued, and none is released from it. Test: `ranks_that_were_paused_in_a_blocking_epoch_stay_in_their_cut`.
 
+## Changes of files
+| Option | Verdict |
+|---|---|
+| A timer in the rank that sends it a signal | SIGCONT discards a pending SIGSTOP, a handler interrupts the program's calls, and SIGKILL would cost a suspended job all its ranks. |
+| Read the control block in `write` | The rank's children have none. |
+| A request to the output service | Its one thread can block on the shared file system. |
+| **A request to the supervisor, valid for 100 ms** | Chosen. Only a job with unprotected directories listens. |
+
 ## Limits
-A rank runs until its next such call, and its child processes are not suspended, so `returning-rank-writes-unprotected-directory` stays open. An agent that
-returns from a pause into a partition renews the lease until it notices that it is cut off. A backward step of the clock during a pause extends the lease.
+A rank runs until its next such call. An agent that returns from a pause into a partition renews the lease until it notices that it is cut off.
+A backward step of the clock during a pause extends the lease.

@@ -119,3 +119,10 @@ checks that no epoch is aborted first. The case now takes 8 s instead of 35 to 3
 `signal-deduplication-depends-on-clocks` expects one signal if two agents get it 2.5 s apart, and two if they get it 1.5 s apart.
 A signal carries no identifier, and both have the same sender, so only the delay differs, and the wrong way round. No rule
 gives both answers. `respare stop --signal` and a signal to `respare run` alone have one receiver, and are exact.
+
+That holds for this case's sender. Strictly, a rule that merges the later copy and separates the earlier one passes the case, but it is wrong
+for the commonest broadcasts. The mistake was to generalize: a signal does carry its sender, and slurmstepd signals all agents of a job. So an
+agent numbers the signals that it gets from a process of that name, and the n-th one of each agent within a minute is the same signal.
+That is the late copy which a job meets in practice, behind an unresponsive node. Test: `slurm-late-signal-copy-counts-twice`.
+Left: where Slurm signals the ranks too, those of the late node get the forwarded signal and then their own; and with `scancel --full`, a
+late copy is matched only if an agent's signal, and not the launcher's, reached the log first.

@@ -25,4 +25,7 @@ job.process.send_signal(signal.SIGINT)
 job.process.wait(60)
 print(f"expected 3 saved epochs, no abort and no fence; got save_seconds={save_seconds} abort_reasons={abort_reasons} "
       f"fenced_count={fenced_count} peak_tcp_page_count={peak_page_count}")
+for name in ("coordinator_elected", "rank_lost", "node_fenced", "outage_detected", "epoch_saved"):
+    print(*job.read_events(name)[:8], sep="\n")
+print(*(line for line in job.stderr_path.read_text().splitlines() if " wait" in line), sep="\n")
 sys.exit(0 if len(save_seconds) >= 3 and not abort_reasons and not fenced_count else 1)
