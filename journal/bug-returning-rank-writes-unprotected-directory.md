@@ -20,8 +20,8 @@ change of a path, in the rank and in its children.
 The first verdict was that no fix is possible, since a host can pause between a check and its system call. That is true of one call
 per thread, and not of all the calls until the rank's next send.
 
-Left: that call, what the host's page cache held, and writes through a mapping or an inline system call. Only the file server could
-refuse those. A returning rank's RDMA traffic was not tried.
+Left: that call, what the host's page cache held, and writes that the library does not replace: through a mapping, `pwritev2`,
+`copy_file_range` or an inline system call. Only the file server could refuse them all. A returning rank's RDMA traffic was not tried.
 
 ## Cost
 

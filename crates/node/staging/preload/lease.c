@@ -37,8 +37,10 @@ static bool request_lease(void) {
     uint64_t times[2];
     bool is_granted = is_connected && TEMP_FAILURE_RETRY(call_unstaged(SYS_read, connection, times, sizeof times)) == sizeof times;
     call_unstaged(SYS_close, connection);
-    if (is_granted) granted_at = times[0], deadline = times[1];
-    return is_granted;
+    if (!is_granted) return false;
+    granted_at = times[0];
+    deadline = times[1];
+    return true;
 }
 
 static bool is_lease_valid(void) {

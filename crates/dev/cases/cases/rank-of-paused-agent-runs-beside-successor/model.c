@@ -4,6 +4,7 @@
 #include <respare.h>
 #include <signal.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include "unmodified.h"
 
@@ -19,7 +20,8 @@ int main(int argc, char **argv) {
     REQUIRE(!is_variant("regions") || respare_checkpoint(step) == 0);
     for (struct stat status; fstat(file, &status) == 0 && status.st_nlink; poll(NULL, 0, 2)) {
         REQUIRE((is_variant("checkpoint") ? respare_checkpoint(step++) : MPI_Barrier(MPI_COMM_WORLD)) == 0);
-        REQUIRE(write(file, getenv("RESPARE_GENERATION"), 1) == 1);
+        /* `write` would wait for the lease itself, and hide a call that does not. */
+        REQUIRE(pwritev2(file, &(struct iovec){getenv("RESPARE_GENERATION"), 1}, 1, -1, 0) == 1);
     }
     REQUIRE(is_variant("image") || respare_finalize() == 0);
     return MPI_Finalize();
