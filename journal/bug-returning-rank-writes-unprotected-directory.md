@@ -14,8 +14,8 @@ Writes through an open descriptor go directly to the kernel.
 
 ## Fix
 
-In a job with an `--unprotected-directory`, the staging library checks [the lease](rank-lease.md) before each write to a file and each
-change of a path, in the rank and in its children.
+In a job with an `--unprotected-directory`, the staging library checks [the lease](rank-lease.md) before each write to a file there, and each
+truncation or change of a path, in the rank and in its children.
 
 The first verdict was that no fix is possible, since a host can pause between a check and its system call. That is true of one call
 per thread, and not of all the calls until the rank's next send.
@@ -25,7 +25,7 @@ Left: that call, what the host's page cache held, and writes that the library do
 
 ## Cost
 
-In such a job, one more system call per write, and a round trip to the agent per 100 ms of writing. In any other, one refused
+In such a job, up to two more system calls per write, and a round trip to the agent per 100 ms of writing. In any other, one refused
 connection per process.
 
 ## Test

@@ -176,7 +176,7 @@ static bool is_temporary(const char *path) {
     return is_inside(path, "/tmp") || is_inside(path, "/var/tmp") || is_inside(path, temporary_directory);
 }
 
-static bool is_unprotected(const char *path) {
+bool is_unprotected(const char *path) {
     for (const char *entry = unprotected_directories; *entry; entry += *entry == ':') {
         size_t length = strcspn(entry, ":");
         if (has_ancestor(path, entry, length)) return true;
@@ -268,7 +268,7 @@ void read_descriptor_path(int descriptor, char *path) {
 /* Appends a ProgramPath. Returns 1 if the agent must see it, 0 if not, and -1 if it does not fit. */
 static int put_path(struct message *message, int directory, const char *path, bool is_change,
                     bool is_open, bool checks_temporary_files, bool is_code) {
-    if (is_change) wait_for_lease();
+    if (is_change && !is_open) wait_for_lease();
     char base[PATH_MAX];
     base[0] = 0;
     bool is_base_removed = false;
@@ -554,6 +554,7 @@ enum forward_result forward_call(struct message *message, const char **path, enu
         if (!respare_staging_ignores_memory_files && redirect_input(message, path, kind, directory, flags))
             return FORWARD_PROCEED;
     }
+    if (kind == CALL_OPEN && flags & O_TRUNC) wait_for_lease();
     message->is_input = message->has_times = false;
     message->link_count = 0;
     message->staged_id = (struct file_id){0};

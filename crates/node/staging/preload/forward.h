@@ -126,6 +126,9 @@ void check_failed_change(int descriptor);
 void check_short_write(int descriptor);
 /* Call it just before a change of a file; see lease.c. */
 void wait_for_lease(void);
+/* The same, if `descriptor` refers to a file in an unprotected directory. */
+void wait_for_write_lease(int descriptor);
+bool is_unprotected(const char *path);
 bool has_agent(void);
 const char *get_launch_directory(void);
 const char *get_output_directory(void);

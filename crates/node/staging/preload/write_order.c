@@ -107,5 +107,5 @@ void report_write(int descriptor, uint64_t start, uint64_t end, bool can_append)
     int saved_errno = errno;
     if (has_agent()) report_change(descriptor, start, end, can_append);
     errno = saved_errno;
-    wait_for_lease();
+    wait_for_write_lease(descriptor);
 }

@@ -3,11 +3,12 @@
 //! They are outside the output directory and never change the workload's correct output.
 
 use std::fs::{self, OpenOptions};
-use std::io::Write;
+use std::io::IoSlice;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use rustix::io::{ReadWriteFlags, pwritev2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -115,8 +116,12 @@ impl ControlDirectory {
     }
 
     pub fn append_trace(&self, record: &TraceRecord) -> Result<()> {
-        let mut file = OpenOptions::new().create(true).append(true).open(self.get_trace_path())?;
-        Ok(file.write_all((serde_json::to_string(record)? + "\n").as_bytes())?)
+        let file = OpenOptions::new().create(true).append(true).open(self.get_trace_path())?;
+        let line = serde_json::to_string(record)? + "\n";
+        // Unlike `write`, this does not wait for the lease, so a fenced rank goes on to its staged files.
+        let parts = [IoSlice::new(line.as_bytes())];
+        ensure!(pwritev2(file, &parts, u64::MAX, ReadWriteFlags::empty())? == line.len());
+        Ok(())
     }
 
     /// Returns the complete records of all ranks.
