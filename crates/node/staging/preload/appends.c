@@ -1,6 +1,7 @@
 /* Records what this process appends to an unstaged file, and what it overwrites in one that the job has not created, so
  * that an undo can spare what other processes have written. src/append_log.rs creates and reads the logs. */
 #include "appends.h"
+#include "filter.h"
 #include "wrap.h"
 
 #include <dirent.h>
@@ -51,12 +52,31 @@ static bool format_link_path(int descriptor, char path[PATH_MAX]) {
     return format_entry_path(name, path);
 }
 
-__attribute__((noinline)) void detect_overwrite_logs(void) {
-    int saved_errno = errno;
+/* Returns whether the directory of the links has the entry `name`, or with an empty `name` whether it exists. */
+__attribute__((noinline)) static bool has_entry(text name) {
     char path[PATH_MAX];
-    if (!has_overwrite_logs && has_agent() && format_entry_path("overwrites", path) &&
-        call_unstaged(SYS_faccessat, AT_FDCWD, path, F_OK) == 0)
-        has_overwrite_logs = true;
+    return format_entry_path(name, path) && call_unstaged(SYS_faccessat, AT_FDCWD, path, F_OK) == 0;
+}
+
+static void detect_overwrite_logs(void) {
+    if (!has_overwrite_logs && has_agent() && has_entry("overwrites")) has_overwrite_logs = true;
+}
+
+__attribute__((noinline)) static bool is_unstaged_file(int descriptor) {
+    char path[PATH_MAX];
+    struct stat status;
+    return format_link_path(descriptor, path) && call_unstaged(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode);
+}
+
+/* The file can get its first log at a later cut, so this does not look for the link. */
+void prepare_write_records(int descriptor, int flags) {
+    if (descriptor < 0 || !(flags & O_ACCMODE) || !has_agent()) return;
+    int saved_errno = errno;
+    bool is_update = !(flags & (O_TRUNC | O_EXCL));
+    if (is_update) detect_overwrite_logs();
+    if ((flags & O_APPEND ? flags & O_TRUNC || has_entry("") : is_update && (has_overwrite_logs || is_verify_run())) &&
+        is_unstaged_file(descriptor))
+        trap_inline_writes();
     errno = saved_errno;
 }
 
@@ -218,20 +238,27 @@ long call_with_append_record(long number, const long arguments[6], long (*call)(
     bool is_vector = number == SYS_writev || number == SYS_pwritev;
     struct iovec single_part = {(void *)arguments[1], arguments[2]}, *parts = is_vector ? (void *)arguments[1] : &single_part;
     int count = is_vector ? arguments[2] : 1;
-    struct append append = start_append(descriptor, parts, count);
+    bool is_sequential = number == SYS_write || number == SYS_writev, needs_offset = has_overwrite_logs || is_verify_run();
+    int64_t offset = !is_sequential ? arguments[3] : needs_offset ? read_offset(descriptor) : APPEND_OFFSET;
+    struct append append = start_write(descriptor, offset, parts, count);
     uint64_t byte_count = 0;
     for (int index = 0; append.is_recorded && index < count; index++) byte_count += parts[index].iov_len;
     long result = append.is_fenced ? (long)byte_count : call(number, arguments);
     int saved_errno = errno;
-    finish_append(append, descriptor, (uint64_t)result == byte_count);
+    /* Another thread or process can have moved the offset. */
+    bool is_displaced = append.is_recorded && is_sequential && read_offset(descriptor) != offset + result &&
+                        !(call_unstaged(SYS_fcntl, descriptor, F_GETFL) & O_APPEND);
+    finish_append(append, descriptor, (uint64_t)result == byte_count && !is_displaced);
     errno = saved_errno;
     return result;
 }
 
-/* No record would follow once O_APPEND is cleared. */
+/* No record would follow once O_APPEND is cleared, and a cut starts a log once it is set. */
 void check_new_status_flags(int descriptor, int flags) {
     int saved_errno = errno;
-    if (call_unstaged(SYS_fcntl, descriptor, F_GETFL) & ~flags & O_APPEND) invalidate_append_log(descriptor);
+    int old_flags = call_unstaged(SYS_fcntl, descriptor, F_GETFL);
+    if (old_flags & ~flags & O_APPEND) invalidate_append_log(descriptor);
+    if (~old_flags & flags & O_APPEND && has_agent() && is_unstaged_file(descriptor)) trap_inline_writes();
     errno = saved_errno;
 }
 

@@ -11,12 +11,14 @@
 struct append start_write(int descriptor, int64_t offset, const struct iovec *parts, int count);
 /* Call it once, at the start of the process. */
 void start_append_records(void);
-/* Call it after an existing file was opened for writing without O_TRUNC. */
-void detect_overwrite_logs(void);
+/* Call it after an open with `flags` has returned `descriptor`. */
+void prepare_write_records(int descriptor, int flags);
 /* Call the first after `descriptor` was created as a duplicate, and the second before it is closed. */
 void record_duplicate(int descriptor);
 void record_close(int descriptor);
 
+/* Defined in writes.c. Returns -1 for a pipe or socket. */
+int64_t read_offset(int descriptor);
 /* The descriptor of the write that writes.c has passed to glibc on this thread, or -1. */
 extern __thread int logged_descriptor __attribute__((tls_model("initial-exec")));
 /* Returns whether `number` is SYS_write, SYS_writev, SYS_pwrite64 or SYS_pwritev. */

@@ -234,8 +234,21 @@ void check_loaded_sites(void) {
 
 void restore_site_filters(void) {
     record_status(install_site_filters(sites, installed_site_count, TRAP_READING_CALLS));
+    install_range_filters(TRAP_PATH_CALLS);
+    if (traps_inline_writes && !has_write_filter()) record_status(install_write_filter());
     check_status();
-    restore_range_filters();
+}
+
+/* The kernel is asked, because the child of `vfork` shares `traps_inline_writes` but not its filters. */
+void trap_inline_writes(void) {
+    if (is_lower_half() || has_write_filter()) return;
+    respare_staging_call_count++;
+    traps_inline_writes = true;
+    record_status(install_site_filters(sites, installed_site_count, TRAP_WRITING_CALLS));
+    install_range_filters(TRAP_WRITING_CALLS);
+    record_status(install_write_filter());
+    respare_staging_call_count--;
+    check_status();
 }
 
 #endif

@@ -74,6 +74,15 @@ static const uint32_t READING_CALLS[] = {
 };
 /* The calls of the last line concern no path. */
 enum { READING_CALL_COUNT = sizeof READING_CALLS / sizeof *READING_CALLS, PATH_CALL_COUNT = READING_CALL_COUNT - 2 };
+/* Inline code makes these unseen until `trap_inline_writes` is called. */
+static const uint32_t WRITING_CALLS[] = {SYS_write,    SYS_writev,   SYS_pwrite64,       SYS_pwritev,
+                                         SYS_pwritev2, SYS_sendfile, SYS_copy_file_range};
+enum { WRITING_CALL_COUNT = sizeof WRITING_CALLS / sizeof *WRITING_CALLS };
+/* The write filter makes a write to this invalid descriptor succeed. */
+enum { PROBE_DESCRIPTOR = -FILTER_SIGNAL_CODE };
+
+_Atomic bool traps_inline_writes;
+
 /* The upper 32 bits of the addresses at which the kernel loads a position-independent executable that
  * has a loader: from ELF_ET_DYN_BASE on, with up to 32 random bits of the page number. Its code runs
  * only after the handler is installed. The loader, libc and static executables lie elsewhere. */
@@ -121,6 +130,8 @@ bool is_filtered_call(long number) {
         if (rule->number == number) return !is_lower_half();
     for (int index = 0; index < PATH_CALL_COUNT; index++)
         if (READING_CALLS[index] == number) return !is_lower_half();
+    for (int index = 0; traps_inline_writes && index < WRITING_CALL_COUNT; index++)
+        if (WRITING_CALLS[index] == number) return true;
     return false;
 }
 
@@ -215,6 +226,17 @@ static struct sock_filter *emit_path_test(struct sock_filter *end) {
     return end;
 }
 
+/* Allows a call, unless it is one of `calls`, or a write that must be trapped. */
+static struct sock_filter *emit_call_test(struct sock_filter *end, enum trapped_calls calls) {
+    struct sock_filter *write_tests = end;
+    int write_test_count = traps_inline_writes ? WRITING_CALL_COUNT : 0;
+    for (int index = 0; index < write_test_count; index++) BRANCH(BPF_JEQ, WRITING_CALLS[index], 0, 0);
+    if (calls == TRAP_WRITING_CALLS) RETURN(SECCOMP_RET_ALLOW);
+    else end = calls == TRAP_PATH_CALLS ? emit_path_test(end) : emit_reading_test(end);
+    for (struct sock_filter *test = write_tests; test < write_tests + write_test_count; test++) test->jt = end - test - 1;
+    return end;
+}
+
 /* Allows a call that carries PASS_MARK. */
 static struct sock_filter *emit_mark_test(struct sock_filter *end) {
     LOAD(NUMBER_OFFSET);
@@ -281,11 +303,36 @@ _Static_assert(RULE_COUNT * MAX_RULE_LENGTH <= UINT8_MAX, "a conditional jump mu
 
 long install_filter(void) {
     /* Only an inherited filter makes this call with an invalid pointer succeed. */
-    if (call_kernel(SYS_rt_sigaction, (long[6]){SIGSYS, 1, 0, sizeof(uint64_t)}) == 0) return 0;
+    if (call_kernel(SYS_rt_sigaction, (long[6]){SIGSYS, 1, 0, sizeof(uint64_t)}) == 0) {
+        traps_inline_writes = has_write_filter();
+        return 0;
+    }
     struct sock_filter instructions[RULE_COUNT * MAX_RULE_LENGTH + MAX_OTHER_LENGTH];
     struct sock_fprog program = {emit_program(instructions) - instructions, instructions};
     return call_kernel(SYS_prctl, (long[6]){PR_SET_NO_NEW_PRIVS, 1})
         ?: call_kernel(SYS_seccomp, (long[6]){SECCOMP_SET_MODE_FILTER, KEEP_SPECULATION_FLAG, (long)&program});
+}
+
+/* Installs the filter from `instructions` up to `end` for all threads. */
+static long add_filter(struct sock_filter *instructions, const struct sock_filter *end) {
+    struct sock_fprog program = {end - instructions, instructions};
+    long status = call_through_filter(SYS_seccomp, (long[6]){SECCOMP_SET_MODE_FILTER,
+                                      SECCOMP_FILTER_FLAG_TSYNC | KEEP_SPECULATION_FLAG, (long)&program});
+    /* A positive status is a thread that has a filter of its own. */
+    return status > 0 ? -EBUSY : status;
+}
+
+bool has_write_filter(void) { return call_through_filter(SYS_writev, (long[6]){PROBE_DESCRIPTOR}) == 0; }
+
+long install_write_filter(void) {
+    enum { MAX_LENGTH = 32 };
+    struct sock_filter instructions[MAX_LENGTH], *end = instructions;
+    LOAD(NUMBER_OFFSET);
+    end = emit_call_test(end, TRAP_WRITING_CALLS);
+    LOAD(LOW_OFFSET(0));
+    BRANCH(BPF_JEQ, PROBE_DESCRIPTOR, 0, 1);
+    RETURN(SECCOMP_RET_ERRNO);
+    return add_filter(instructions, emit_executable_decision(emit_mark_test(end)));
 }
 
 enum { MAX_GROUP_LENGTH = 248, MAX_GROUP_COUNT = 15 };
@@ -322,17 +369,14 @@ long install_site_filters(const struct site *sites, unsigned count, enum trapped
     for (const struct site *sites_end = sites + count; sites < sites_end && status == 0;) {
         struct sock_filter *instructions = (void *)address, *end = instructions;
         LOAD(NUMBER_OFFSET);
-        end = emit_mark_test(calls == TRAP_PATH_CALLS ? emit_path_test(end) : emit_reading_test(end));
+        end = emit_mark_test(emit_call_test(end, calls));
         for (int index = 0; index < MAX_GROUP_COUNT && sites < sites_end; index++)
             end = emit_site_group(end, &sites, sites_end);
         RETURN(SECCOMP_RET_ALLOW);
-        struct sock_fprog program = {end - instructions, instructions};
-        status = call_through_filter(SYS_seccomp, (long[6]){SECCOMP_SET_MODE_FILTER,
-                                     SECCOMP_FILTER_FLAG_TSYNC | KEEP_SPECULATION_FLAG, (long)&program});
+        status = add_filter(instructions, end);
     }
     call_kernel(SYS_munmap, (long[6]){address, size});
-    /* A positive status is a thread that has a filter of its own. */
-    return status > 0 ? -EBUSY : status;
+    return status;
 }
 
 #endif

@@ -18,7 +18,7 @@ struct site {
     uint64_t first, last;
 };
 
-enum trapped_calls { TRAP_PATH_CALLS, TRAP_READING_CALLS };
+enum trapped_calls { TRAP_PATH_CALLS, TRAP_READING_CALLS, TRAP_WRITING_CALLS };
 
 /* The kernel's `struct sigaction`. */
 struct kernel_action {
@@ -34,6 +34,12 @@ struct kernel_action {
 long install_filter(void);
 /* Likewise adds filters that trap the inline reads at `sites`, for all threads. */
 long install_site_filters(const struct site *sites, unsigned count, enum trapped_calls calls);
+/* Whether each such filter also traps writes. */
+extern _Atomic bool traps_inline_writes;
+/* Likewise adds the filter that traps the writes of a position-independent executable. */
+long install_write_filter(void);
+/* Returns whether this process has installed or inherited that filter. */
+bool has_write_filter(void);
 /* Returns whether code at `address` needs no such filter. */
 bool is_decided_by_first_filter(uint64_t address);
 /* Returns whether the filter examines the system call `number` for this copy of the library. */
@@ -65,7 +71,7 @@ long check_memory_call(long number, const long arguments[6], long result);
 int enter_mprotect(void *address, size_t size, int protection);
 /* Traps the lookups of glibc's functions that have no exported entry, such as the one below `nftw`. */
 void trap_libc_code(void);
-void restore_range_filters(void);
+void install_range_filters(enum trapped_calls calls);
 /* Keeps the program of the next `execve` out of the trapped ranges. Returns the previous personality. */
 long select_address_layout(bool is_ldconfig);
 
@@ -76,6 +82,8 @@ void check_initial_sites(void);
 void check_loaded_sites(void);
 /* Installs the filters of an image in the process that has restored it. */
 void restore_site_filters(void);
+/* From now on, traps the writes of all inline code, in this process and in its later children. */
+void trap_inline_writes(void);
 
 /* Defined in libc_entries.c. */
 void redirect_libc_entries(void);
@@ -91,6 +99,7 @@ bool write_jump(int memory, const void *code, const void *target);
 #define unblock_filter_signal() (void)0
 #define check_loaded_sites() (void)0
 #define restore_site_filters() (void)0
+#define trap_inline_writes() (void)0
 #define check_memory_call(number, arguments, result) (result)
 #define trap_libc_code() (void)0
 #endif

@@ -57,14 +57,14 @@ static void check_range_status(long status) {
 }
 
 /* The filter sees the address that follows an instruction, and `end` can have another upper half. */
-static void install_range_filter(uint64_t start, uint64_t end) {
-    check_range_status(install_site_filters((struct site[]){{start + 1, end - 1}, {end, end}}, 2, TRAP_PATH_CALLS));
+static void install_range_filter(uint64_t start, uint64_t end, enum trapped_calls calls) {
+    check_range_status(install_site_filters((struct site[]){{start + 1, end - 1}, {end, end}}, 2, calls));
 }
 
 static void add_trapped_range(uint64_t start, uint64_t end) {
     /* An image must hold the range of each filter. */
     respare_staging_call_count++;
-    install_range_filter(start, end);
+    install_range_filter(start, end, TRAP_PATH_CALLS);
     if (!append_range(&trapped_ranges, start, end)) check_range_status(-ENOMEM);
     respare_staging_call_count--;
 }
@@ -152,8 +152,8 @@ void trap_libc_code(void) {
     }
 }
 
-void restore_range_filters(void) {
-    FOR_EACH_RANGE(range, &trapped_ranges) install_range_filter(range->start, range->end);
+void install_range_filters(enum trapped_calls calls) {
+    FOR_EACH_RANGE(range, &trapped_ranges) install_range_filter(range->start, range->end, calls);
 }
 
 /* Without randomization, the next loader lies at the top of the mappings, where no process has other code.

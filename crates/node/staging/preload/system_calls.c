@@ -100,6 +100,7 @@ __attribute__((noinline)) static long stage_path(struct call call, int path_inde
     if (returns_descriptor(call.number)) {
         keep_identity(result, path != original_path, message.staged_id);
         if (message.is_input) protect_input(result, path);
+        prepare_write_records(result, flags);
         if (call.caller == CALLER_INLINE && result >= 0 && !is_read(kind, flags)) invalidate_append_log(result);
     }
     return result;

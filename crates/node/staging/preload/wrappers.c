@@ -25,7 +25,7 @@
     keep_identity(descriptor, path != original_path, message.staged_id);                           \
     if (message.is_input) protect_input(descriptor, path);                                         \
     watch_reads(descriptor, path != original_path && !((flags) & (O_TRUNC | O_EXCL)));             \
-    if ((flags) & O_ACCMODE && !((flags) & (O_TRUNC | O_EXCL))) detect_overwrite_logs();           \
+    prepare_write_records(descriptor, flags);                                                      \
     return result
 
 #define WRAP_OPEN(name, parameters, arguments, directory)                                          \

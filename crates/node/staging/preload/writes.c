@@ -80,8 +80,7 @@ __attribute__((noinline)) static void log_range(int descriptor, uint64_t start, 
     note_unlogged_writes();
 }
 
-/* Returns -1 for a pipe or socket. */
-static int64_t read_offset(int descriptor) {
+int64_t read_offset(int descriptor) {
     int saved_errno = errno;
     int64_t offset = syscall(SYS_lseek, descriptor, 0L, SEEK_CUR);
     errno = saved_errno;
@@ -235,8 +234,9 @@ void log_system_call(long number, const long *arguments) {
                      (number == SYS_fallocate && (int)arguments[1] & ~FALLOC_FL_KEEP_SIZE) ||
                      (number == SYS_ioctl && is_clone_request(arguments[1]));
     if (is_change) log_range(arguments[number == SYS_splice ? 2 : 0], 0, FILE_END);
-    if (is_change || number == SYS_fallocate || number == SYS_pwritev2)
-        invalidate_append_log(arguments[number == SYS_splice ? 2 : 0]);
+    if (is_change || number == SYS_fallocate || number == SYS_pwritev2 || number == SYS_sendfile ||
+        number == SYS_copy_file_range)
+        invalidate_append_log(arguments[number == SYS_splice || number == SYS_copy_file_range ? 2 : 0]);
     if (number == SYS_fcntl && arguments[1] == F_SETFL) check_new_status_flags(arguments[0], arguments[2]);
     if (number == SYS_mmap) log_mapping(arguments[3], arguments[4]);
     if (number == SYS_truncate || number == SYS_clone) note_unlogged_writes();

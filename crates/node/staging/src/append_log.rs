@@ -6,7 +6,8 @@
 //! cut. Each record is a [`RecordHeader`] and its bytes. A write without `O_APPEND` has a record too, if the
 //! job has not created the file.
 //!
-//! A process can write without glibc, so the logs count only with evidence that none has:
+//! Once a process has opened such a file, the kernel traps its inline writes, which are recorded too. The
+//! loader and an early constructor still write unseen, so the logs count only with evidence that none has:
 //!
 //! - Each process that has opened the file has recorded a write, or has closed all its descriptors of it.
 //! - An append moves the offset of its descriptor, which another process's does not. So each recorded offset

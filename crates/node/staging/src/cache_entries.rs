@@ -4,9 +4,9 @@
 //! followed. If they all precede the resumed epoch, the file already has that epoch's state, apart from
 //! what other processes have written. Neither the undo log nor an image then overwrites it.
 //!
-//! Any other temporary file without a usable `inode_history` is spared only if it is older than the job and
-//! another process has changed its length. For this, a cut leaves a marker with the file's revision, which
-//! the job's next change removes.
+//! Any other temporary file without a usable `inode_history` is spared only if another process has changed it
+//! and the job has not. For this, a cut leaves a marker with the file's revision, which the job's next
+//! change removes.
 //!
 //! A file to which both the job and another process have only appended loses just the job's appends.
 
@@ -79,12 +79,13 @@ pub fn remove_revision(entry_path: &Path) -> io::Result<()> {
     }
 }
 
-/// Returns whether the length of `path` has changed since the cut of `epoch`, but not through the job.
+/// Returns whether `path` has changed since the cut of `epoch`, but not through the job.
 pub fn has_only_foreign_changes(entry_path: &Path, path: &Path, epoch: Epoch) -> bool {
     let compare_revision = || {
         let value = get_revision_path(entry_path).read_link().ok()?;
         let (last_epoch, revision) = value.to_str()?.split_once(' ')?;
-        let is_changed = Revision::parse(revision)?.length != path.symlink_metadata().ok()?.len();
+        let is_changed =
+            Revision::parse(revision)? != Revision::from_metadata(&path.symlink_metadata().ok()?);
         Some(is_changed && Epoch(last_epoch.parse().ok()?) < epoch)
     };
     compare_revision() == Some(true) && !get_epochs_path(entry_path).exists()

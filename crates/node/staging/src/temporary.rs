@@ -43,7 +43,7 @@ const LAST_EPOCH: Epoch = Epoch(u64::MAX);
 struct Change {
     /// Whether the path did not exist before the rank's first change.
     is_new: bool,
-    /// Whether a process has opened it since it has a history, and so records what it overwrites.
+    /// Whether a process has opened it since it has a history, so that its overwrites need a log.
     logs_overwrites: bool,
     has_undo_entry: bool,
     /// The last epoch that `cache_entries` has for it.
@@ -90,6 +90,8 @@ pub struct TemporaryPaths {
     pub append_logs: AppendLogs,
     /// Whether the call that is being recorded changes no bytes without a record.
     is_logged_call: bool,
+    /// The processes that have opened a file with a history, and so record all their overwrites.
+    overwriter_ids: BTreeSet<u32>,
     changes: BTreeMap<PathBuf, Change>,
     /// The paths outside caches that the rank has changed since its last cut.
     recent_paths: BTreeSet<PathBuf>,
@@ -384,6 +386,7 @@ impl TemporaryPaths {
         verify_directory: Option<PathBuf>,
     ) -> io::Result<()> {
         let Some(undo_log) = &self.undo_log else { return Ok(()) };
+        let opener_id = if let Some(Opener::New(id)) = opener { Some(id) } else { None };
         let has_verify_directory = verify_directory.is_some();
         let directory = match (self.find_undo_entry(path), verify_directory) {
             (None, None) => return Ok(()),
@@ -404,12 +407,11 @@ impl TemporaryPaths {
         let epoch = self.get_last_epoch();
         let is_read_by_verify = has_verify_directory || directory.is_symlink();
         let is_rewritten = self.changes.get(path).is_some_and(|it| it.rewrite_epoch >= Some(epoch));
-        let link_directory =
-            undo_log.create_link_directory().ok().filter(|_| is_read_by_verify || !is_rewritten);
+        let link_directory = undo_log.create_link_directory().ok();
         let cut_length = self.changes.get_mut(path).and_then(|change| change.cut_length.take());
         let start = LogStart {
             directory: &directory,
-            link_directory: link_directory.as_deref(),
+            link_directory: link_directory.as_deref().filter(|_| is_read_by_verify || !is_rewritten),
             is_read_by_verify,
             epoch,
             file_length: cut_length.unwrap_or_else(|| read_length(path)),
@@ -418,6 +420,7 @@ impl TemporaryPaths {
             && self.changes.get(path).is_some_and(|change| change.logs_overwrites)
         {
             fs::write(directory.join(OVERWRITES_MARKER), "")?;
+            self.overwriter_ids.extend(opener_id);
         }
         self.append_logs.select_log(path, &start, opener)
     }
@@ -436,12 +439,13 @@ impl TemporaryPaths {
                 HeldAccess::Append { offset } => {
                     logs.has_write || [0, logs.last_seek_offset].contains(&offset)
                 }
-                HeldAccess::Overwrite => true,
+                HeldAccess::Overwrite => self.overwriter_ids.contains(&process_id),
                 HeldAccess::Unlogged => continue,
             };
             let opener = (!is_recorded).then_some(Opener::Holder(process_id));
             self.start_append_log(&path, opener, None).context("log the writes to", &path)?;
         }
+        self.overwriter_ids.retain(|process_id| process_ids.contains(process_id));
         self.append_logs.remove_expired_logs(self.published_epoch);
         Ok(())
     }

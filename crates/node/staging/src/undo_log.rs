@@ -293,12 +293,11 @@ impl UndoLog {
                     && path.symlink_metadata().is_ok_and(|entry| entry.is_file())
                     && (self.remove_own_appends(&entry_path, &path, link)?
                         || cache_entries::is_unchanged_since(&entry_path, self.resumed_epoch)
-                        || !matches!(original, Original::Absent)
-                            && cache_entries::has_only_foreign_changes(
-                                &entry_path,
-                                &path,
-                                self.resumed_epoch,
-                            ))
+                        || cache_entries::has_only_foreign_changes(
+                            &entry_path,
+                            &path,
+                            self.resumed_epoch,
+                        ))
                 {
                     cache_entries::keep_path(&link.get_path(&entry_path), &path, self.generation)?;
                 } else if !is_redirected
