@@ -9,7 +9,6 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::time::{Duration, Instant};
 
 use respare_output_client::open_files::{list_descriptors, list_open_files, parse_path};
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage};
@@ -24,6 +23,7 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
 
 use self::process_set::ProcessSet;
+use crate::initialization::CommandObserver;
 use crate::readers::tolerate_exit;
 use crate::renamed_inputs::{HeldInputs, list_held_files};
 use crate::rounds::{Usage, Usages, add_usage};
@@ -33,9 +33,6 @@ use crate::write_log::{ChangedBlocks, WriteLogs};
 
 /// The default capacity of a pipe.
 const PIPE_BYTES: usize = 64 << 10;
-/// A seal waits this long for a monitor to close a staged file.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Client {
     pub rank: Rank,
@@ -50,10 +47,9 @@ pub struct Client {
     recent_stdout: RecentStdout,
     marks: VecDeque<Mark>,
     pub unstaged_files: UnstagedFiles,
+    pub command: CommandObserver,
     /// The process that makes the checkpoint calls.
     pub rank_process_id: Option<u32>,
-    /// Those of `processes` that preceded it.
-    early_process_ids: Vec<u32>,
     write_logs: WriteLogs,
     held_inputs: HeldInputs,
     /// Whether the rank can have written a staged file in the current interval of `write_logs`.
@@ -116,7 +112,7 @@ impl Client {
             recent_stdout: RecentStdout::register(rank, generation),
             marks: VecDeque::new(),
             unstaged_files: UnstagedFiles::default(),
-            early_process_ids: Vec::new(),
+            command: CommandObserver::default(),
             rank_process_id: None,
             write_logs: WriteLogs::default(),
             held_inputs: HeldInputs::default(),
@@ -128,7 +124,6 @@ impl Client {
 
     pub fn set_rank_process(&mut self, process_id: u32) {
         self.rank_process_id = Some(process_id);
-        self.early_process_ids = self.processes.iterate_ids().collect();
     }
 
     pub fn uses_images(&self) -> bool {
@@ -186,25 +181,12 @@ impl Client {
             .then_some(name)
     }
 
-    /// Like [`Self::find_background_file`], but lets a wrapper script's monitor close its file.
-    fn wait_for_background_file(&self, process_id: u32) -> Option<PathBuf> {
-        let started_at = Instant::now();
-        loop {
-            let name = self.find_background_file(process_id)?;
-            if started_at.elapsed() > CLOSE_TIMEOUT || !self.early_process_ids.contains(&process_id)
-            {
-                return Some(name);
-            }
-            std::thread::sleep(CLOSE_POLL_INTERVAL);
-        }
-    }
-
     /// Fails if [`Self::find_background_file`] finds any, since no restore of regions resumes its process.
     pub fn check_background_files(&self) -> Result<()> {
         if self.uses_images() {
             return Ok(());
         }
-        match self.processes.iterate_ids().find_map(|id| self.wait_for_background_file(id)) {
+        match self.processes.iterate_ids().find_map(|id| self.find_background_file(id)) {
             None => Ok(()),
             Some(name) => Err(OutputError::Unprotected(format!(
                 "a background process of rank {} is writing {name:?} at a checkpoint, so a restore \
