@@ -18,7 +18,8 @@ Only a file that is older than the job is kept, and only if its length has chang
 
 ## Cost
 
-Another process's write to a temporary file that the job has created, or one that keeps the length, is undone again.
+Another process's write to a temporary file that the job has created, or one that keeps the length, was undone again.
+Process-tree images repeat no wrapper, so this fix is withdrawn; see temporary-files.md.
 
 ## Test
 

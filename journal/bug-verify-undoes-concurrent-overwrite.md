@@ -22,8 +22,7 @@ Left: both writes are still undone, and that version stays in the store, if
   bytes, so no offset finds them;
 - the other write falls between the resumed cut and a rollback of the run (temporary-files.md).
 
-A write inside glibc invalidates the log. An inline write is not recorded (temporary-files.md), so by the code it stays
-if the run also has a recorded write to that file.
+Writes inside glibc and inline writes are recorded too (temporary-files.md).
 
 ## Cost
 

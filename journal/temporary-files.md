@@ -34,8 +34,33 @@ an active one (`inline-appends-repeated`).
 | inotify, or unprivileged fanotify | Neither names the writer. Not built. |
 | **Record the descriptor's offset at each append and close** | Chosen. Every append through a descriptor moves it, and no foreign one does. |
 
-An inline append is missed if no record follows it before the failure, and an inline `pwrite` always is. For an idle holder, and for an
-overwritten file, the old whole restore had no such gap, but it always lost the other process's writes.
+That missed an inline append if no record followed it before the failure, and every inline overwrite. The old whole restore had no such gap. In
+the case `inline-write-survives-rollback`, six counters ended at 6 instead of 3, with status 0.
+
+| Option | Result |
+|---|---|
+| Compare the kernel's `wchar` with the logged bytes, as a seal does | A killed process has no `wchar`. Not built. |
+| Restore the whole file if the process's code has the bytes of `syscall` | libgomp has them, so every OpenMP program would lose foreign writes. Not built. |
+| Trap inline writes by descriptor number | Every duplicate needs a filter for all sites, and a child must search its descriptors. Not built. |
+| **Trap all inline writes, but only after the process has opened a file that can get a log** | Chosen. The trap records the write like any other, so both writers' bytes are exact. |
+
+The filters name the same addresses as those for inline reads. A child inherits them, and asks the kernel whether it has, so a duplicate or an
+inherited descriptor needs nothing. The two bugs of af609e36 stay away: other processes have no such filter, and the rules for an opener and for
+offsets remain, for the loader's writes. A process that has both opened such a file and blocked `SIGSYS` inside glibc, as in a `SIGEV_THREAD`
+callback, is killed at an inline write, and the job ends with a message.
+
+Cost, not measured: one system call at the start of a process, one `faccessat` per open with `O_APPEND`, and in a process with the filters their
+run at each write.
+
+## Files that the job has created
+
+A rollback undid another process's change of such a file, as of a control file, although the job had not touched it since the cut. That rule served
+repeated wrapper scripts (bug-touched-scratch-file-survives-rollback.md), and images no longer repeat them. Now any change of the length or the time keeps
+the file (case `rollback-undoes-edit-of-created-temporary-file`).
+
+If the job has changed the file since the cut, the rollback still restores all of it. After a truncation, the repeated step would erase the other write in
+any case. A history would separate overwrites, but it would log each write to every scratch file, at 29 to 37 µs instead of 8
+(bug-rollback-undoes-concurrent-cache-append.md). No rollback can stop the job instead, since nothing shows that another process has written.
 
 ## Smaller bugs
 

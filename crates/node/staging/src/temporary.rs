@@ -413,7 +413,9 @@ impl TemporaryPaths {
         let cut_length = self.changes.get_mut(path).and_then(|change| change.cut_length.take());
         let start = LogStart {
             directory: &directory,
-            link_directory: link_directory.as_deref().filter(|_| is_read_by_verify || !is_rewritten),
+            link_directory: link_directory
+                .as_deref()
+                .filter(|_| is_read_by_verify || !is_rewritten),
             is_read_by_verify,
             epoch,
             file_length: cut_length.unwrap_or_else(|| read_length(path)),
