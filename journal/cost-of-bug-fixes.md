@@ -44,3 +44,14 @@ The same for 6634b3d, which has all the fixes:
 | Median recovery | 1.01, 1.01, 0.99 | 1.05, 1.00, 1.01 |
 
 The ranges overlap, so the increase of 741c0a3 did not repeat. The stall is 8 to 11 ms longer in each pair.
+
+The same for 9ccc6123, which adds process trees, the bounded cut, the rank lease, parity on workers and packing, with
+`--workers 6 --ranks-per-node 4 --changed-fraction 0.78 --imbalance 0.15` on 32 idle AMD EPYC CPUs:
+
+| Seconds | 64bc346 | 9ccc6123 |
+|---|---|---|
+| Run time lost per epoch | 0.659, 0.677, 0.680 | 0.690, 0.670, 0.674 |
+| Stall | 0.146, 0.142, 0.157 | 0.140, 0.143, 0.151 |
+| Save | 1.33, 1.41, 1.43 | 1.50, 1.32, 1.25 |
+
+The ranges overlap. The state is random, so packing gains nothing here, and costs nothing that three runs can show.
