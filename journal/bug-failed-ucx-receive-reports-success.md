@@ -22,7 +22,10 @@ Those callbacks call `ucp_request_release`, which `process-manager/preload/ucx_e
 and aborts, which causes a rollback. The delay lets a peer's own failure or exit be reported first. The check is off with other
 libraries, and from the first disconnection on, since `MPI_Finalize` also releases failed disconnections.
 
-Not covered: a static MPICH or UCX, and a derivative with another soname. With regions, another thread might see the completed request
+The first version knew MPICH by two sonames. Now it examines the object that defines `PMPI_Comm_size`, and takes a process without one for a static MPICH.
+The variants of the case with regions had run under images, since they lacked `--snapshot regions`.
+
+Not covered: a static UCX. With regions, another thread might see the completed request
 during the delay; that is not tested. Neither is RDMA.
 
 ## Cost

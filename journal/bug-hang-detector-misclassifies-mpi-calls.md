@@ -15,8 +15,8 @@ All time inside a call counted as waiting, and any second running thread as prog
 ## Fix
 
 A user operation counts as work. A running thread counts only under `MPI_THREAD_MULTIPLE`, since at a lower level it
-cannot end the wait. A time limit for running threads was rejected, because it would roll back long steps. Left: the
-library reports no progress within one call, and a spinning thread looks like a computing one.
+cannot end the wait. A time limit for running threads was rejected, because it would roll back long steps. Left: only
+TCP traffic shows progress within one call (hang-detection.md), and a spinning thread looks like a computing one.
 
 ## Cost
 

@@ -16,9 +16,8 @@ through `RTLD_NEXT`, or if a later `MPI_Init` of Open MPI changes the binding.
 
 ## Fix
 
-Open; no fix has been attempted. A hook would need a target per import. 30d133b2 stays, because its bug changed results
-with status 0.
+The hooks now lie behind the profiler, in the symbols of the MPI library (messages-under-regions.md).
 
 ## Test
 
-The case `regions-skipped-import-gives-false-crossing`, which is expected to fail.
+The case `regions-skipped-import-gives-false-crossing`.

@@ -16,9 +16,9 @@ barrier, and the first one in the collective.
 
 ## Fix
 
-Open. An attempt, 7f466a82, set the attribute before the program's first keyval. It was undone, because it caused the
-same hang without `dlsym` (`regions-unhooked-keyval-hangs-finalize`). All ranks would have to set it at one point.
+`dlsym` now returns the hook too (messages-under-regions.md). An earlier attempt, 7f466a82, set the attribute before the program's first keyval. It was undone, because it caused the
+same hang without `dlsym` (`regions-unhooked-keyval-hangs-finalize`).
 
 ## Test
 
-The case `regions-unhooked-finalize-callback-hangs`, which is expected to fail.
+The case `regions-unhooked-finalize-callback-hangs`.

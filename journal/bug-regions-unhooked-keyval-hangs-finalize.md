@@ -18,7 +18,7 @@ With 7f466a82, the position of the barriers' attribute among the program's could
 
 ## Cost
 
-That bug is open again.
+That bug was open again until `dlsym` returned the hooks.
 
 ## Test
 

@@ -19,7 +19,17 @@ Tester of MPI.
 After three mismatches, each rank announces the communicators that it still holds, and a third checksum counts only the
 retired ones that were announced. A cut with that checksum destroys the others.
 
-Still open: a rank that frees over 32 communicators after one that others still hold.
+A rank that freed over 32 communicators after one that others still hold destroyed that one, and the job saved no further epoch. An output server that
+closes files does so. Now a rank keeps 64: the newest 32 as before, and of the others it destroys the oldest of the most frequent membership (`retirement.rs`).
+The test is `cuts rank_past_many_frees`.
+
+| Exact option | Why not |
+|---|---|
+| A nonblocking barrier at each free, which completes once all members have freed it | It stays pending in `MPI_Finalize` if one member never frees, and a restore must order it after repeated collectives. |
+| Keep a record of each freed communicator until the next cut | Its memory has no bound. |
+| The holders describe the communicator to the others at a restore | The vote cannot count a sequence that some members lack. Not built. |
+
+Still open: the held communicator's own membership is the most frequent one, or over 32 different memberships follow it.
 
 ## Cost
 

@@ -19,6 +19,17 @@ The first timeout is 15 failure timeouts, 30 s by default. It doubles with each 
 eventually gets its time. The third hang in a row ends the job with a diagnosis. These factors are choices, not
 measurements.
 
+## A long transfer
+One call that moved data for over 30 s was a hang, and for over 120 s ended the job. During a wait, a worker now adds up the TCP byte counts of its ranks'
+sockets four times per timeout, and 1 MiB/s counts as progress. That rate is a choice: the cuts of a deadlocked program also send messages.
+
+| Rejected | Why |
+|---|---|
+| The counters of the host's interfaces, which would also cover RDMA | Other jobs and the epochs would hide a hang. |
+| A timeout from the call's size | It needs a lower bound on the bandwidth, and the size of every kind of call. |
+
+Left: RDMA, shared memory, and hosts without `pidfd_getfd`. The test is `transfer_that_outlasts_the_hang_timeout_causes_no_rollback`.
+
 ## One rank outside MPI
 A rank that hung outside MPI counted as computing, so its job waited for ever. Nothing tells a busy loop from a long step, except that a
 long step comes again after a rollback. So the job rolls back once, and then trusts the silence (`supervisor/src/late_cut`).

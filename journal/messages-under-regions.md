@@ -28,3 +28,18 @@ The test first hung with MPICH 5.0.2. Its UCX module loses messages to `MPI_ANY_
 With libfabric it then hung before the first checkpoint in 3 of 3 runs, as did Intel MPI: one rank waited for
 its agent while MPI still held a message that another rank needed to get there. A waiting rank now
 probes every millisecond, as the lower half does under images.
+
+## Hooks in the library's symbols
+Option 3 redirected each caller, and so had to predict how the loader binds it. Six bugs came from that, and five were left: `dlsym`, callers without
+`_init` or under `-pg`, `RTLD_DEEPBIND` outside x86-64, a profiler's skipped import, and a `MPI_Finalize` that only some ranks hooked.
+
+| Option | Verdict |
+|---|---|
+| **Replace the values of the library's dynamic symbols, and each word that already holds one of them** | Chosen. The loader and `dlsym` then give every later caller the hook, behind any profiler. It needs no machine code, and `bindings.rs` is gone. |
+| A jump at each function's entry | It also covers stored addresses, but only on x86-64, and cannot exempt the direct calls within Open MPI, whose `MPI_Sendrecv_replace` calls `PMPI_Sendrecv`. |
+
+The library's own imports and those of Open MPI's components are bound to the real functions. With one hook per call, calls from callbacks now count too.
+A profiler can have stored an address from `dlsym` before librespare is loaded, so the data segments of shared objects that define MPI functions are searched for such addresses.
+
+Left: an address that other code has stored that early, and an MPI that a `-pg` executable loads after `respare_init`.
+The case is `regions-miss-crossing-through-dlsym`.

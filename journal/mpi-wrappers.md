@@ -30,7 +30,7 @@ the order of the communicators' ids, and apply the original kind of constructor 
 
 The first version freed a communicator with its last reference. That prevents all cuts in a common
 case: an idle rank frees its duplicate of the world and waits in `MPI_Finalize`, while the others
-compute and still hold theirs. Now the last 32 freed communicators stay, and the vote has two
+compute and still hold theirs. Now up to 64 freed communicators stay, and the vote has two
 checksums, with and without them.
 
 ## Finding the cut

@@ -66,6 +66,15 @@ static void run_finalizing_rank(void) {
     MPI_Comm_free(&duplicate);
 }
 
+/* The last rank frees a communicator that the others still hold, and then many of its own. */
+static void run_rank_past_many_frees(void) {
+    MPI_Comm duplicate, temporary;
+    MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+    compute_without_last_rank();
+    MPI_Comm_free(&duplicate);
+    for (int index = 0; index < 300; index++) MPI_Comm_dup(MPI_COMM_SELF, &temporary), MPI_Comm_free(&temporary);
+}
+
 static void run_rank_in_barrier(void) {
     compute_without_last_rank();
     MPI_Barrier(MPI_COMM_WORLD);
@@ -395,4 +404,5 @@ MAIN(VARIANT(sparse_exchange), VARIANT(finalizing_rank), VARIANT(rank_in_barrier
      VARIANT(long_wildcard_receives), VARIANT(printing_thread, MPI_THREAD_FUNNELED), VARIANT(library_fault),
      VARIANT(library_fault_beside_kill), VARIANT(finalizing_sender), VARIANT(sender_in_barrier),
      VARIANT(finalizing_leaf), VARIANT(idle_rank_past_scans), VARIANT(idle_rank_past_scatterv),
-     VARIANT(idle_rank_past_user_objects), VARIANT(rank_in_group_constructor))
+     VARIANT(idle_rank_past_user_objects), VARIANT(rank_in_group_constructor),
+     VARIANT(rank_past_many_frees))

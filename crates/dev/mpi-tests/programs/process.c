@@ -271,6 +271,19 @@ static void run_deadlock(void) {
     MPI_Recv(&step, 1, MPI_INT, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
+/* Sends one message at 8 MiB/s, for about 5 s. */
+static void run_slow_transfer(void) {
+    enum { MESSAGE_SIZE = 40 << 20, MAX_DESCRIPTOR_COUNT = 4096 };
+    char *message = calloc(MESSAGE_SIZE, 1);
+    MPI_Barrier(MPI_COMM_WORLD);
+    for (int descriptor = 0; descriptor < MAX_DESCRIPTOR_COUNT; descriptor++)
+        setsockopt(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, &(unsigned){8 << 20}, sizeof(unsigned));
+    double start_time = MPI_Wtime();
+    if (rank == 0) MPI_Ssend(message, MESSAGE_SIZE, MPI_BYTE, 1, 0, MPI_COMM_WORLD);
+    else MPI_Recv(message, MESSAGE_SIZE, MPI_BYTE, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    CHECK(MPI_Wtime() - start_time > 4);
+}
+
 MAIN(VARIANT(endless), VARIANT(deadlock), VARIANT(plain), VARIANT(memory), VARIANT(threads, MPI_THREAD_FUNNELED), VARIANT(signals),
      VARIANT(large_state), VARIANT(raised_stack_limit), VARIANT(constant_state), VARIANT(early_socket), VARIANT(late_socket),
-     VARIANT(private_mapping), VARIANT(copied_library))
+     VARIANT(private_mapping), VARIANT(copied_library), VARIANT(slow_transfer))

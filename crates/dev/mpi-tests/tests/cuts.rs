@@ -36,6 +36,7 @@ test_variants! {
     idle_rank_past_user_objects: mpich4 Mpich4, open_mpi4 OpenMpi4;
     rank_in_constructor: mpich4 Mpich4;
     rank_in_group_constructor: open_mpi4 OpenMpi4;
+    rank_past_many_frees: mpich4 Mpich4;
     send_after_broadcast: open_mpi4 OpenMpi4;
     overlapping_duplications: mpich4 Mpich4, open_mpi4 OpenMpi4, open_mpi5 OpenMpi5;
     leading_root: mpich4 Mpich4, open_mpi5 OpenMpi5;

@@ -212,6 +212,23 @@ fn job_that_keeps_waiting_in_mpi_rolls_back_and_then_stops() -> Result<()> {
 }
 
 #[test]
+fn transfer_that_outlasts_the_hang_timeout_causes_no_rollback() -> Result<()> {
+    let mut program = compile_variant(Mpi::OpenMpi4, "slow_transfer")?;
+    program.rank_count = 2;
+    // The hang timeout is 3 s. A cut would complete the transfer, and pause that timeout meanwhile.
+    let options = [
+        ("--failure-timeout", "200ms"),
+        ("--ranks-per-node", "1"),
+        ("--checkpoint-interval", "never"),
+    ];
+    program.options.extend(options.map(|(name, value)| (name, value.into())));
+    let result = program.create_job()?.run(TIMEOUT)?;
+    result.check_success()?;
+    ensure!(count_hangs(&result) == 0, "{}", result.stderr);
+    Ok(())
+}
+
+#[test]
 fn rank_that_never_reaches_a_shared_mpi_causes_a_warning() -> Result<()> {
     let mut program = Program::new(Mpi::OpenMpi4)?.wrap_in_script("#!/bin/sh\nsleep 600\n")?;
     program.options.push(("--failure-timeout", "200ms".into()));

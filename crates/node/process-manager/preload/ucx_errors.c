@@ -2,6 +2,7 @@
  * callbacks release the request, where this library crashes the rank, so that the job rolls back. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <link.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -22,11 +23,19 @@ static void *find_ucx_function(const char *name) {
     return function ? function : dlsym(dlopen("libucp.so.0", RTLD_LAZY | RTLD_NOLOAD), name);
 }
 
-/* Open MPI and libfabric handle the errors themselves. Intel MPI has MPICH's soname, but does not link UCX. */
+/* Open MPI and libfabric handle the errors themselves. Intel MPI does not link UCX. */
 static int is_mpich_over_ucx(void) {
-    void *library = dlopen("libmpich.so.12", RTLD_LAZY | RTLD_NOLOAD);
-    if (!library) library = dlopen("libmpi.so.12", RTLD_LAZY | RTLD_NOLOAD);
-    return library && dlsym(library, "ucp_request_check_status");
+    struct link_map *object;
+    dlinfo(dlopen(NULL, RTLD_LAZY), RTLD_DI_LINKMAP, &object);
+    for (; object; object = object->l_next) {
+        Dl_info definition;
+        void *function = dlsym(dlopen(object->l_name, RTLD_LAZY | RTLD_NOLOAD), "PMPI_Comm_size");
+        if (!function || !dladdr(function, &definition)) continue;
+        void *library = dlopen(definition.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
+        return dlsym(library, "ucp_request_check_status") && !dlsym(library, "ompi_mpi_comm_world");
+    }
+    /* A static MPI exports nothing. */
+    return 1;
 }
 
 void *ucp_disconnect_nb(void *endpoint) {

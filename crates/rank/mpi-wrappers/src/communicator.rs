@@ -13,7 +13,7 @@ use crate::guard::Guard;
 use crate::handle_table::VIRTUAL_HANDLES;
 use crate::info::{self, Hints};
 use crate::lazy_setup::LazySetup;
-use crate::negotiation::{Retention, compute_hash};
+use crate::negotiation::compute_hash;
 use crate::pending_collective::NonblockingCall;
 use crate::predefined::Predefined;
 use crate::probe::BufferedMessage;
@@ -21,16 +21,13 @@ use crate::reentry::call_virtual;
 use crate::request::Operation;
 use crate::state::{State, StateGuard, lock_state};
 use crate::topology::Topology;
-use crate::{attribute, completion, error_handler, group, merge_order, require_real};
+use crate::{attribute, completion, error_handler, group, merge_order, require_real, retirement};
 
 /// The first entries of the table.
 pub const WORLD: Handle = VIRTUAL_HANDLES.start;
 pub const SELF: Handle = WORLD + 1;
 /// A duplicate of `MPI_COMM_WORLD` for messages of the runtime that must survive a restore.
 pub(crate) const INTERNAL: Handle = WORLD + 2;
-
-/// Each takes one of the library's context ids, of which MPICH has 2,048.
-const MAX_RETIRED_COUNT: usize = 32;
 
 pub struct Communicator {
     /// Counts its collectives.
@@ -39,6 +36,8 @@ pub struct Communicator {
     /// World ranks.
     pub members: Arc<[i32]>,
     pub remote_members: Option<Arc<[i32]>>,
+    /// Of both groups. It is the same on all members.
+    pub(crate) membership_hash: u64,
     /// Whether it is congruent to `MPI_COMM_WORLD`.
     pub is_world: bool,
     /// The messages that this rank has sent, less those that it has taken from the lower half.
@@ -124,8 +123,10 @@ fn insert(
     let (rank, own_index) = (find_index(&members) as i32, find_index(&all_members));
     // The communicators that one call creates are disjoint.
     let id = compute_hash((origin, all_members[0]));
+    let membership_hash = compute_hash(&all_members);
     let communicator = Communicator {
-        guard: state.guard_limits.create_guard(&all_members),
+        membership_hash,
+        guard: state.guard_limits.create_guard(membership_hash),
         is_blocking: false,
         nonblocking_call: None,
         sequence: state.negotiator.sequences.insert(id, all_members, own_index),
@@ -171,45 +172,8 @@ pub(crate) fn release(state: &mut State, handle: Handle) {
     if let Some(entry) = state.communicators.get_mut(handle) {
         entry.reference_count -= 1;
         if entry.reference_count == 0 {
-            retire(state, handle);
+            retirement::retire(state, handle);
         }
-    }
-}
-
-/// Keeps a freed communicator for a while. Other members may go on for hours before they free it,
-/// and a restore needs all members to create it again.
-#[cold]
-fn retire(state: &mut State, handle: Handle) {
-    let sequence = state.communicators[handle].sequence;
-    state.negotiator.sequences.retire(sequence);
-    state.remove_properties(Kind::Communicator, handle);
-    state.retired_communicators.push_back(handle);
-    // A drain needs the message balance of each communicator, and a restore all of its members.
-    if !state.control.is_cut_agreed {
-        destroy_retired(state, MAX_RETIRED_COUNT);
-    }
-}
-
-/// Destroys the retired communicators that a cut does not keep.
-pub(crate) fn apply_retention(state: &mut State, retention: Retention) {
-    let (sequences, communicators) = (&state.negotiator.sequences, &state.communicators);
-    let is_kept =
-        |&handle: &Handle| sequences.get(communicators[handle].sequence).is_kept(retention);
-    let retired = state.retired_communicators.make_contiguous();
-    retired.sort_by_key(is_kept);
-    let kept_count = retired.iter().copied().filter(is_kept).count();
-    destroy_retired(state, kept_count);
-}
-
-/// Destroys all but the newest `kept_count` retired communicators.
-fn destroy_retired(state: &mut State, kept_count: usize) {
-    let count = state.retired_communicators.len().saturating_sub(kept_count);
-    for handle in state.retired_communicators.drain(..count) {
-        let mut communicator =
-            state.communicators.remove(handle).expect("a retired communicator is in the table");
-        state.negotiator.sequences.remove(communicator.sequence);
-        communicator.arrivals.free_staging_buffer();
-        require_real!(Comm_free, &mut communicator.real);
     }
 }
 

@@ -13,8 +13,8 @@ use crate::negotiation::{Action, Activity, CutPlan, Decision, Message, Obstacle,
 use crate::predefined::Predefined;
 use crate::state::{Backoff, State, StateGuard, lock_state, try_lock_state};
 use crate::{
-    checkpoint_wait, clock, communicator, drain, pending_collective, recreation, request,
-    require_real,
+    checkpoint_wait, clock, drain, pending_collective, recreation, request, require_real,
+    retirement,
 };
 
 const NEGOTIATION_TAG: i32 = 0;
@@ -213,7 +213,7 @@ fn take_part_in_cut(state: &mut StateGuard, is_at_collective: bool) -> bool {
 }
 
 fn prepare_cut(state: &mut State, plan: CutPlan) {
-    communicator::apply_retention(state, plan.retention);
+    retirement::apply_retention(state, plan.retention);
     state.control.is_cut_agreed = true;
     if plan.needs_drain {
         drain::drain(state);

@@ -8,7 +8,6 @@ use respare_image::get_late_cut_state;
 use respare_rank_ipc::{CollectiveId, GUARD_COUNT};
 
 use crate::abi::{self, Handle, RealHandle};
-use crate::negotiation::compute_hash;
 use crate::predefined::Predefined;
 use crate::require_real;
 use crate::state::State;
@@ -31,8 +30,8 @@ impl Default for GuardLimits {
 
 impl GuardLimits {
     /// Returns the guard of a new communicator.
-    pub fn create_guard(&self, members: &[i32]) -> Guard {
-        let index = compute_hash(members) as usize % GUARD_COUNT;
+    pub fn create_guard(&self, membership_hash: u64) -> Guard {
+        let index = membership_hash as usize % GUARD_COUNT;
         Guard { index: index as u32, counts: 0..self.0[index] }
     }
 }

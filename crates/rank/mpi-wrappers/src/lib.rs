@@ -54,6 +54,7 @@ mod reentry;
 mod replay;
 pub mod request;
 mod required_variables;
+mod retirement;
 pub mod state;
 mod tool_interface;
 mod topology;

@@ -43,7 +43,7 @@ int main(int argc, char **argv) {
     MPI_Request send_request = MPI_REQUEST_NULL;
 #ifdef USES_REGIONS
     REQUIRE(respare_init() >= 0 && respare_protect("value", &value, sizeof value) >= 0);
-    REQUIRE(respare_restore(&step) >= 0);
+    REQUIRE(respare_restore(&step) >= 0 && respare_checkpoint(step) >= 0);
 #endif
     while (++step <= LAST_STEP) {
         MPI_Wait(&send_request, MPI_STATUS_IGNORE);

@@ -12,6 +12,8 @@ mod filter;
 mod preloaded_filter;
 mod processes;
 
+pub use processes::count_tcp_bytes;
+
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, DirEntry};
 use std::io;

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -101,6 +102,25 @@ pub(super) fn visit_tcp_sockets(
         }
     }
     Ok(())
+}
+
+/// Returns the bytes that the open TCP connections of `pid` have received or delivered. It omits those
+/// that it cannot inspect, as without `pidfd_getfd`.
+pub fn count_tcp_bytes(pid: Pid) -> u64 {
+    let mut byte_count = 0;
+    let _ = visit_tcp_sockets(pid, |socket| {
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the structure consists of integers, and the call writes at most `size` bytes to it.
+        let information = unsafe {
+            let mut information: libc::tcp_info = std::mem::zeroed();
+            let (descriptor, address) = (socket.as_raw_fd(), (&raw mut information).cast());
+            libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, address, &mut size);
+            information
+        };
+        byte_count += information.tcpi_bytes_received + information.tcpi_bytes_acked;
+        Ok(())
+    });
+    byte_count
 }
 
 /// Returns the descriptor and the inode of each socket of `pid`, or none if it has exited.

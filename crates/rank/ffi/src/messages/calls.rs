@@ -1,7 +1,7 @@
 //! Forwards an MPI call, and records its messages in the ledger.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, CString, c_int, c_void};
 use std::mem::transmute;
 use std::ptr::NonNull;
 use std::sync::OnceLock;
@@ -15,6 +15,8 @@ use super::ledger::{Transfer, WindowAccess, hash_pair, lock_ledger};
 use super::scope::{Scope, pin_object};
 use crate::world::MPICH_COMM_WORLD;
 
+/// A function without a hook, which an MPI library defines and a profiling library does not.
+pub(super) const IDENTIFYING_NAME: &str = "PMPI_Request_get_status";
 /// The parameter count of `MPI_Rget_accumulate`.
 const MAX_ARGUMENT_COUNT: usize = 13;
 
@@ -145,14 +147,15 @@ pub(super) struct Library {
 static LIBRARY: OnceLock<Library> = OnceLock::new();
 
 impl Library {
-    /// Returns whether `scope` has an MPI of a known ABI, and not a serial stub or a second library.
-    pub fn identify(scope: &Scope) -> bool {
+    /// Returns the path of the MPI library in `scope`, unless that has an unknown ABI, is a serial stub,
+    /// or is a second library.
+    pub fn identify(scope: &Scope) -> Option<CString> {
         let find_query = |name| {
             // SAFETY: both functions take a handle or a pointer, and a pointer to the result.
             scope.find_symbol(name).map(|address| unsafe { transmute::<usize, Query>(address) })
         };
         let find_library = || {
-            let address = scope.find_symbol("PMPI_Request_get_status")?;
+            let address = scope.find_symbol(IDENTIFYING_NAME)?;
             let (abi, world) = match scope.find_symbol("ompi_mpi_comm_world") {
                 _ if is_standard_library(address) => (STANDARD_ABI, STANDARD_COMM_WORLD),
                 Some(world) => (OPEN_MPI_ABI, world),
@@ -169,10 +172,10 @@ impl Library {
                 test_cancelled: find_query("PMPI_Test_cancelled")?,
             })
         };
-        find_library().is_some_and(|library| {
-            let address = library.get_request_status as usize;
-            LIBRARY.get_or_init(|| library).get_request_status as usize == address
-        })
+        let library = find_library()?;
+        let address = library.get_request_status as usize;
+        let is_first = LIBRARY.get_or_init(|| library).get_request_status as usize == address;
+        find_object_path(address).filter(|_| is_first)
     }
 }
 
@@ -198,6 +201,8 @@ struct Call {
     last: usize,
     /// Replaces `MPI_STATUS_IGNORE`.
     statuses: Vec<Status>,
+    /// Whether it comes from a callback of another call.
+    is_nested: bool,
 }
 
 /// # Safety
@@ -208,32 +213,28 @@ pub(super) unsafe fn intercept_call(
     arguments: &[usize],
 ) -> c_int {
     thread_local! {
-        /// A profiling library passes a call on to `PMPI_`, which must not count it again.
         static IS_IN_CALL: Cell<bool> = const { Cell::new(false) };
     }
     let library = LIBRARY.get().expect("hooks are installed after `identify`");
     let (last, statuses) = (arguments.len() - 1, Vec::new());
-    let mut call = Call { library, target, arguments: [0; MAX_ARGUMENT_COUNT], last, statuses };
+    let is_nested = IS_IN_CALL.get();
+    let mut call =
+        Call { library, target, arguments: [0; MAX_ARGUMENT_COUNT], last, statuses, is_nested };
     call.arguments[..=last].copy_from_slice(arguments);
-    if matches!(
-        operation,
-        Operation::GetAttribute
-            | Operation::GetFortranAttribute { .. }
-            | Operation::Abort
-            | Operation::Finalize
-    ) {
+    if is_nested
+        || matches!(
+            operation,
+            Operation::GetAttribute
+                | Operation::GetFortranAttribute { .. }
+                | Operation::Abort
+                | Operation::Finalize
+        )
+    {
         return call.record(operation).err().unwrap_or(0);
     }
-    let result = match IS_IN_CALL.replace(true) {
-        // An attribute's callback can free a communicator, and recording that twice is harmless.
-        true if matches!(operation, Operation::FreeCommunicator) => {
-            return call.record(operation).err().unwrap_or(0);
-        }
-        true => return call.forward().err().unwrap_or(0),
-        false => rank_library::raw::report_mpi_call(library.abi.has_pointer_handles, || {
-            call.record(operation)
-        }),
-    };
+    IS_IN_CALL.set(true);
+    let has_pointer_handles = library.abi.has_pointer_handles;
+    let result = rank_library::raw::report_mpi_call(has_pointer_handles, || call.record(operation));
     IS_IN_CALL.set(false);
     result.err().unwrap_or(0)
 }
@@ -259,7 +260,7 @@ impl Call {
     fn forward_with_statuses(&mut self, count: usize) -> Result<(), c_int> {
         let address = self.arguments[self.last];
         // Open MPI ends a rank with the error class of the failed request.
-        if self.library.abi.has_pointer_handles || address == 0 {
+        if self.library.abi.has_pointer_handles || address == 0 || self.is_nested {
             return self.forward();
         }
         // SAFETY: see `Call`.

@@ -63,7 +63,7 @@ extern "C" fn skip_flush(_: c_int, _: c_int, _: usize, finalization: &Finalizati
     if stop_progress_together(make_progress).unwrap_or(false) {
         for import in &finalization.disconnections {
             // SAFETY: the library is running, and the signatures agree.
-            let _ = unsafe { import.redirect(skip_disconnection as *const () as usize) };
+            let _ = unsafe { import.word.write(skip_disconnection as *const () as usize) };
         }
     }
     0

@@ -1,4 +1,4 @@
-//! Finds and replaces the addresses through which loaded objects call functions of other objects.
+//! Finds and replaces the addresses through which loaded objects import and export functions.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ops::Range;
@@ -18,6 +18,8 @@ const DT_RELA: usize = 7;
 const DT_RELASZ: usize = 8;
 const DT_JMPREL: usize = 23;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
+const SYMBOL_TYPE_MASK: u8 = 0xf;
+const STT_FUNC: u8 = 2;
 
 const NAME_PREFIXES: &[&str] = &["MPI_", "PMPI_", "ompi_attr_get_", DISCONNECTION_NAME, PRCTL_NAME];
 
@@ -29,24 +31,34 @@ struct Relocation {
     addend: isize,
 }
 
-/// A word that holds the address of `name`, which `object_path` uses and does not define.
+/// An aligned word of a loaded object.
+pub(super) struct Word {
+    address: usize,
+    /// Of its page.
+    protection: c_int,
+}
+
+/// A word that holds the address of `name`, to which `object_path` refers.
 pub(super) struct Import {
     /// Empty for the executable.
     pub object_path: CString,
     pub name: String,
-    /// Whether `dlsym` gives a stub in the executable that jumps through this word.
-    pub has_public_stub: bool,
+    /// Whether `dlsym` can give an address in that object: its own function, or a stub in the
+    /// executable that jumps through this word.
+    pub is_defined: bool,
     /// The content of the word when it was listed.
     pub value: usize,
-    address: usize,
-    is_read_only: bool,
+    pub word: Word,
 }
 
-/// A symbol that `object_path` exports.
+/// A function that `object_path` exports.
 pub(super) struct Definition {
     pub object_path: CString,
     pub name: String,
     pub address: usize,
+    /// The loader adds it to the symbol's value.
+    base: usize,
+    symbol_value: Word,
 }
 
 /// The dynamic segment of a loaded object.
@@ -118,32 +130,61 @@ impl<'a> DynamicSegment<'a> {
 }
 
 impl Import {
-    pub fn is_in_same_object(&self, other: &Self) -> bool {
-        self.object_path == other.object_path
-    }
-
     /// A lazy import points into its own object until the first call.
     pub fn is_unbound(&self) -> bool {
         find_object_path(self.value).as_ref() == Some(&self.object_path)
     }
+}
 
+impl Definition {
+    /// Makes each later lookup of this symbol return `function`.
+    ///
     /// # Safety
     /// The object is still loaded, and `function` has the signature of `self.name`.
     pub unsafe fn redirect(&self, function: usize) -> io::Result<()> {
+        // SAFETY: guaranteed by the caller.
+        unsafe { self.symbol_value.write(function.wrapping_sub(self.base)) }
+    }
+}
+
+impl Word {
+    /// Returns `None` unless `address` is aligned, and in one of the `segments` of `object`.
+    fn find(object: &dl_phdr_info, segments: &[Elf64_Phdr], address: usize) -> Option<Self> {
+        let list_segments = |kind| segments.iter().filter(move |segment| segment.p_type == kind);
+        let segment = list_segments(libc::PT_LOAD)
+            .find(|segment| get_segment_range(object, segment).contains(&address))?;
+        // The loader protects only whole pages of this segment.
+        let is_read_only = list_segments(libc::PT_GNU_RELRO).any(|segment| {
+            let Range { start, end } = get_segment_range(object, segment);
+            (start..end / get_page_bytes() * get_page_bytes()).contains(&address)
+        });
+        let mut protection = libc::PROT_READ;
+        if segment.p_flags & libc::PF_W != 0 && !is_read_only {
+            protection |= libc::PROT_WRITE;
+        }
+        if segment.p_flags & libc::PF_X != 0 {
+            protection |= libc::PROT_EXEC;
+        }
+        address.is_multiple_of(8).then_some(Self { address, protection })
+    }
+
+    /// # Safety
+    /// The object is still loaded, and `value` is as valid for its readers as the current one.
+    pub unsafe fn write(&self, value: usize) -> io::Result<()> {
         let page_bytes = get_page_bytes();
         let page = (self.address / page_bytes * page_bytes) as *mut c_void;
+        let is_read_only = self.protection & libc::PROT_WRITE == 0;
         let protect_page = |protection| {
-            // SAFETY: the page holds relocated data, and stays readable.
-            match self.is_read_only && unsafe { libc::mprotect(page, page_bytes, protection) } != 0
-            {
+            // SAFETY: the page keeps all its permissions.
+            match is_read_only && unsafe { libc::mprotect(page, page_bytes, protection) } != 0 {
                 true => Err(io::Error::last_os_error()),
                 false => Ok(()),
             }
         };
-        protect_page(libc::PROT_READ | libc::PROT_WRITE)?;
+        protect_page(self.protection | libc::PROT_WRITE)?;
         // SAFETY: the word is aligned and writable, and either value is valid for other threads.
-        unsafe { AtomicUsize::from_ptr(self.address as _) }.store(function, Ordering::Release);
-        protect_page(libc::PROT_READ)
+        unsafe { AtomicUsize::from_ptr(self.address as _) }.store(value, Ordering::Release);
+        protect_page(self.protection)
     }
 }
 
@@ -190,21 +231,33 @@ pub(super) fn find_object_path(address: usize) -> Option<CString> {
     result
 }
 
-/// Returns the address of a byte with `value` in the executable segment that contains `code_address`.
-#[cfg(target_arch = "x86_64")]
-pub(super) fn find_code_byte(code_address: usize, value: u8) -> Option<usize> {
-    const CODE_FLAGS: u32 = libc::PF_R | libc::PF_X;
-    let mut result = None;
-    visit_objects(|object, _, segments| {
-        for segment in segments.iter().filter(|segment| segment.p_type == libc::PT_LOAD) {
-            let mut range = get_segment_range(object, segment);
-            if segment.p_flags & CODE_FLAGS == CODE_FLAGS && range.contains(&code_address) {
-                // SAFETY: the segment is readable, and the loader's lock keeps it mapped.
-                result = range.find(|&address| unsafe { *(address as *const u8) } == value);
+/// Returns the paths in the order of loading.
+pub(super) fn list_object_paths() -> Vec<CString> {
+    let mut paths = Vec::new();
+    visit_objects(|_, path, _| paths.push(path.into()));
+    paths
+}
+
+/// Returns the words in the data segments of the selected objects that have a selected value.
+pub(super) fn list_pointers(
+    is_selected_path: impl Fn(&CStr) -> bool,
+    is_selected_value: impl Fn(usize) -> bool,
+) -> Vec<(Word, usize)> {
+    let mut pointers = Vec::new();
+    visit_objects(|object, path, segments| {
+        let is_data = |it: &&Elf64_Phdr| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W != 0;
+        for segment in segments.iter().filter(is_data).filter(|_| is_selected_path(path)) {
+            let Range { start, end } = get_segment_range(object, segment);
+            for address in (start.next_multiple_of(8)..end / 8 * 8).step_by(8) {
+                // SAFETY: the word is aligned, and the loader's lock keeps it mapped.
+                let value = unsafe { (address as *const usize).read_volatile() };
+                if is_selected_value(value) {
+                    pointers.extend(Word::find(object, segments, address).zip(Some(value)));
+                }
             }
         }
     });
-    result
+    pointers
 }
 
 /// Returns the imports whose names start with one of [`NAME_PREFIXES`], in the order of their objects.
@@ -219,10 +272,13 @@ pub(super) fn list_imports(is_selected_path: impl Fn(&CStr) -> bool) -> Vec<Impo
     imports
 }
 
-/// Returns the definitions of all loaded objects whose names start with one of [`NAME_PREFIXES`].
-pub(super) fn list_definitions() -> Vec<Definition> {
+/// Returns the functions of the selected objects whose names start with one of [`NAME_PREFIXES`].
+pub(super) fn list_definitions(is_selected_path: impl Fn(&CStr) -> bool) -> Vec<Definition> {
     let mut definitions = Vec::new();
     visit_objects(|object, path, segments| {
+        if !is_selected_path(path) {
+            return;
+        }
         // SAFETY: the loader's lock keeps the object loaded.
         let Some(dynamic) = (unsafe { DynamicSegment::find(object, segments) }) else { return };
         let Some(tables) = dynamic.find_symbol_tables() else { return };
@@ -230,9 +286,13 @@ pub(super) fn list_definitions() -> Vec<Definition> {
             // SAFETY: the hash table contains only entries of the symbol table.
             if let Some((symbol, name)) = unsafe { dynamic.select_symbol(tables, index) }
                 && symbol.st_shndx != 0
+                && symbol.st_info & SYMBOL_TYPE_MASK == STT_FUNC
+                && let Some(symbol_value) =
+                    Word::find(object, segments, &raw const symbol.st_value as usize)
             {
-                let address = dynamic.base.wrapping_add(symbol.st_value as usize);
-                definitions.push(Definition { object_path: path.into(), name, address });
+                let (object_path, base) = (path.into(), dynamic.base);
+                let address = base.wrapping_add(symbol.st_value as usize);
+                definitions.push(Definition { object_path, name, address, base, symbol_value });
             }
         }
     });
@@ -249,13 +309,9 @@ unsafe fn append_imports(
 ) -> Option<()> {
     let base = object.dlpi_addr as usize;
     let get_range = |segment: &Elf64_Phdr| get_segment_range(object, segment);
-    let find_range = |kind| segments.iter().find(|segment| segment.p_type == kind).map(get_range);
     // SAFETY: the caller guarantees it.
     let dynamic = unsafe { DynamicSegment::find(object, segments) }?;
     let tables = dynamic.find_symbol_tables()?;
-    // The loader protects only whole pages of this segment.
-    let read_only = find_range(libc::PT_GNU_RELRO).unwrap_or_default();
-    let read_only = read_only.start..read_only.end / get_page_bytes() * get_page_bytes();
     for (table_tag, size_tag) in [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)] {
         let Some((table, size)) = dynamic.find_address(table_tag).zip(dynamic.find_value(size_tag))
         else {
@@ -273,19 +329,17 @@ unsafe fn append_imports(
             let is_data = |segment: &Elf64_Phdr| {
                 segment.p_flags & libc::PF_W != 0 && get_range(segment).contains(&address)
             };
-            if symbol.st_shndx == 0
-                && address.is_multiple_of(8)
-                && segments.iter().any(is_data)
+            if segments.iter().any(is_data)
+                && let Some(word) = Word::find(object, segments, address)
                 // SAFETY: the word is aligned and loaded. It is 0 for an undefined weak symbol.
                 && let value @ 1.. = unsafe { (address as *const usize).read_volatile() }
             {
                 imports.push(Import {
                     object_path: path.into(),
                     name,
-                    has_public_stub: symbol.st_value != 0,
+                    is_defined: symbol.st_value != 0,
                     value,
-                    address,
-                    is_read_only: read_only.contains(&address),
+                    word,
                 });
             }
         }

@@ -4,12 +4,15 @@
 //! A worker whose ranks have waited for the timeout joins an allgather. When all have joined, each
 //! reports in a second one whether its ranks have waited ever since. Then all waited at once.
 
+mod traffic;
+
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use procfs::process::Process;
 use respare_types::ranks::{RankFailure, RankFailureKind};
 
+use self::traffic::TrafficMeter;
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::rank::{LocalRank, RankProcess};
@@ -30,6 +33,7 @@ pub(crate) struct HangDetector {
     progress_count: u64,
     waiting_time: Duration,
     progressing_time: Duration,
+    traffic: TrafficMeter,
     round: u32,
     /// Whether a round is in progress, and whether the ranks have waited throughout it.
     round_state: Option<bool>,
@@ -90,10 +94,12 @@ impl Worker {
         let is_paused = self.ranks.iter().any(is_held_by_runtime);
         let hang = &mut self.hang;
         hang.progress_count = progress_count;
-        if is_waiting {
+        let pids = processes().map(RankProcess::get_rank_pid);
+        if is_waiting && !hang.traffic.detect_transfer(hang.waiting_time, timeout / 4, pids) {
             hang.waiting_time += if is_paused { Duration::ZERO } else { elapsed };
         } else {
             hang.waiting_time = Duration::ZERO;
+            hang.traffic = TrafficMeter::default();
             hang.round_state = hang.round_state.map(|_| false);
             hang.progressing_time += elapsed;
             if hang.progressing_time > 4 * timeout {
