@@ -1,4 +1,4 @@
-# `regions-miss-crossing-with-static-mpi` (open)
+# `regions-miss-crossing-with-static-mpi`
 
 ## Found by
 
@@ -11,10 +11,23 @@ a documented rule of regions, which respare checks only with a shared MPI.
 
 ## Fix
 
-None. The hooks replace relocated addresses, and a static MPI is called directly. In a stripped executable, as in the case, no symbol or
-relocation says which code is `MPI_Send`, or `MPI_Iprobe` for a probe at the cut. The message is in MPI's shared memory, so no system call
-shows it either. Refusing every static MPI would end correct programs of the release. Only a relink with wrappers could count the calls.
+The first verdict was that only a relink with wrappers could count the calls, since no symbol of a stripped executable says which code is `MPI_Send`.
+That was wrong: a linker exports each symbol to which a shared library on its command line refers, even weakly. So librespare has a weak reference to
+each hooked function, and puts a jump at its entry (`static_library.rs`). iced-x86 moves the replaced instructions. The hooks also give `MPI_APPNUM`.
+
+The executable contains only the functions that it calls. Without `MPI_Test_cancelled` the hooks read MPICH's status themselves. Without the functions of groups, they
+do not tell apart communicators from `MPI_Comm_create_group` or `MPI_Intercomm_create`, and do not count epochs of `MPI_Win_start`.
+
+`message_patterns.c` ran with and without a crossing message as a stripped PIE, as a fixed-address executable with `librespare.a`, and without `-fno-lto`.
+Nonblocking collective MPI-IO, whose internal messages now count, gave no false report.
+
+Left: other architectures; a static Open MPI, of which no build was at hand, and whose functions call each other; and an executable that was linked to an older librespare.
+Link-time optimization could inline some calls, which would give a false report; that was not seen.
+
+## Cost
+
+About 450 weak references for the loader to look up, in every program with the C API; not measured. librespare.so with debug information grew from 14.8 to 16.2 MB.
 
 ## Test
 
-Case `regions-miss-crossing-with-static-mpi`, which is expected to fail.
+Case `regions-miss-crossing-with-static-mpi`.

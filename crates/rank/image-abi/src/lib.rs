@@ -26,7 +26,9 @@ pub use interface::{
     Restoration, ResumeFunction, SuspendedProcess, Task, WatchedPath,
 };
 pub use layout::*;
-pub use patch::{find_jump_target, patch_function_entries};
+pub use patch::{
+    JUMP_BYTES, find_jump_target, map_code_near, patch_function_entries, protect_code,
+};
 pub use process_ids::{
     GENERATION_ID_STEP, ProcessIdChange, find_application_id, find_tree_kernel_id,
 };

@@ -8,7 +8,7 @@ use crate::PAGE_BYTES;
 use crate::system_call::{check_result, invoke, map_unused_range};
 
 const JUMP_OPCODE: u8 = 0xe9;
-const JUMP_BYTES: usize = 5;
+pub const JUMP_BYTES: usize = 5;
 const TRAMPOLINE_BYTES: usize = 16;
 const SEARCH_STEP_BYTES: usize = 1 << 20;
 /// Leaves half of the reach of a relative jump for the size of the library.
@@ -86,8 +86,8 @@ unsafe fn patch_object(patches: &[(usize, usize)]) -> io::Result<()> {
             let [a, b, c, d] = offset.to_le_bytes();
             (entry as *mut [u8; JUMP_BYTES]).write([JUMP_OPCODE, a, b, c, d]);
         }
-        set_protection(table, table_bytes, libc::PROT_READ | libc::PROT_EXEC)?;
-        set_protection(start, length, libc::PROT_READ | libc::PROT_EXEC)
+        protect_code(table, table_bytes)?;
+        protect_code(start, length)
     }
 }
 
@@ -95,12 +95,23 @@ fn compute_offset(entry: usize, target: usize) -> Option<i32> {
     i32::try_from(target as isize - (entry + JUMP_BYTES) as isize).ok()
 }
 
-fn map_code_near(address: usize, length: usize) -> io::Result<usize> {
+/// Maps `length` writable and executable bytes that a relative jump from `address` reaches.
+pub fn map_code_near(address: usize, length: usize) -> io::Result<usize> {
+    let address = address / PAGE_BYTES * PAGE_BYTES;
     let distances = (1..SEARCH_STEP_COUNT).map(|index| index * SEARCH_STEP_BYTES);
     let candidates =
         distances.flat_map(|distance| [address.checked_sub(distance), Some(address + distance)]);
     let is_mapped = |&start: &usize| map_unused_range(start, length, WRITABLE_CODE).is_ok();
     Ok(candidates.flatten().find(is_mapped).ok_or(io::ErrorKind::OutOfMemory)?)
+}
+
+/// Makes the range readable and executable only.
+///
+/// # Safety
+/// It holds only code.
+pub unsafe fn protect_code(start: usize, length: usize) -> io::Result<()> {
+    // SAFETY: the caller's obligation is the same.
+    unsafe { set_protection(start, length, libc::PROT_READ | libc::PROT_EXEC) }
 }
 
 unsafe fn set_protection(start: usize, length: usize, protection: i32) -> io::Result<()> {

@@ -136,46 +136,71 @@ pub(crate) fn is_standard_library(function_address: usize) -> bool {
 type Query = unsafe extern "C" fn(usize, &mut c_int) -> c_int;
 type StatusQuery = unsafe extern "C" fn(usize, &mut c_int, usize) -> c_int;
 
+/// An executable contains only the functions of a static MPI that it calls.
 pub(super) struct Library {
     abi: Abi,
     get_rank: Query,
     test_cancelled: Query,
-    get_request_status: StatusQuery,
-    groups: GroupFunctions,
+    get_request_status: Option<StatusQuery>,
+    groups: Option<GroupFunctions>,
 }
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
 
+/// `MPI_Test_cancelled` for the status of MPICH's ABI.
+unsafe extern "C" fn test_mpich_cancelled(status: usize, flag: &mut c_int) -> c_int {
+    // SAFETY: the lowest bit of the second integer of a status has that flag.
+    *flag = unsafe { (status as *const c_int).add(1).read() } & 1;
+    0
+}
+
 impl Library {
+    fn find(abi: Abi, world: usize, find_function: impl Fn(&str) -> Option<usize>) -> Option<Self> {
+        // SAFETY: both functions take a handle or a pointer, and a pointer to the result.
+        let find_query =
+            |name| find_function(name).map(|it| unsafe { transmute::<usize, Query>(it) });
+        let default_test = (!abi.has_pointer_handles).then_some(test_mpich_cancelled as Query);
+        Some(Self {
+            abi,
+            get_rank: find_query("PMPI_Comm_rank")?,
+            test_cancelled: find_query("PMPI_Test_cancelled").or(default_test)?,
+            // SAFETY: the function takes a handle, and pointers to a flag and a status.
+            get_request_status: find_function(IDENTIFYING_NAME)
+                .map(|address| unsafe { transmute::<usize, StatusQuery>(address) }),
+            groups: GroupFunctions::find(&find_function, world),
+        })
+    }
+
+    /// Returns an address in its code.
+    fn get_address(&self) -> usize {
+        self.get_request_status.map_or(self.get_rank as usize, |function| function as usize)
+    }
+
     /// Returns the path of the MPI library in `scope`, unless that has an unknown ABI, is a serial stub,
     /// or is a second library.
     pub fn identify(scope: &Scope) -> Option<CString> {
-        let find_query = |name| {
-            // SAFETY: both functions take a handle or a pointer, and a pointer to the result.
-            scope.find_symbol(name).map(|address| unsafe { transmute::<usize, Query>(address) })
+        let address = scope.find_symbol(IDENTIFYING_NAME)?;
+        let (abi, world) = match scope.find_symbol("ompi_mpi_comm_world") {
+            _ if is_standard_library(address) => (STANDARD_ABI, STANDARD_COMM_WORLD),
+            Some(world) => (OPEN_MPI_ABI, world),
+            None => scope.find_symbol("MPIR_Dup_fn").map(|_| (MPICH_ABI, MPICH_COMM_WORLD))?,
         };
-        let find_library = || {
-            let address = scope.find_symbol(IDENTIFYING_NAME)?;
-            let (abi, world) = match scope.find_symbol("ompi_mpi_comm_world") {
-                _ if is_standard_library(address) => (STANDARD_ABI, STANDARD_COMM_WORLD),
-                Some(world) => (OPEN_MPI_ABI, world),
-                None => scope.find_symbol("MPIR_Dup_fn").map(|_| (MPICH_ABI, MPICH_COMM_WORLD))?,
-            };
-            let get_rank = find_query("PMPI_Comm_rank")?;
-            // SAFETY: the function takes a handle, and pointers to a flag and a status.
-            let get_request_status = unsafe { transmute::<usize, StatusQuery>(address) };
-            Some(Self {
-                abi,
-                get_rank,
-                get_request_status,
-                groups: GroupFunctions::find(scope, world)?,
-                test_cancelled: find_query("PMPI_Test_cancelled")?,
-            })
-        };
-        let library = find_library()?;
-        let address = library.get_request_status as usize;
-        let is_first = LIBRARY.get_or_init(|| library).get_request_status as usize == address;
-        find_object_path(address).filter(|_| is_first)
+        let library = Self::find(abi, world, |name| scope.find_symbol(name))?;
+        let first_address = LIBRARY.get_or_init(|| library).get_address();
+        find_object_path(address)
+            .filter(|path| find_object_path(first_address).as_ref() == Some(path))
+    }
+
+    /// Returns whether `find_function` leads to the first library that is identified.
+    #[cfg(target_arch = "x86_64")]
+    pub fn identify_static_mpich(find_function: impl Fn(&str) -> Option<usize>) -> bool {
+        Self::find(MPICH_ABI, MPICH_COMM_WORLD, find_function)
+            .is_some_and(|library| LIBRARY.set(library).is_ok())
+    }
+
+    /// A program that uses only MPI's sessions has no world, which the lists of members need.
+    fn find_groups(&self) -> Option<&GroupFunctions> {
+        self.groups.as_ref().filter(|groups| groups.has_world())
     }
 }
 
@@ -183,7 +208,7 @@ impl Library {
 pub(crate) fn find_mpi_symbol(name: &CStr) -> Option<NonNull<c_void>> {
     static HANDLE: OnceLock<Option<usize>> = OnceLock::new();
     find_symbol(name).or_else(|| {
-        let address = LIBRARY.get()?.get_request_status as usize;
+        let address = LIBRARY.get()?.get_address();
         let open_library = || pin_object(address).map(|handle| handle.as_ptr() as usize);
         let handle = (*HANDLE.get_or_init(open_library))?;
         // SAFETY: `name` is a C string, and `handle` is never closed.
@@ -414,10 +439,11 @@ impl Call {
     fn release_request(&self, handle: usize) {
         let request = lock_ledger().requests.remove(&handle);
         let Some(request) = request.filter(|request| request.is_active) else { return };
+        let Some(get_request_status) = self.library.get_request_status else { return };
         let (mut is_complete, mut status) = (0, Status::default());
         let status = status.as_mut_ptr() as usize;
         // SAFETY: the request is not freed yet, and `status` is large enough for all ABIs.
-        let result = unsafe { (self.library.get_request_status)(handle, &mut is_complete, status) };
+        let result = unsafe { get_request_status(handle, &mut is_complete, status) };
         if result == 0 && is_complete != 0 {
             self.count_completion(request.transfer, status);
         }
@@ -455,7 +481,7 @@ impl Call {
             }
             Abort => rank_library::raw::report_mpi_abort(self.arguments[1] as c_int),
             Finalize if !self.library.abi.has_pointer_handles => {
-                prepare_finalization(self.library.get_request_status as usize);
+                prepare_finalization(self.library.get_address());
             }
             FreeRequest => self.release_request(self.read_handle(0, 0)),
             FreeCommunicator => drop(lock_ledger().communicators.remove(&self.read_handle(0, 0))),
@@ -492,17 +518,16 @@ impl Call {
             CreateCommunicator => {
                 lock_ledger().add_communicator(self.get_handle(0), self.read_handle(self.last, 0))
             }
-            CreateFromMembers { .. } | OpenEpoch { .. } if !self.library.groups.has_world() => {}
             // Open MPI and MPICH set the handle before the request completes.
             StartDuplication => lock_ledger()
                 .add_communicator(self.get_handle(0), self.read_handle(self.last - 1, 0)),
-            CreateFromMembers { is_inter } => {
+            CreateFromMembers { is_inter } if let Some(groups) = self.library.find_groups() => {
                 let handle = self.read_handle(self.last, 0);
                 let hash_members = |is_remote| {
                     // `MPI_Comm_create_group` gives a rank outside the group `MPI_COMM_NULL`.
                     let members = match is_inter {
-                        true => self.library.groups.list_members(handle, is_remote),
-                        false => self.library.groups.list_world_ranks(self.get_handle(1)),
+                        true => groups.list_members(handle, is_remote),
+                        false => groups.list_world_ranks(self.get_handle(1)),
                     };
                     members.into_iter().map(u64::from).fold(0, hash_pair)
                 };
@@ -512,12 +537,12 @@ impl Call {
                 let key = hash_members(false).wrapping_add(other);
                 lock_ledger().add_communicator_of_members(key, handle);
             }
-            OpenEpoch { is_exposure } => {
-                let peers = self.library.groups.list_world_ranks(self.get_handle(0));
+            OpenEpoch { is_exposure } if let Some(groups) = self.library.find_groups() => {
+                let peers = groups.list_world_ranks(self.get_handle(0));
                 lock_ledger().window_epochs.insert((self.get_handle(2), is_exposure), peers);
             }
             CloseEpoch { is_exposure, flag } if self.is_flag_set(flag) => {
-                let rank = self.library.groups.get_world_rank();
+                let rank = self.library.find_groups().map_or(0, GroupFunctions::get_world_rank);
                 lock_ledger().close_window_epoch(self.get_handle(0), is_exposure, rank);
             }
             AccessWindow { target, window, is_fetch } => {

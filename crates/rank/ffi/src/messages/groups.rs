@@ -3,8 +3,6 @@
 use std::ffi::c_int;
 use std::mem::transmute;
 
-use super::scope::Scope;
-
 /// The handle of `MPI_COMM_WORLD`, and the addresses of MPI's functions.
 pub(super) struct GroupFunctions {
     world: usize,
@@ -36,20 +34,20 @@ unsafe fn query_handle(address: usize, handle: usize) -> usize {
 
 /// The methods take handles that MPI has just accepted or returned.
 impl GroupFunctions {
-    pub fn find(scope: &Scope, world: usize) -> Option<Self> {
+    pub fn find(find_function: impl Fn(&str) -> Option<usize>, world: usize) -> Option<Self> {
         Some(Self {
             world,
-            is_initialized: scope.find_symbol("PMPI_Initialized")?,
-            get_rank: scope.find_symbol("PMPI_Comm_rank")?,
-            get_group: scope.find_symbol("PMPI_Comm_group")?,
-            get_remote_group: scope.find_symbol("PMPI_Comm_remote_group")?,
-            get_size: scope.find_symbol("PMPI_Group_size")?,
-            translate_ranks: scope.find_symbol("PMPI_Group_translate_ranks")?,
-            free_group: scope.find_symbol("PMPI_Group_free")?,
+            is_initialized: find_function("PMPI_Initialized")?,
+            get_rank: find_function("PMPI_Comm_rank")?,
+            get_group: find_function("PMPI_Comm_group")?,
+            get_remote_group: find_function("PMPI_Comm_remote_group")?,
+            get_size: find_function("PMPI_Group_size")?,
+            translate_ranks: find_function("PMPI_Group_translate_ranks")?,
+            free_group: find_function("PMPI_Group_free")?,
         })
     }
 
-    /// A program that uses only MPI's sessions has none. The lists need it.
+    /// The other methods need `MPI_COMM_WORLD`.
     pub fn has_world(&self) -> bool {
         let mut flag: c_int = 0;
         // SAFETY: the function may be called at any time.
@@ -59,7 +57,7 @@ impl GroupFunctions {
 
     pub fn get_world_rank(&self) -> u32 {
         // SAFETY: MPI is active.
-        if self.has_world() { unsafe { query_handle(self.get_rank, self.world) as u32 } } else { 0 }
+        unsafe { query_handle(self.get_rank, self.world) as u32 }
     }
 
     pub fn list_world_ranks(&self, group: usize) -> Vec<u32> {

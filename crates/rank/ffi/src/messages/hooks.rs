@@ -10,6 +10,9 @@ use super::calls::{Operation, intercept_call};
 pub(super) struct Hook {
     name: &'static str,
     pub address: usize,
+    /// Of the function, if its name starts with `PMPI_` and the linker or the loader has found it; or 0.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "see `static_library`"))]
+    pub linked_address: usize,
     /// The function that it calls.
     pub target: &'static AtomicUsize,
 }
@@ -20,9 +23,36 @@ impl Hook {
     }
 }
 
+/// Returns the address of a symbol through a weak reference, or 0.
+#[cfg(target_arch = "x86_64")]
+macro_rules! get_linked_address {
+    ($name:expr) => {{
+        let address: usize;
+        // SAFETY: the instruction reads an entry of the global offset table.
+        unsafe {
+            std::arch::asm!(
+                concat!(".weak ", $name),
+                concat!("mov {}, [rip + ", $name, "@GOTPCREL]"),
+                out(reg) address,
+                options(pure, readonly, nostack, preserves_flags),
+            );
+        }
+        address
+    }};
+}
+#[cfg(target_arch = "x86_64")]
+pub(super) use get_linked_address;
+
 /// Every parameter of these functions is an integer or a pointer, so it takes one register or one
 /// stack slot. The suffix `_c` marks the variant with large counts.
 macro_rules! list_hooks {
+    (@ linked $name:ident $suffix:literal $parameters:tt $operation:expr) => {
+        Hook {
+            #[cfg(target_arch = "x86_64")]
+            linked_address: get_linked_address!(concat!("PMPI_", stringify!($name), $suffix)),
+            ..list_hooks!(@ "PMPI_" $name $suffix $parameters $operation)
+        }
+    };
     (@ $prefix:literal $name:ident $suffix:literal ($($parameter:ident)*) $operation:expr) => {{
         static TARGET: AtomicUsize = AtomicUsize::new(0);
         unsafe extern "C" fn call_target($($parameter: usize),*) -> c_int {
@@ -31,14 +61,14 @@ macro_rules! list_hooks {
             unsafe { intercept_call($operation, target, &[$($parameter),*]) }
         }
         let name = concat!($prefix, stringify!($name), $suffix);
-        Hook { name, address: call_target as *const () as usize, target: &TARGET }
+        Hook { name, address: call_target as *const () as usize, linked_address: 0, target: &TARGET }
     }};
     ($([$($name:ident)+] $parameters:tt => $operation:expr,)*) => {
         [$($([
             list_hooks!(@ "MPI_" $name "" $parameters $operation),
             list_hooks!(@ "MPI_" $name "_c" $parameters $operation),
-            list_hooks!(@ "PMPI_" $name "" $parameters $operation),
-            list_hooks!(@ "PMPI_" $name "_c" $parameters $operation),
+            list_hooks!(@ linked $name "" $parameters $operation),
+            list_hooks!(@ linked $name "_c" $parameters $operation),
         ],)+)*]
     };
 }

@@ -11,6 +11,8 @@ mod late_objects;
 mod ledger;
 mod redirection;
 mod scope;
+#[cfg(target_arch = "x86_64")]
+mod static_library;
 
 use std::ffi::CStr;
 use std::io;
@@ -19,11 +21,13 @@ pub(crate) use self::calls::{STANDARD_COMM_WORLD, find_mpi_symbol, is_standard_l
 pub(crate) use self::ledger::list_message_counts;
 use crate::dumpable_flag::{PRCTL_NAME, find_prctl_hook};
 
-/// Redirects the calls of all current and later objects to a shared MPI library, and to `prctl`. It
+/// Redirects the calls of all current and later objects to the MPI library, and to `prctl`. It
 /// can be called again.
 pub(crate) fn install_hooks() -> io::Result<()> {
     // The hooks must outlive a `dlclose` of this library.
     scope::pin_object(install_hooks as *const () as usize);
+    #[cfg(target_arch = "x86_64")]
+    static_library::hook_library()?;
     late_objects::start_observing_objects();
     imports::list_object_paths().iter().try_for_each(|path| prepare_object(path))
 }

@@ -27,7 +27,7 @@ pub(super) fn hook_library(object_path: &CStr) -> io::Result<()> {
     if INSTALLED_HOOKS.get().is_some() || !has_mpi() {
         return Ok(());
     }
-    // The executable calls a static MPI directly. Those calls may match the calls of a plugin.
+    // The executable calls a static MPI directly, and those calls may match the calls of a plugin.
     let library_path = Library::identify(&Scope::new(object_path));
     let Some(library_path) = library_path.filter(|path| !path.is_empty()) else { return Ok(()) };
     let (definitions, mut hooks) = (list_definitions(|_| true), create_hooks());
