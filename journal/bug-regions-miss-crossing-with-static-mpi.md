@@ -26,7 +26,7 @@ Link-time optimization could inline some calls, which would give a false report;
 
 ## Cost
 
-About 450 weak references for the loader to look up, in every program with the C API; not measured. librespare.so with debug information grew from 14.8 to 16.2 MB.
+About 300 weak references for the loader to look up, in every program with the C API; not measured. librespare.so with debug information grew from 14.8 to 16.2 MB.
 
 ## Test
 
