@@ -135,6 +135,7 @@ impl<'a> ChangeWriter<'a> {
             None => self.apply_last_versions(epoch, changes)?,
         }
         self.prepared_paths.values().try_for_each(|path| remove_file_if_present(path))?;
+        self.lock.publish_directory_times(changes)?;
         self.durability.sync_directories().map(|()| true)
     }
 

@@ -9,7 +9,9 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use crate::attributes::Attributes;
+use rustix::fs::{AtFlags, CWD, utimensat};
+
+use crate::attributes::{Attributes, create_timestamps};
 use crate::directory::{
     ATTRIBUTES_DIRECTORY, OWNER_PERMISSIONS, OutputDirectory, find_metadata, list_directory,
     read_attributes_marker, read_marker,
@@ -88,6 +90,26 @@ impl PublishingLock {
         Ok(())
     }
 
+    /// Gives each directory that `changes` have created the time that the program has set, so that a new
+    /// generation finds either that or the time of a later change. Call it after the last of them.
+    pub(crate) fn publish_directory_times(&self, changes: &[Change]) -> Result<()> {
+        for Change { name, kind, extended_attributes, .. } in changes {
+            // Only the change of a new directory has extended attributes.
+            if let ChangeKind::MakeDirectory { attributes } = kind
+                && let Some(time) = attributes.modified
+                && extended_attributes.is_some()
+            {
+                let path = self.directory.get_published_path(name);
+                let result =
+                    utimensat(CWD, &path, &create_timestamps(time), AtFlags::SYMLINK_NOFOLLOW);
+                // A consumer can have taken the directory, or it can be another user's.
+                let result = result.map_err(io::Error::from).tolerate(ErrorKind::NotFound);
+                result.tolerate(ErrorKind::PermissionDenied).context("set the time of", &path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Publishes how the program has changed the attributes of the directory `name` since `base`.
     pub(crate) fn publish_directory_attributes(
         &self,
@@ -97,6 +119,10 @@ impl PublishingLock {
         extended_attributes: Option<&ExtendedAttributes>,
     ) -> Result<()> {
         let path = self.directory.get_published_path(name);
+        // A separate output directory keeps the user's attributes. Only the program sees those of the marker.
+        if path == self.directory.state_root {
+            return self.write_attributes_marker(name, attributes);
+        }
         let mut merged =
             attributes.merge_changes(base, &path.metadata().context("inspect", &path)?);
         merged.mode = merged.mode & !OWNER_PERMISSIONS | attributes.mode & OWNER_PERMISSIONS;
@@ -129,6 +155,7 @@ pub(crate) fn apply_directory_attributes(
     if directory.find_previous_path(retired)?.is_some() {
         markers.retain(|(name, ..)| name.is_relative());
     }
+    markers.retain(|(name, ..)| directory.resolve_name(name) != directory.state_root);
     markers.sort_by(|(left, ..), (right, ..)| right.cmp(left));
     for (name, attributes, is_applied) in markers {
         let path = directory.resolve_name(&name);

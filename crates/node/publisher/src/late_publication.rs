@@ -91,6 +91,11 @@ impl<'a> ChangeWriter<'a> {
             self.directory.find_time_reset()?.is_some_and(|reset| reset.next_claim_time.is_none());
         let steps = list_steps(changes, replay);
         let (applied, pending) = steps.split_at(self.read_start_index(epoch)?.min(steps.len()));
+        // After a power loss, another file system can be several steps behind the marker.
+        let mut applied_files = HashMap::<_, Vec<_>>::new();
+        for (change, file) in applied {
+            applied_files.entry(&change.name).or_default().extend(*file);
+        }
         let mut applied =
             HashMap::<_, _>::from_iter(applied.iter().map(|(change, file)| (&change.name, *file)));
         let (mut visited_names, mut present_names, mut has_conflict) =
@@ -115,7 +120,7 @@ impl<'a> ChangeWriter<'a> {
                 continue;
             };
             has_applied_file |= applied_file.flatten().is_some();
-            let own_files = [applied_file.flatten(), file].into_iter().flatten();
+            let own_files = applied_files.get(name).into_iter().flatten().copied().chain(file);
             let is_own = own_files.clone().any(|file| file.matches(&metadata))
                 || self.lock.is_interrupted(name)?;
             if !is_own && has_lost_times && !metadata.is_dir() {

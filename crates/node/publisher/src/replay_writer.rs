@@ -56,12 +56,14 @@ impl<'a> ChangeWriter<'a> {
         let start_index = self.read_start_index(epoch)?;
         let mut prepared_paths = std::mem::take(&mut self.prepared_paths);
         let mut previous_steps = HashMap::new();
+        let mut applied_steps = HashMap::<_, Vec<_>>::new();
         // The names of all applied steps, and of other writers' files.
         let (mut visited_names, mut foreign_names) = (HashSet::new(), HashSet::new());
         for (index, step) in replay.steps.iter().enumerate() {
             let name = step.version.name;
             let previous = previous_steps.insert(name, step);
             if index < start_index {
+                applied_steps.entry(name).or_default().push(step);
                 continue;
             }
             self.previous_step = previous.copied();
@@ -78,7 +80,16 @@ impl<'a> ChangeWriter<'a> {
                     self.repair_version(replay, base, base.get_length().min(step.get_length()))?;
                 }
                 let metadata = self.directory.find_published_metadata(name)?;
-                let own_steps = || previous.into_iter().chain([step]);
+                // After a power loss, another file system can be several steps behind the marker.
+                let found_time =
+                    metadata.as_ref().map(|file| Revision::from_metadata(file).modified);
+                let is_found = |it: &&Step| found_time.is_some_and(|time| it.has_time(time));
+                let mut name_steps = applied_steps.get(name).into_iter().flatten().copied();
+                let outdated_step = name_steps
+                    .find(is_found)
+                    .filter(|_| !previous.iter().chain([&step]).any(is_found));
+                base = base.filter(|_| outdated_step.is_none());
+                let own_steps = || previous.into_iter().chain([step]).chain(outdated_step);
                 // An earlier holder can have stopped between two patches of one step, or have lost
                 // bytes that its host had not synced.
                 let revision = metadata

@@ -14,6 +14,7 @@ use respare_publisher::directory::{read_marker, read_number_marker, remove_file_
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::name::OutputName;
 
+use crate::linked_inputs::find_changed_link;
 use crate::location::{Location, ResolvedPath};
 use crate::name_locks::hold_lock;
 use crate::path_calls::is_write_open;
@@ -98,9 +99,14 @@ impl Workspace {
 
     /// Redirects `target`, that of `call`, to the holder of its file.
     pub fn follow_hard_link(&self, call: &PathCall, target: &mut ResolvedPath) -> Result<()> {
-        if let (Some(is_change), Location::Staged { name, .. }, Some(entry)) =
+        let (Some(is_change), Location::Staged { name, .. }, Some(entry)) =
             (is_file_change(call), &mut target.location, &mut target.entry)
-            && let Some(file) = self.find_linked_file(name, entry)?
+        else {
+            return Ok(());
+        };
+        if let Some(link) = find_changed_link(self, name, entry, is_change)? {
+            (*name, *entry) = link;
+        } else if let Some(file) = self.find_linked_file(name, entry)?
             && let Some(holder) = self.find_holder(&file)?.filter(|holder| holder != name)
             && let Some(copy) = self.find_entry(&holder)?
             && (copy.layer == Layer::Staged

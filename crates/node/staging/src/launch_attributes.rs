@@ -28,16 +28,18 @@ impl Workspace {
     fn copy_launch_attributes(&self) -> Result<()> {
         let root = OutputName::default();
         self.stage_directory(&root)?;
-        self.find_published(&root)?.map_or(Ok(()), |it| self.reset_directory_attributes(&root, &it))
+        let original = self.find_input(&root)?.or(self.find_published(&root)?);
+        original.map_or(Ok(()), |it| self.reset_directory_attributes(&root, &it))
     }
 
-    /// Call it before the attributes of `root` change. Returns whether they are published; those of `/`
-    /// and of a separate output directory are the user's.
+    fn has_separate_output(&self) -> bool {
+        self.directory.root == self.directory.state_root
+    }
+
+    /// Call it before the attributes of `root` change. Returns whether they are saved; those of `/` are
+    /// the user's.
     pub fn prepare_launch_attributes(&self, root: &OutputName) -> Result<bool> {
-        if root.is_outside()
-            || !self.is_shared_file_system
-            || self.directory.root == self.directory.state_root
-        {
+        if root.is_outside() || !self.is_shared_file_system {
             return Ok(false);
         }
         self.run_locked(root, || {
@@ -57,15 +59,20 @@ impl Workspace {
     }
 
     /// Answers an inspection of the launch directory, if the program has changed its attributes.
-    pub fn inspect_launch_attributes(&self) -> Result<Option<Reply>> {
+    pub fn inspect_launch_attributes(&self, is_in_output_directory: bool) -> Result<Option<Reply>> {
         let name = OutputName::default();
-        if self.was_launch_directory_read_only()? && self.prepare_launch_attributes(&name)? {
+        let has_saved_mode = match self.has_separate_output() {
+            true if is_in_output_directory => return Ok(None),
+            true => self.read_directory_attributes(&name)?.is_some(),
+            false => self.was_launch_directory_read_only()?,
+        };
+        if has_saved_mode && self.prepare_launch_attributes(&name)? {
             self.restore_directory_mode(&name)?;
         }
         if !self.has_launch_attributes()? {
             return Ok(None);
         }
-        let root = &self.directory.root;
+        let root = self.get_launch_directory();
         let metadata = root.metadata().context("inspect", root)?;
         let path = self.get_staged_path(&name);
         Ok(Some(Reply::Identified {
@@ -85,10 +92,10 @@ impl Workspace {
             return published.nlink();
         }
         // The program does not see `HIDDEN_DIRECTORY`.
-        let mut link_count = published.nlink() - 1;
+        let mut link_count = published.nlink() - u64::from(!self.has_separate_output());
         for entry in fs::read_dir(copy_path).into_iter().flatten().flatten() {
             let is_new_directory = entry.file_type().is_ok_and(|it| it.is_dir())
-                && !self.directory.root.join(entry.file_name()).is_dir();
+                && !self.get_launch_directory().join(entry.file_name()).is_dir();
             link_count += u64::from(is_new_directory);
         }
         link_count

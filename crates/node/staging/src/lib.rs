@@ -32,6 +32,7 @@ mod initialization;
 mod inode_history;
 mod journal;
 mod launch_attributes;
+mod linked_inputs;
 mod linked_writes;
 mod listener;
 mod location;

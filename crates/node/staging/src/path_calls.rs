@@ -176,7 +176,7 @@ impl Workspace {
                 self.choose_current_directory(name).map(reply_with_path)
             }
             (_, Some(_)) if name.is_root() && !name.is_outside() => {
-                let reply = self.inspect_launch_attributes()?;
+                let reply = self.inspect_launch_attributes(is_in_output_directory)?;
                 Ok(reply.unwrap_or_else(|| {
                     reply_with_path(self.get_root(is_in_output_directory).into())
                 }))

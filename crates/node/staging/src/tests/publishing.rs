@@ -402,6 +402,47 @@ fn successor_restores_unsynced_bytes_of_an_intermediate_version() {
     assert!(loss_count > 0);
 }
 
+/// A power loss can undo several steps on another file system than that of the markers.
+#[test]
+fn next_command_completes_a_file_that_is_several_versions_behind() {
+    let mut loss_count = 0;
+    for edit in [|length| Edit::Create { length }, |length| Edit::Append { length }] {
+        let mut first_version = None;
+        for point_index in 0.. {
+            let mut scenario = Scenario::create();
+            for length in [10, 20, 30] {
+                for name in ["other", "sub/first"] {
+                    scenario.apply_edit(name, &edit(length));
+                    // The file system's clock advances in ticks.
+                    thread::sleep(Duration::from_millis(10));
+                }
+            }
+            scenario.seal_edits(&[]);
+            let path = scenario.directory.root.join("other");
+            let read_version =
+                || Some((fs::read(&path).ok()?, path.metadata().ok()?.modified().ok()?));
+            let crash_at = |index| run_with_fault(index, crash, || scenario.publish_last());
+            let old_version = first_version.and_then(|index| crash_at(index).and(read_version()));
+            if crash_at(point_index - first_version.unwrap_or(0)).is_none() {
+                break;
+            }
+            match (old_version, read_version()) {
+                (None, Some((bytes, _))) if bytes.len() == 10 => first_version = Some(point_index),
+                (Some((old_bytes, old_time)), Some((bytes, _))) if bytes.last() == Some(&3) => {
+                    fs::remove_file(&path).unwrap();
+                    fs::write(&path, old_bytes).unwrap();
+                    fs::File::open(&path).unwrap().set_modified(old_time).unwrap();
+                    loss_count += 1;
+                    complete_last_publication(&scenario.directory.root).unwrap();
+                    scenario.assert_all_published();
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(loss_count > 0);
+}
+
 #[test]
 fn successor_does_not_recreate_a_file_that_a_consumer_has_taken() {
     let script = vec![[1, 2, 3].map(|name_index| (name_index, Edit::Create { length: 8 })).into()];

@@ -170,7 +170,7 @@ impl Scenario {
         self.expected_trees.push(self.model.clone());
     }
 
-    fn apply_edit(&mut self, name: &str, edit: &Edit) {
+    pub fn apply_edit(&mut self, name: &str, edit: &Edit) {
         self.call += 1;
         self.workspace.histories.current_stamp = None;
         let generate_bytes = |length| vec![self.call as u8; length];
