@@ -14,10 +14,9 @@ The launch directory must not change with that option, and no staged mode replac
 
 ## Fix
 
-Open; nothing was built. Showing the mode of the working copy is not enough, because a rollback discards that copy, and the
-answer would then depend on faults. The publisher applies every saved mode to its directory, so a fix needs a saved attribute
-that is never published.
+Showing the mode of the working copy is not enough, because a rollback discards that copy. The mode is therefore sealed like any other. The
+publisher writes it only to the directory's attributes marker, from which later generations read it.
 
 ## Test
 
-The case `output-directory-ignores-launch-chmod`, which is expected to fail.
+The case `output-directory-ignores-launch-chmod`.

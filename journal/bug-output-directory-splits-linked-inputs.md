@@ -14,8 +14,9 @@ The written name gets its own copy for the output directory, while the other nam
 
 ## Fix
 
-Open; no fix has been attempted.
+A marker per inode lists the names that the program has opened for a change. Another link of that input reads the copy that has changed.
+Each name is published with its own content, so a write through a second link ends the job before it takes effect.
 
 ## Test
 
-The case `output-directory-splits-linked-inputs`, which is expected to fail.
+The case `output-directory-splits-linked-inputs`.

@@ -1,4 +1,4 @@
-# `restore-hides-time-of-renamed-directory` (open)
+# `restore-hides-time-of-renamed-directory`
 
 ## Found by
 
@@ -11,9 +11,9 @@ published directory gets the program's time only at the job's end, and a new gen
 
 ## Fix
 
-None. Taking the time from the attributes marker caused `restore-hides-outside-change-of-directory-time`, and was reverted. The marker's
-own time cannot identify another process's change, since the marker is written before the directory's entries are published.
+After an epoch's last step, the publisher gives each new directory the program's time. Another process's later change then sets a newer one.
+Taking the time from the attributes marker instead caused `restore-hides-outside-change-of-directory-time`, and was reverted.
 
 ## Test
 
-The case `restore-hides-time-of-renamed-directory`, which is expected to fail.
+The case `restore-hides-time-of-renamed-directory`.

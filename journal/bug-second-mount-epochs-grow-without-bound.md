@@ -12,8 +12,10 @@ The syncs of `bug-patch-not-synced-before-later-steps.md` had no budget there.
 ## Fix
 Intermediate versions on other mounts share the budget. Last versions are always synced.
 
-Left: On a second file system, a power loss during a publication that has spent its sync budget can leave an intermediate version
-that the next run keeps, with a warning, as another writer's.
+A power loss could then set a file back by several steps, and the next run kept it as another writer's. That run now accepts the
+time of any applied step (`next_command_completes_a_file_that_is_several_versions_behind`).
+
+Left: a file that the power loss has removed, or has left with the time of a write, cannot be told from the user's change.
 
 ## Cost
 None.

@@ -15,7 +15,9 @@ A staged name appears only with its epoch. Until then another process could crea
 The earlier conclusion that no fix keeps the order was wrong: it assumed that the job must win. A plain run can lose the race too.
 
 The check costs one lookup per exclusive name, and a collision costs the work since the last epoch. It misses an entry that appears
-between the seal and the publication, or after an aborted seal; a file with other content then still ends the job. In the final
+between the seal and the publication, or after an aborted seal; a file with other content then still ends the job. So does an empty file
+that the program has created with `O_EXCL`, which the journal marks: the rule for equal files had let two holders of such a lock file pass. A
+stop for directories was rejected again, since the members of an ensemble reach their first seal together. In the final
 epoch, a directory with entries is merged, since jobs that stop at one time limit have no time for a rollback.
 
 ## Locks during a recovery
@@ -36,6 +38,10 @@ with the file's name. It continues beside the holder of a shared lock.
 On a network file system, 15 s without a heartbeat let `--continue` take over the output. A held lock alone proves nothing, because the
 server keeps that of a crashed host (`bug-nfs-lock-of-crashed-host-refuses-next-job.md`). Each agent now locks its own byte, so the locks can be counted. A
 killed job leaves those of a few crashed hosts, and a suspended one leaves most. With most held, the next job waits 120 s, which
-exceeds the lease of NFS 4, and then refuses. A mount with host-local locks still has only the heartbeat.
+exceeds the lease of NFS 4, and then refuses.
+
+A mount with host-local locks shows none of them. The next command therefore also connects to the recorded voters: the kernel accepts a
+connection for a suspended agent, which then sends no greeting. The earlier rejection of that probe had looked only at the missing answer.
+It cannot reach a job on the loopback interface of another host.
 
 The 15 s were also measured by the clock, so one poll that an outage had blocked could use them up. They are now counted in polls.

@@ -28,8 +28,22 @@ merger applies no watermark beyond a gap, so the printed text stays a prefix.
 The file now stays until the text has left the node, not only until the logs have it. Whoever completes the logs moves it to
 `unprinted-JOB`, from where `respare run` prints it. Its format is unchanged.
 
-One committed plan proves the commit, so the next command commits the others. If every process dies between the commit and the
-first such rename, the files are those of the epoch before. Closing that window would put the file system into the commit.
+One committed plan proves the commit, so the next command commits the others.
+
+## A job that is killed between the commit and the first rename
+
+The files were then those of the epoch before, although `epoch_saved` had been reported. These options were compared by argument:
+
+| Option | Result |
+|---|---|
+| Write a marker before the event | A file system that blocks would hold back all later events, including those about its outage. |
+| The next command publishes a complete epoch, and ends the old job | An unrelated command would end a job that is only cut off from the file system, during any transfer. |
+| **The next command publishes a complete epoch; a marker per generation decides against a rollback** | Chosen. A job that only seemed dead stops only if it must roll back behind those files. |
+
+The earlier conclusion that the file system would have to be part of the commit was wrong. No plan exists before every worker has sealed, so
+a complete set of plans is a state of the program whether or not it was committed; only a rollback can contradict it. A job that is killed
+during a transfer now leaves that epoch's files too. The cost is one listing and one marker per generation, on one worker. If the epoch has
+changed no file, its stdout is still missing from the logs after such a kill.
 
 ## Tests
 

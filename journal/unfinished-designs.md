@@ -5,4 +5,3 @@ Their commits are in the history, and none of their code is in the tree. `git di
 | Design | Range | Why it is not adopted |
 |---|---|---|
 | `--take-over`, `--on-finish`, and a drain of several nodes in one generation | `5432df57..c6745d3c` | It replaces every drain, and has had no full test run, no stress runs and no independent test. |
-| Linked inputs, directory attributes, and a file that a power loss has set back | `cdd031ff..ddcedc95` | It has had no full test run. |

@@ -2,17 +2,10 @@
 
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-fn get_addresses_path(output_directory: &Path) -> PathBuf {
-    output_directory.join(".respare/addresses")
-}
-
-/// Returns the addresses of the voters that a leader recorded last.
-pub fn read_addresses(output_directory: &Path) -> io::Result<Vec<SocketAddr>> {
-    let text = std::fs::read_to_string(get_addresses_path(output_directory))?;
-    text.split_whitespace().map(|word| word.parse().map_err(io::Error::other)).collect()
-}
+use respare_publisher::voter_addresses::get_addresses_path;
+pub use respare_publisher::voter_addresses::read_addresses;
 
 pub(crate) fn write_addresses(output_directory: &Path, addresses: &[SocketAddr]) -> io::Result<()> {
     let text = String::from_iter(addresses.iter().map(|address| format!("{address}\n")));

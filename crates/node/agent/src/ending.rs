@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 use respare_publisher::completion::{claim_final_report, complete_orphaned_publication};
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::publisher::complete_publication;
-use respare_publisher::{commit_plans, has_staged_output, mark_job_finished};
-use respare_types::JobId;
+use respare_publisher::{
+    commit_plans, discard_unsaved_epochs, has_staged_output, mark_job_finished,
+};
 use respare_types::event::{EventRecord, Outcome};
+use respare_types::{Generation, JobId};
 
 use crate::AgentExit;
 use crate::completion::FinalPublication;
@@ -30,8 +32,12 @@ pub(crate) fn publish_without_quorum(config: &AgentConfig, history: &History) {
     // Of agents that stop at the same time, at least one then finds no other.
     history.claimant.release_locks();
     if let Some(job) = history.job {
-        complete_orphaned_publication(&OutputDirectory::new(&config.output_directory, job))
-            .unwrap_or_else(|error| tracing::warn!("{error}"));
+        let directory = OutputDirectory::new(&config.output_directory, job);
+        let saved_epoch = history.saved_epoch.unwrap_or_default();
+        // A job that reports its end publishes only what it has saved.
+        discard_unsaved_epochs(&directory, Generation(u64::MAX), saved_epoch)
+            .unwrap_or_else(|error| tracing::debug!("{error}"));
+        complete_orphaned_publication(&directory).unwrap_or_else(|error| tracing::warn!("{error}"));
     }
 }
 

@@ -5,11 +5,11 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown, fchown};
 use std::path::Path;
 
-use rustix::fs::{Timespec, Timestamps, UTIME_OMIT, XattrFlags, futimens, removexattr, setxattr};
+use rustix::fs::{Timespec, Timestamps, UTIME_OMIT, futimens};
 use serde::{Deserialize, Serialize};
 
 use crate::error::IoTolerance;
-use crate::extended_attributes::{ExtendedAttributes, get_descriptor_path, read_value};
+use crate::extended_attributes::{ExtendedAttributes, get_descriptor_path};
 pub use crate::file_copy::{copy_file, overwrite_file};
 use crate::nfs;
 use crate::order::FileTime;
@@ -120,7 +120,6 @@ pub fn open_for_reading(path: &Path) -> io::Result<File> {
 /// Gives the directory `target` what new files inherit from the directory `source`: its group, its
 /// ACLs and its Lustre layout. It omits what the file system lacks or the user may not set.
 pub fn copy_inherited_attributes(source: &Path, target: &Path) {
-    const LAYOUT_NAME: &str = "lustre.lov";
     if let Ok(metadata) = source.metadata() {
         let _ = chown(target, None, Some(metadata.gid()));
     }
@@ -128,8 +127,4 @@ pub fn copy_inherited_attributes(source: &Path, target: &Path) {
         let _ = ExtendedAttributes::read(source).and_then(|attributes| attributes.apply(target));
         let _ = fs::set_permissions(target, metadata.permissions());
     }
-    let _ = match read_value(source, LAYOUT_NAME.as_bytes()) {
-        Ok(Some(value)) => setxattr(target, LAYOUT_NAME, &value, XattrFlags::empty()),
-        _ => removexattr(target, LAYOUT_NAME),
-    };
 }

@@ -50,6 +50,8 @@ pub struct ChangeWriter<'a> {
     pub(crate) is_legacy: bool,
     /// The names whose removals are skipped; see `late_publication`.
     pub(crate) kept_names: BTreeSet<&'a OutputName>,
+    /// Another process's empty file of such a name shows that both have won an exclusive creation.
+    exclusive_names: BTreeSet<&'a OutputName>,
     /// The last step of the name that the current step changes.
     pub(crate) previous_step: Option<Step<'a>>,
     checked_directories: BTreeSet<OutputName>,
@@ -86,6 +88,7 @@ impl<'a> ChangeWriter<'a> {
             saved_at,
             is_legacy,
             kept_names: BTreeSet::new(),
+            exclusive_names: BTreeSet::new(),
             previous_step: None,
             checked_directories,
             durability: Durability::new(directory, epoch_duration)?,
@@ -105,6 +108,7 @@ impl<'a> ChangeWriter<'a> {
         journal: &'a Journal,
     ) -> Result<bool> {
         self.revisions = index_revisions(changes);
+        self.exclusive_names = journal.list_exclusive_names().collect();
         let replay = Replay::create(changes, journal);
         if self.saved_at.is_some()
             && !self.prepare_late_publication(epoch, changes, journal, replay.as_ref())?
@@ -253,6 +257,11 @@ impl<'a> ChangeWriter<'a> {
         }
         let path = self.directory.get_published_path(name);
         match kind {
+            ChangeKind::Replace { .. }
+                if old_file.len() == 0 && self.exclusive_names.contains(name) =>
+            {
+                Ok(false)
+            }
             // Two jobs have written the same file, for example a cache.
             ChangeKind::Replace { content, .. }
                 if (history.is_replaced || old_file.len() == 0)
@@ -340,7 +349,7 @@ impl<'a> ChangeWriter<'a> {
             (self.directory.get_published_path(&change.name), &self.directory.staging);
         let previous_content = self.previous_step.and_then(|step| step.end?.get_content());
         let has_other_attributes =
-            |sealed| ExtendedAttributes::read(&path).map(|old| old != sealed);
+            |sealed| ExtendedAttributes::read(&path).map(|old| !old.is_equivalent(sealed));
         Ok(old_file.nlink() > 1 && !self.is_sealed_link(previous_content, old_file)?
             // A private link is recognized by its inode number, also once it is the only one.
             || self.directory.split_staging_path(change.name.as_path()).is_some()
@@ -348,7 +357,7 @@ impl<'a> ChangeWriter<'a> {
             || old_file.uid() != staging.metadata().context("inspect", staging)?.uid()
             || access(path.parent().unwrap_or(&path), Access::WRITE_OK).is_err()
             || attributes.merge_changes(self.get_base_attributes(change), old_file) != *attributes
-            || change.extended_attributes.clone().map_or(Ok(false), has_other_attributes).context("inspect", &path)?
+            || change.extended_attributes.as_ref().map_or(Ok(false), has_other_attributes).context("inspect", &path)?
             // A reader follows a file that grows, or uses it as a lock.
             || (change.history.base_length.is_some_and(|length| Some(length) < change.kind.get_content().map(Content::get_length))
                 || self.was_locked(old_file)?)

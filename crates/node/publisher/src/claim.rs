@@ -20,6 +20,7 @@ use crate::directory::{
 };
 use crate::directory_attributes::apply_directory_attributes;
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::file_layout::copy_default_layout;
 use crate::file_system::{check_operations, check_sharing};
 use crate::hidden_inputs::get_modification_time;
 use crate::liveness::{AGENT_EXIT_TIMEOUT, has_live_agents};
@@ -27,6 +28,7 @@ use crate::nfs;
 use crate::order::FileTime;
 use crate::plans::PLANS_DIRECTORY;
 use crate::plans::list_plans;
+use crate::plans::unconfirmed::{commit_unconfirmed_epochs, list_unconfirmed_epochs};
 use crate::publisher::complete_publication;
 use crate::publishing_lock::LOCK_DIRECTORY;
 use crate::remote::{list_linked_stagings, remove_remote_stagings};
@@ -91,6 +93,8 @@ pub fn claim_output_directory(path: &Path, job_id: JobId, allow_continuation: bo
 
 pub(crate) fn create_staging(directory: &OutputDirectory) -> Result<()> {
     create_private_directory(&directory.staging)?;
+    // `.respare` can be older than the user's layout, which new working copies inherit from here.
+    copy_default_layout(&directory.root, &directory.staging).context("inspect", &directory.root)?;
     // The logs in a separate output directory are results, and get the user's usual modes.
     let logs = &directory.state_root.join(STDOUT_DIRECTORY);
     match directory.root == directory.state_root {
@@ -231,13 +235,15 @@ pub fn complete_last_publication(path: &Path) -> Result<()> {
     let Some(Claim { job_id, .. }) = read_claims(path)?.pop() else { return Ok(()) };
     let directory = OutputDirectory::new(path, job_id);
     let complete = || {
-        if list_plans(&directory)?.is_empty() || has_live_agents(path, job_id, AGENT_EXIT_TIMEOUT)?
+        if list_plans(&directory)?.is_empty() && list_unconfirmed_epochs(&directory)?.is_empty()
+            || has_live_agents(path, job_id, AGENT_EXIT_TIMEOUT)?
         {
             return Ok(());
         }
         if !directory.list_remote_stagings()?.is_empty() {
             directory.check_original()?;
         }
+        commit_unconfirmed_epochs(&directory)?;
         complete_publication(&directory)
     };
     // A job that ends meanwhile removes its directory.

@@ -13,6 +13,7 @@
 //!     sealed/                  immutable copies that output records refer to
 //!     unpublished/             the logs of workers that stopped before JOB ended
 //!     plans/                   the changes and the stdout of saved epochs that are not published yet
+//!     last-epoch-G             see `plans::unconfirmed`
 //!     publisher/               the publishing lock
 //!     locks/                   locked together with the published files that the program locks
 //!     remote/                  links to the staging directories on other file systems

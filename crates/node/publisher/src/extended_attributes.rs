@@ -1,4 +1,4 @@
-//! The POSIX ACLs and the `user.*` attributes of a file or directory.
+//! The ACLs, the `user.*` attributes and the Lustre layout of a file or directory.
 
 use std::ffi::OsStr;
 use std::fs::File;
@@ -11,13 +11,16 @@ use rustix::fs::{XattrFlags, getxattr, listxattr, removexattr, setxattr};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::file_layout::{LAYOUT_NAME, create_file, read_layout};
+
+const NFS_ACL: &[u8] = b"system.nfs4_acl";
 const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 /// Linux's limit for a value, and for a list of names.
 const MAX_VALUE_BYTES: usize = 64 << 10;
 
-/// Names with their values. The ACLs come last, since they can take away the permission to set others.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Names with their values. The ACLs follow `user.*`, since they can take away the permission to set those.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExtendedAttributes(Vec<(Vec<u8>, Vec<u8>)>);
 
 fn list_names(path: &Path) -> io::Result<Vec<Vec<u8>>> {
@@ -26,8 +29,9 @@ fn list_names(path: &Path) -> io::Result<Vec<Vec<u8>>> {
         Ok(_) | Err(Errno::NOTSUP | Errno::ACCESS) => {}
         Err(error) => return Err(error.into()),
     }
-    let is_kept =
-        |name: &&[u8]| name.starts_with(b"user.") || [ACCESS_ACL, DEFAULT_ACL].contains(name);
+    let is_kept = |name: &&[u8]| {
+        name.starts_with(b"user.") || [ACCESS_ACL, DEFAULT_ACL, NFS_ACL, LAYOUT_NAME].contains(name)
+    };
     let mut names = Vec::from_iter(list.split(|&byte| byte == 0).filter(is_kept).map(Vec::from));
     names.sort_by(|left, right| right.cmp(left));
     Ok(names)
@@ -55,24 +59,47 @@ impl ExtendedAttributes {
 
     /// Returns those that a new entry of `directory` inherits, until its mode is set.
     pub fn read_inherited(directory: &Path, is_directory: bool) -> io::Result<Self> {
-        let Some(acl) = read_value(directory, DEFAULT_ACL)? else { return Ok(Self::default()) };
-        let names = is_directory.then_some(DEFAULT_ACL).into_iter().chain([ACCESS_ACL]);
-        Ok(Self(names.map(|name| (name.into(), acl.clone())).collect()))
+        let mut pairs = Vec::new();
+        if let Some(acl) = read_value(directory, DEFAULT_ACL)? {
+            let names = is_directory.then_some(DEFAULT_ACL).into_iter().chain([ACCESS_ACL]);
+            pairs.extend(names.map(|name| (name.into(), acl.clone())));
+        }
+        pairs.extend(read_layout(directory)?.map(|layout| (LAYOUT_NAME.into(), layout)));
+        Ok(Self(pairs))
+    }
+
+    /// Ignores the layouts, which name the objects of their own files.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        let is_compared = |(name, _): &&(Vec<u8>, Vec<u8>)| name != LAYOUT_NAME;
+        self.0.iter().filter(is_compared).eq(other.0.iter().filter(is_compared))
+    }
+
+    /// Creates the file `path` with the layout among these attributes.
+    pub(crate) fn create_file(&self, path: &Path) -> io::Result<File> {
+        let layout = self.0.iter().find(|(name, _)| name == LAYOUT_NAME);
+        create_file(path, layout.map(|(_, value)| &value[..]))
     }
 
     /// Replaces those of `path`, as far as its file system has them. Set its mode afterwards.
     pub fn apply(&self, path: &Path) -> io::Result<()> {
-        let tolerate = |result| match result {
+        let tolerate = |name: &[u8], result| match result {
             Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+            // A server refuses the principals and pools that it does not know.
+            Err(Errno::INVAL | Errno::PERM | Errno::ACCESS | Errno::NOENT)
+                if [NFS_ACL, LAYOUT_NAME].contains(&name) =>
+            {
+                Ok(())
+            }
             result => result,
         };
         for name in list_names(path)? {
-            if self.0.iter().all(|(kept_name, _)| *kept_name != name) {
-                tolerate(removexattr(path, OsStr::from_bytes(&name)))?;
+            // Every file on NFS 4 has an ACL.
+            if name != NFS_ACL && self.0.iter().all(|(kept_name, _)| *kept_name != name) {
+                tolerate(&name, removexattr(path, OsStr::from_bytes(&name)))?;
             }
         }
         for (name, value) in &self.0 {
-            tolerate(setxattr(path, OsStr::from_bytes(name), value, XattrFlags::empty()))?;
+            tolerate(name, setxattr(path, OsStr::from_bytes(name), value, XattrFlags::empty()))?;
         }
         Ok(())
     }

@@ -10,7 +10,8 @@ use rustix::io::Errno;
 
 use crate::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
 use crate::error::IoTolerance;
-use crate::extended_attributes::copy_extended_attributes;
+use crate::extended_attributes::{copy_extended_attributes, get_descriptor_path};
+use crate::file_layout::create_file_like;
 use crate::file_system::is_on_shareable_file_system;
 use crate::nfs;
 
@@ -76,7 +77,9 @@ fn finish_copy(file: &File) -> io::Result<()> {
 /// Gives the file `target` the content and attributes of `source`, keeping its inode if it exists.
 pub fn copy_file(source: &Path, target: &Path) -> io::Result<File> {
     let reader = open_for_reading(source)?;
-    let writer = File::create(target)?;
+    let writer = create_file_like(&get_descriptor_path(&reader), target)
+        .tolerate(io::ErrorKind::AlreadyExists)?
+        .map_or_else(|| File::create(target), Ok)?;
     copy_content(&reader, &writer)?;
     copy_extended_attributes(&reader, &writer)?;
     // A rank may hold `source` open for writing.
@@ -86,10 +89,13 @@ pub fn copy_file(source: &Path, target: &Path) -> io::Result<File> {
 
 /// Creates the empty file `target` with the attributes of `source`, which has had `metadata`.
 pub fn create_empty_copy(source: &Path, metadata: &Metadata, target: &Path) -> io::Result<()> {
-    let file = File::create_new(target)?;
-    if let Some(handle) = open_handle(source).tolerate(io::ErrorKind::NotFound)? {
-        copy_extended_attributes(&handle, &file)?;
-    }
+    let file = match open_handle(source).tolerate(io::ErrorKind::NotFound)? {
+        Some(handle) => {
+            let file = create_file_like(&get_descriptor_path(&handle), target)?;
+            copy_extended_attributes(&handle, &file).map(|()| file)?
+        }
+        None => File::create_new(target)?,
+    };
     Attributes::from_metadata(metadata).apply(&file)
 }
 

@@ -74,6 +74,8 @@ pub enum EventKind {
     },
     /// The same for bytes that were not saved.
     UnsavedOverwrite,
+    /// The preceding `Create` has had `O_EXCL`, so an empty file can be a lock.
+    ClaimName,
 }
 
 impl Journal {
@@ -86,6 +88,12 @@ impl Journal {
         self.events.extend(other.events);
         self.has_overflowed |= other.has_overflowed;
         self.duration = self.duration.max(other.duration);
+    }
+
+    /// Lists the files that the program has created with `O_EXCL`.
+    pub fn list_exclusive_names(&self) -> impl Iterator<Item = &OutputName> {
+        let events = self.events.iter().filter(|event| matches!(event.kind, EventKind::ClaimName));
+        events.map(|event| &event.name)
     }
 
     /// Returns the saved entries that the program has discarded, with their names.

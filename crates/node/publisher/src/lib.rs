@@ -3,12 +3,12 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | A job takes and releases the directory | `claim`, `liveness`, `completion`, `file_system`, `group_access`, `last_message` |
+//! | A job takes and releases the directory | `claim`, `liveness`, `voter_addresses`, `completion`, `file_system`, `group_access`, `last_message` |
 //! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `directory_attributes`, `identity`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `late_publication` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `spool`, `blocking_writer` |
-//! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `nfs`, `change_time`, `shared_log` |
+//! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `file_layout`, `nfs`, `change_time`, `shared_log` |
 
 pub mod appends;
 pub mod attributes;
@@ -27,6 +27,7 @@ pub mod extended_attributes;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
 pub mod file_copy;
+pub mod file_layout;
 pub mod file_system;
 mod group_access;
 mod hidden_inputs;
@@ -67,6 +68,7 @@ pub mod stdout_publisher;
 mod time_reset;
 mod version_content;
 mod versions;
+pub mod voter_addresses;
 
 pub use blocking_writer::BlockingWriter;
 pub use claim::{
@@ -77,6 +79,7 @@ pub use claim::{
 pub use error::OutputError;
 pub use last_message::{format_last_messages, format_tail};
 pub use merger::{StdoutChunk, StdoutMerger, StdoutPosition, StdoutUpdate};
+pub use plans::unconfirmed::discard_unsaved_epochs;
 pub use plans::{commit_plans, prepare_plans};
 pub use spool::{SpoolReader, SpoolWriter, create_spooled_pipe};
 pub use stdout_publisher::StdoutSink;

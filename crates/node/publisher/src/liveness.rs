@@ -28,6 +28,7 @@ use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_system::is_shareable;
 use crate::nfs;
 use crate::plans::PLANS_DIRECTORY;
+use crate::voter_addresses::are_voters_suspended;
 
 /// The time that the agents of a command get to exit after it was killed.
 pub const AGENT_EXIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -182,7 +183,8 @@ fn is_job_dead(path: &Path, job_id: JobId, exit_timeout: Duration) -> Result<boo
             return Ok(false);
         }
     }
-    Ok(true)
+    // The locks of a suspended job may be local to its hosts. The next job's agents can have its addresses.
+    Ok(!are_voters_suspended(path) || has_job_ended(path, job_id))
 }
 
 /// Returns whether an agent of `job_id` shows that it is alive, and stays so for `exit_timeout`.

@@ -5,6 +5,7 @@
 //! `EPOCH-WORKER.verified` once it has checked the sealed content.
 
 pub mod stdout;
+pub mod unconfirmed;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,7 +15,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use respare_types::Epoch;
+use respare_types::{Epoch, Generation};
 
 use crate::attributes::open_for_reading;
 use crate::directory::{
@@ -48,6 +49,8 @@ pub struct Plan {
     pub changes: Vec<Change>,
     pub journal: Journal,
     pub saved_at: FileTime,
+    /// The generation that has prepared it. It follows the other fields, and earlier releases omit it.
+    pub generation: Option<Generation>,
     /// Whether release 0.3.0 has written it.
     pub is_legacy: bool,
 }
@@ -74,13 +77,14 @@ fn format_inclusion_prefix(epoch: Epoch) -> String {
 pub fn prepare_plans(
     directory: &OutputDirectory,
     worker_index: u32,
+    generation: Generation,
     epoch: Epoch,
     batches: &[Arc<Batch>],
 ) -> Result<()> {
     for batch in batches.iter().filter(|batch| batch.has_plan()) {
         let path = get_prepared_path(directory, batch.epoch, worker_index);
         if batch.epoch == epoch || !is_present(&path) {
-            retry_transient(|| write_plan_file(directory, &path, batch))?;
+            retry_transient(|| write_plan_file(directory, &path, batch, Some(generation)))?;
         }
     }
     let Some(first) = batches.iter().find(|batch| batch.has_plan() && batch.epoch < epoch) else {
@@ -131,14 +135,25 @@ fn rename_prepared_plan(
 pub fn write_plan(directory: &OutputDirectory, worker_index: u32, batch: &Batch) -> Result<()> {
     if !rename_prepared_plan(directory, batch.epoch, worker_index)? {
         let path = get_plan_path(directory, batch.epoch, worker_index, SEALED_EXTENSION);
-        write_plan_file(directory, &path, batch)?;
+        write_plan_file(directory, &path, batch, None)?;
     }
     // The results can be on a file system that commits sooner.
     sync_path(&directory.staging.join(PLANS_DIRECTORY))
 }
 
-fn write_plan_file(directory: &OutputDirectory, path: &Path, batch: &Batch) -> Result<()> {
-    let bytes = encode(&(batch.plan_count, batch.previous_epoch, &batch.changes, &batch.journal));
+fn write_plan_file(
+    directory: &OutputDirectory,
+    path: &Path,
+    batch: &Batch,
+    generation: Option<Generation>,
+) -> Result<()> {
+    let bytes = encode(&(
+        batch.plan_count,
+        batch.previous_epoch,
+        &batch.changes,
+        &batch.journal,
+        generation,
+    ));
     write_synced_file(directory, path, &bytes)
 }
 
@@ -186,16 +201,35 @@ pub fn list_plans(directory: &OutputDirectory) -> Result<BTreeMap<Epoch, BTreeMa
     Ok(plans)
 }
 
-fn decode_plan(bytes: &[u8]) -> postcard::Result<(u32, Epoch, Vec<Change>, Journal)> {
+fn decode_plan(bytes: &[u8], saved_at: FileTime) -> postcard::Result<Plan> {
     if let Some(bytes) = bytes.strip_prefix(FORMAT_PREFIX) {
-        return postcard::from_bytes(bytes);
+        let ((plan_count, previous_epoch, changes, journal), rest) =
+            postcard::take_from_bytes(bytes)?;
+        let generation = if rest.is_empty() { None } else { postcard::from_bytes(rest)? };
+        return Ok(Plan {
+            plan_count,
+            previous_epoch,
+            changes,
+            journal,
+            saved_at,
+            generation,
+            is_legacy: false,
+        });
     }
     let (plan_count, previous_epoch, changes, journal): (NonZeroU32, _, Vec<_>, _) =
         postcard::from_bytes(bytes)?;
     let changes = changes
         .into_iter()
         .map(|(name, kind, history, identity)| Change::new(name, kind, history, identity));
-    Ok((plan_count.get(), previous_epoch, changes.collect(), journal))
+    Ok(Plan {
+        plan_count: plan_count.get(),
+        previous_epoch,
+        changes: changes.collect(),
+        journal,
+        saved_at,
+        generation: None,
+        is_legacy: true,
+    })
 }
 
 impl PlanFile {
@@ -204,16 +238,8 @@ impl PlanFile {
         let mut file = open_for_reading(path).context("open", path)?;
         let metadata =
             file.read_to_end(&mut bytes).and_then(|_| file.metadata()).context("read", path)?;
-        let (plan_count, previous_epoch, changes, journal) = decode_plan(&bytes)
-            .map_err(|error| report_damage(path, format!("expected a plan: {error}")))?;
-        Ok(Plan {
-            plan_count,
-            previous_epoch,
-            changes,
-            journal,
-            is_legacy: !bytes.starts_with(FORMAT_PREFIX),
-            saved_at: (metadata.mtime(), metadata.mtime_nsec()),
-        })
+        decode_plan(&bytes, (metadata.mtime(), metadata.mtime_nsec()))
+            .map_err(|error| report_damage(path, format!("expected a plan: {error}")))
     }
 }
 
@@ -237,7 +263,7 @@ mod tests {
         // Epoch 1 is rolled back, 2 and 3 are aborted, 4 has no changes, and 5 is open.
         for (epoch, numbers) in [(1, &[1][..]), (2, &[2]), (4, &[2, 3]), (5, &[5])] {
             let batches = Vec::from_iter(numbers.iter().map(create_batch));
-            prepare_plans(&directory, 0, Epoch(epoch), &batches).unwrap();
+            prepare_plans(&directory, 0, Generation(0), Epoch(epoch), &batches).unwrap();
         }
         assert!(list_plans(&directory).unwrap().is_empty());
         commit_plans(&directory, Epoch(4)).unwrap();

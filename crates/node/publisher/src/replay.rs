@@ -68,7 +68,7 @@ impl<'a> Replay<'a> {
         let changes_by_kind =
             changes.iter().map(|change| (&raw const change.kind, change)).collect();
         let mut this = Self { steps, lifetimes, absent_names, changes_by_kind };
-        this.remove_concurrent_creations();
+        this.remove_concurrent_creations(&journal.list_exclusive_names().collect());
         this.merge_adjacent_steps();
         this.complete_lifetimes(&this.find_costly_lifetimes());
         let count =
@@ -100,7 +100,8 @@ impl<'a> Replay<'a> {
 
     /// Removes each empty new file that the program later fills, unless its own process changes another
     /// name before that. Ranks that write their restart files at the same time then need one step each.
-    fn remove_concurrent_creations(&mut self) {
+    /// A file among `exclusive_names` that the program removes while it is empty is a lock, and stays.
+    fn remove_concurrent_creations(&mut self, exclusive_names: &HashSet<&OutputName>) {
         let mut next_indexes = HashMap::<&OutputName, usize>::new();
         let mut next_indexes_by_process = HashMap::new();
         let mut is_kept = vec![true; self.steps.len()];
@@ -110,7 +111,11 @@ impl<'a> Replay<'a> {
             if let (Cause::Creation, Some(0), Some(next)) =
                 (version.cause, version.length, next_index)
             {
-                is_kept[index] = own_index.is_some_and(|own_index| own_index < next);
+                let Version { lifetime_index, cause, .. } = self.steps[next].version;
+                is_kept[index] = own_index.is_some_and(|own_index| own_index < next)
+                    || exclusive_names.contains(version.name)
+                        && lifetime_index.is_none()
+                        && cause != Cause::Rename;
             }
         }
         let mut is_kept = is_kept.into_iter();

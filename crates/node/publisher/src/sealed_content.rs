@@ -40,15 +40,11 @@ pub(crate) fn write_file(
 ) -> io::Result<Option<File>> {
     let name = match &content.storage {
         Storage::Inline(bytes) => {
-            let mut file = File::create_new(path)?;
+            let sealed = change.extended_attributes.as_ref();
+            let extended = find_extended_attributes(directory, &change.name, sealed, false)?;
+            let mut file = extended.create_file(path)?;
             file.write_all(bytes)?;
-            find_extended_attributes(
-                directory,
-                &change.name,
-                change.extended_attributes.as_ref(),
-                false,
-            )?
-            .apply(path)?;
+            extended.apply(path)?;
             return attributes.apply(&file).map(|()| Some(file));
         }
         Storage::File(name) => name,

@@ -131,7 +131,10 @@ impl<'a> Versions<'a> {
             None => self.begin_lifetime(name),
         };
         match kind {
-            EventKind::Create { .. } | EventKind::Prepare | EventKind::Remove => {}
+            EventKind::Create { .. }
+            | EventKind::Prepare
+            | EventKind::Remove
+            | EventKind::ClaimName => {}
             EventKind::Open(status) => {
                 self.add_unreported_writes(name, index, status, position);
                 let (length, modified) = (status.length, status.attributes.modified);

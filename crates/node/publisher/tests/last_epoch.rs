@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::last_stdout::LastStdout;
+use respare_publisher::liveness::JobLock;
 use respare_publisher::name::OutputName;
 use respare_publisher::publisher::complete_publication;
 use respare_publisher::record::{Batch, Change, ChangeKind, OutputRecord, RankState};
@@ -12,9 +13,10 @@ use respare_publisher::stdout_publisher::{
     create_sealed_update, get_log_path, get_prepared_stdout_path, prepare_stdout,
 };
 use respare_publisher::{
-    StdoutChunk, StdoutMerger, StdoutPosition, claim_output_directory, commit_plans, prepare_plans,
+    StdoutChunk, StdoutMerger, StdoutPosition, claim_output_directory, commit_plans,
+    complete_last_publication, discard_unsaved_epochs, prepare_plans,
 };
-use respare_types::{Epoch, JobId, Rank, Step};
+use respare_types::{Epoch, Generation, JobId, Rank, Step};
 
 fn claim_directory() -> (tempfile::TempDir, OutputDirectory) {
     let root = tempfile::tempdir().unwrap();
@@ -66,23 +68,62 @@ fn stdout_of_dead_workers_is_published_only_if_its_epoch_is_saved() {
     }
 }
 
+const LINK_NAMES: [&str; 2] = ["first", "second"];
+
+/// Prepares the plan with which the worker creates its link in epoch 1 of generation 0.
+fn prepare_link(directory: &OutputDirectory, worker_index: u32) {
+    directory.create_staging_directory(&directory.staging.join("generation-0")).unwrap();
+    let name = OutputName::parse(LINK_NAMES[worker_index as usize]).unwrap();
+    let kind = ChangeKind::MakeSymbolicLink { target: "target".into() };
+    let changes = vec![Change::new(name, kind, Default::default(), None)];
+    let batch = Batch { epoch: Epoch(1), changes, plan_count: 2, ..Batch::default() };
+    prepare_plans(directory, worker_index, Generation(0), Epoch(1), &[Arc::new(batch)]).unwrap();
+}
+
+fn find_links(directory: &OutputDirectory) -> [bool; 2] {
+    LINK_NAMES.map(|name| directory.root.join(name).is_symlink())
+}
+
+fn run_next_command(directory: &OutputDirectory) -> [bool; 2] {
+    complete_last_publication(&directory.root).unwrap();
+    find_links(directory)
+}
+
 #[test]
 fn one_committed_plan_publishes_the_plans_of_all_workers() {
-    let (root, directory) = claim_directory();
-    let names = ["first", "second"];
-    for (worker_index, name) in (0..).zip(names) {
-        let kind = ChangeKind::MakeSymbolicLink { target: "target".into() };
-        let change = Change::new(OutputName::parse(name).unwrap(), kind, Default::default(), None);
-        let batch =
-            Batch { epoch: Epoch(1), changes: vec![change], plan_count: 2, ..Batch::default() };
-        prepare_plans(&directory, worker_index, Epoch(1), &[Arc::new(batch)]).unwrap();
-    }
-    let publish_links = || {
-        complete_publication(&directory).unwrap();
-        names.map(|name| root.path().join(name).is_symlink())
-    };
-    assert_eq!(publish_links(), [false; 2]);
+    let (_root, directory) = claim_directory();
+    (0..2).for_each(|worker_index| prepare_link(&directory, worker_index));
+    complete_publication(&directory).unwrap();
+    assert_eq!(find_links(&directory), [false; 2]);
     let plans = directory.staging.join("plans");
     fs::rename(plans.join("prepared-1-0"), plans.join("1-0.sealed")).unwrap();
-    assert_eq!(publish_links(), [true; 2]);
+    complete_publication(&directory).unwrap();
+    assert_eq!(find_links(&directory), [true; 2]);
+}
+
+#[test]
+fn next_command_publishes_a_complete_epoch_of_a_killed_job() {
+    let (root, directory) = claim_directory();
+    prepare_link(&directory, 0);
+    assert_eq!(run_next_command(&directory), [false; 2]);
+    prepare_link(&directory, 1);
+    let lock = JobLock::acquire(root.path(), JobId(1), 1).unwrap();
+    assert_eq!(run_next_command(&directory), [false; 2]);
+    drop(lock);
+    assert_eq!(run_next_command(&directory), [true; 2]);
+    // The job was only silent. It can resume from that epoch, but not from an earlier one.
+    discard_unsaved_epochs(&directory, Generation(1), Epoch(1)).unwrap();
+    let error = discard_unsaved_epochs(&directory, Generation(1), Epoch(0)).unwrap_err();
+    assert!(error.to_string().contains("has published the files of epoch 1"), "{error}");
+}
+
+#[test]
+fn next_command_publishes_no_epoch_that_a_rollback_has_discarded() {
+    for (resumed_epoch, is_published) in [(Epoch(0), false), (Epoch(1), true)] {
+        let (_root, directory) = claim_directory();
+        prepare_link(&directory, 0);
+        discard_unsaved_epochs(&directory, Generation(1), resumed_epoch).unwrap();
+        prepare_link(&directory, 1);
+        assert_eq!(run_next_command(&directory), [is_published; 2]);
+    }
 }

@@ -166,6 +166,7 @@ impl Background {
     /// Reports `record` once its plans, their sealed files and their stdout would survive the loss of this node.
     pub fn finish_sealing(
         &mut self,
+        generation: Generation,
         epoch: Epoch,
         &Workspace { worker_index, is_shared_file_system, .. }: &Workspace,
         record: &OutputRecord,
@@ -198,8 +199,9 @@ impl Background {
             });
             let parents = BTreeSet::from_iter(paths.iter().filter_map(|path| path.parent()));
             let result = result.and_then(|_| parents.into_iter().try_for_each(sync_path));
-            let result =
-                result.and_then(|()| prepare_plans(&directory, worker_index, epoch, &batches));
+            let result = result.and_then(|()| {
+                prepare_plans(&directory, worker_index, generation, epoch, &batches)
+            });
             // The record has the text too, so a failing file system does not cost the epoch.
             if let Some(path) = stdout_path
                 && let Err(error) = prepare_stdout(&directory, &path, &ranks, &batches)

@@ -255,14 +255,14 @@ impl Workspace {
         let is_writing = is_write_open(flags);
         let path = match entry {
             None if has_flags(libc::O_CREAT | libc::O_APPEND) && !has_flags(libc::O_TRUNC) => {
-                self.create_entry(name, false, NameEvent::Append)?
+                self.create_file(name, NameEvent::Append, flags)?
             }
             None if has_flags(libc::O_CREAT) => {
                 self.mark_mpi_scratch_file(name, flags)?;
                 if is_truncating(flags) {
                     self.record_discard(name, NameEvent::Rewrite)?;
                 }
-                self.create_entry(name, false, NameEvent::Rewrite)?
+                self.create_file(name, NameEvent::Rewrite, flags)?
             }
             None => return Err(refuse(libc::ENOENT)),
             Some(entry) if has_flags(libc::O_CREAT | libc::O_EXCL) => {
@@ -308,6 +308,14 @@ impl Workspace {
             }
         };
         Ok(reply_with_path(path))
+    }
+
+    fn create_file(&mut self, name: &OutputName, event: NameEvent, flags: i32) -> Result<PathBuf> {
+        let path = self.create_entry(name, false, event)?;
+        if flags & libc::O_EXCL != 0 {
+            self.add_event(name, EventKind::ClaimName)?;
+        }
+        Ok(path)
     }
 
     fn open_for_writing(

@@ -18,6 +18,7 @@ use respare_publisher::directory::{generate_unique_name, read_marker, remove_fil
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::extended_attributes::{ExtendedAttributes, copy_extended_attributes};
 use respare_publisher::file_copy::{SparseWriter, is_sparse};
+use respare_publisher::file_layout::create_file_like;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::History;
@@ -499,7 +500,7 @@ fn copy_ranges(
         Storage::Inline(bytes)
     } else {
         workspace.directory.create_staging_parents(&path)?;
-        let mut file = File::create_new(&path).context("create", &path)?;
+        let mut file = create_file_like(source.path, &path).context("create", &path)?;
         let keeps_holes =
             attributes.is_some() && source.file.metadata().is_ok_and(|it| is_sparse(&it));
         let result =

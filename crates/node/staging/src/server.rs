@@ -253,6 +253,13 @@ impl Server {
                     sender.send(Command::RequestEpoch)
                 })?;
                 let epoch = plan.resume.map_or(Epoch(0), |resume| resume.epoch);
+                if plan.worker_index == 0 && plan.shared_file_system {
+                    respare_publisher::discard_unsaved_epochs(
+                        &self.directory,
+                        plan.generation,
+                        epoch,
+                    )?;
+                }
                 timeline.workspace.undo_earlier_imports(plan.generation, epoch)?;
                 timeline.workspace.start_initialization(&plan)?;
             }
@@ -370,7 +377,13 @@ impl Server {
         if let Some((epoch, record)) = timeline.sealed_epoch.take().zip(timeline.record.as_ref()) {
             let waits = self.calls.iter().map(|call| call.arrival_time.elapsed());
             let stall = waits.max().unwrap_or_default();
-            self.background.finish_sealing(epoch, &timeline.workspace, record, stall)?;
+            self.background.finish_sealing(
+                timeline.generation,
+                epoch,
+                &timeline.workspace,
+                record,
+                stall,
+            )?;
         }
         if timeline.has_superseded_predecessors {
             self.file_locks.release_retained_locks(&self.clients);

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::rc::Rc;
 use std::sync::mpsc;
 use std::thread;
+use std::time::UNIX_EPOCH;
 
 use respare_publisher::directory::list_directory;
 use respare_publisher::error::{IoContext, Result};
@@ -55,6 +56,37 @@ fn line_that_is_appended_during_a_replacement_or_removal_is_kept() {
                 break;
             };
             assert!(count_other_lines(&scenario) > 0, "{edit:?} at {point_index}: {result:?}");
+        }
+    }
+}
+
+#[test]
+fn exclusive_file_that_another_process_creates_after_the_seal_ends_the_publication() {
+    let kinds = [(libc::O_EXCL, true), (libc::O_EXCL, false), (0, true)];
+    for ((flags, has_other_file), is_removed) in
+        kinds.into_iter().flat_map(|kind| [(kind, false), (kind, true)])
+    {
+        for point_index in 0.. {
+            let mut scenario = Scenario::create();
+            scenario.create_empty_file("lock", flags);
+            // A script's commands are other processes.
+            scenario.workspace.journal_writer.process_id += 1;
+            scenario.apply_edit("other", &Edit::Create { length: 9 });
+            if is_removed {
+                scenario.apply_edit("lock", &Edit::Remove);
+            }
+            scenario.seal_edits(&[]);
+            let root = &scenario.directory.root;
+            if has_other_file {
+                File::create_new(root.join("lock")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+            }
+            let first_result = run_with_fault(point_index, crash, || scenario.publish_last());
+            let is_published = !(has_other_file && flags == libc::O_EXCL);
+            assert_eq!(scenario.publish_last().is_ok(), is_published, "{flags} at {point_index}");
+            assert_eq!(root.join("other").exists(), is_published, "{flags} at {point_index}");
+            if first_result.is_none() {
+                break;
+            }
         }
     }
 }

@@ -259,6 +259,17 @@ impl Scenario {
         }
     }
 
+    /// Creates the empty file `name` with `O_CREAT` and `flags`.
+    pub fn create_empty_file(&mut self, name: &str, flags: i32) {
+        let base = self.root.path().as_os_str().as_bytes().into();
+        let path = ProgramPath { base_descriptor: None, base, path: name.into() };
+        let flags = (libc::O_WRONLY | libc::O_CREAT | flags) as u32;
+        let reply = serve_call(&mut self.workspace, &PathCall::Open { path, flags });
+        let Ok(Reply::Path(path)) = reply else { panic!("expected a path, found {reply:?}") };
+        fs::File::create_new(OsString::from_vec(path)).unwrap();
+        self.model.insert(name.into(), Vec::new());
+    }
+
     pub fn create_publisher(&self) -> Publisher {
         Publisher::new(self.directory.clone(), 0, None, Default::default())
     }
