@@ -1,4 +1,4 @@
-# `continue-ignores-edit-after-output-copy` (open)
+# `continue-ignores-edit-after-output-copy`
 
 ## Found by
 The developer of the fix of `continue-ignores-changed-input-after-output-copy`, which caused it.
@@ -8,8 +8,11 @@ The user changes an input, copies the output directory with `cp -r`, and edits t
 `--continue` reads the input. The time of the edit cannot be told from a time that the copy has set.
 
 ## Fix
-None. It needs a hash of each published file, which would read all output again at a job's end. The other fix stays, since its bug
-needs only the change of the input.
+A hash of each published file would read all output again at a job's end. That end now stores a fingerprint only for the files that hide
+an input: the length, and up to 1 MiB a hash. A different fingerprint proves an edit, but not its time: an edit before the change of the input
+leaves the same files after the copy, and must lose. So the job stops, and names both files.
+
+Left: an input that is added later, a killed job, and an edit that keeps the length of a larger file.
 
 ## Test
-Case `continue-ignores-edit-after-output-copy`, which is expected to fail.
+Case `continue-ignores-edit-after-output-copy`. It had expected the edit, which no rule can return without a wrong result for the other order.

@@ -199,6 +199,8 @@ fn retire_staging(
     }
     directory.keep_input_tombstones(&retired)?;
     directory.mark_outdated_outputs(&retired)?;
+    // On a full disk, the job must still end.
+    directory.store_fingerprints(&retired).unwrap_or_else(|error| tracing::debug!("{error}"));
     remove_tombstoned_directories(directory, &retired)?;
     apply_directory_attributes(directory, &retired)?;
     if keeps_files {

@@ -10,6 +10,7 @@
 //! .respare/inputs/KEY.removed    the tombstone of a job that has ended
 //! .respare/inputs/KEY.outdated   exists if the jobs that have ended have left the record's `outdated_output`
 //! .respare/inputs/KEY.directory  see `input_directories`
+//! .respare/inputs/KEY.output     see `output_fingerprints`
 //! ```
 
 use std::fs::{self, Metadata};
@@ -162,11 +163,14 @@ impl OutputDirectory {
                         > published_at.min(self.read_first_claim_time()?)
             }
         };
-        Ok(is_newer || self.was_input_changed_before_copy(name, record, input, published)?)
+        if is_newer || !self.was_input_changed_before_copy(name, record, input, published)? {
+            return Ok(is_newer);
+        }
+        self.check_not_edited(name, input.path, published).map(|()| true)
     }
 
     /// Returns whether `published` has the time of a copy, and `input`, which does not match `record`, was
-    /// changed before that copy. An edit of the published file cannot be told from the copy.
+    /// changed before that copy.
     fn was_input_changed_before_copy(
         &self,
         name: &OutputName,
@@ -256,6 +260,7 @@ impl OutputDirectory {
 
     /// Call it before the job changes `name`, which has `input`. It changes nothing that the job sees.
     pub fn record_input(&self, name: &OutputName, input: Input) -> Result<()> {
+        self.request_fingerprint(name)?;
         let mut published = self.find_published_metadata(name)?;
         let launch_directory_id = input.identify_launch_directory()?;
         let status_id = input.identify_status();

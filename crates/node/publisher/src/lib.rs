@@ -48,6 +48,7 @@ pub mod nfs;
 mod open_paths;
 pub mod order;
 pub mod other_writers;
+mod output_fingerprints;
 pub mod parallel;
 mod patch_writer;
 mod plans;
