@@ -47,5 +47,5 @@ changed no file, its stdout is still missing from the logs after such a kill.
 
 ## Tests
 
-The cases `interruption-omits-saved-stdout` and `interruption-during-recovery-loses-saved-stdout`, and
+The cases `killed-job-omits-saved-epoch`, `interruption-omits-saved-stdout` and `interruption-during-recovery-loses-saved-stdout`, and
 `publisher/tests/last_epoch.rs`.
