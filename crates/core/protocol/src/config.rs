@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use respare_types::ranks::CheckpointMode;
-use respare_types::{JobId, Layout, NodeId, Peer};
+use respare_types::{JobId, LaunchId, Layout, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Fingerprint;
@@ -92,6 +92,8 @@ pub struct NodeConfig {
     pub known_addresses: Vec<SocketAddr>,
     /// The job of the previous incarnation. This one joins no other job and bootstraps none.
     pub previous_job: Option<JobId>,
+    /// The launch to which this node belongs. `None` is the one that has the job.
+    pub launch: Option<LaunchId>,
     /// Why this node must not bootstrap a job, for example because the output directory is in use.
     pub bootstrap_error: Option<String>,
     /// The memory that a state and its snapshots may occupy on this node.

@@ -226,9 +226,7 @@ fn create_configuration_change(change: VoterChange) -> ConfChange {
     let (change_type, incarnation) = match change {
         VoterChange::AddLearner(incarnation) => (ConfChangeType::AddLearnerNode, incarnation),
         VoterChange::Promote(incarnation) => (ConfChangeType::AddNode, incarnation),
-        VoterChange::Remove(incarnation) | VoterChange::CompleteHandover(incarnation, _) => {
-            (ConfChangeType::RemoveNode, incarnation)
-        }
+        VoterChange::Remove(incarnation) => (ConfChangeType::RemoveNode, incarnation),
     };
     ConfChange { change_type, node_id: incarnation.0, ..ConfChange::default() }
 }

@@ -1,12 +1,12 @@
 //! The decisions in the replicated log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use respare_types::event::{OutageCause, Outcome, join_nodes};
 use respare_types::ranks::{CheckpointMode, Cut, RankFailure};
 use respare_types::signal::JobSignal;
-use respare_types::{Epoch, Generation, Incarnation, NodeId, Peer, Step, TransferId};
+use respare_types::{Epoch, Generation, Incarnation, LaunchId, NodeId, Peer, Step, TransferId};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
@@ -91,8 +91,18 @@ pub enum Entry {
         reason: String,
     },
     Drain(Incarnation),
-    /// Starts to move the shard of a draining node that runs no ranks.
-    StartHandover(Incarnation),
+    /// Starts to copy the shard of each key of `successors` to its value.
+    StartHandover {
+        launch: LaunchId,
+        successors: BTreeMap<Incarnation, Incarnation>,
+    },
+    CancelHandover {
+        reason: String,
+    },
+    /// Gives the successors their roles. The slowest copy has taken `duration`.
+    CompleteHandover {
+        duration: Duration,
+    },
     DrainSlowNode {
         incarnation: Incarnation,
         reason: String,
@@ -129,6 +139,8 @@ pub struct Candidate {
     pub node: Option<NodeId>,
     pub host_name: String,
     pub domain: Option<String>,
+    /// `None` is the launch that has the job.
+    pub launch: Option<LaunchId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,8 +148,6 @@ pub enum VoterChange {
     AddLearner(Incarnation),
     Promote(Incarnation),
     Remove(Incarnation),
-    /// Removes a drained node, from the job too. Its spare has rebuilt its shard in this time.
-    CompleteHandover(Incarnation, Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,8 +187,8 @@ pub enum EpochPurpose {
     Periodic,
     /// The ranks learn at the cut that they should stop.
     Stop,
-    /// The commit starts the handover of this worker.
-    Drain(Incarnation),
+    /// The successors of departing workers continue from it.
+    Handover,
     /// Every rank has exited; the commit finishes the job.
     Final,
 }

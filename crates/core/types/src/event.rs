@@ -154,6 +154,23 @@ pub enum Event {
         node: NodeId,
         reason: String,
     },
+    /// A drain or a take-over has changed no role, and is tried again.
+    HandoverCancelled {
+        reason: String,
+    },
+    /// The nodes of `respare run --take-over` have replaced all others.
+    JobTakenOver {
+        copy_seconds: f64,
+    },
+    /// The last event of the `respare run` from which the job was taken over.
+    JobHandedOver,
+    /// `--on-finish` starts on `host`.
+    FinishCommandStarted {
+        host: String,
+    },
+    FinishCommandEnded {
+        exit_status: i32,
+    },
     /// The job waits for the end of a fault that no replacement cures. It is repeated if `nodes` changes.
     OutageDetected {
         cause: OutageCause,

@@ -53,6 +53,10 @@ define_identifier! {
     /// The identifier of a job: the incarnation of the agent that founded it.
     JobId(u64), "{:016x}"
 }
+define_identifier! {
+    /// The nodes of one `respare run` with their spares: 0, or a random number after `--take-over`.
+    LaunchId(u64), "{}"
+}
 
 /// An agent and the address on which it accepts connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -13,6 +13,6 @@ pub mod signal;
 pub mod transfer;
 
 pub use identifiers::{
-    Epoch, Generation, Incarnation, JobId, NodeId, Peer, Rank, Step, TransferId,
+    Epoch, Generation, Incarnation, JobId, LaunchId, NodeId, Peer, Rank, Step, TransferId,
 };
 pub use layout::{Layout, LayoutError, RankGroup};

@@ -16,6 +16,9 @@ pub enum TransferCommand<S> {
 }
 
 /// Computes the `destinations` shards of one stripe from the `sources` shards.
+///
+/// With one source, a destination of the same shard index gets a copy of the source's shard, which can
+/// belong to a stripe of any width.
 #[derive(Clone, Debug)]
 pub struct TransferRequest<S> {
     pub id: TransferId,

@@ -89,6 +89,10 @@ pub enum Mark {
     CommitAndOpeningAfterSignal,
     ParityNodeChangedStripe,
     AwaitedReplacementJoined,
+    HandoverStarted,
+    JobTakenOver,
+    TakenOverWithoutParityNode,
+    LaunchWithVotesCancelled,
     // Those of `Focus::Outages`.
     WaitedForNetwork,
     WaitedForFileSystemErrors,

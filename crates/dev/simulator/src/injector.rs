@@ -56,6 +56,11 @@ pub enum FaultKind {
     Outage(HostFault),
     #[strum(disabled)]
     PermanentOutage(HostFault),
+    /// Only `Focus::TakeOver` has this and the next kind.
+    #[strum(disabled)]
+    StartLaunch,
+    #[strum(disabled)]
+    CancelLaunch,
 }
 
 impl FaultKind {
@@ -74,6 +79,7 @@ impl FaultKind {
 #[derive(Default)]
 pub struct Injector {
     pub fault_count: u32,
+    pub launch_count: usize,
     crash_count: u32,
     kill_count: u32,
     node_fault_count: u32,
@@ -229,6 +235,8 @@ impl Simulation<'_> {
                 self.injector.crash_count <= MAX_CRASH_COUNT
                     && self.fail_rank(host, RankFailureKind::Crashed)
             }
+            FaultKind::StartLaunch => self.start_launch(),
+            FaultKind::CancelLaunch => self.cancel_launch(),
             FaultKind::NodeFault => self.fail_node(host),
             FaultKind::FaultyHost(fault) => {
                 let is_injected = self.checker.is_job_running()
@@ -323,7 +331,7 @@ impl Simulation<'_> {
         self.context.schedule_event(ends_at, Event::ResumeHost(host));
     }
 
-    fn crash_host(&mut self, host: HostIndex, is_powered: bool) -> bool {
+    pub fn crash_host(&mut self, host: HostIndex, is_powered: bool) -> bool {
         let incarnation = self.get_agent(host).peer.incarnation;
         if !self.try_impair(Impairment::Crash(incarnation), self.context.now) {
             return false;

@@ -40,6 +40,8 @@ pub enum Focus {
     End,
     /// Faults during the handover of a drained node.
     Drain,
+    /// Faults while later launches take the job over, and cancellations of those.
+    TakeOver,
     /// Starts without a shared directory, with enough late agents for a second group.
     SecondGroup,
     /// Signals and changes of the leader, while each commit opens the next epoch.
@@ -63,6 +65,8 @@ pub struct Scenario {
     pub(crate) profile: Profile,
     /// The hosts beyond `job.expected_node_count` join late.
     pub(crate) host_count: usize,
+    /// The hosts of each later launch. They are the last ones.
+    pub(crate) launches: Vec<std::ops::Range<usize>>,
     /// Whether the nodes have a spare command, which starts the hosts that join late.
     pub(crate) has_spare_command: bool,
     /// The longest time until a requested host starts.
@@ -159,6 +163,7 @@ impl Scenario {
             fault_count: if is_long { 100 } else { choose_value(random, &[1, 2, 3, 5, 8, 16]) },
             fault_deadline,
             has_constant_partitions: focus == Focus::PartitionedStart,
+            launches: Vec::new(),
             has_host_faults: focus == Focus::Outages,
             mean_fault_interval: TIMEOUT / 4
                 + choose_time(random, (2 * run_time).min(24 * TIMEOUT)),
@@ -196,6 +201,27 @@ impl Scenario {
             }
         };
         self.fault_count = 1;
+        self
+    }
+
+    fn add_launches(mut self, random: &mut Rng) -> Self {
+        use FaultKind::*;
+        use Mark::*;
+        self.program.step_count = random.u64(60..120);
+        self.fault_deadline += 20 * TIMEOUT;
+        for _ in 0..if self.host_count < 32 { 3 } else { 0 } {
+            let start = self.host_count;
+            self.host_count += self.job.get_required_node_count() as usize + random.usize(..3);
+            self.launches.push(start..self.host_count);
+        }
+        self.fault_kinds =
+            vec![Crash, PowerLoss, Pause, Partition, ResetTransfer, KillRank, FlipBit];
+        self.fault_kinds.extend([Drain, CancelLaunch]);
+        self.fault_kinds.extend([StartLaunch; 6]);
+        (self.profile, self.fault_count) = (Profile::WithinTolerance, random.u32(2..10));
+        (self.has_shared_file_system, self.mean_fault_interval) = (true, 2 * TIMEOUT);
+        self.triggers =
+            vec![HandoverStarted, LearnerAdded, VoterPromoted, VoterRemoved, JobTakenOver];
         self
     }
 
@@ -267,6 +293,7 @@ impl Scenario {
                 self.triggers = vec![SpeculationStarted, LearnerAdded, VoterPromoted, VoterRemoved];
                 return self;
             }
+            Focus::TakeOver => return self.add_launches(random),
             Focus::End => vec![RanksFinished, JobEnded],
         };
         self.profile = Profile::WithinTolerance;

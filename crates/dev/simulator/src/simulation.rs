@@ -159,7 +159,7 @@ impl<'a> Simulation<'a> {
     /// Runs until every agent has exited.
     pub fn run_to_end(mut self) -> Summary {
         let scenario = self.context.scenario;
-        for host in 0..scenario.host_count {
+        for host in 0..scenario.launches.first().map_or(scenario.host_count, |hosts| hosts.start) {
             let is_late = host >= scenario.job.expected_node_count as usize;
             if is_late && scenario.has_spare_command {
                 self.idle_hosts.push(host);

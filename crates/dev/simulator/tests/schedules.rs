@@ -125,6 +125,16 @@ fn a_voter_may_crash_as_the_drained_leader_leaves() {
 }
 
 #[test]
+fn a_take_over_survives_faults_on_both_sides_and_its_cancellation() {
+    let summary = run_schedules(1..300, Focus::TakeOver);
+    for mark in
+        [Mark::JobTakenOver, Mark::TakenOverWithoutParityNode, Mark::LaunchWithVotesCancelled]
+    {
+        check_scenario(summary.clone(), mark);
+    }
+}
+
+#[test]
 fn a_job_without_spares_stays_protected_and_waits_for_requested_nodes() {
     check_scenario(run_schedules(1..300, Focus::NoSpares), Mark::ParityNodeChangedStripe);
     check_scenario(run_schedules(300..600, Focus::NoSpares), Mark::AwaitedReplacementJoined);

@@ -13,7 +13,7 @@ use respare_protocol::{Fingerprint, JobConfig};
 use respare_publisher::StdoutUpdate;
 use respare_supervisor::RankConfigurator;
 use respare_types::event::{EventRecord, Outcome};
-use respare_types::{JobId, NodeId};
+use respare_types::{JobId, LaunchId, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Receives what an agent has to tell the user. Calls come from several threads, and return only
@@ -23,6 +23,8 @@ pub trait Reporter: Send + Sync {
     fn report_stdout(&self, update: StdoutUpdate);
     /// The job has claimed the output directory.
     fn report_claim(&self, _job: JobId) {}
+    /// The launch of `AgentConfig::take_over` has `job` now, after `launch_index` earlier ones.
+    fn report_take_over(&self, _job: JobId, _launch_index: usize) {}
     /// The ranks have ended, and the job has `outcome` once their output is published.
     fn report_final_outcome(&self, _outcome: &Outcome) {}
 }
@@ -45,6 +47,8 @@ pub struct AgentConfig {
     pub seeds: Vec<SocketAddr>,
     /// Further addresses at which the job may be running.
     pub known_addresses: Vec<SocketAddr>,
+    /// The job that this agent joins, and the launch with which it takes that over.
+    pub take_over: Option<(JobId, LaunchId)>,
     /// `None` lets the coordinator number the node.
     pub node: Option<NodeId>,
     pub failure_domain: Option<String>,

@@ -18,7 +18,7 @@ use respare_types::event::{Event, EventRecord, OutageCause};
 use respare_types::interval::compute_background_cost;
 use respare_types::ranks::RankEvent;
 use respare_types::signal::{JobSignal, SIGTERM};
-use respare_types::{Epoch, JobId, NodeId};
+use respare_types::{Epoch, JobId, LaunchId, NodeId};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -67,6 +67,9 @@ pub(crate) enum Exit {
 /// What an agent remembers across incarnations.
 pub(crate) struct History {
     node: Option<NodeId>,
+    launch: Option<LaunchId>,
+    /// Whether this agent's launch has yet to take the job over.
+    is_incoming: bool,
     pub claimant: Claimant,
     pub job: Option<JobId>,
     pub known_addresses: Vec<SocketAddr>,
@@ -93,6 +96,8 @@ impl History {
         Ok(Self {
             claimant: Claimant::new(config)?,
             node: config.node,
+            launch: config.take_over.map(|(_, launch)| launch),
+            is_incoming: config.take_over.is_some(),
             job: None,
             known_addresses: config.known_addresses.clone(),
             supervised_job: None,
@@ -170,7 +175,8 @@ pub(crate) async fn run_incarnation(
         domain: config.failure_domain.clone(),
         seeds: config.seeds.clone(),
         known_addresses: history.known_addresses.clone(),
-        previous_job: history.job,
+        previous_job: history.job.or(config.take_over.map(|(job, _)| job)),
+        launch: history.launch,
         bootstrap_error: directory_check.err().map(|error| error.to_string()),
         memory_budget_bytes: config.resources.memory_budget_bytes,
         stop_signal: config.stop_signal,
@@ -336,6 +342,18 @@ impl EventLoop<'_> {
                 .into_iter()
                 .for_each(Supervisor::report_network_outage),
             Received::ProbePlanRequest(responder) => _ = responder.send(self.plan_port_probe()),
+            // The cancellation of a take-over must not reach the job, whose votes this node can hold.
+            Received::Interruption if self.history.is_incoming && self.is_running() => {
+                self.begin_termination()
+            }
+            Received::Signal(number)
+                if self.history.is_incoming
+                    && self.is_running()
+                    && !USER_SIGNALS.contains(&number)
+                    && number != libc::SIGURG =>
+            {
+                self.begin_termination()
+            }
             Received::Interruption => return Ok(Some(Exit::Interrupted(libc::SIGINT))),
             Received::Signal(number) if self.is_signal_forwarded(number) => {
                 let max_delay = self.history.stall_detector.measure_max_delay();
@@ -364,6 +382,12 @@ impl EventLoop<'_> {
                 self.begin_termination()
             }
             Received::Signal(number) => return Ok(Some(Exit::Interrupted(number))),
+            Received::TerminationTimeout { may_drain: true } if self.history.is_incoming => {
+                self.schedule_input(
+                    DRAIN_TIMEOUT_FACTOR,
+                    Received::TerminationTimeout { may_drain: false },
+                );
+            }
             // Unless the whole job has got the signal, it is this node that shuts down.
             Received::TerminationTimeout { .. }
                 if self.node.get_state().is_some_and(|state| state.has_signal_number(SIGTERM)) => {}
@@ -517,6 +541,14 @@ impl EventLoop<'_> {
         );
         if !state.is_established() {
             return;
+        }
+        if let Some(member) = state.members.get(&self.dialer.get_local_peer().incarnation) {
+            self.history.launch = Some(member.launch);
+            if member.launch == state.launch && std::mem::take(&mut self.history.is_incoming) {
+                let (job, launch_index) = (state.job, state.retired_launches.len());
+                let reporter = Arc::clone(&self.config.reporter);
+                run_in_background(move || reporter.report_take_over(job, launch_index));
+            }
         }
         self.clock_reference.send_replace(self.node.get_leader().map(|leader| leader.address));
         // This precedes the command to publish the final epoch.

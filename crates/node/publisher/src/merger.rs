@@ -51,6 +51,13 @@ pub struct StdoutUpdate {
     pub watermark: StdoutPosition,
 }
 
+impl StdoutUpdate {
+    /// Returns the `preceding_bytes` of the worker's next update.
+    fn get_end_offset(&self) -> u64 {
+        self.preceding_bytes + self.chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum::<u64>()
+    }
+}
+
 /// Prints the same bytes for any division into epochs, and a prefix of them if the job fails.
 ///
 /// Updates may be repeated, and may arrive in any order.
@@ -61,6 +68,8 @@ pub struct StdoutMerger {
     worker_counts: BTreeMap<StdoutPosition, u32>,
     /// The number of bytes of each worker's ranks that were applied.
     applied_bytes: Vec<u64>,
+    /// By worker, the bytes that precede the first update to apply; `None` until there is one.
+    skipped_bytes: Vec<Option<u64>>,
     /// Updates that overtook bytes which precede them, by worker index.
     early_updates: HashMap<u32, Vec<StdoutUpdate>>,
     streams: BTreeMap<Rank, RankStream>,
@@ -68,7 +77,19 @@ pub struct StdoutMerger {
     spool: Spool,
 }
 
-#[derive(Default)]
+/// What another process needs to continue a [`StdoutMerger`].
+#[derive(Serialize, Deserialize)]
+struct MergerState {
+    watermarks: Vec<StdoutPosition>,
+    worker_counts: BTreeMap<StdoutPosition, u32>,
+    applied_bytes: Vec<u64>,
+    skipped_bytes: Vec<Option<u64>>,
+    early_updates: HashMap<u32, Vec<StdoutUpdate>>,
+    streams: BTreeMap<Rank, RankStream>,
+    unprinted: BTreeMap<(StdoutPosition, Rank, u64), Vec<u8>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
 struct RankStream {
     next_offset: u64,
     partial_line: Vec<u8>,
@@ -93,11 +114,80 @@ impl StdoutMerger {
             watermarks: vec![StdoutPosition::Initialization; worker_count as usize],
             worker_counts: [(StdoutPosition::Initialization, worker_count)].into(),
             applied_bytes: vec![0; worker_count as usize],
+            skipped_bytes: vec![Some(0); worker_count as usize],
             early_updates: HashMap::new(),
             streams: BTreeMap::new(),
             unprinted: BTreeMap::new(),
             spool: Spool::default(),
         }
+    }
+
+    /// Returns a merger that continues one whose state is lost. It starts after the last gap in each
+    /// worker's `updates`, which the caller then adds.
+    pub fn resume_after_gaps(worker_count: u32, mut updates: Vec<&StdoutUpdate>) -> Self {
+        updates.sort_by_key(|update| update.preceding_bytes);
+        let mut ranges = HashMap::new();
+        for update in updates {
+            let (start, end) = (update.preceding_bytes, update.get_end_offset());
+            let range = ranges.entry(update.worker_index).or_insert(start..end);
+            *range = if start > range.end { start..end } else { range.start..range.end.max(end) };
+        }
+        let get_start = |index| ranges.get(&index).map(|range| range.start);
+        Self {
+            skipped_bytes: (0..worker_count).map(get_start).collect(),
+            ..Self::new(worker_count)
+        }
+    }
+
+    /// Returns the input of [`Self::decode_state`]. This merger must not be used afterwards.
+    pub fn take_state(&mut self) -> io::Result<Vec<u8>> {
+        let Self {
+            watermarks,
+            worker_counts,
+            applied_bytes,
+            skipped_bytes,
+            early_updates,
+            streams,
+            unprinted,
+            spool,
+        } = std::mem::replace(self, Self::new(0));
+        let unprinted = unprinted.into_iter().map(|(key, bytes)| Ok((key, spool.take(bytes)?)));
+        let unprinted = unprinted.collect::<io::Result<_>>()?;
+        let state = MergerState {
+            watermarks,
+            worker_counts,
+            applied_bytes,
+            skipped_bytes,
+            early_updates,
+            streams,
+            unprinted,
+        };
+        postcard::to_stdvec(&state).map_err(io::Error::other)
+    }
+
+    pub fn decode_state(bytes: &[u8]) -> io::Result<Self> {
+        let MergerState {
+            watermarks,
+            worker_counts,
+            applied_bytes,
+            skipped_bytes,
+            early_updates,
+            streams,
+            unprinted,
+        } = postcard::from_bytes(bytes).map_err(io::Error::other)?;
+        let spool = Spool::default();
+        let unprinted = unprinted.into_iter().map(|(key, bytes)| Ok((key, spool.store(bytes)?)));
+        let unprinted = unprinted.collect::<io::Result<_>>()?;
+        Ok(Self {
+            watermarks,
+            worker_counts,
+            applied_bytes,
+            skipped_bytes,
+            early_updates,
+            streams,
+            unprinted,
+            spool,
+        })
     }
 
     /// Adds `update`, then writes and flushes everything whose order is now certain.
@@ -109,12 +199,19 @@ impl StdoutMerger {
                 "stdout of worker {worker_index} in a job of {worker_count} workers"
             )));
         };
+        let skipped_bytes =
+            *self.skipped_bytes[worker_index as usize].get_or_insert(update.preceding_bytes);
+        if update.preceding_bytes < skipped_bytes && update.get_end_offset() <= skipped_bytes {
+            return Ok(());
+        }
+        applied_bytes = applied_bytes.max(skipped_bytes);
         let mut updates = self.early_updates.remove(&worker_index).unwrap_or_default();
         updates.push(update);
         while let Some(index) =
             updates.iter().position(|next| next.preceding_bytes <= applied_bytes)
         {
-            applied_bytes += self.apply_update(updates.swap_remove(index))?;
+            applied_bytes = applied_bytes.max(updates[index].get_end_offset());
+            self.apply_update(updates.swap_remove(index))?;
         }
         self.applied_bytes[worker_index as usize] = applied_bytes;
         if !updates.is_empty() {
@@ -143,15 +240,12 @@ impl StdoutMerger {
         self.worker_counts.keys().next().copied().unwrap_or(StdoutPosition::End)
     }
 
-    /// Returns the number of bytes that were new.
-    fn apply_update(&mut self, update: StdoutUpdate) -> io::Result<u64> {
-        let mut new_bytes = 0;
+    fn apply_update(&mut self, update: StdoutUpdate) -> io::Result<()> {
         for StdoutChunk { rank, offset, position, keeps_lines_whole, bytes } in update.chunks {
             // Every node repeats a chunk with the same bounds.
             let stream = self.streams.entry(rank).or_default();
             if offset >= stream.next_offset {
-                new_bytes += bytes.len() as u64;
-                stream.next_offset += bytes.len() as u64;
+                stream.next_offset = offset + bytes.len() as u64;
                 let lines = if keeps_lines_whole {
                     stream.complete_lines(&bytes)
                 } else if stream.partial_line.is_empty() {
@@ -172,6 +266,6 @@ impl StdoutMerger {
             *self.worker_counts.entry(update.watermark).or_default() += 1;
             *watermark = update.watermark;
         }
-        Ok(new_bytes)
+        Ok(())
     }
 }

@@ -66,6 +66,10 @@ pub struct LocalSource {
     pub outlined_checksums: Vec<u64>,
 }
 
+pub fn is_copy<S>(request: &TransferRequest<S>) -> bool {
+    matches!((&request.sources[..], &request.destinations[..]), ([from], [to]) if from.shard_index == to.shard_index)
+}
+
 impl Roles {
     pub fn new(request: &TransferRequest<Arc<Shard>>, local_peer: Peer) -> Result<Self> {
         let TransferRequest { id, epoch, sources, destinations, .. } = request;
@@ -134,9 +138,9 @@ impl LocalSource {
         position: usize,
         shard: &Arc<Shard>,
     ) -> Result<Self> {
-        let indexes: Vec<_> =
+        let mut indexes: Vec<_> =
             request.sources.iter().map(|entry| entry.shard_index as usize).collect();
-        let worker_count = indexes.len();
+        let mut worker_count = indexes.len();
 
         let (mut outlines, mut outlined_checksums) = (Vec::new(), Vec::new());
         let mut add_outline = |worker_index, manifest: &Manifest, digest| {
@@ -149,6 +153,11 @@ impl LocalSource {
             let manifests = shard.get_worker_manifests();
             let digests: Vec<_> = manifests.iter().map(Manifest::compute_digest).collect();
             let stripe_digest = combine_manifest_digests(digests.iter().copied());
+            // The source of a copy outlines all workers of its stripe.
+            if is_copy(request) {
+                worker_count = manifests.len();
+                indexes[position] = worker_count;
+            }
             if manifests.len() != worker_count
                 || request.expected_digest.is_some_and(|expected| expected != stripe_digest)
             {

@@ -20,7 +20,7 @@ use crate::lane::{LaneStreams, run_lane};
 use crate::layout::ShardLayout;
 use crate::pacing::Pacing;
 use crate::plan::{BLOCK_SEGMENTS, Plan};
-use crate::roles::{LocalSource, Roles};
+use crate::roles::{LocalSource, Roles, is_copy};
 use crate::stream::Result;
 use crate::survey::{Survey, survey_segments};
 use crate::wire::{Introduction, Opening, Outline, StreamKey};
@@ -100,7 +100,11 @@ pub async fn run_transfer(
     let surveys: Vec<_> = surveys.collect();
     let is_incremental = agree_on_base(roles, &surveys, &mut first_streams).await?;
     let max_lane_count = introductions.values().map(|entry| entry.thread_count).min().unwrap_or(1);
-    let outlines = collect_outlines(introductions, roles.source_count)?;
+    let worker_count = match is_copy(request) {
+        true => introductions[&0].outlines.len().max(1),
+        false => roles.source_count,
+    };
+    let outlines = collect_outlines(introductions, worker_count)?;
     let stripe_digest = combine_manifest_digests(outlines.iter().map(|(_, entry)| entry.digest));
     check_stripe_digest(request, stripe_digest)?;
     let plan = Arc::new(Plan::new(

@@ -207,6 +207,9 @@ pub fn describe_event(event: &Event) -> Option<String> {
             let limit = timeout_seconds.map(|seconds| format!("; the job stops if this outage lasts {seconds} s"));
             format!("WARNING: waiting for {reason}{}", limit.unwrap_or_default())
         }
+        Event::HandoverCancelled { reason } => format!("the handover is cancelled: {reason}"),
+        Event::JobTakenOver { copy_seconds } => format!("this command has taken the job over (copy {copy_seconds:.3} s)"),
+        Event::FinishCommandEnded { exit_status } if *exit_status != 0 => format!("WARNING: --on-finish has failed with status {exit_status}"),
         Event::OutageEnded { .. } => "the outage has ended".to_owned(),
         Event::AgentStopped { node, status, .. } => {
             format!("node {node} stopped on its own: {status}")

@@ -15,6 +15,7 @@ use respare_publisher::error::IoTolerance;
 pub use respare_publisher::liveness::AGENT_EXIT_TIMEOUT;
 use respare_publisher::liveness::{has_live_agents, release_killed_job};
 use respare_publisher::{OutputError, check_output_directory, complete_last_publication};
+use respare_types::JobId;
 use rustix::process::geteuid;
 
 use crate::options::JobOptions;
@@ -139,16 +140,32 @@ pub fn find_job_directory(is_running: impl Fn(&Path) -> bool) -> anyhow::Result<
     if let Some(path) = std::env::var_os(OUTPUT_DIRECTORY_VARIABLE) {
         return Ok(path.into());
     }
-    let launch_directory = std::env::current_dir().context("cannot find the current directory")?;
-    let mut paths = list_job_directories(&launch_directory)?;
-    paths.push(launch_directory);
-    paths.retain(|path| {
-        matches!(check_output_directory(path, true), Err(OutputError::UnfinishedJob { .. }))
-    });
+    let mut paths = Vec::from_iter(list_unfinished_jobs(None)?.into_iter().map(|(path, _)| path));
     if paths.len() > 1 {
         paths.retain(|path| is_running(path));
     }
-    match &paths[..] {
+    select_only_job(&paths)
+}
+
+/// Returns the unfinished jobs in `output_directory`, or else of the current directory, with their directories.
+pub fn list_unfinished_jobs(
+    output_directory: Option<&Path>,
+) -> anyhow::Result<Vec<(PathBuf, JobId)>> {
+    let launch_directory = std::env::current_dir().context("cannot find the current directory")?;
+    let paths = match output_directory {
+        Some(path) => vec![path.to_owned()],
+        None => [list_job_directories(&launch_directory)?, vec![launch_directory]].concat(),
+    };
+    let find_job = |path: PathBuf| match check_output_directory(&path, true) {
+        Err(OutputError::UnfinishedJob { job_id, .. }) => Some((path, job_id)),
+        _ => None,
+    };
+    Ok(paths.into_iter().filter_map(find_job).collect())
+}
+
+/// Returns the only one of the `paths` of running jobs.
+pub fn select_only_job(paths: &[PathBuf]) -> anyhow::Result<PathBuf> {
+    match paths {
         [] => bail!("no job is running in the current directory; give its --output-directory"),
         [path] => Ok(path.clone()),
         paths => {
@@ -181,6 +198,8 @@ pub fn refuse_killed_job(path: PathBuf) -> anyhow::Result<PathBuf> {
 /// other copy.
 pub fn remove_job_directory(path: &Path) {
     if let Some(launch_directory) = find_launch_directory(path) {
+        // `claim_finish_command` relies on this order.
+        let _ = fs::remove_file(crate::secret::get_secret_path(path));
         // What remains does no harm, and other jobs may use the parent.
         let _ = fs::remove_dir_all(path)
             .and_then(|()| fs::remove_dir(launch_directory.join(HIDDEN_DIRECTORY)));

@@ -5,18 +5,17 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, mpsc as blocking_mpsc};
 use std::time::Duration;
 
-use anyhow::Context;
 use respare_agent::AgentExit;
 use respare_net::frame::{encode_frame, read_frame, write_frame};
 use respare_net::{Dialer, Endpoint, Secret, Service};
 use respare_publisher::StdoutUpdate;
-use respare_types::JobId;
 use respare_types::event::{EventRecord, Outcome};
+use respare_types::{JobId, LaunchId};
 use rustix::net::sockopt;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncWriteExt, BufReader};
@@ -40,6 +39,10 @@ pub enum AgentMessage {
     Claimed(JobId),
     FinalOutcome(Outcome),
     Exit(AgentExit),
+    /// This launch has the job, after this many earlier ones.
+    TookOver(LaunchId, usize),
+    /// A later launch has the job. Only the launcher sends this, to itself.
+    Superseded,
 }
 
 impl AgentMessage {
@@ -54,30 +57,6 @@ enum LauncherMessage {
     Acknowledgement,
     /// The job is over, so the agent must exit.
     Interruption,
-}
-
-fn get_address_path(output_directory: &Path, job: JobId) -> PathBuf {
-    output_directory.join(format!(".respare/launcher-{job}"))
-}
-
-/// Tells the agents that join `job` where its launcher listens.
-pub fn write_address(
-    output_directory: &Path,
-    job: JobId,
-    address: SocketAddr,
-) -> anyhow::Result<()> {
-    let path = get_address_path(output_directory, job);
-    crate::secret::write_private_file(&path, address.to_string().as_bytes())
-}
-
-/// Returns `None` if `job` has no launcher.
-pub fn read_address(output_directory: &Path, job: JobId) -> anyhow::Result<Option<SocketAddr>> {
-    let path = get_address_path(output_directory, job);
-    let address = match std::fs::read_to_string(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(anyhow::Error::from).and_then(|text| Ok(text.parse()?)),
-    };
-    address.map(Some).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// The launcher's side.

@@ -8,6 +8,7 @@ mod detached;
 mod domains;
 mod events;
 mod executables;
+mod finish_command;
 mod host;
 mod job_directory;
 mod link;
@@ -25,6 +26,7 @@ mod slurm_task;
 mod spares;
 mod stdin;
 mod table;
+mod take_over;
 mod values;
 mod verify;
 mod verify_interruption;
@@ -163,7 +165,7 @@ fn run_command(matches: &clap::ArgMatches) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => monitor::print_status(&arguments),
         Command::Tail(arguments) => monitor::follow_stdout(&arguments),
         Command::Metrics(arguments) => monitor::serve_metrics(&arguments),
-        Command::Drain(arguments) => monitor::drain_node(&arguments),
+        Command::Drain(arguments) => monitor::drain_nodes(&arguments),
         Command::Stop(arguments) => monitor::request_stop(&arguments),
         Command::Report(arguments) => report::write_report(&arguments),
         Command::Completions { shell } => {

@@ -17,7 +17,7 @@ use respare_process_manager::{
 };
 use respare_protocol::{CheckpointInterval, Fingerprint, JobConfig};
 use respare_types::ranks::{CheckpointMode, SnapshotKind};
-use respare_types::{Layout, NodeId};
+use respare_types::{JobId, LaunchId, Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::executables::{HeldProgram, resolve_program};
@@ -25,6 +25,7 @@ use crate::rank_environment::RankEnvironment;
 use crate::signals::parse_signal;
 use crate::spares::{SpareCommands, SpareOptions};
 use crate::stdin::{self, Spool};
+use crate::take_over::IncomingReporter;
 use crate::values::{
     Setting, parse_count_or_auto, parse_duration, parse_duration_or_never, parse_interval,
     parse_rate, parse_size,
@@ -170,6 +171,8 @@ pub struct NodeSettings {
     pub seeds: Vec<SocketAddr>,
     pub known_addresses: Vec<SocketAddr>,
     pub node: Option<NodeId>,
+    /// `AgentConfig::take_over`.
+    pub take_over: Option<(JobId, LaunchId)>,
     pub failure_domain: Option<String>,
     pub expected_node_count: u32,
     pub ram_directory: PathBuf,
@@ -466,6 +469,7 @@ impl JobOptions {
             seeds: node.seeds,
             known_addresses: node.known_addresses,
             node: node.node,
+            take_over: node.take_over,
             failure_domain: node.failure_domain,
             program: node.program.path.into(),
             arguments: self.command[1..].to_vec(),
@@ -494,7 +498,12 @@ impl JobOptions {
             rank_numa_nodes: Vec::new(),
             spare_provider: None,
             forwarded_signals: &respare_agent::signals::USER_SIGNALS,
-            reporter,
+            reporter: match node.take_over {
+                Some((job, _)) => {
+                    Arc::new(IncomingReporter::new(reporter, &self.output_directory, job))
+                }
+                None => reporter,
+            },
         })
     }
 

@@ -31,11 +31,12 @@ pub struct DepartureWatcher {
 /// The Slurm job and the node name of each agent that has been looked up.
 type SlurmNodes = BTreeMap<Incarnation, (u32, String)>;
 
-/// Returns the next of the `departing` nodes to drain. A departing spare is first, or it could get
-/// another's role. The job keeps them all while it has no spare that stays.
-fn choose_node(departing: &BTreeSet<NodeId>, spares: &BTreeSet<NodeId>) -> Option<NodeId> {
-    spares.difference(departing).next()?;
-    departing.intersection(spares).chain(departing).next().copied()
+/// Returns the `departing` nodes to drain now. Departing spares are first, or they could get the roles of
+/// the others. The job keeps them all while it has no spare that stays.
+fn choose_nodes(departing: &BTreeSet<NodeId>, spares: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    let staying_count = spares.difference(departing).count();
+    let departing_spares = departing.intersection(spares).filter(|_| staying_count > 0);
+    departing_spares.chain(departing.difference(spares).take(staying_count)).copied().collect()
 }
 
 impl DepartureWatcher {
@@ -55,23 +56,25 @@ impl DepartureWatcher {
         std::fs::write(&path, format!("{} {}\n", step.job_id, step.node_name))
             .with_context(|| format!("cannot write {}", path.display()))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (mut request, mut nodes) = (AdminRequest::Status, SlurmNodes::new());
+        let send = |request| runtime.block_on(send_request(&self.secret, self.address, request));
+        let mut nodes = SlurmNodes::new();
         loop {
-            let response = runtime.block_on(send_request(&self.secret, self.address, request));
-            let mut is_draining = request != AdminRequest::Status;
-            request = AdminRequest::Status;
-            if let Ok(AdminResponse { state: Some(state), leader: Some(leader), .. }) = response
+            let mut is_draining = false;
+            if let Ok(AdminResponse { state: Some(state), leader: Some(leader), .. }) =
+                send(AdminRequest::Status)
                 && leader.address == self.address
             {
-                is_draining |= state.members.values().any(|member| member.is_draining);
-                let result =
-                    if is_draining { Ok(None) } else { self.find_next_node(&state, &mut nodes) };
+                is_draining = state.members.values().any(|member| member.is_draining);
+                let result = if is_draining {
+                    Ok(Vec::new())
+                } else {
+                    self.find_departing_nodes(&state, &mut nodes)
+                };
                 match result {
-                    Ok(Some(node)) => {
-                        request = AdminRequest::Drain(node);
-                        continue;
+                    // The next round repeats a request that is lost.
+                    Ok(departing) => {
+                        departing.into_iter().for_each(|node| _ = send(AdminRequest::Drain(node)))
                     }
-                    Ok(None) => {}
                     Err(error) => {
                         tracing::warn!("cannot read the states of the job's nodes: {error:#}")
                     }
@@ -83,14 +86,14 @@ impl DepartureWatcher {
         }
     }
 
-    fn find_next_node(
+    fn find_departing_nodes(
         &self,
         state: &JobState,
         nodes: &mut SlurmNodes,
-    ) -> anyhow::Result<Option<NodeId>> {
+    ) -> anyhow::Result<Vec<NodeId>> {
         // Without parity, no drain is possible.
         if state.config.layout.parity_count == 0 {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         nodes.retain(|incarnation, _| state.members.contains_key(incarnation));
         for (&incarnation, member) in &state.members {
@@ -105,10 +108,11 @@ impl DepartureWatcher {
         let arguments = ["--all", "--noheader", "--Node", "--states=drain", "--format=%N"];
         let drained_names = run_slurm_command("sinfo", &arguments)?;
         let drained_names = BTreeSet::from_iter(drained_names.split_whitespace());
-        let departing = nodes.iter().filter(|(_, (slurm_job_id, name))| {
-            ending_job_ids.contains(slurm_job_id) || drained_names.contains(name.as_str())
+        let departing = nodes.iter().filter(|&(&node, (slurm_job_id, name))| {
+            !state.is_incoming(node)
+                && (ending_job_ids.contains(slurm_job_id) || drained_names.contains(name.as_str()))
         });
-        Ok(choose_node(
+        Ok(choose_nodes(
             &departing.map(|(incarnation, _)| state.members[incarnation].node).collect(),
             &state.get_available_spares().map(|member| member.node).collect(),
         ))
@@ -151,12 +155,12 @@ mod tests {
         let choose = |departing: &[u32], spares: &[u32]| {
             let [departing, spares] =
                 [departing, spares].map(|ids| ids.iter().copied().map(NodeId).collect());
-            choose_node(&departing, &spares).map(|node| node.0)
+            Vec::from_iter(choose_nodes(&departing, &spares).iter().map(|node| node.0))
         };
-        assert_eq!(choose(&[], &[5]), None);
-        assert_eq!(choose(&[1], &[]), None);
-        assert_eq!(choose(&[1, 5], &[5]), None);
-        assert_eq!(choose(&[1, 5], &[5, 6]), Some(5));
-        assert_eq!(choose(&[1], &[6]), Some(1));
+        assert!(choose(&[], &[5]).is_empty());
+        assert!(choose(&[1], &[]).is_empty());
+        assert!(choose(&[1, 5], &[5]).is_empty());
+        assert_eq!(choose(&[1, 5], &[5, 6]), [5, 1]);
+        assert_eq!(choose(&[1, 2, 3], &[6, 7]), [1, 2]);
     }
 }

@@ -13,7 +13,7 @@ pub mod launcher;
 pub mod lifetime;
 pub mod orphans;
 pub mod rendezvous;
-mod shared_file;
+pub mod shared_file;
 mod site_config;
 pub mod spare_jobs;
 mod step;

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Context;
 use respare_agent::admin::{AdminRequest, send_request};
 use respare_net::Secret;
+use respare_protocol::JobState;
 use respare_publisher::OutputError;
 use respare_types::JobId;
 use respare_types::event::{Outcome, Role};
@@ -20,7 +21,7 @@ use crate::shared_file::{get_slurm_directory, propose_value, read_value};
 const MAX_DEFAULT_MARGIN: Duration = Duration::from_secs(30 * 60);
 /// An operator can shorten the time limit. 1,024 agents send two queries a second.
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(10 * 60);
-const QUERY_RETRY_DELAY: Duration = Duration::from_secs(30);
+pub const QUERY_RETRY_DELAY: Duration = Duration::from_secs(30);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Asks the program to stop shortly before this agent's Slurm job reaches its time limit.
@@ -29,8 +30,8 @@ pub struct TimeLimitWatcher {
     pub margin: Option<Duration>,
     /// The signal that the ranks get, besides the stop flag.
     pub signal: Option<i32>,
-    /// Whether the node leaves the job instead, if it is a spare by then.
-    pub leaves_if_spare: bool,
+    /// Whether the node has joined as a spare. It then leaves the job instead, if that can replace it.
+    pub is_spare_job: bool,
     pub secret: Secret,
     pub address: SocketAddr,
     pub print_diagnostic: fn(&str),
@@ -42,7 +43,7 @@ impl TimeLimitWatcher {
         wait_for_margin(self.slurm_job_id, self.margin);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let mut request = AdminRequest::Status;
-        let stop_request = create_stop_request(self.signal, self.leaves_if_spare);
+        let stop_request = create_stop_request(self.signal, self.is_spare_job);
         // A program that the main job has asked to stop must not be interrupted by a second signal.
         let main_request = create_stop_request(self.signal, false);
         loop {
@@ -57,7 +58,10 @@ impl TimeLimitWatcher {
                 {
                     return Ok(());
                 }
-                Some(member) if self.leaves_if_spare && member.role == Role::Spare => {
+                Some(member)
+                    if self.is_spare_job
+                        && (member.role == Role::Spare || state.iter().any(has_replacement)) =>
+                {
                     AdminRequest::Drain(member.node)
                 }
                 Some(_) => stop_request,
@@ -74,6 +78,10 @@ impl TimeLimitWatcher {
             request = next_request;
         }
     }
+}
+
+fn has_replacement(state: &JobState) -> bool {
+    state.config.layout.parity_count > 0 && state.get_available_spares().next().is_some()
 }
 
 /// Returns the request that is made at the margin. The ranks get `signal` once for the Slurm job that
@@ -127,25 +135,37 @@ fn parse_remaining_time(times: &str, now: Duration) -> Option<(Duration, Duratio
     Some((end.saturating_sub(now), end.saturating_sub(start)))
 }
 
-fn get_owner_path(output_directory: &Path, job: JobId) -> PathBuf {
-    get_slurm_directory(output_directory).join(format!("owner-{job}"))
+fn get_owner_path(output_directory: &Path, job: JobId, launch_index: usize) -> PathBuf {
+    let suffix = if launch_index == 0 { String::new() } else { format!("-{launch_index}") };
+    get_slurm_directory(output_directory).join(format!("owner-{job}{suffix}"))
 }
 
-/// Returns the file that exists if the step `step_id` of the owner runs agents of `job`.
-pub(crate) fn get_step_path(output_directory: &Path, job: JobId, step_id: u32) -> PathBuf {
-    get_slurm_directory(output_directory).join(format!("steps-{job}/{step_id}"))
+/// Returns the file that exists if the step `step_id` of the Slurm job `owner` runs agents of `job`.
+pub(crate) fn get_step_path(
+    output_directory: &Path,
+    job: JobId,
+    owner: u32,
+    step_id: u32,
+) -> PathBuf {
+    get_slurm_directory(output_directory).join(format!("steps-{job}/{owner}.{step_id}"))
 }
 
-/// Records that `step` started `job`.
-pub fn record_owner(output_directory: &Path, job: JobId, step: &SlurmStep) -> anyhow::Result<()> {
-    propose_value(&get_step_path(output_directory, job, step.step_id), "")?;
+/// Records that `step` belongs to the launch that has `job` after `launch_index` earlier ones.
+pub fn record_owner(
+    output_directory: &Path,
+    job: JobId,
+    launch_index: usize,
+    step: &SlurmStep,
+) -> anyhow::Result<()> {
+    propose_value(&get_step_path(output_directory, job, step.job_id, step.step_id), "")?;
     let content = format!("{} {}\n", step.job_id, step.restart_count);
-    propose_value(&get_owner_path(output_directory, job), &content).map(drop)
+    propose_value(&get_owner_path(output_directory, job, launch_index), &content).map(drop)
 }
 
-/// Returns the id and the restart count of the Slurm job that started `job`.
-pub(crate) fn read_owner(output_directory: &Path, job: JobId) -> Option<(u32, u32)> {
-    let content = read_value(&get_owner_path(output_directory, job)).ok()?;
+/// Returns the id and the restart count of the Slurm job that has started `job`, or last taken it over.
+pub fn read_owner(output_directory: &Path, job: JobId) -> Option<(u32, u32)> {
+    let read_record = |index| read_value(&get_owner_path(output_directory, job, index)).ok();
+    let content = (1..).map_while(read_record).last().or_else(|| read_record(0))?;
     let (job_id, restart_count) = content.trim().split_once(' ')?;
     job_id.parse().ok().zip(restart_count.parse().ok())
 }

@@ -1,7 +1,7 @@
 //! Cancels a Slurm job that has lost its batch host. Slurm would keep its nodes until the time limit,
 //! waiting for the script to exit.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
 
@@ -28,11 +28,27 @@ pub enum Obstacle {
     OtherJob,
 }
 
+/// Returns the file that names the process which starts the `--on-finish` of `job`.
+pub fn get_finish_claim_path(output_directory: &Path, job: JobId) -> PathBuf {
+    output_directory.join(format!(".respare/on-finish-{job}"))
+}
+
+/// Returns the file that exists once an agent has run that command.
+pub fn get_finish_end_path(output_directory: &Path, job: JobId) -> PathBuf {
+    get_finish_claim_path(output_directory, job).with_extension("ended")
+}
+
+pub fn is_finish_command_running(output_directory: &Path, job: JobId) -> bool {
+    read_value(&get_finish_claim_path(output_directory, job)).is_ok()
+        && read_value(&get_finish_end_path(output_directory, job)).is_err()
+}
+
 /// Returns whether this agent of `step` is the one that calls [`watch_batch_host`]. One is elected
 /// among those that give up, and one after the end of `job`.
 pub fn elect_watcher(output_directory: &Path, job: JobId, step: &SlurmStep) -> bool {
     let state = if has_job_ended(output_directory, job) { "ended" } else { "unfinished" };
-    let path = get_slurm_directory(output_directory).join(format!("watcher-{job}-{state}"));
+    let path = get_slurm_directory(output_directory)
+        .join(format!("watcher-{job}-{}-{state}", step.job_id));
     read_owner(output_directory, job).is_some()
         && propose_value(&path, &step.node_name).is_ok_and(|name| name == step.node_name)
 }
@@ -45,8 +61,9 @@ pub fn watch_batch_host(
     job: JobId,
     print_diagnostic: fn(&str),
 ) -> anyhow::Result<()> {
+    let owner = crate::read_job_id().context("SLURM_JOB_ID is not set")?;
     let mut running_probe: Option<Child> = None;
-    while let Some(obstacle) = release_allocation(output_directory, job, print_diagnostic)? {
+    while let Some(obstacle) = release_allocation(output_directory, job, owner, print_diagnostic)? {
         let Obstacle::BatchHost(batch_host) = obstacle else {
             std::thread::sleep(QUERY_INTERVAL);
             continue;
@@ -61,7 +78,7 @@ pub fn watch_batch_host(
         }
         running_probe = probe.try_wait()?.is_none().then_some(probe);
         if running_probe.is_none() && !can_start_local_task()? {
-            return release_allocation(output_directory, job, print_diagnostic).map(drop);
+            return release_allocation(output_directory, job, owner, print_diagnostic).map(drop);
         }
     }
     Ok(())
@@ -72,33 +89,27 @@ fn can_start_local_task() -> anyhow::Result<bool> {
     Ok(start_probe(&[read_node_name()?])?.wait()?.success())
 }
 
-/// Cancels the Slurm job that started `job`, if Slurm has removed its batch host and no program runs
-/// in it. Returns the obstacle if that can still happen.
+/// Cancels the Slurm job `owner`, which has or had `job`, if Slurm has removed its batch host and no
+/// program runs in it. Returns the obstacle if that can still happen.
 pub fn release_allocation(
     output_directory: &Path,
     job: JobId,
+    owner: u32,
     print_diagnostic: fn(&str),
 ) -> anyhow::Result<Option<Obstacle>> {
-    let Some((owner, _)) = read_owner(output_directory, job) else { return Ok(None) };
-    let Some(description) = describe_batch_job(owner)? else { return Ok(None) };
-    let get_field =
-        |name| find_field(&description, name).with_context(|| format!("scontrol shows no {name}"));
-    if get_field("JobState")? != "RUNNING" {
+    let Some(BatchJob { id, batch_host, node_names }) = query_batch_job(owner)? else {
         return Ok(None);
-    }
-    let batch_host = get_field("BatchHost")?.to_owned();
-    let node_names = expand_node_list(get_field("NodeList")?)?;
+    };
     if node_names.contains(&batch_host)
-        || !has_job_ended(output_directory, job)
-            && has_live_agents(output_directory, job, Duration::ZERO)?
+        || read_owner(output_directory, job).is_some_and(|(current, _)| current == owner)
+            && (is_finish_command_running(output_directory, job)
+                || !has_job_ended(output_directory, job)
+                    && has_live_agents(output_directory, job, Duration::ZERO)?)
     {
         return Ok(Some(Obstacle::BatchHost(batch_host)));
     }
-    // One task of an array has the array's id, which selects all of its tasks.
-    let task = get_field("ArrayJobId").ok().zip(get_field("ArrayTaskId").ok());
-    let id = task.map_or(owner.to_string(), |(array, index)| format!("{array}_{index}"));
     let is_own =
-        |&step_id: &u32| read_value(&get_step_path(output_directory, job, step_id)).is_ok();
+        |&step_id: &u32| read_value(&get_step_path(output_directory, job, owner, step_id)).is_ok();
     let step_ids = list_agent_steps(&id, &node_names)?;
     if !step_ids.iter().all(is_own) {
         // Only the watcher of the first step's job waits, or two would wait for each other.
@@ -108,6 +119,42 @@ pub fn release_allocation(
         "cancelling Slurm job {owner}, which lost its batch host {batch_host}"
     ));
     run_slurm_command("scancel", &[&id]).map(|_| None)
+}
+
+struct BatchJob {
+    /// What `scancel` and `squeue` take.
+    id: String,
+    batch_host: String,
+    node_names: Vec<String>,
+}
+
+/// Returns `None` unless the job is a batch job that runs.
+fn query_batch_job(slurm_job_id: u32) -> anyhow::Result<Option<BatchJob>> {
+    let Some(description) = describe_batch_job(slurm_job_id)? else { return Ok(None) };
+    let get_field =
+        |name| find_field(&description, name).with_context(|| format!("scontrol shows no {name}"));
+    if get_field("JobState")? != "RUNNING" {
+        return Ok(None);
+    }
+    // One task of an array has the array's id, which selects all of its tasks.
+    let task = get_field("ArrayJobId").ok().zip(get_field("ArrayTaskId").ok());
+    Ok(Some(BatchJob {
+        id: task.map_or(slurm_job_id.to_string(), |(array, index)| format!("{array}_{index}")),
+        batch_host: get_field("BatchHost")?.to_owned(),
+        node_names: expand_node_list(get_field("NodeList")?)?,
+    }))
+}
+
+/// Cancels the job whose batch script runs this process, once no agent runs in it.
+pub fn cancel_own_job() -> anyhow::Result<()> {
+    let slurm_job_id = crate::read_job_id().context("SLURM_JOB_ID is not set")?;
+    while let Some(BatchJob { id, node_names, .. }) = query_batch_job(slurm_job_id)? {
+        if list_agent_steps(&id, &node_names)?.is_empty() {
+            return run_slurm_command("scancel", &[&id]).map(drop);
+        }
+        std::thread::sleep(QUERY_INTERVAL);
+    }
+    Ok(())
 }
 
 /// Omits the steps of a single node that is not among `node_names`, which Slurm keeps listing.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use respare_types::event::{Outcome, Role};
+use respare_types::event::Outcome;
 use respare_types::interval::{MINIMUM_FACTOR, estimate_save_cost};
 use respare_types::ranks::{CheckpointMode, Cut, SnapshotSummary};
 use respare_types::transfer::combine_manifest_digests;
@@ -113,24 +113,21 @@ impl Coordinator {
         if state.stop_requested && !state.saved.is_some_and(|saved| saved.stop_requested) {
             return Some(EpochPurpose::Stop);
         }
-        let drained = state.members.values().find(|member| {
-            member.is_draining
-                && member.role == Role::Worker
-                && state.can_drain(member.peer.incarnation)
-        });
+        if self.find_due_handover(view).is_some_and(|due| due.needs_epoch(state)) {
+            return Some(EpochPurpose::Handover);
+        }
         let is_requested = state
             .get_workers()
             .filter_map(|worker| self.get_report(worker))
             .any(|report| report.requested_epoch > state.get_saved_epoch());
-        match drained {
-            Some(member) => Some(EpochPurpose::Drain(member.peer.incarnation)),
-            None if idle_time < get_refusal_delay(state) => None,
-            None if is_requested => Some(EpochPurpose::Periodic),
-            None => {
-                (interval_time >= interval? || state.is_epoch_overdue || state.is_awaiting_pieces())
-                    .then_some(EpochPurpose::Periodic)
-            }
+        if idle_time < get_refusal_delay(state) {
+            return None;
         }
+        (is_requested
+            || interval_time >= interval?
+            || state.is_epoch_overdue
+            || state.is_awaiting_pieces())
+        .then_some(EpochPurpose::Periodic)
     }
 
     fn get_progress(&self, holder: Incarnation, epoch: Epoch) -> Option<&EpochProgress> {
@@ -174,6 +171,9 @@ impl Coordinator {
         if let Some(acknowledgements) = self.collect_acknowledgements(state, epoch) {
             let deadline_count =
                 reduce_deadline_count(state.counters.deadline_count, deadline, elapsed);
+            if open.purpose == EpochPurpose::Handover {
+                self.handover_timers.commit = Some((epoch, view.now));
+            }
             return self.decide_commit(
                 view,
                 epoch,

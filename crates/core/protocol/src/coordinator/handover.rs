@@ -1,12 +1,49 @@
-//! Decisions that start and complete the handover of a draining node.
+//! Decisions that start, cancel and complete a drain or a take-over.
 
-use respare_types::Incarnation;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use respare_types::event::Role;
+use respare_types::signal::SIGTERM;
+use respare_types::{Epoch, Incarnation, LaunchId, TransferId};
 
 use super::recovery::get_transfer_deadline;
-use super::{Coordinator, View};
-use crate::entry::{Entry, EpochPurpose, FenceReason, Removal, VoterChange};
-use crate::state::Stripe;
+use super::successors::assign_successors;
+use super::{ChangeTimer, Coordinator, View};
+use crate::JobState;
+use crate::entry::{Entry, FenceReason, Removal, VoterChange};
+use crate::state::{Handover, Member, Phase, Stripe};
+
+/// In failure timeouts: how long a launch that lacks nodes for some parity shards waits for another.
+const MISSING_NODE_FACTOR: u32 = 5;
+/// Each failed copy doubles the delay before the next handover, up to this many times.
+const MAX_DOUBLING_COUNT: u32 = 6;
+
+#[derive(Default)]
+pub(super) struct HandoverTimers {
+    copy: ChangeTimer<TransferId>,
+    incoming_count: ChangeTimer<usize>,
+    draining_count: ChangeTimer<usize>,
+    /// The last epoch that was saved for a handover, with the time of its commit.
+    pub commit: Option<(Epoch, Duration)>,
+    failure_count: u32,
+    retry_at: Duration,
+}
+
+/// The nodes of a handover that can start.
+pub(super) struct DueHandover<'a> {
+    launch: LaunchId,
+    departing: Vec<&'a Member>,
+    spares: Vec<&'a Member>,
+}
+
+impl DueHandover<'_> {
+    /// Returns whether a new epoch must precede the copies, as it must if ranks move.
+    pub fn needs_epoch(&self, state: &JobState) -> bool {
+        state.has_empty_parity_node()
+            || self.departing.iter().any(|member| member.role == Role::Worker)
+    }
+}
 
 impl Coordinator {
     /// Returns the voter that is to lead while this one leaves the Raft group.
@@ -14,50 +51,187 @@ impl Coordinator {
         let voters = state.get_voter_peers().map(|peer| peer.incarnation);
         voters
             .filter(|voter| *voter != leader && !self.detector.get_suspects().contains(voter))
-            .min_by_key(|voter| {
-                let member = &state.members[voter];
-                (member.is_draining, member.stripe != Some(0), member.role == Role::Worker)
+            .min_by_key(|&voter| {
+                let member = &state.members[&voter];
+                let is_leaving = state.is_departing(member) || state.is_misplaced_voter(voter);
+                (is_leaving, member.is_draining, member.role == Role::Worker)
             })
     }
 
-    /// One node is handed over at a time. A worker's handover starts with the commit of its epoch.
-    pub(super) fn decide_handover(&mut self, View { state, now, .. }: View) -> Option<Entry> {
-        let Some((node, handover)) = state.stripes.iter().find_map(Stripe::get_handover) else {
-            let (&node, _) = state.members.iter().find(|&(&node, member)| {
-                member.is_draining && member.role != Role::Worker && state.can_drain(node)
-            })?;
-            let is_ending = state.open.is_some_and(|open| open.purpose == EpochPurpose::Final);
-            return (!is_ending && self.detector.get_suspects().is_empty())
-                .then_some(Entry::StartHandover(node));
-        };
-        let get_result = |holder| {
-            let (id, result) = self.get_report(holder)?.repair.as_ref()?;
-            (*id == handover.id).then_some(result)
-        };
-        let mut participants = state.get_stripe_of(node)?.get_holders().chain([handover.spare]);
-        let has_failed = participants.any(|holder| get_result(holder).is_some_and(Result::is_err));
-        if let Some(&Ok(duration)) = get_result(handover.spare) {
-            if !state.voters.contains(&node) {
-                return Some(Entry::ChangeVoters(VoterChange::CompleteHandover(node, duration)));
-            }
-            // The node grants votes until the next entry proves that a majority knows of this one.
-            if state.voters.contains(&handover.spare) {
-                return Some(Entry::ChangeVoters(VoterChange::Remove(node)));
-            }
-            if state.learners.is_empty() {
-                return Some(Entry::ChangeVoters(VoterChange::AddLearner(handover.spare)));
-            }
-        }
-        // A repair has the retries that a handover lacks.
-        let shard_bytes = state.saved?.statistics.max_node_state_bytes;
-        // A participant's crash fails the transfer before it is detected. Its detection cancels the
-        // handover, whereas this fence would be a second loss in the stripe.
-        let delay = match has_failed {
-            true => state.config.failure_timeout,
-            false => get_transfer_deadline(state, shard_bytes),
-        };
-        let elapsed = self.handover_timer.get_elapsed((handover.id, has_failed), now);
-        let removals = vec![Removal { incarnation: node, reason: FenceReason::Drained }];
-        (elapsed >= delay).then_some(Entry::Fence { removals, silent_spares: Vec::new() })
+    /// Returns whether nothing that `node` reports speaks against giving it a role.
+    fn is_fit_successor(&self, node: Incarnation) -> bool {
+        !self.detector.get_suspects().contains(&node)
+            && self.get_report(node).is_some_and(|report| {
+                report.output_token.is_some()
+                    && !report.is_terminating
+                    && report.fault.is_none()
+                    && report.mount_fault.is_none()
+            })
     }
+
+    /// Returns the nodes that would move the roles of the `is_departing` members to `launch`.
+    fn collect_handover_nodes<'a>(
+        &self,
+        state: &'a JobState,
+        launch: LaunchId,
+        is_departing: impl Fn(&Member) -> bool,
+    ) -> DueHandover<'a> {
+        let assigned = state.members.values().filter(|member| member.role != Role::Spare);
+        let departing = Vec::from_iter(assigned.filter(|member| is_departing(member)));
+        let mut spares = Vec::from_iter(state.get_spares().filter(|spare| {
+            spare.launch == launch && self.is_fit_successor(spare.peer.incarnation)
+        }));
+        let has_all_ports = |spare: &&Member| {
+            self.get_report(spare.peer.incarnation).is_some_and(|it| it.lost_ports.is_empty())
+        };
+        if spares.iter().copied().filter(has_all_ports).count() >= departing.len() {
+            spares.retain(has_all_ports);
+        }
+        DueHandover { launch, departing, spares }
+    }
+
+    fn find_due_take_over<'a>(&mut self, view: View<'a>) -> Option<DueHandover<'a>> {
+        let View { state, now, .. } = view;
+        let incoming = state.members.values().filter(|member| member.launch != state.launch);
+        let timer = &mut self.handover_timers.incoming_count;
+        let may_grow = timer.get_elapsed(incoming.clone().count(), now)
+            < state.config.failure_timeout * MISSING_NODE_FACTOR;
+        // The program has been told to end.
+        if state.has_signal_number(SIGTERM) {
+            return None;
+        }
+        BTreeSet::from_iter(incoming.map(|member| member.launch)).into_iter().find_map(|launch| {
+            let due = self.collect_handover_nodes(state, launch, |member| member.launch != launch);
+            let required = due.departing.iter().filter(|it| may_grow || it.role != Role::Parity);
+            (due.spares.len() >= required.count()).then_some(due)
+        })
+    }
+
+    pub(super) fn find_due_handover<'a>(&mut self, view: View<'a>) -> Option<DueHandover<'a>> {
+        let View { state, now, .. } = view;
+        // The requests of one command arrive one by one.
+        let draining_count = state.members.values().filter(|member| member.is_draining).count();
+        let is_complete = self.handover_timers.draining_count.get_elapsed(draining_count, now)
+            >= state.config.get_tick_interval();
+        let due = self.find_due_take_over(view).or_else(|| {
+            let due = self.collect_handover_nodes(state, state.launch, |member| {
+                let node = member.peer.incarnation;
+                let holds_pieces =
+                    |stripe: &Stripe| stripe.pieces.is_some() && !state.has_empty_parity_node();
+                member.is_draining
+                    && state.can_drain(node)
+                    && !state.get_stripe_of(node).is_some_and(holds_pieces)
+            });
+            (is_complete && !due.departing.is_empty() && !due.spares.is_empty()).then_some(due)
+        })?;
+        let is_ready = now >= self.handover_timers.retry_at
+            && state.can_hand_over()
+            && !self.has_assigned_suspect(state)
+            && !state.voters.iter().any(|&voter| state.is_misplaced_voter(voter));
+        is_ready.then_some(due)
+    }
+
+    fn has_assigned_suspect(&self, state: &JobState) -> bool {
+        self.detector.get_suspects().iter().any(|&node| state.get_stripe_of(node).is_some())
+    }
+
+    /// Removes the spares that are draining, and those of a launch that is cancelled.
+    pub(super) fn decide_spare_departure(&mut self, View { state, .. }: View) -> Option<Entry> {
+        let departing = state.members.iter().filter(|&(&node, member)| {
+            let is_cancelled = || self.get_report(node).is_some_and(|it| it.is_terminating);
+            member.role == Role::Spare
+                && (member.is_draining || member.launch != state.launch && is_cancelled())
+                && !state.voters.contains(&node)
+        });
+        let removals = Vec::from_iter(
+            departing
+                .map(|(&incarnation, _)| Removal { incarnation, reason: FenceReason::Drained }),
+        );
+        (state.phase == Phase::Running && !removals.is_empty())
+            .then_some(Entry::Fence { removals, silent_spares: Vec::new() })
+    }
+
+    pub(super) fn decide_handover(&mut self, view: View) -> Option<Entry> {
+        let View { state, now, .. } = view;
+        if let Some(handover) = &state.handover {
+            return self.advance_handover(view, handover);
+        }
+        // No epoch opens during a handover.
+        let is_saving =
+            state.open.is_some() || state.is_epoch_overdue && state.counters.refusal_count == 0;
+        let due = self.find_due_handover(view).filter(|_| !is_saving)?;
+        // The program repeats everything since the epoch.
+        let is_recent = |(epoch, time)| {
+            Some(epoch) == state.get_saved_epoch() && now - time < state.config.failure_timeout
+        };
+        if due.needs_epoch(state) && !self.handover_timers.commit.take().is_some_and(is_recent) {
+            return None;
+        }
+        let successors = assign_successors(state, due.departing, due.spares);
+        Some(Entry::StartHandover { launch: due.launch, successors })
+    }
+
+    fn advance_handover(&mut self, view: View, handover: &Handover) -> Option<Entry> {
+        let View { state, now, .. } = view;
+        let Handover { id, successors, .. } = handover;
+        // A new leader has no reports yet.
+        let is_unfit = |&node| {
+            self.detector.get_suspects().contains(&node)
+                || self.get_report(node).is_some() && !self.is_fit_successor(node)
+        };
+        if self.has_assigned_suspect(state) || successors.values().any(is_unfit) {
+            return Some(Entry::CancelHandover { reason: "a node fails or shuts down".to_owned() });
+        }
+        let elapsed = self.handover_timers.copy.get_elapsed(*id, now);
+        let get_result = |&node| {
+            let (reported_id, result) = self.get_report(node)?.repair.as_ref()?;
+            (reported_id == id).then_some(result)
+        };
+        let durations = successors.values().map(|node| get_result(node)?.as_ref().ok().copied());
+        // A departing worker that still publishes would delay its successor, which repeats that.
+        if let Some(durations) = durations.collect::<Option<Vec<_>>>()
+            && self.is_saved_epoch_published(state)
+        {
+            let duration = durations.into_iter().max().unwrap_or_default();
+            self.handover_timers.failure_count = 0;
+            return match choose_vote_change(view, handover) {
+                Some(change) => state.learners.is_empty().then_some(Entry::ChangeVoters(change)),
+                None if state.has_quorum_without(|it| state.is_departing(&state.members[&it])) => {
+                    Some(Entry::CompleteHandover { duration })
+                }
+                None => Some(self.fail_handover(view, "too few voters would remain".to_owned())),
+            };
+        }
+        let mut results = successors.keys().chain(successors.values()).filter_map(get_result);
+        let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
+        let reason = match results.find_map(|result| result.as_ref().err()) {
+            Some(error) => error.clone(),
+            None if elapsed < get_transfer_deadline(state, shard_bytes) => return None,
+            None => "it missed its deadline".to_owned(),
+        };
+        Some(self.fail_handover(view, reason))
+    }
+
+    fn fail_handover(&mut self, View { state, now, .. }: View, reason: String) -> Entry {
+        let timers = &mut self.handover_timers;
+        let factor = (1 << timers.failure_count.min(MAX_DOUBLING_COUNT)) - 1;
+        timers.retry_at = now + state.config.failure_timeout * factor;
+        timers.failure_count += 1;
+        Entry::CancelHandover { reason }
+    }
+}
+
+/// Returns the next step in moving the votes, one at a time, and the leader's last. A removed voter grants
+/// votes until a later entry proves that a majority knows of its removal.
+fn choose_vote_change(
+    View { state, leader, .. }: View,
+    handover: &Handover,
+) -> Option<VoterChange> {
+    let pairs = handover.successors.iter().filter(|(node, _)| state.voters.contains(node));
+    let (&node, &successor) = pairs
+        .min_by_key(|&(&node, successor)| (!state.voters.contains(successor), node == leader))?;
+    Some(match state.voters.contains(&successor) {
+        true => VoterChange::Remove(node),
+        false => VoterChange::AddLearner(successor),
+    })
 }

@@ -18,14 +18,15 @@ mod slow_nodes;
 mod spares;
 mod speculation;
 mod startup;
+mod successors;
 mod suspect_workers;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use respare_types::Incarnation;
 use respare_types::event::Role;
-use respare_types::{Incarnation, TransferId};
 
 use crate::JobState;
 use crate::consensus::Consensus;
@@ -35,6 +36,7 @@ use crate::prober::Prober;
 use crate::state::Phase;
 use detector::Detector;
 use epochs::EpochTimers;
+use handover::HandoverTimers;
 use mounts::MountTimers;
 use outages::OutageTimers;
 use recovery::RecoveryTimers;
@@ -95,7 +97,7 @@ pub(crate) struct Coordinator {
     /// The time for which the start has waited for a quorum of the seeds.
     seed_timer: ChangeTimer<()>,
     epoch_timers: EpochTimers,
-    handover_timer: ChangeTimer<(TransferId, bool)>,
+    handover_timers: HandoverTimers,
     mount_timers: MountTimers,
     outage_timers: OutageTimers,
     recovery_timers: RecoveryTimers,
@@ -164,6 +166,7 @@ impl Coordinator {
             Self::decide_speculation,
             Self::decide_voters,
             Self::decide_handover,
+            Self::decide_spare_departure,
             Self::decide_redundancy,
             Self::decide_admission,
             Self::decide_startup,

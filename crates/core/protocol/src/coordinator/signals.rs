@@ -35,7 +35,8 @@ impl Coordinator {
     /// A terminating signal also means that one node, or one rack, is shutting down. If the job cannot
     /// survive that, the program gets the time that remains for its restart.
     fn has_signal_quorum(&self, state: &JobState, has_signal: impl Fn(&Report) -> bool) -> bool {
-        let is_receiver = |holder| self.get_report(holder).is_some_and(&has_signal);
+        let is_receiver =
+            |holder| !state.is_incoming(holder) && self.get_report(holder).is_some_and(&has_signal);
         // A promoted parity node holds two slots. Vacant slots count as nodes without the signal, so
         // that a crash does not turn a minority of receivers into a majority.
         let holders = state.stripes.iter().flat_map(Stripe::get_holders);

@@ -13,9 +13,7 @@ impl Coordinator {
                 stripe.get_holders().filter(|holder| suspects.contains(holder));
             let suspect = silent_holders.next().filter(|_| silent_holders.next().is_none());
             if let Some(speculation) = &stripe.speculation {
-                let is_healthy = !stripe.get_holders().any(|holder| suspects.contains(&holder));
-                let is_useful = (suspect == stripe.slots[speculation.destination as usize].holder
-                    || speculation.is_handover && is_healthy)
+                let is_useful = suspect == stripe.slots[speculation.destination as usize].holder
                     && !suspects.contains(&speculation.spare);
                 return (!is_useful).then_some(Entry::CancelSpeculation { stripe: index as u32 });
             }

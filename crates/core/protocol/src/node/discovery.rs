@@ -215,5 +215,6 @@ fn create_candidate<S>(Context { config, .. }: &Context<S>) -> Candidate {
         node: config.node,
         host_name: config.host_name.clone(),
         domain: config.domain.clone(),
+        launch: config.launch,
     }
 }

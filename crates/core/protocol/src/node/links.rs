@@ -26,6 +26,8 @@ pub(super) struct LinkMonitor {
 /// What makes no progress on this node.
 pub(super) struct Stall<'a> {
     pub is_transfer_stalled: bool,
+    /// The other node of the last copy for a handover.
+    pub copy_peer: Option<Incarnation>,
     /// If ranks are stalled, the workers with which they are known to communicate.
     pub rank_peers: Option<&'a [u32]>,
 }
@@ -47,6 +49,7 @@ impl LinkMonitor {
         } else if self.timer.take_due(now, state.config.get_heartbeat_interval()) {
             if self.queue.is_empty() {
                 self.plan_round(state, own, stall.rank_peers);
+                self.queue.extend(stall.copy_peer);
             }
             for node in self.queue.drain(..self.queue.len().min(PROBE_BATCH_SIZE)) {
                 if node != own && state.members.contains_key(&node) && self.pending.insert(node) {

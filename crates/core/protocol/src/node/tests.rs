@@ -18,7 +18,13 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 fn create_candidate(index: u32) -> Candidate {
     let address = ([127, 0, 0, 1], index as u16).into();
     let peer = Peer { incarnation: Incarnation(100 + u64::from(index)), address };
-    Candidate { peer, node: Some(NodeId(index)), host_name: "host".into(), domain: None }
+    Candidate {
+        peer,
+        node: Some(NodeId(index)),
+        host_name: "host".into(),
+        domain: None,
+        launch: None,
+    }
 }
 
 fn get_peer(index: u32) -> Peer {
@@ -59,6 +65,7 @@ fn create_config() -> NodeConfig {
         seeds: vec![get_peer(0).address],
         known_addresses: Vec::new(),
         previous_job: None,
+        launch: None,
         bootstrap_error: None,
         memory_budget_bytes: u64::MAX,
         stop_signal: None,

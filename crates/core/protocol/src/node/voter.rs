@@ -243,7 +243,12 @@ impl Voter {
             return queries != leadership.coordinator.queries;
         };
         // The others might never learn that a leader has committed its own removal.
-        if matches!(entry, Entry::ChangeVoters(VoterChange::Remove(voter)) if voter == leader) {
+        let removes_leader = match entry {
+            Entry::ChangeVoters(VoterChange::Remove(voter)) => voter == leader,
+            Entry::CompleteHandover { .. } => state.is_departing(&state.members[&leader]),
+            _ => false,
+        };
+        if removes_leader {
             let successor = leadership.coordinator.choose_successor(view);
             return successor.map(|voter| self.consensus.transfer_leadership(voter)).is_some();
         }

@@ -21,6 +21,7 @@ impl JobState {
             _ => self.apply_decision(entry, &mut events),
         }
         self.end_obsolete_speculations();
+        self.end_obsolete_handover();
         if !self.is_established() {
             events.clear();
         }
@@ -55,7 +56,7 @@ impl JobState {
             Entry::StartSpeculation { suspect, spare }
                 if self.can_speculate(suspect) && self.is_idle_spare(spare) =>
             {
-                self.start_speculation(suspect, spare, false)
+                self.start_speculation(suspect, spare)
             }
             Entry::CancelSpeculation { stripe } => self.stripes[stripe as usize].speculation = None,
             Entry::RollBack { generation, ref failure }
@@ -155,7 +156,14 @@ impl JobState {
                 self.counters.failed_request_count += 1;
                 events.push(Event::SpareRequestFailed { request, reason: reason.clone() });
             }
-            Entry::StartHandover(node) => self.start_handover(node, events),
+            Entry::StartHandover { launch, ref successors } => {
+                self.start_handover(launch, successors)
+            }
+            Entry::CancelHandover { ref reason } => {
+                self.handover = None;
+                events.push(Event::HandoverCancelled { reason: reason.clone() });
+            }
+            Entry::CompleteHandover { duration } => self.complete_handover(duration, events),
             Entry::RecordOutage { cause, ref nodes, ref error } => {
                 self.record_outage(cause, nodes, error.clone(), events)
             }
@@ -184,16 +192,11 @@ impl JobState {
                 self.learners.remove(&incarnation);
                 self.voters.insert(incarnation)
             }
-            VoterChange::Remove(incarnation) | VoterChange::CompleteHandover(incarnation, _) => {
+            VoterChange::Remove(incarnation) => {
                 self.learners.remove(&incarnation);
                 self.voters.remove(&incarnation)
             }
         };
-        if let (VoterChange::CompleteHandover(node, duration), Phase::Running) =
-            (change, &self.phase)
-        {
-            self.complete_handover(node, duration, events);
-        }
         if has_changed && self.phase == Phase::Running {
             events.push(self.describe_voters());
         }

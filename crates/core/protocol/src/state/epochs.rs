@@ -104,9 +104,6 @@ impl JobState {
             commit_seconds: 0.0,
             max_shard_bytes: statistics.max_node_state_bytes,
         });
-        if let EpochPurpose::Drain(incarnation) = purpose {
-            self.start_handover(incarnation, events);
-        }
     }
 }
 

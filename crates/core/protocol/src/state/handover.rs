@@ -1,75 +1,151 @@
-//! Moves the shard and the vote of a draining node to a spare before that node leaves, so that a
-//! drain does not count as a failure.
+//! Moves the roles of departing nodes to spares, so that a departure does not count as a failure.
 //!
-//! The shard moves by a speculation. The spare then joins the voters, the node leaves them, and one
-//! entry replaces the node.
+//! Each node copies its shard of the saved epoch to its successor, and then passes on its vote. No role
+//! changes until one entry replaces all of them. A drain moves the draining nodes, and a take-over all
+//! nodes of the current launch. See journal/take-over.md.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use respare_types::Incarnation;
-use respare_types::event::Event;
+use respare_types::event::{Event, Role};
+use respare_types::{Incarnation, LaunchId, TransferId};
+use serde::{Deserialize, Serialize};
 
-use super::{JobState, Phase, Speculation, Stripe};
+use super::{JobState, Member, Phase, Stripe};
 use crate::entry::{FenceReason, Removal};
 
-impl Stripe {
-    /// Returns the draining node, and the speculation that moves its shard.
-    pub fn get_handover(&self) -> Option<(Incarnation, &Speculation)> {
-        let speculation =
-            self.speculation.as_ref().filter(|speculation| speculation.is_handover)?;
-        Some((self.slots[speculation.destination as usize].holder?, speculation))
-    }
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handover {
+    pub id: TransferId,
+    /// The launch that has the job afterwards.
+    pub launch: LaunchId,
+    /// By departing node. In a take-over, a parity node can lack a successor.
+    pub successors: BTreeMap<Incarnation, Incarnation>,
 }
 
 impl JobState {
     pub fn has_handover(&self) -> bool {
-        self.stripes.iter().any(|stripe| stripe.get_handover().is_some())
+        self.handover.is_some()
     }
 
-    /// Returns whether `voter` is the spare of a handover that was cancelled.
+    /// Returns the departing node and its successor, if `node` is one of them.
+    pub fn find_handover_pair(&self, node: Incarnation) -> Option<(Incarnation, Incarnation)> {
+        let mut pairs = self.handover.as_ref()?.successors.iter().map(|(&old, &new)| (old, new));
+        pairs.find(|&(old, new)| node == old || node == new)
+    }
+
+    /// Returns whether `node` belongs to a launch that waits to take the job over.
+    pub fn is_incoming(&self, node: Incarnation) -> bool {
+        self.members.get(&node).is_some_and(|member| member.launch != self.launch)
+    }
+
+    /// Returns whether `member` leaves with the completion of the current handover.
+    pub(crate) fn is_departing(&self, member: &Member) -> bool {
+        self.handover.as_ref().is_some_and(|handover| {
+            handover.successors.contains_key(&member.peer.incarnation)
+                || handover.launch != self.launch && member.launch == self.launch
+        })
+    }
+
+    /// Returns whether `voter` is a successor in a handover that was cancelled.
     pub(crate) fn is_misplaced_voter(&self, voter: Incarnation) -> bool {
-        let handover = self.stripes.first().and_then(Stripe::get_handover);
         self.phase == Phase::Running
             && self.members.get(&voter).is_some_and(|member| member.stripe != Some(0))
-            && handover.is_none_or(|(_, handover)| handover.spare != voter)
+            && self.find_handover_pair(voter).is_none()
     }
 
-    /// Starts to drain `node`. It leaves at once if it has no shard that could move.
-    pub(super) fn start_handover(&mut self, node: Incarnation, events: &mut Vec<Event>) {
-        if !self.can_drain(node) {
-            return;
-        }
-        let stripe_index = self.find_slot(node).and_then(|(stripe_index, shard_index)| {
-            let stripe_index = stripe_index as usize;
-            (!self.stripes[stripe_index].is_row_on_workers(shard_index)).then_some(stripe_index)
-        });
-        let spare = stripe_index.and_then(|index| self.choose_spare(index, &[]));
-        match spare.filter(|&spare| self.is_idle_spare(spare)) {
-            Some(spare) if self.saved.is_some_and(|saved| !saved.is_final) => {
-                self.abort_epoch("a node is drained", events);
-                self.start_speculation(node, spare, true);
-            }
-            _ => self.remove_drained_node(node, events),
-        }
+    pub(super) fn has_passed_vote(&self, node: Incarnation) -> bool {
+        self.find_handover_pair(node).is_some_and(|(_, successor)| self.voters.contains(&successor))
     }
 
-    /// Replaces `node` by the spare that has its shard.
-    pub(super) fn complete_handover(
+    /// Returns whether every worker has its shard, and no other transfer is planned.
+    pub(crate) fn can_hand_over(&self) -> bool {
+        let is_idle = |stripe: &Stripe| {
+            stripe.repair.is_none()
+                && stripe.speculation.is_none()
+                && stripe.get_worker_slots().iter().all(|slot| slot.intact_since.is_some())
+        };
+        self.phase == Phase::Running
+            && !self.is_finished()
+            && self.program_failure.is_none()
+            && self.open.is_none_or(|open| open.cut.is_none())
+            && self.stripes.iter().all(is_idle)
+    }
+
+    /// Returns whether a parity node has no shard to copy, because the workers still hold its row.
+    pub(crate) fn has_empty_parity_node(&self) -> bool {
+        self.stripes.iter().any(|stripe| {
+            stripe.get_parity_shard_indexes().any(|row| stripe.is_row_on_workers(row))
+        })
+    }
+
+    pub(super) fn start_handover(
         &mut self,
-        node: Incarnation,
-        duration: Duration,
-        events: &mut Vec<Event>,
+        launch: LaunchId,
+        successors: &BTreeMap<Incarnation, Incarnation>,
     ) {
-        let Some((stripe_index, _)) = self.find_slot(node) else { return };
-        let id =
-            self.stripes[stripe_index as usize].get_handover().map(|(_, handover)| handover.id);
-        self.remove_drained_node(node, events);
-        if id.is_some_and(|id| self.is_repairing(stripe_index, id)) {
-            self.complete_repair(stripe_index, duration, events);
+        let id = self.allocate_transfer();
+        self.handover = Some(Handover { id, launch, successors: successors.clone() });
+    }
+
+    /// Ends the handover if a participant is gone or has another task.
+    pub(super) fn end_obsolete_handover(&mut self) {
+        let Some(handover) = &self.handover else { return };
+        let is_valid = |(old, new)| {
+            self.members.get(old).zip(self.members.get(new)).is_some_and(|(old, new)| {
+                old.role != Role::Spare && new.role == Role::Spare && !new.is_draining
+            })
+        };
+        if !(self.can_hand_over() && handover.successors.iter().all(is_valid)) {
+            self.handover = None;
         }
     }
 
-    fn remove_drained_node(&mut self, incarnation: Incarnation, events: &mut Vec<Event>) {
-        self.reconfigure(&[Removal { incarnation, reason: FenceReason::Drained }], &[], events);
+    /// Replaces the departing nodes, whose shards were copied in `duration`.
+    pub(super) fn complete_handover(&mut self, duration: Duration, events: &mut Vec<Event>) {
+        let departing = self.members.values().filter(|member| self.is_departing(member));
+        let removals = Vec::from_iter(departing.map(|member| Removal {
+            incarnation: member.peer.incarnation,
+            reason: FenceReason::Drained,
+        }));
+        let Some(Handover { launch, successors, .. }) = self.handover.take() else { return };
+        let has_worker = self.get_workers().any(|worker| successors.contains_key(&worker));
+        let is_take_over = launch != self.launch;
+        if is_take_over {
+            self.retired_launches.push(std::mem::replace(&mut self.launch, launch));
+            self.spare_requests.clear();
+            self.slow_slots.clear();
+            events.push(Event::JobTakenOver { copy_seconds: duration.as_secs_f64() });
+        }
+        for slot in self.stripes.iter_mut().flat_map(|stripe| &mut stripe.slots) {
+            if let Some(&successor) = slot.holder.and_then(|holder| successors.get(&holder)) {
+                assert!(slot.intact_since.is_some(), "a lost shard cancels the handover");
+                slot.holder = Some(successor);
+                slot.mark_intact(self.index);
+            }
+        }
+        for voter in self.extra_voters.iter_mut().flatten() {
+            *voter = *successors.get(voter).unwrap_or(voter);
+        }
+        for (node, &successor) in &successors {
+            let member = self.members.get_mut(node).expect("a fence cancels the handover");
+            let role = std::mem::replace(&mut member.role, Role::Spare);
+            let stripe = member.stripe.take().expect("only nodes with a role have successors");
+            self.stripes[stripe as usize].is_degraded = true;
+            self.assign_role(successor, role, stripe, events);
+        }
+        self.reconfigure(&removals, &[], events);
+        // Pieces exist only without a spare, so only a take-over finds them. Its other nodes get those rows.
+        for index in 0..self.stripes.len() {
+            if is_take_over && self.stripes[index].pieces.take().is_some() {
+                self.restart_repair(index, events);
+            }
+        }
+        if is_take_over {
+            events.push(self.describe_voters());
+        }
+        if has_worker {
+            self.roll_back(events);
+        }
     }
 }

@@ -12,7 +12,7 @@ use crate::placement::Placement;
 
 impl JobState {
     pub(super) fn admit_candidate(&mut self, candidate: &Candidate, events: &mut Vec<Event>) {
-        let Candidate { peer, node, host_name, domain } = candidate.clone();
+        let Candidate { peer, node, host_name, domain, launch } = candidate.clone();
         if self.members.contains_key(&peer.incarnation)
             || self.fenced.contains_key(&peer.incarnation)
         {
@@ -24,6 +24,7 @@ impl JobState {
             self.counters.failed_request_count = 0;
         }
         self.counters.next_node = self.counters.next_node.max(NodeId(node.0 + 1));
+        let launch = launch.unwrap_or(self.launch);
         let member = Member {
             peer,
             node,
@@ -31,7 +32,8 @@ impl JobState {
             domain,
             role: Role::Spare,
             stripe: None,
-            is_draining: false,
+            is_draining: self.retired_launches.contains(&launch),
+            launch,
         };
         self.members.insert(peer.incarnation, member);
         self.announce_role(peer.incarnation, events);
@@ -236,18 +238,25 @@ impl JobState {
 
     /// Returns the spare of the stripe's speculation, or else one that shares a failure domain with
     /// the fewest members of the stripe. Spares that work for other stripes come after those, and
-    /// then those that were faulty.
+    /// then those that were faulty. A launch that waits to take over can be cancelled, so its spares are
+    /// last, and get no more roles than the stripe can lose.
     pub(crate) fn choose_spare(
         &self,
         stripe_index: usize,
         silent_spares: &[Incarnation],
     ) -> Option<Incarnation> {
         let domain_sizes = self.count_domain_members(stripe_index);
-        let spare = self.get_available_spares().min_by_key(|spare| {
+        let incoming = self.members.values().filter(|member| member.launch != self.launch);
+        let incoming_count = incoming.filter(|it| it.stripe == Some(stripe_index as u32)).count();
+        let spares = self.get_spares().filter(|spare| {
+            spare.launch == self.launch || incoming_count < self.config.layout.parity_count as usize
+        });
+        let spare = spares.min_by_key(|spare| {
             let domain_size = spare.domain.as_deref().and_then(|domain| domain_sizes.get(domain));
             let working_stripe = self.get_working_stripe_index(spare.peer.incarnation);
             (
                 silent_spares.contains(&spare.peer.incarnation),
+                spare.launch != self.launch,
                 working_stripe != Some(stripe_index),
                 self.faulty_nodes.contains(&spare.node),
                 working_stripe.is_some(),
@@ -281,7 +290,7 @@ impl JobState {
         stripe.adopt_speculation();
     }
 
-    fn assign_role(
+    pub(super) fn assign_role(
         &mut self,
         incarnation: Incarnation,
         role: Role,

@@ -20,12 +20,15 @@ use respare_types::interval::CostHistory;
 use respare_types::pacing::EncodingPacer;
 use respare_types::ranks::{Cut, RankFailure};
 use respare_types::signal::JobSignal;
-use respare_types::{Epoch, Generation, Incarnation, JobId, NodeId, Peer, Step, TransferId};
+use respare_types::{
+    Epoch, Generation, Incarnation, JobId, LaunchId, NodeId, Peer, Step, TransferId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Candidate;
 pub use crate::entry::{EpochPurpose, EpochStatistics};
 use crate::{CheckpointInterval, JobConfig};
+pub use handover::Handover;
 pub use outage::Outage;
 pub use rank_failures::RankFailureHistory;
 pub use speculation::Speculation;
@@ -53,6 +56,11 @@ pub struct JobState {
     pub stripes: Vec<Stripe>,
     /// The nodes that pad the Raft group when stripe 0 has fewer than 2m + 1 members.
     pub extra_voters: Vec<Option<Incarnation>>,
+    pub handover: Option<Handover>,
+    /// The launch whose nodes have the job.
+    pub launch: LaunchId,
+    /// The launches from which the job was taken over, oldest first.
+    pub retired_launches: Vec<LaunchId>,
     /// The token of the output directory, if all nodes share it.
     pub output_token: Option<u64>,
     pub generation: Generation,
@@ -105,6 +113,7 @@ pub struct Member {
     /// `None` for a spare.
     pub stripe: Option<u32>,
     pub is_draining: bool,
+    pub launch: LaunchId,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -195,6 +204,9 @@ impl JobState {
             learners: BTreeSet::new(),
             stripes: Vec::new(),
             extra_voters: Vec::new(),
+            handover: None,
+            launch: LaunchId::default(),
+            retired_launches: Vec::new(),
             output_token: None,
             generation: Generation(0),
             recovery: None,
@@ -263,8 +275,13 @@ impl JobState {
         self.members.values().find(|member| member.node == node)
     }
 
-    /// Returns the spares that can be assigned.
+    /// Returns the spares of the current launch that can be assigned.
     pub fn get_available_spares(&self) -> impl Iterator<Item = &Member> {
+        self.get_spares().filter(|spare| spare.launch == self.launch)
+    }
+
+    /// Returns the spares of all launches that can be assigned.
+    pub(crate) fn get_spares(&self) -> impl Iterator<Item = &Member> {
         self.members.values().filter(|member| {
             member.role == Role::Spare
                 && !member.is_draining
@@ -284,7 +301,7 @@ impl JobState {
     }
 
     /// Returns the stripe and the first shard index of a shard holder.
-    pub(crate) fn find_slot(&self, incarnation: Incarnation) -> Option<(u32, u32)> {
+    pub fn find_slot(&self, incarnation: Incarnation) -> Option<(u32, u32)> {
         let stripe = self.members.get(&incarnation)?.stripe?;
         Some((stripe, self.stripes[stripe as usize].get_shard_indexes(incarnation).next()?))
     }
@@ -298,7 +315,9 @@ impl JobState {
         // Parity nodes come first: they run no ranks, so they answer fastest.
         let holders = self.stripes.first()?.slots.iter().rev().filter_map(|slot| slot.holder);
         let extra_voters = self.extra_voters.iter().flatten().copied();
-        extra_voters.chain(holders).find(|candidate| !self.voters.contains(candidate))
+        extra_voters
+            .chain(holders)
+            .find(|&node| !self.voters.contains(&node) && !self.has_passed_vote(node))
     }
 
     /// Returns whether the Raft group is complete, and the output directory is not claimed yet.

@@ -18,8 +18,6 @@ pub struct Speculation {
     /// The shard index of the silent worker.
     pub destination: u32,
     pub spare: Incarnation,
-    /// Whether the holder is not silent but draining. It can then be a parity node.
-    pub is_handover: bool,
 }
 
 impl Stripe {
@@ -48,10 +46,13 @@ impl Stripe {
 }
 
 impl JobState {
-    /// Returns the index of the stripe in which `node` has a role or is the spare of a speculation.
+    /// Returns the index of the stripe in which `node` has a role or receives a shard.
     pub fn get_working_stripe_index(&self, node: Incarnation) -> Option<usize> {
         let assigned = self.members.get(&node)?.stripe.map(|index| index as usize);
         assigned.or_else(|| {
+            if let Some((departing, _)) = self.find_handover_pair(node) {
+                return self.members.get(&departing)?.stripe.map(|index| index as usize);
+            }
             self.stripes.iter().position(|stripe| {
                 stripe.speculation.as_ref().is_some_and(|speculation| speculation.spare == node)
             })
@@ -76,12 +77,7 @@ impl JobState {
             && self.get_working_stripe_index(node).is_none()
     }
 
-    pub(super) fn start_speculation(
-        &mut self,
-        suspect: Incarnation,
-        spare: Incarnation,
-        is_handover: bool,
-    ) {
+    pub(super) fn start_speculation(&mut self, suspect: Incarnation, spare: Incarnation) {
         let id = self.allocate_transfer();
         let stripe_index = self.get_working_stripe_index(suspect).expect("the node has a stripe");
         let stripe = &mut self.stripes[stripe_index];
@@ -89,7 +85,7 @@ impl JobState {
         let intact = stripe.select_shards(|slot| slot.intact_since.is_some());
         let sources =
             intact.filter(|&index| index != destination).take(stripe.get_source_count()).collect();
-        stripe.speculation = Some(Speculation { id, sources, destination, spare, is_handover });
+        stripe.speculation = Some(Speculation { id, sources, destination, spare });
     }
 
     /// Ends each speculation whose spare has been fenced or assigned elsewhere, and all of them once

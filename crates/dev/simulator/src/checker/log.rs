@@ -7,6 +7,7 @@ use respare_protocol::{CheckpointInterval, JobState};
 use respare_types::event::{Event, OutageCause, Role};
 
 use super::Checker;
+use super::launches::{check_take_over, has_waiting_launch};
 use crate::model::agent::{Host, get_host_index};
 use crate::model::program::Defect;
 use crate::simulation::Context;
@@ -37,6 +38,7 @@ impl Checker<'_> {
                 }
                 self.check_fencing(hosts, previous, state);
                 self.check_program_failure(state);
+                check_take_over(previous, state);
                 self.check_outage(context, host, previous, state);
                 if previous.saved != state.saved && self.lead.is_beyond_deadline(context.scenario) {
                     context.record_mark(Mark::SavedAfterLongCatchUp, host);
@@ -185,6 +187,13 @@ impl Checker<'_> {
                 || now < self.reconfigured_at + RECOVERY_TIMEOUT,
             "liveness: the redundancy is not restored although a spare is available"
         );
+        assert!(
+            elapsed == 0
+                || now < self.reconfigured_at + RECOVERY_TIMEOUT
+                || self.tolerance.has_permanent_impairment()
+                || !has_waiting_launch(state),
+            "liveness: a launch with all its nodes does not take the job over"
+        );
     }
 
     pub(super) fn check_event(
@@ -324,6 +333,13 @@ fn find_marks(old: &JobState, new: &JobState) -> impl Iterator<Item = Mark> {
         (
             Mark::CommitAndOpeningAfterSignal,
             is_saved && new.open.is_some() && !new.signals.is_empty(),
+        ),
+        (Mark::HandoverStarted, !old.has_handover() && new.has_handover()),
+        (Mark::JobTakenOver, old.launch != new.launch),
+        (
+            Mark::TakenOverWithoutParityNode,
+            old.launch != new.launch
+                && new.stripes.iter().any(|stripe| stripe.count_lost_shards(|_| false) > 0),
         ),
         (
             Mark::HandoverCancelled,

@@ -1,6 +1,7 @@
 //! Checks the promises against what the models really hold and publish. A violation is a panic
 //! whose message starts with the name of the promise.
 
+mod launches;
 mod lead;
 mod log;
 mod outages;

@@ -92,11 +92,10 @@ impl Tolerance {
         let is_spare = |voter: &Incarnation| {
             state.members.get(voter).is_some_and(|member| member.stripe != Some(0))
         };
-        let handovers = previous
-            .into_iter()
-            .chain([state])
-            .filter_map(|state| state.stripes.first()?.get_handover());
-        self.handover_voters.extend(handovers.map(|(_, handover)| handover.spare));
+        for state in previous.into_iter().chain([state]) {
+            self.handover_voters
+                .extend(state.handover.iter().flat_map(|it| it.successors.values()));
+        }
         let has_drained = previous.is_some_and(|previous| {
             state
                 .fenced

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use respare_protocol::state::Phase;
 use respare_protocol::{
-    Action, Fingerprint, Input, MemberMessage, Message, Node, NodeConfig, Termination,
+    Action, Fingerprint, Input, JobState, MemberMessage, Message, Node, NodeConfig, Termination,
 };
 use respare_types::{Incarnation, JobId, NodeId, Peer};
 
@@ -91,6 +91,9 @@ impl Simulation<'_> {
         let incarnation = Incarnation(self.context.random.u64(1..1 << 32) << 16 | host as u64);
         let peer = Peer { incarnation, address: get_address(host) };
         let owner = self.hosts[self.get_directory_index(host)].directory_owner;
+        let launch = self.find_launch(host);
+        let joined = self.checker.get_committed_state().filter(|_| launch.is_some());
+        let voters = joined.into_iter().flat_map(JobState::get_voter_peers);
         let mut config = previous.unwrap_or_else(|| NodeConfig {
             job: scenario.job.clone(),
             fingerprint: Fingerprint::default(),
@@ -99,8 +102,9 @@ impl Simulation<'_> {
             host_name: format!("host{host}"),
             domain: scenario.domain_count.map(|count| format!("domain-{}", host % count)),
             seeds: (0..scenario.seed_count).map(get_address).collect(),
-            known_addresses: Vec::new(),
-            previous_job: None,
+            known_addresses: voters.map(|voter| voter.address).collect(),
+            previous_job: joined.map(|state| state.job),
+            launch,
             bootstrap_error: None,
             memory_budget_bytes: u64::MAX,
             stop_signal: None,
@@ -266,6 +270,11 @@ impl Simulation<'_> {
                 if let Some(state) = node.get_state().filter(|state| state.is_established()) {
                     config.node =
                         state.members.get(&peer.incarnation).map(|own| own.node).or(config.node);
+                    config.launch = state
+                        .members
+                        .get(&peer.incarnation)
+                        .map(|own| own.launch)
+                        .or(config.launch);
                     config.previous_job = Some(state.job);
                     config.known_addresses =
                         state.get_voter_peers().map(|peer| peer.address).collect();

@@ -27,6 +27,8 @@ pub struct Transfer {
     /// Known before this participant ends.
     result: Option<TransferResult>,
     poll_at: Time,
+    /// The shard index in the stripe, if the transfer is the copy of a handover.
+    copied_index: Option<u32>,
 }
 
 /// Returns the shards `destinations`, computed from the `source_bytes` of the shards `sources`.
@@ -77,7 +79,12 @@ impl Simulation<'_> {
                 let is_rebuild = request.expected_digest.is_some();
                 let mark = if is_rebuild { Mark::RebuildStarted } else { Mark::EncodingStarted };
                 self.context.record_mark(mark, host);
-                let transfer = Transfer { request, result: None, poll_at: 0 };
+                let agent = self.get_agent(host);
+                let copied_index = agent.node.get_state().and_then(|state| {
+                    let (departing, _) = state.find_handover_pair(agent.peer.incarnation)?;
+                    Some(state.find_slot(departing)?.1)
+                });
+                let transfer = Transfer { request, result: None, poll_at: 0, copied_index };
                 let previous = self.get_agent(host).transfer.replace(transfer);
                 assert!(previous.is_none(), "contract: two transfers at a time");
                 let time = self.context.choose_completion_time();
@@ -130,6 +137,7 @@ impl Simulation<'_> {
         if let Ok(TransferOutcome { shard: Some(shard), .. }) = &result {
             let own = transfer.request.destinations.iter().find(|own| own.peer == agent.peer);
             let shard_index = own.expect("only a destination has a result").shard_index;
+            let shard_index = transfer.copied_index.unwrap_or(shard_index);
             self.checker.shards.record_shard(
                 agent.peer.incarnation,
                 epoch,
@@ -294,7 +302,7 @@ pub fn compute_results(
     let mut outcomes =
         Vec::from_iter(own.sources.iter().map(|source| create_outcome(source, None)));
     for (destination, mut bytes) in own.destinations.iter().zip(results) {
-        let shard = match manifests.get(destination.shard_index as usize) {
+        let shard = match manifests[..own.sources.len()].get(destination.shard_index as usize) {
             Some(manifest) => {
                 bytes.truncate(manifest.length);
                 Shard::new(bytes, Vec::new())

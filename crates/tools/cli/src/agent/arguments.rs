@@ -23,6 +23,9 @@ pub struct AgentArguments {
     /// The port on which the `respare run` that has called srun listens.
     #[arg(long, hide = true)]
     pub launcher_port: Option<u16>,
+    /// The launch with which this agent takes the job over.
+    #[arg(long, hide = true, requires_all = ["join", "launcher_port"])]
+    pub launch: Option<u64>,
     #[command(flatten)]
     pub node: NodeOptions,
     #[command(flatten)]
@@ -51,4 +54,8 @@ pub struct NodeOptions {
     /// the nodes that Slurm sets to DRAIN.
     #[arg(long)]
     pub spares_on_demand: bool,
+    /// With `respare run`, a shell command that starts at most once, after the output is complete, also
+    /// if the batch host is lost. RESPARE_EXIT_STATUS has the job's exit status.
+    #[arg(long, value_name = "COMMAND", help_heading = None)]
+    pub on_finish: Option<std::ffi::OsString>,
 }

@@ -83,7 +83,10 @@ impl AgentArguments {
         let directory = &self.job.output_directory;
         if self.join {
             let (job, seeds) = self.wait_for_running_job()?;
-            let launcher = crate::link::read_address(directory, job)?;
+            let launcher = match self.get_launcher_address()? {
+                Some(address) => Some(address),
+                None => crate::take_over::read_launcher_address(directory, job)?,
+            };
             let secret = read_secret(
                 self.secret_file.as_ref().unwrap_or(&crate::secret::get_secret_path(directory)),
             )?;
@@ -172,11 +175,13 @@ impl AgentArguments {
             listener,
             address,
             bootstrap_step: Some(SlurmStep { task_count: agent_count, ..step.clone() }),
-            launcher: self
-                .launcher_port
-                .map(|port| anyhow::Ok((read_srun_ip()?, port).into()))
-                .transpose()?,
+            launcher: self.get_launcher_address()?,
         })
+    }
+
+    /// Returns the address of the `respare run` that has started this agent.
+    fn get_launcher_address(&self) -> anyhow::Result<Option<SocketAddr>> {
+        self.launcher_port.map(|port| Ok((read_srun_ip()?, port).into())).transpose()
     }
 
     /// Returns the job and the addresses of its voters, once one of them answers.

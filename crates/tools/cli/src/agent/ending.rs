@@ -1,8 +1,10 @@
 //! What `respare agent` does after it has left its job, and its exit status.
 
+use std::ffi::OsStr;
+use std::fs::File;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::ExitCode;
+use std::path::{Path, PathBuf};
+use std::process::{ExitCode, Stdio};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -12,9 +14,9 @@ use respare_agent::admin::AdminRequest;
 use respare_agent::diagnostics::flush_diagnostics;
 use respare_agent::signals::{list_termination_signals, watch_signals};
 use respare_protocol::state::Phase;
-use respare_publisher::read_complete_outcome;
 use respare_publisher::stdout_publisher::has_queued_stdout;
-use respare_slurm::orphans;
+use respare_publisher::{has_staged_output, read_complete_outcome};
+use respare_slurm::{lifetime, orphans};
 use respare_types::JobId;
 use respare_types::event::Outcome;
 use respare_types::signal::SIGTERM;
@@ -24,6 +26,7 @@ use super::reporter::{DirectReporter, warn_on_error};
 use crate::console::{
     get_signal_exit_code, print_diagnostic, report_outcome, report_unpublished_output,
 };
+use crate::finish_command::{claim_finish_command, record_finish_end, run_finish_command};
 use crate::link::AgentMessage;
 use crate::monitor::JobLocation;
 use crate::spares::SpareCommands;
@@ -55,8 +58,9 @@ pub(super) fn end_agent(
     let (directory, job) = (&arguments.job.output_directory, reporter.job.get().copied());
     let is_reported = reporter.send_to_launcher(&AgentMessage::Exit(exit.clone()));
     // A launcher that has started this agent prints the result, and has the job's exit status.
-    let is_silent = is_reported && !arguments.join;
+    let is_silent = is_reported && arguments.launcher_port.is_some();
     let is_interrupted = matches!(exit, AgentExit::Interrupted(_));
+    let has_job_ended = matches!(exit, AgentExit::JobEnded(_));
     let is_leader = reporter.has_reported_end.load(Ordering::Relaxed);
     let missed_outcome = job.and_then(|job| match exit {
         AgentExit::GaveUp(_) => read_complete_outcome(directory, job),
@@ -93,7 +97,17 @@ pub(super) fn end_agent(
             return Ok(report_outcome(&Outcome::Misconfigured(message)));
         }
         (AgentExit::Drained, _) => {
-            print_diagnostic("this node is drained");
+            if !is_silent {
+                print_diagnostic("this node is drained");
+            }
+            // After a take-over, no other agent is left in this allocation.
+            if let Some((job, step)) = job.zip(reporter.owner_step.as_ref())
+                && !is_reported
+                && reporter.link.is_some()
+                && orphans::elect_watcher(directory, job, step)
+            {
+                become_watcher(directory, job, 0);
+            }
             return Ok(ExitCode::SUCCESS);
         }
         (AgentExit::Interrupted(signal), _) => {
@@ -110,21 +124,70 @@ pub(super) fn end_agent(
         warn_on_error(wait_for_stdout_reader().context("cannot wait for the reader of stdout"));
     }
     let Some(job) = job.filter(|_| !is_reported) else { return Ok(exit_code) };
-    if reporter
-        .bootstrap_step
-        .as_ref()
-        .is_some_and(|step| orphans::elect_watcher(directory, job, step))
-    {
-        // The wait can take minutes, and a new program frees the agent's memory and connections.
-        flush_diagnostics();
-        let mut command = crate::executables::create_own_command()?;
-        command.args([RELEASE_SUBCOMMAND, "--", &job.0.to_string()]);
-        command.arg(outcome.get_exit_status().to_string()).arg(directory);
-        warn_on_error(Err(command.exec()).context("cannot watch the batch host"));
-    } else if is_leader {
-        warn_on_error(orphans::release_allocation(directory, job, print_diagnostic).map(drop));
+    let step = reporter.owner_step.as_ref();
+    let (is_watcher, may_release) =
+        match arguments.node.on_finish.as_deref().filter(|_| has_job_ended) {
+            // The agent that runs the command releases the allocation afterwards.
+            Some(script) => {
+                let has_run = finish_without_launcher(
+                    script,
+                    reporter,
+                    job,
+                    &outcome,
+                    arguments.job.failure_timeout,
+                );
+                (has_run && step.is_some(), has_run)
+            }
+            None => {
+                (step.is_some_and(|step| orphans::elect_watcher(directory, job, step)), is_leader)
+            }
+        };
+    if is_watcher {
+        become_watcher(directory, job, outcome.get_exit_status());
+    } else if let Some((owner, _)) = lifetime::read_owner(directory, job).filter(|_| may_release) {
+        warn_on_error(
+            orphans::release_allocation(directory, job, owner, print_diagnostic).map(drop),
+        );
     }
     Ok(exit_code)
+}
+
+/// The wait can take minutes, and a new program frees the agent's memory and connections.
+fn become_watcher(output_directory: &Path, job: JobId, exit_status: u8) {
+    flush_diagnostics();
+    let result = crate::executables::create_own_command().and_then(|mut command| {
+        command.args([RELEASE_SUBCOMMAND, "--", &job.0.to_string(), &exit_status.to_string()]);
+        Err(command.arg(output_directory).exec())
+    });
+    warn_on_error(result.context("cannot watch the batch host"));
+}
+
+/// Runs the `--on-finish` command `script` unless another process does, and returns whether this one has.
+fn finish_without_launcher(
+    script: &OsStr,
+    reporter: &DirectReporter,
+    job: JobId,
+    outcome: &Outcome,
+    failure_timeout: Duration,
+) -> bool {
+    let directory = &reporter.output_directory;
+    // The command belongs in the allocation of the script, if a voter is left there.
+    if reporter.owner_step.is_none() {
+        std::thread::sleep(failure_timeout * 3);
+    }
+    // The voters leave only once the output is complete.
+    if has_staged_output(directory, job) || !claim_finish_command(directory, job) {
+        return false;
+    }
+    // This agent's stderr leads to the lost host.
+    let open_log =
+        || File::options().create(true).append(true).open(directory.join(".respare/on-finish.log"));
+    let outputs = [(); 2].map(|()| open_log().map_or_else(|_| Stdio::null(), Stdio::from));
+    let write_event =
+        |record| reporter.events.lock().expect("no writer panics").write_event(&record);
+    run_finish_command(script, outcome.get_exit_status(), outputs, write_event);
+    warn_on_error(record_finish_end(directory, job));
+    true
 }
 
 /// Waits until the stdout of saved epochs has left this process, or a termination signal arrives.

@@ -8,8 +8,10 @@ use anyhow::Context;
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::launch_record::LaunchRecord;
 use respare_slurm::variables::matches_any;
+use respare_types::JobId;
 
 use super::AgentArguments;
+use crate::options::JobOptions;
 
 /// The variables that describe a host, a session or a scheduler's job. A `*` ends a prefix.
 const HOST_VARIABLES: &str = "RESPARE_* HOST HOSTNAME TMPDIR TMP TEMP DISPLAY KRB5CCNAME SSH_* XDG_* \
@@ -37,11 +39,12 @@ impl AgentArguments {
         }
         is_obsolete
     }
+}
 
-    /// Waits for the job, and adopts its launch. Call it before any thread uses the environment.
-    pub(super) fn adopt_launch(&mut self) -> anyhow::Result<Option<LaunchRecord>> {
-        let (job, _) = self.wait_for_running_job()?;
-        let staging = OutputDirectory::new(&self.job.output_directory, job).staging;
+impl JobOptions {
+    /// Adopts the launch of `job`. Call it before any thread uses the environment.
+    pub fn adopt_launch(&mut self, job: JobId) -> anyhow::Result<Option<LaunchRecord>> {
+        let staging = OutputDirectory::new(&self.output_directory, job).staging;
         let Some(record) = LaunchRecord::read(&staging)? else { return Ok(None) };
         let launch_directory = Path::new(&record.launch_directory.path);
         // Where the directory is mounted elsewhere, the claim checks the current one.
@@ -68,7 +71,7 @@ impl AgentArguments {
     /// An `--unprotected-directory` can have the job's own spelling, or be relative to this agent's
     /// directory. The latter becomes the path among `job_paths` that names the same directory.
     fn adopt_unprotected_paths(&mut self, launch_directory: &Path, job_paths: &[PathBuf]) {
-        for path in &mut self.job.unprotected_directory {
+        for path in &mut self.unprotected_directory {
             if !job_paths.contains(&launch_directory.join(&path))
                 && let Some(own) = resolve_path(path)
                 && let Some(job_path) =
@@ -81,14 +84,13 @@ impl AgentArguments {
 
     /// The paths that belong to this agent keep their meaning.
     fn change_directory(&mut self, launch_directory: &Path) -> std::io::Result<()> {
-        let job = &mut self.job;
-        let paths = [&mut job.output_directory, &mut job.ram_directory].into_iter();
-        for path in paths.chain(&mut job.events).chain(&mut self.secret_file) {
+        let paths = [&mut self.output_directory, &mut self.ram_directory].into_iter();
+        for path in paths.chain(&mut self.events) {
             *path = absolute(&path)?;
         }
-        let program = Path::new(&job.command[0]);
+        let program = Path::new(&self.command[0]);
         if program.components().count() > 1 && !launch_directory.join(program).exists() {
-            job.command[0] = absolute(program)?.into();
+            self.command[0] = absolute(program)?.into();
         }
         std::env::set_current_dir(launch_directory)
     }

@@ -18,6 +18,7 @@ use respare_agent::addresses;
 use respare_net::Secret;
 use respare_slurm::departures::DepartureWatcher;
 use respare_slurm::{SlurmStep, launcher, lifetime};
+use respare_types::LaunchId;
 
 use crate::binding::{RankBindings, adopt_allocated_cpus};
 use crate::events::EventWriter;
@@ -38,6 +39,10 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         !arguments.node.spares_on_demand || arguments.join || arguments.launcher_port.is_some(),
         "--spares-on-demand needs `respare run`; with `respare agent`, use --spare-command"
     );
+    anyhow::ensure!(
+        arguments.node.on_finish.is_none() || arguments.join || arguments.launcher_port.is_some(),
+        "--on-finish needs `respare run`"
+    );
     // A joining agent looks for the program as its job has done.
     let program = (!arguments.join).then(|| arguments.job.inspect_programs()).transpose()?;
     let step = SlurmStep::from_environment(arguments.node.step_per_node)?;
@@ -48,11 +53,17 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     arguments.choose_output_directory(step.as_ref())?;
     let host_name = step.as_ref().map_or_else(get_host_name, |step| step.node_name.clone());
     let failure_domain = arguments.node.domain.find_label(&host_name)?;
-    let adoption = if arguments.join { arguments.adopt_launch() } else { Ok(None) };
+    // The adoption changes the current directory.
+    arguments.secret_file = arguments.secret_file.map(std::path::absolute).transpose()?;
+    let adoption = arguments.join.then(|| {
+        let (job, _) = arguments.wait_for_running_job()?;
+        anyhow::Ok((job, arguments.job.adopt_launch(job)?))
+    });
     if arguments.report_obsolete_request() {
         return Ok(ExitCode::SUCCESS);
     }
-    let launch = adoption?;
+    let (joined_job, launch) = adoption.transpose()?.unzip();
+    let take_over = joined_job.zip(arguments.launch.map(LaunchId));
     let options = &arguments.job;
     let mut program = program.map_or_else(|| options.inspect_programs(), Ok)?;
     let layout = options.get_layout();
@@ -94,7 +105,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             slurm_job_id: step.job_id,
             margin: arguments.node.stop_margin,
             signal: options.stop_signal,
-            leaves_if_spare: arguments.join,
+            is_spare_job: arguments.join && take_over.is_none(),
             secret: Secret::from_bytes(&secret),
             address,
             print_diagnostic: crate::console::print_diagnostic,
@@ -136,7 +147,8 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         generated_secret: (bootstrap_step.is_some()
             && (arguments.secret_file.is_none() || launcher_address.is_some()))
         .then(|| secret.clone()),
-        bootstrap_step: bootstrap_step.clone(),
+        owner_step: step.clone().filter(|_| bootstrap_step.is_some() || take_over.is_some()),
+        launch: take_over.map(|(_, launch)| launch),
         job: OnceLock::new(),
         node: OnceLock::new(),
         has_reported_end: AtomicBool::new(false),
@@ -147,7 +159,9 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let settings = NodeSettings {
         secret,
         address,
-        seeds,
+        // A leader keeps contacting its seeds, and these would be hosts of an ended allocation.
+        seeds: if take_over.is_some() { Vec::new() } else { seeds },
+        take_over,
         // The file exists only if a job has run in this directory. A new step is never that job.
         known_addresses: addresses::read_addresses(&options.output_directory)
             .ok()
@@ -160,7 +174,7 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         resources,
         program,
         stdin,
-        job_variables: launch.map(|launch| launch.variables),
+        job_variables: launch.flatten().map(|launch| launch.variables),
     };
     let mut config = options.create_agent_config(settings, reporter.clone())?;
     config.rank_numa_nodes = bindings.list_numa_nodes();

@@ -1,15 +1,16 @@
 //! Where `respare agent` sends its events and its stdout.
 
 use crate::events::{EventWriter, create_job_record};
-use crate::link::{AgentMessage, LauncherLink, write_address};
+use crate::link::{AgentMessage, LauncherLink};
 use crate::message_spool::get_spool_directory;
 use crate::stdin::Spool;
+use crate::take_over::write_launcher_address;
 use anyhow::Context;
 use respare_agent::Reporter;
 use respare_publisher::{StdoutUpdate, check_output_directory, get_staged_logs_path};
 use respare_slurm::{SlurmStep, lifetime};
 use respare_types::event::{Event, EventRecord, Outcome};
-use respare_types::{JobId, NodeId};
+use respare_types::{JobId, LaunchId, NodeId};
 use std::io::Write;
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -26,7 +27,10 @@ pub struct DirectReporter {
     pub command: Vec<std::ffi::OsString>,
     pub output_directory: PathBuf,
     pub allow_continuation: bool,
-    pub bootstrap_step: Option<SlurmStep>,
+    /// The step of this agent, if its Slurm job starts the job or takes it over.
+    pub owner_step: Option<SlurmStep>,
+    /// Present with `--take-over`.
+    pub launch: Option<LaunchId>,
     pub generated_secret: Option<Vec<u8>>,
     /// `None` if this agent has its stdin from the output directory.
     pub stdin: Option<Spool>,
@@ -46,6 +50,19 @@ impl DirectReporter {
         if let Some(&node) = self.node.get() {
             let event = Outcome::describe_interruption(signal).to_agent_event(node);
             self.report_event(EventRecord::create_now(event, None));
+        }
+    }
+
+    fn record_launch(&self, job: JobId, launch_index: usize) {
+        let Some(step) = &self.owner_step else { return };
+        let directory = &self.output_directory;
+        warn_on_error(lifetime::record_owner(directory, job, launch_index, step));
+        if let Some(mut address) = self.link.as_ref().map(|link| link.address) {
+            // The launcher is then on this host, and listens on every interface.
+            if address.ip().is_loopback() {
+                address.set_ip(self.own_ip);
+            }
+            warn_on_error(write_launcher_address(directory, job, launch_index, address));
         }
     }
 
@@ -101,21 +118,20 @@ impl Reporter for DirectReporter {
         self.link.iter().for_each(|link| drop(link.queue_message(&message)));
     }
 
+    fn report_take_over(&self, job: JobId, launch_index: usize) {
+        self.record_launch(job, launch_index);
+        let launch = self.launch.expect("only an agent with --launch takes a job over");
+        self.send_to_launcher(&AgentMessage::TookOver(launch, launch_index));
+    }
+
     fn report_claim(&self, job: JobId) {
         let directory = &self.output_directory;
         self.link.iter().for_each(|link| link.open_spool(&get_spool_directory(directory, job)));
         if self.job.set(job).is_ok() && !self.send_to_launcher(&AgentMessage::Claimed(job)) {
             self.report_event(create_job_record(job, &self.command));
         }
-        if let Some(step) = &self.bootstrap_step {
-            warn_on_error(lifetime::record_owner(directory, job, step));
-            if let Some(mut address) = self.link.as_ref().map(|link| link.address) {
-                // The launcher is then on this host, and listens on every interface.
-                if address.ip().is_loopback() {
-                    address.set_ip(self.own_ip);
-                }
-                warn_on_error(write_address(directory, job, address));
-            }
+        if self.launch.is_none() {
+            self.record_launch(job, 0);
         }
         if let Some(stdin) = &self.stdin {
             warn_on_error(stdin.save_for_joining_agents(directory).context("cannot save stdin"));

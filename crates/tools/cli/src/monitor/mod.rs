@@ -5,6 +5,7 @@ mod metrics;
 mod status;
 mod tail;
 
+use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::net::Ipv4Addr;
 use std::process::ExitCode;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use respare_agent::admin::AdminRequest;
+use respare_protocol::state::Member;
 use respare_types::NodeId;
 use respare_types::signal::JobSignal;
 
@@ -51,8 +53,9 @@ pub struct MetricsArguments {
 
 #[derive(clap::Args)]
 pub struct DrainArguments {
-    /// The node's number in `respare status`, or its host name or IP address.
-    node: String,
+    /// A node's number in `respare status`, or its host name or IP address. The ranks restart once for all.
+    #[arg(value_name = "NODE", required = true)]
+    nodes: Vec<String>,
     #[command(flatten)]
     location: JobLocation,
 }
@@ -127,10 +130,12 @@ pub fn serve_metrics(arguments: &MetricsArguments) -> anyhow::Result<ExitCode> {
 /// Repeats `request` until `is_done`, since the agent that relays it can fail.
 fn repeat_request(
     location: &JobLocation,
+    view: &JobView,
     request: AdminRequest,
     mut is_done: impl FnMut(&JobView) -> bool,
 ) -> anyhow::Result<()> {
-    while !is_done(&location.send_request(request)?) {
+    // All voters can have changed since the job recorded their addresses.
+    while !is_done(&location.follow_job(view, request)?.context("the job has ended")?) {
         std::thread::sleep(REQUEST_POLL_INTERVAL);
     }
     Ok(())
@@ -155,10 +160,8 @@ pub fn request_stop(
     })
 }
 
-pub fn drain_node(arguments: &DrainArguments) -> anyhow::Result<ExitCode> {
-    let view = arguments.location.send_request(AdminRequest::Status)?;
+fn find_member<'a>(view: &'a JobView, name: &str) -> anyhow::Result<&'a Member> {
     let state = &view.state;
-    let name = arguments.node.trim();
     let member = match name.parse() {
         Ok(number) => state.find_node(NodeId(number)),
         Err(_) => {
@@ -170,22 +173,46 @@ pub fn drain_node(arguments: &DrainArguments) -> anyhow::Result<ExitCode> {
             nodes.first().and_then(|&node| state.find_node(node))
         }
     };
-    let member = member.with_context(|| {
-        format!("the job has no node {name:?}; `respare status` lists its nodes")
-    })?;
-    let (node, mut incarnation, stripe) = (member.node, member.peer.incarnation, member.stripe);
-    if stripe.is_some() {
+    member
+        .with_context(|| format!("the job has no node {name:?}; `respare status` lists its nodes"))
+}
+
+pub fn drain_nodes(
+    DrainArguments { nodes, location }: &DrainArguments,
+) -> anyhow::Result<ExitCode> {
+    let view = location.send_request(AdminRequest::Status)?;
+    let mut members = BTreeMap::new();
+    for name in nodes {
+        let member = find_member(&view, name.trim())?;
+        members.insert(member.node, member);
+    }
+    let mut spares = view.state.get_available_spares().filter(|it| !members.contains_key(&it.node));
+    for Member { node, .. } in members.values().filter(|member| member.stripe.is_some()) {
         ensure!(
-            state.config.layout.parity_count > 0,
+            view.state.config.layout.parity_count > 0,
             "node {node} cannot be drained with --parity 0"
         );
         ensure!(
-            state.get_available_spares().next().is_some(),
+            spares.next().is_some(),
             "no spare can replace node {node}; start one with `respare agent` first"
         );
     }
+    // A spare that leaves must not become a successor first.
+    let mut requests = Vec::from_iter(members.values());
+    requests.sort_by_key(|member| member.stripe.is_some());
+    for member in requests {
+        location.send_request(AdminRequest::Drain(member.node))?;
+    }
+    members.values().try_for_each(|member| wait_for_drain(location, &view, member))?;
+    let lines =
+        members.keys().map(|node| format!("Node {node} has left the job and can be serviced."));
+    crate::console::print_result(&Vec::from_iter(lines).join("\n"))
+}
+
+fn wait_for_drain(location: &JobLocation, view: &JobView, member: &Member) -> anyhow::Result<()> {
+    let (node, mut incarnation, stripe) = (member.node, member.peer.incarnation, member.stripe);
     let (mut lacks_spare, mut is_drained) = (false, false);
-    repeat_request(&arguments.location, AdminRequest::Drain(node), |JobView { state, .. }| {
+    repeat_request(location, view, AdminRequest::Drain(node), |JobView { state, .. }| {
         let member = state.find_node(node);
         incarnation = member.map_or(incarnation, |member| member.peer.incarnation);
         is_drained = state.fenced.get(&incarnation) == Some(&true);
@@ -204,5 +231,5 @@ pub fn drain_node(arguments: &DrainArguments) -> anyhow::Result<ExitCode> {
         "node {node} failed before the job had the request, and can rejoin it; stop its agent before you \
          service it"
     );
-    crate::console::print_result(&format!("Node {node} has left the job and can be serviced."))
+    Ok(())
 }

@@ -17,6 +17,10 @@ pub struct RunArguments {
     /// --output-directory.
     #[arg(long, conflicts_with = "local")]
     pub(super) join: bool,
+    /// Move the job that runs in the current directory or in --output-directory to this command's nodes.
+    /// Without such a job, exit with status 69.
+    #[arg(long, conflicts_with = "join")]
+    pub(super) take_over: bool,
     /// Start a new spare for each dead node, as a repair would.
     #[arg(long)]
     pub(super) replace_nodes: bool,

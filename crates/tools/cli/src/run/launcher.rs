@@ -9,7 +9,6 @@ use std::os::unix::process::CommandExt;
 use anyhow::Context;
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{Secret, bind_listener};
-use respare_publisher::StdoutUpdate;
 use respare_types::event::{Event, Outcome};
 use respare_types::{JobId, NodeId};
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
@@ -21,13 +20,15 @@ use super::arguments::RunArguments;
 use super::cleanup::{Cleanup, LAUNCH_VARIABLE};
 use super::local_agent::{Assignment, LOCAL_AGENT_SUBCOMMAND};
 use super::observer::{JobObserver, JobResult, Observation};
+use super::printer::PrinterInput;
 use super::signal_step::Variables;
+use super::take_over::TakeOver;
 use crate::agent::NodeOptions;
 use crate::events::EventWriter;
 use crate::host::{HostLoad, divide_host};
-use crate::link::write_address;
 use crate::options::{NodeSettings, Program};
 use crate::stdin::{Scope, Spool};
+use crate::take_over::write_launcher_address;
 
 /// The first nodes, any of which can bootstrap the job.
 const SEED_COUNT: u32 = 3;
@@ -37,7 +38,6 @@ const KNOWN_ADDRESS_COUNT: usize = 8;
 const EXIT_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(5);
 
 struct LocalAgent {
-    node: NodeId,
     address: SocketAddr,
     failure_domain: Option<String>,
     is_stopped: bool,
@@ -60,7 +60,9 @@ impl<'a> Launcher<'a> {
         arguments: &'a RunArguments,
         program: Program,
         events: &'a mut EventWriter,
-        stdout: std::sync::mpsc::Sender<StdoutUpdate>,
+        stdout: std::sync::mpsc::Sender<PrinterInput>,
+        take_over: Option<&TakeOver>,
+        job_variables: Option<Variables>,
     ) -> anyhow::Result<Self> {
         let layout = arguments.get_layout();
         let spare_count = layout.spare_count + layout.get_extra_voter_count();
@@ -73,25 +75,38 @@ impl<'a> Launcher<'a> {
         let temporary_directory = arguments.job.create_ram_directory()?;
         let ram_directory = temporary_directory.path().to_owned();
         let cleanup = Cleanup::spawn(temporary_directory)?;
+        let stdin = match take_over {
+            Some(_) => Spool::from_running_job(&ram_directory, &arguments.job.output_directory),
+            None => Spool::from_stdin(&ram_directory, Scope::Job),
+        };
         let settings = NodeSettings {
-            secret: Secret::generate_text().into_bytes(),
+            secret: take_over
+                .map_or_else(|| Secret::generate_text().into_bytes(), |it| it.secret.clone()),
+            take_over: take_over.map(|it| (it.job, it.launch)),
             address: (Ipv4Addr::LOCALHOST, 0).into(),
             seeds: Vec::new(),
-            known_addresses: Vec::new(),
+            known_addresses: take_over.map(|it| it.addresses.clone()).unwrap_or_default(),
             node: None,
             failure_domain: None,
             expected_node_count: load.member_count + spare_count,
             ram_directory: ram_directory.clone(),
             resources,
             program,
-            stdin: Spool::from_stdin(&ram_directory, Scope::Job).context("cannot copy stdin")?,
-            job_variables: None,
+            stdin: stdin.context("cannot copy stdin")?,
+            job_variables,
         };
         // The ranks of a dead agent become children of this process, which reaps them.
         process::set_child_subreaper(Some(process::getpid()))?;
         let (secret, listener) =
             (Secret::from_bytes(&settings.secret), bind_listener(settings.address)?);
-        let observer = JobObserver::start(&arguments.job, events, stdout, secret, listener)?;
+        let observer = JobObserver::start(
+            &arguments.job,
+            events,
+            stdout,
+            secret,
+            listener,
+            take_over.map(|it| it.launch),
+        )?;
         let NodeOptions { stop_margin, .. } = arguments.node;
         let stop_signal = arguments.job.stop_signal;
         // A container can have the variables of a Slurm job without its commands.
@@ -161,7 +176,7 @@ impl<'a> Launcher<'a> {
             tokio::select! {
                 _ = child_signals.recv() => self.reap_children().await?,
                 observation = self.observer.observe_job() => match observation? {
-                    Observation::Claimed(job) => self.write_join_files(job)?,
+                    Observation::Acquired(job, launch_index) => self.write_join_files(job, launch_index)?,
                     Observation::Interrupted(number) => return Ok(Some(number)),
                     Observation::ExitTimeout => break,
                     Observation::Progress => {}
@@ -175,24 +190,31 @@ impl<'a> Launcher<'a> {
         // A suspended job waits, unless its running agents have all given up.
         let has_outcome = self.observer.has_outcome();
         let is_useless =
-            |agent: &LocalAgent| agent.is_stopped && (has_outcome || self.is_fenced(agent.node));
+            |agent: &LocalAgent| agent.is_stopped && (has_outcome || self.is_fenced(agent.address));
         !self.observer.links.has_links()
             && (self.agents.values().all(is_useless)
                 || self.observer.outcome == Some(Outcome::Succeeded))
     }
 
-    /// Returns whether `node` has lost its role, so that its return cannot save the job.
-    fn is_fenced(&self, node: NodeId) -> bool {
+    /// Returns whether the node on `address` has lost its role, so that its return cannot save the job.
+    fn is_fenced(&self, address: SocketAddr) -> bool {
         let has_started = !self.observer.cluster.voters.is_empty();
         has_started
-            && self.observer.cluster.nodes.get(&node).is_some_and(|node| node.role.is_none())
+            && self
+                .observer
+                .cluster
+                .nodes
+                .values()
+                .rfind(|node| node.address == Some(address))
+                .is_some_and(|node| node.role.is_none())
     }
 
     async fn start_agents(&mut self) -> anyhow::Result<()> {
         let node_count = self.settings.expected_node_count;
         super::report_start(self.arguments, self.arguments.get_layout(), node_count);
+        let seed_count = if self.settings.take_over.is_some() { 0 } else { SEED_COUNT };
         let seed_listeners =
-            (0..node_count.min(SEED_COUNT)).map(|_| bind_listener(self.settings.address));
+            (0..node_count.min(seed_count)).map(|_| bind_listener(self.settings.address));
         let seed_listeners = seed_listeners.collect::<io::Result<Vec<_>>>()?;
         self.settings.seeds =
             seed_listeners.iter().map(TcpListener::local_addr).collect::<io::Result<_>>()?;
@@ -200,7 +222,12 @@ impl<'a> Launcher<'a> {
         for index in 0..node_count {
             let failure_domain =
                 self.arguments.nodes_per_domain.map(|count| format!("domain-{}", index / count));
-            self.start_agent(seed_listeners.next(), Vec::new(), failure_domain).await?;
+            self.start_agent(
+                seed_listeners.next(),
+                self.settings.known_addresses.clone(),
+                failure_domain,
+            )
+            .await?;
         }
         Ok(())
     }
@@ -237,15 +264,19 @@ impl<'a> Launcher<'a> {
         self.cleanup.record_group(pid, true);
         self.agents.insert(
             pid,
-            LocalAgent { node, address, failure_domain: failure_domain.clone(), is_stopped: false },
+            LocalAgent { address, failure_domain: failure_domain.clone(), is_stopped: false },
         );
         let event = Event::NodeStarted { node, pid: pid.as_raw_pid() as u32, address };
-        self.observer.write_event(event);
+        // The agents of a take-over get their numbers from the coordinator, and report this event themselves.
+        let node = self.settings.take_over.is_none().then_some(node);
+        if node.is_some() {
+            self.observer.write_event(event);
+        }
 
         let settings = NodeSettings {
             address,
             known_addresses,
-            node: Some(node),
+            node,
             failure_domain,
             ..self.settings.clone()
         };
@@ -262,8 +293,16 @@ impl<'a> Launcher<'a> {
     }
 
     /// Lets the job's owner run `respare status`, and add spares with `respare agent`.
-    fn write_join_files(&self, job: JobId) -> anyhow::Result<()> {
-        write_address(&self.arguments.job.output_directory, job, self.observer.links.address)?;
+    fn write_join_files(&self, job: JobId, launch_index: usize) -> anyhow::Result<()> {
+        write_launcher_address(
+            &self.arguments.job.output_directory,
+            job,
+            launch_index,
+            self.observer.links.address,
+        )?;
+        if launch_index > 0 {
+            return Ok(());
+        }
         self.settings.stdin.save_for_joining_agents(&self.arguments.job.output_directory)?;
         let path = crate::secret::get_secret_path(&self.arguments.job.output_directory);
         crate::secret::write_private_file(&path, &self.settings.secret)

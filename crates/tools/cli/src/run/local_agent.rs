@@ -12,8 +12,8 @@ use std::sync::{Arc, Mutex};
 use respare_agent::{AgentExit, Reporter};
 use respare_net::frame::{encode_frame, read_frame};
 use respare_publisher::StdoutUpdate;
-use respare_types::JobId;
 use respare_types::event::{EventRecord, Outcome};
+use respare_types::{JobId, LaunchId};
 use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};
 
 use crate::link::AgentMessage;
@@ -24,13 +24,16 @@ pub const LOCAL_AGENT_SUBCOMMAND: &str = "local-agent";
 /// The launcher's only message to an agent.
 pub type Assignment = (JobOptions, NodeSettings);
 
-struct LauncherSocket(Mutex<UnixStream>);
+struct LauncherSocket {
+    socket: Mutex<UnixStream>,
+    launch: LaunchId,
+}
 
 impl LauncherSocket {
     fn send_message(&self, message: &AgentMessage) {
         let frame = encode_frame(message).expect("a message fits in a frame");
         // The write fails only if the launcher has died, which kills this process.
-        let _ = self.0.lock().expect("no writer panics").write_all(&frame);
+        let _ = self.socket.lock().expect("no writer panics").write_all(&frame);
     }
 }
 
@@ -45,6 +48,10 @@ impl Reporter for LauncherSocket {
 
     fn report_final_outcome(&self, outcome: &Outcome) {
         self.send_message(&AgentMessage::FinalOutcome(outcome.clone()));
+    }
+
+    fn report_take_over(&self, _job: JobId, launch_index: usize) {
+        self.send_message(&AgentMessage::TookOver(self.launch, launch_index));
     }
 
     fn report_claim(&self, job: JobId) {
@@ -69,7 +76,8 @@ pub fn run_local_agent() -> anyhow::Result<ExitCode> {
     drop(runtime);
     socket.set_nonblocking(false)?;
 
-    let launcher = Arc::new(LauncherSocket(Mutex::new(socket)));
+    let (_, launch) = settings.take_over.unwrap_or_default();
+    let launcher = Arc::new(LauncherSocket { socket: Mutex::new(socket), launch });
     let mut config = options.create_agent_config(settings, launcher.clone())?;
     config.spare_provider = options.create_spare_commands()?.map(|commands| commands as _);
     let exit = respare_agent::run_agent(&config, &listener)?;

@@ -6,25 +6,27 @@ mod cleanup;
 mod launcher;
 mod local_agent;
 mod observer;
+mod printer;
 mod risk;
 mod signal_relay;
 mod signal_step;
 mod slurm_launcher;
 mod spare_jobs;
+mod take_over;
 
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::Context;
+use respare_publisher::BlockingWriter;
 use respare_publisher::directory::{OutputDirectory, generate_unique_name};
 use respare_publisher::last_stdout::LastStdout;
-use respare_publisher::{BlockingWriter, StdoutMerger, StdoutUpdate, create_spooled_pipe};
 use respare_slurm::Allocation;
 use respare_types::Layout;
 use respare_types::event::{EventRecord, Outcome};
 
 use crate::events::EventWriter;
+use crate::finish_command::{claim_finish_command, run_finish_command};
 use crate::message_spool::get_spool_directory;
 pub use arguments::RunArguments;
 pub use batch_script::{TRACER_SUBCOMMAND, run_tracer};
@@ -36,6 +38,7 @@ pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
 use observer::{Ending, JobResult};
 pub use signal_step::{SIGNAL_TASK_SUBCOMMAND, run_signal_task};
 pub use spare_jobs::{REQUEST_SUBCOMMAND, RequestArguments, request_spare};
+use take_over::TakeOver;
 
 pub fn run_job(
     mut arguments: RunArguments,
@@ -45,29 +48,49 @@ pub fn run_job(
     if arguments.join {
         return slurm_launcher::run_spares(has_ranks_per_node);
     }
+    let mut take_over = None;
+    if arguments.take_over {
+        let Some(found) = TakeOver::find_job(&mut arguments.job)? else {
+            return Ok(take_over::report_missing_job());
+        };
+        if !has_ranks_per_node {
+            arguments.job.layout.ranks_per_node = found.ranks_per_node;
+        }
+        take_over = Some(found);
+    }
+    let take_over = take_over.as_ref();
     let mut allocation = if arguments.local { None } else { Allocation::from_environment(2)? };
     match &mut allocation {
-        Some(allocation) => {
-            slurm_launcher::fit_layout(&mut arguments, allocation, has_ranks_per_node)?
-        }
+        Some(allocation) => slurm_launcher::fit_layout(
+            &mut arguments,
+            allocation,
+            has_ranks_per_node || take_over.is_some(),
+        )?,
         None => arguments.check_local_options(matches)?,
     }
+    // Under Slurm, each agent adopts the launch.
+    let adopted_job = take_over.filter(|_| allocation.is_none()).map(|it| it.job);
+    let launch = adopted_job.map(|job| arguments.job.adopt_launch(job)).transpose()?.flatten();
     let program = arguments.job.validate()?;
-    arguments.job.complete_killed_publications()?;
-    arguments.job.choose_output_directory(&generate_unique_name("run"))?;
-    let options = &arguments.job;
-    options.release_output_directory(crate::job_directory::AGENT_EXIT_TIMEOUT)?;
-    respare_publisher::check_output_directory(
-        &options.output_directory,
-        options.allow_continuation,
-    )?;
+    if take_over.is_none() {
+        arguments.job.complete_killed_publications()?;
+        arguments.job.choose_output_directory(&generate_unique_name("run"))?;
+        let options = &arguments.job;
+        options.release_output_directory(crate::job_directory::AGENT_EXIT_TIMEOUT)?;
+        respare_publisher::check_output_directory(
+            &options.output_directory,
+            options.allow_continuation,
+        )?;
+    }
     if arguments.node.spares_on_demand {
-        spare_jobs::set_spare_commands(&mut arguments.job, has_ranks_per_node)?;
+        spare_jobs::set_spare_commands(&mut arguments, has_ranks_per_node)?;
     }
     let options = &arguments.job;
     let spare_commands = options.create_spare_commands()?;
     let mut events = EventWriter::open(options.events.as_deref())?;
-    events.truncate_log()?;
+    if take_over.is_none() {
+        events.truncate_log()?;
+    }
     let script_pid = batch_script::find_batch_script().map(|script| script.pid);
     let batch_step_lock = script_pid
         .filter(|&pid| pid as u32 != std::process::id())
@@ -82,16 +105,27 @@ pub fn run_job(
     // A reader that pauses must not stop the job, so stdout has its own thread.
     let (stdout_sender, stdout_updates) = mpsc::channel();
     let worker_count = options.get_layout().get_worker_count();
+    let is_take_over = take_over.is_some();
     let printer = std::thread::spawn(move || {
         let mut last_stdout = LastStdout::default();
-        (print_stdout(worker_count, stdout_updates, &mut last_stdout), last_stdout)
+        (
+            printer::print_stdout(worker_count, is_take_over, stdout_updates, &mut last_stdout),
+            last_stdout,
+        )
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let JobResult { ending, job, final_outcome } = runtime.block_on(async {
         let Some(allocation) = &allocation else {
-            return Launcher::new(&arguments, program, &mut events, stdout_sender)?
-                .run_cluster()
-                .await;
+            return Launcher::new(
+                &arguments,
+                program,
+                &mut events,
+                stdout_sender,
+                take_over,
+                launch.map(|it| it.variables),
+            )?
+            .run_cluster()
+            .await;
         };
         slurm_launcher::run_in_allocation(
             &arguments,
@@ -99,15 +133,33 @@ pub fn run_job(
             has_ranks_per_node,
             &mut events,
             stdout_sender,
+            take_over,
         )
         .await
     })?;
 
+    let (stdout_result, last_stdout) = printer.join().expect("the printer does not panic");
     let mut outcome = match &ending {
+        Ending::Superseded => {
+            stdout_result.err().inspect(|error| tracing::warn!("{error:#}"));
+            return Ok(take_over::end_superseded_launch());
+        }
+        // The job and its directory still belong to another launch.
+        Ending::Finished(outcome) if is_take_over && job.is_none() => {
+            return Ok(crate::console::report_outcome(outcome));
+        }
+        Ending::Interrupted(signal) if is_take_over && job.is_none() => {
+            crate::console::print_diagnostic("the take-over is cancelled");
+            return Ok(crate::console::get_signal_exit_code(*signal));
+        }
+        Ending::MissedJob => return Ok(take_over::report_missing_job()),
+        Ending::Detached(signal) => {
+            crate::console::print_diagnostic("the job continues on the nodes that have joined it");
+            return Ok(crate::console::get_signal_exit_code(*signal));
+        }
         Ending::Finished(outcome) => outcome.clone(),
         Ending::Interrupted(signal) => Outcome::describe_interruption(*signal),
     };
-    let (stdout_result, last_stdout) = printer.join().expect("the printer does not panic");
     // A worker sends the end of its stdout last, so the nodes were lost after they had published
     // everything. The staged output remains if no coordinator has recorded another result.
     if matches!((&outcome, &stdout_result), (Outcome::Unrecoverable(_), Ok(true)))
@@ -151,13 +203,23 @@ pub fn run_job(
     if job.is_some() {
         crate::console::report_unpublished_output(&options.output_directory, &outcome);
     }
+    let finish_script = arguments.node.on_finish.as_deref().filter(|_| {
+        matches!(ending, Ending::Finished(_))
+            && job.is_some_and(|job| claim_finish_command(&options.output_directory, job))
+    });
     if !is_directory_needed && options.requested_output_directory.is_none() {
         crate::job_directory::remove_job_directory(&options.output_directory);
     }
     let exit_code = crate::console::report_outcome(&outcome);
+    if let Some(script) = finish_script {
+        let outputs = [(); 2].map(|()| std::io::stderr().into());
+        run_finish_command(script, outcome.get_exit_status(), outputs, |record| {
+            events.write_event(&record)
+        });
+    }
     Ok(match ending {
-        Ending::Finished(_) => exit_code,
         Ending::Interrupted(signal) => crate::console::get_signal_exit_code(signal),
+        _ => exit_code,
     })
 }
 
@@ -182,35 +244,4 @@ fn report_start(arguments: &RunArguments, layout: Layout, node_count: u32) {
     if let Some(risk) = risk::describe_risk(arguments, layout) {
         crate::console::print_diagnostic(&risk);
     }
-}
-
-const STDOUT_BUFFER_BYTES: usize = 256 << 10;
-
-/// Returns whether all of stdout is printed; it is not if its reader has left. It takes each update
-/// at once, so that what a paused reader has not taken goes to a spool.
-fn print_stdout(
-    worker_count: u32,
-    updates: mpsc::Receiver<StdoutUpdate>,
-    last_stdout: &mut LastStdout,
-) -> anyhow::Result<bool> {
-    let mut merger = StdoutMerger::new(worker_count);
-    let (reader, writer) = create_spooled_pipe();
-    let printer = std::thread::spawn(|| reader.copy_to(&mut BlockingWriter(std::io::stdout())));
-    let mut writer = std::io::BufWriter::with_capacity(STDOUT_BUFFER_BYTES, writer);
-    let mut updates = updates.into_iter().filter_map(|update| last_stdout.filter_update(update));
-    let result = updates.try_for_each(|update| merger.add_update(update, &mut writer));
-    drop(writer);
-    match printer.join().expect("the printer does not panic").and(result) {
-        // The reader has seen enough, as `head` has.
-        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(false),
-        result => {
-            result.context("cannot write to stdout; the output directory has the ranks' logs")?
-        }
-    }
-    last_stdout.merger = (!merger.is_complete()).then_some(merger);
-    anyhow::ensure!(
-        last_stdout.merger.is_none(),
-        "stdout is incomplete; the output directory has the ranks' logs"
-    );
-    Ok(true)
 }

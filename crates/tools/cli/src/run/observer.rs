@@ -8,35 +8,48 @@ use std::time::Duration;
 use respare_agent::AgentExit;
 use respare_job_control::Cluster;
 use respare_net::Secret;
-use respare_publisher::{StdoutUpdate, read_complete_outcome};
-use respare_types::JobId;
+use respare_publisher::read_complete_outcome;
 use respare_types::event::{Event, EventRecord, Outcome};
+use respare_types::{JobId, LaunchId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::printer::{PrinterInput, get_state_path};
 use super::signal_relay::{JobContact, SignalRelay};
+use super::take_over::{is_superseded, wait_until_superseded};
 use crate::events::{EventWriter, create_job_record};
+use crate::job_directory::list_unfinished_jobs;
 use crate::link::{AgentMessage, LinkServer};
 use crate::message_spool::{SpoolReader, get_spool_directory};
 use crate::options::JobOptions;
 
+const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// With the exit timeout, the time in which a launcher that is alive passes its stdout on.
+const STDOUT_STATE_TIMEOUT: Duration = Duration::from_secs(15);
+
 pub enum Ending {
     Finished(Outcome),
     Interrupted(i32),
+    /// A later launch has the job.
+    Superseded,
+    /// The job has ended before this launch could take it over.
+    MissedJob,
+    /// The job continues on the nodes of other Slurm jobs, although this one has got the signal.
+    Detached(i32),
 }
 
 /// What is known when no agent is left.
 pub struct JobResult {
     pub ending: Ending,
-    /// The job that has claimed the output directory.
+    /// The job that has claimed the output directory, if this launch has to finish it.
     pub job: Option<JobId>,
     /// The outcome that the job has if all of its output is published.
     pub final_outcome: Option<Outcome>,
 }
 
 pub enum Observation {
-    /// The job has claimed its output directory.
-    Claimed(JobId),
+    /// This launch has the job, after this many earlier ones.
+    Acquired(JobId, usize),
     Interrupted(i32),
     /// The job has ended, and its agents have had their time to exit.
     ExitTimeout,
@@ -47,7 +60,7 @@ pub enum Observation {
 pub struct JobObserver<'a> {
     options: &'a JobOptions,
     events: &'a mut EventWriter,
-    stdout: std::sync::mpsc::Sender<StdoutUpdate>,
+    stdout: std::sync::mpsc::Sender<PrinterInput>,
     secret: Secret,
     /// `None` once the agents are being killed, so that the queue closes after the last message.
     message_sender: Option<mpsc::UnboundedSender<AgentMessage>>,
@@ -58,6 +71,11 @@ pub struct JobObserver<'a> {
     pub signal_relay: SignalRelay,
     written_sequences: HashSet<u64>,
     pub job: Option<JobId>,
+    /// Present with `--take-over`.
+    launch: Option<LaunchId>,
+    /// The number of earlier launches, once this one has the job.
+    pub launch_index: Option<usize>,
+    is_superseded: bool,
     /// The coordinator's decision.
     pub outcome: Option<Outcome>,
     final_outcome: Option<Outcome>,
@@ -67,6 +85,7 @@ pub struct JobObserver<'a> {
     is_job_unreachable: bool,
     /// Whether an agent has exited with an error of its own.
     pub has_agent_failed: bool,
+    pub has_drained_node: bool,
     /// For the report if no agent survives.
     pub cluster: Cluster,
     exit_deadline: Option<Instant>,
@@ -77,9 +96,10 @@ impl<'a> JobObserver<'a> {
     pub fn start(
         options: &'a JobOptions,
         events: &'a mut EventWriter,
-        stdout: std::sync::mpsc::Sender<StdoutUpdate>,
+        stdout: std::sync::mpsc::Sender<PrinterInput>,
         secret: Secret,
         listener: TcpListener,
+        launch: Option<LaunchId>,
     ) -> anyhow::Result<Self> {
         let (message_sender, messages) = mpsc::unbounded_channel();
         Ok(Self {
@@ -94,11 +114,15 @@ impl<'a> JobObserver<'a> {
             messages,
             written_sequences: HashSet::new(),
             job: None,
+            launch,
+            launch_index: launch.is_none().then_some(0),
+            is_superseded: false,
             outcome: None,
             final_outcome: None,
             fallback_outcome: None,
             is_job_unreachable: false,
             has_agent_failed: false,
+            has_drained_node: false,
             cluster: Cluster::default(),
             exit_deadline: None,
         })
@@ -140,13 +164,27 @@ impl<'a> JobObserver<'a> {
         match message {
             AgentMessage::Event(json) => self.handle_event(&serde_json::from_str(&json)?),
             // The printer stops early if stdout is closed.
-            AgentMessage::Stdout(update) => drop(self.stdout.send(update)),
+            AgentMessage::Stdout(update) => drop(self.stdout.send(PrinterInput::Update(update))),
             AgentMessage::Claimed(job) if self.job.replace(job).is_none() => {
                 self.events.write_event(&create_job_record(job, &self.options.command));
                 let directory = get_spool_directory(&self.options.output_directory, job);
                 let sender = self.message_sender.as_ref().map(mpsc::UnboundedSender::downgrade);
                 self.spool = sender.map(|sender| Rc::new(SpoolReader::start(directory, sender)));
-                return Ok(Observation::Claimed(job));
+                if let Some(launch_index) = self.launch_index {
+                    return Ok(self.acquire_job(job, launch_index));
+                }
+            }
+            AgentMessage::TookOver(launch, launch_index)
+                if Some(launch) == self.launch && self.launch_index.is_none() =>
+            {
+                self.launch_index = Some(launch_index);
+                if let Some(job) = self.job {
+                    return Ok(self.acquire_job(job, launch_index));
+                }
+            }
+            AgentMessage::Superseded => {
+                self.is_superseded = true;
+                self.exit_deadline.get_or_insert(Instant::now() + self.options.failure_timeout);
             }
             AgentMessage::FinalOutcome(outcome) => self.final_outcome = Some(outcome),
             AgentMessage::Exit(AgentExit::JobEnded(outcome)) => {
@@ -165,9 +203,27 @@ impl<'a> JobObserver<'a> {
             AgentMessage::Exit(AgentExit::GaveUp(outcome)) => {
                 self.fallback_outcome.get_or_insert(outcome);
             }
-            AgentMessage::Claimed(_) | AgentMessage::Exit(_) => {}
+            AgentMessage::Exit(AgentExit::Drained) => self.has_drained_node = true,
+            AgentMessage::Claimed(_) | AgentMessage::Exit(_) | AgentMessage::TookOver(..) => {}
         }
         Ok(Observation::Progress)
+    }
+
+    fn acquire_job(&mut self, job: JobId, launch_index: usize) -> Observation {
+        let directory = self.options.output_directory.clone();
+        let state_path = get_state_path(&directory, job, launch_index);
+        let timeout = STDOUT_STATE_TIMEOUT + self.get_exit_timeout();
+        let _ = self.stdout.send(PrinterInput::Resume { state_path, timeout });
+        self.update_contact();
+        let sender = self.message_sender.as_ref().map(mpsc::UnboundedSender::downgrade);
+        // The exit of the agents is no substitute, since one can be paused. The file system can block.
+        std::thread::spawn(move || {
+            while !is_superseded(&directory, job, launch_index) {
+                std::thread::sleep(SUCCESSOR_POLL_INTERVAL);
+            }
+            sender?.upgrade()?.send(AgentMessage::Superseded).ok()
+        });
+        Observation::Acquired(job, launch_index)
     }
 
     fn handle_event(&mut self, record: &EventRecord) {
@@ -179,9 +235,14 @@ impl<'a> JobObserver<'a> {
         self.cluster.apply_event(&record.event);
         self.events.write_event(record);
         // A voter can report its address after the coordinator has named it.
-        if matches!(record.event, Event::VotersChanged { .. } | Event::NodeStarted { .. })
-            && !self.cluster.voters.is_empty()
-        {
+        if matches!(record.event, Event::VotersChanged { .. } | Event::NodeStarted { .. }) {
+            self.update_contact();
+        }
+    }
+
+    /// Signals reach the job only from the launch that has it.
+    fn update_contact(&self) {
+        if self.launch_index.is_some() && !self.cluster.voters.is_empty() {
             let voters = self.cluster.voters.iter().filter_map(|node| self.cluster.nodes.get(node));
             let addresses = voters.filter_map(|voter| voter.address).collect();
             self.signal_relay.set_contact(JobContact { secret: self.secret.clone(), addresses });
@@ -201,6 +262,12 @@ impl<'a> JobObserver<'a> {
         while let Some(message) = self.messages.recv().await {
             self.handle_message(message)?;
         }
+        if let Some(ending) =
+            self.find_ending_without_job(interruption.as_ref().ok().copied().flatten())
+        {
+            interruption?;
+            return Ok(JobResult { ending, job: None, final_outcome: None });
+        }
         // The nodes can be lost after they have recorded the outcome, and before they report it.
         let read_outcome = || read_complete_outcome(&self.options.output_directory, self.job?);
         let ending = match (self.outcome.take().or_else(read_outcome), interruption?) {
@@ -215,6 +282,41 @@ impl<'a> JobObserver<'a> {
             ),
         };
         Ok(JobResult { ending, job: self.job, final_outcome: self.final_outcome })
+    }
+
+    /// Returns how this command ends if the job is not its to finish.
+    fn find_ending_without_job(&mut self, signal: Option<i32>) -> Option<Ending> {
+        let directory = &self.options.output_directory;
+        let Some(launch_index) = self.launch_index else {
+            let is_running =
+                || list_unfinished_jobs(Some(directory)).is_ok_and(|jobs| !jobs.is_empty());
+            return Some(match signal {
+                Some(signal) => Ending::Interrupted(signal),
+                None if self.outcome.is_some() || !is_running() => Ending::MissedJob,
+                None => Ending::Finished(self.fallback_outcome.take().unwrap_or_else(|| {
+                    Outcome::Misconfigured(
+                        "the agents have ended before they could take the job over".into(),
+                    )
+                })),
+            });
+        };
+        let job = self.job?;
+        let timeout = signal.map_or(self.options.get_start_timeout(), |_| self.get_exit_timeout());
+        if self.is_superseded
+            || self.outcome.is_none()
+                && wait_until_superseded(directory, job, launch_index, timeout)
+        {
+            let state_path = get_state_path(directory, job, launch_index + 1);
+            let _ = self.stdout.send(PrinterInput::Suspend { state_path });
+            if let Ok(Some(commands)) = self.options.create_spare_commands() {
+                commands.withdraw_requests(job, Duration::ZERO);
+            }
+            self.write_event(Event::JobHandedOver);
+            return Some(Ending::Superseded);
+        }
+        signal
+            .filter(|_| self.signal_relay.is_detached && !self.has_outcome())
+            .map(Ending::Detached)
     }
 
     fn describe_loss(&self) -> Outcome {

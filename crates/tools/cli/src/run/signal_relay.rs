@@ -30,6 +30,8 @@ pub struct JobContact {
 }
 
 pub struct SignalRelay {
+    /// Whether the job runs only on nodes that have joined by themselves, and outlives this command.
+    pub is_detached: bool,
     signals: mpsc::UnboundedReceiver<i32>,
     /// The signals that Slurm would send to the tasks of `srun`. They never count as a second SIGTERM.
     slurm_signals: mpsc::UnboundedReceiver<JobSignal>,
@@ -58,6 +60,7 @@ impl SignalRelay {
             });
         }
         Ok(Self {
+            is_detached: false,
             signals,
             slurm_signals,
             slurm_signal_sender,
@@ -142,7 +145,7 @@ impl SignalRelay {
             let relay = self.create_relay(AdminRequest::Signal(signal));
             if signal.number != SIGTERM {
                 tokio::spawn(relay);
-            } else if self.contact.borrow().is_none() {
+            } else if self.is_detached || self.contact.borrow().is_none() {
                 return SIGTERM;
             } else {
                 let relay = tokio::time::timeout(self.termination_timeout, relay);

@@ -12,9 +12,9 @@ use anyhow::{Context, ensure};
 use futures::future::{OptionFuture, join_all, try_join_all};
 use respare_agent::signals::watch_signals;
 use respare_net::{Secret, bind_listener};
-use respare_publisher::StdoutUpdate;
 use respare_publisher::directory::generate_unique_name;
 use respare_slurm::Allocation;
+use respare_slurm::orphans::is_finish_command_running;
 use respare_supervisor::FORWARDED_SIGNALS;
 use rustix::process::{
     Pid, Resource, Signal, kill_process, set_parent_process_death_signal, setrlimit,
@@ -26,8 +26,11 @@ use tokio::time::timeout;
 
 use super::arguments::RunArguments;
 use super::observer::{JobObserver, JobResult, Observation};
+use super::printer::PrinterInput;
+use super::take_over::TakeOver;
 use crate::console::print_diagnostic;
 use crate::events::EventWriter;
+use crate::finish_command::claim_finish_command;
 use crate::message_spool::SpoolReader;
 use crate::options::JobOptions;
 use crate::stdin::Spool;
@@ -100,15 +103,15 @@ fn raise_descriptor_limit() -> std::io::Result<impl Fn(&mut std::process::Comman
 
 /// Returns the arguments of this command, after the options that it has derived itself.
 pub(super) fn list_forwarded_arguments(
-    options: &JobOptions,
+    arguments: &RunArguments,
     has_ranks_per_node: bool,
-    has_spares_on_demand: bool,
 ) -> Vec<OsString> {
+    let options = &arguments.job;
     let mut words = Vec::new();
     if !has_ranks_per_node {
         words.extend(["--ranks-per-node".into(), options.layout.ranks_per_node.to_string().into()]);
     }
-    if has_spares_on_demand {
+    if arguments.node.spares_on_demand {
         let spares = options.spare_requests.clone();
         words.extend(
             spares.spare_command.into_iter().flat_map(|line| ["--spare-command".into(), line]),
@@ -121,6 +124,11 @@ pub(super) fn list_forwarded_arguments(
         );
     }
     words.extend(std::env::args_os().skip(2));
+    if arguments.take_over
+        && let Some(index) = words.iter().position(|word| word == "--take-over")
+    {
+        words.remove(index);
+    }
     words
 }
 
@@ -187,16 +195,20 @@ pub async fn run_in_allocation(
     allocation: &Allocation,
     has_ranks_per_node: bool,
     events: &mut EventWriter,
-    stdout: std::sync::mpsc::Sender<StdoutUpdate>,
+    stdout: std::sync::mpsc::Sender<PrinterInput>,
+    take_over: Option<&TakeOver>,
 ) -> anyhow::Result<JobResult> {
-    let (options, secret) = (&arguments.job, Secret::generate_text().into_bytes());
+    let (options, launch) = (&arguments.job, take_over.map(|it| it.launch));
+    let secret =
+        take_over.map_or_else(|| Secret::generate_text().into_bytes(), |it| it.secret.clone());
     let directory = std::path::absolute(options.output_directory.join(".respare/slurm"))?;
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     // The job's own file can belong to a running job, until this one has claimed the directory.
     let create_path = |name| TempPath::try_from_path(directory.join(generate_unique_name(name)));
     let (secret_path, stdin_path) = (create_path("secret")?, create_path("stdin")?);
-    let has_stdin_file = share_stdin(options, &stdin_path).context("cannot copy stdin")?;
+    let has_stdin_file =
+        launch.is_none() && share_stdin(options, &stdin_path).context("cannot copy stdin")?;
     crate::secret::write_private_file(&secret_path, &secret)?;
     let restore_limit = raise_descriptor_limit()?;
     // Like `srun`, it listens on every interface.
@@ -206,7 +218,7 @@ pub async fn run_in_allocation(
         .map_or_else(|| bind_listener((Ipv4Addr::UNSPECIFIED, 0).into()), Ok)
         .context("cannot listen for the agents")?;
     let mut observer =
-        JobObserver::start(options, events, stdout, Secret::from_bytes(&secret), listener)?;
+        JobObserver::start(options, events, stdout, Secret::from_bytes(&secret), listener, launch)?;
 
     let mut agent: Vec<OsString> = vec!["agent".into()];
     agent.extend(["--secret-file".into(), secret_path.as_os_str().into()]);
@@ -214,11 +226,10 @@ pub async fn run_in_allocation(
     if options.requested_output_directory.is_none() {
         agent.extend(["--output-directory".into(), options.output_directory.clone().into()]);
     }
-    agent.extend(list_forwarded_arguments(
-        options,
-        has_ranks_per_node,
-        arguments.node.spares_on_demand,
-    ));
+    if let Some(launch) = launch {
+        agent.extend(["--join".into(), format!("--launch={launch}").into()]);
+    }
+    agent.extend(list_forwarded_arguments(arguments, has_ranks_per_node));
     let layout = options.get_layout();
     let used_count = layout.get_member_count() + layout.get_extra_voter_count();
     super::report_export_restriction();
@@ -239,8 +250,24 @@ pub async fn run_in_allocation(
         steps.push(Command::from(command).spawn().context(SRUN_ERROR)?);
     }
 
-    let interruption = follow_steps(&mut observer, &mut steps).await;
-    observer.links.interrupt_agents(options.failure_timeout).await;
+    let interruption =
+        follow_steps(&mut observer, &mut steps, options.spare_requests.spare_command.is_some())
+            .await;
+    if let Some(job) = observer.job.filter(|_| observer.launch_index.is_some())
+        && arguments.node.on_finish.is_some()
+        && observer.outcome.is_some()
+        && !claim_finish_command(&options.output_directory, job)
+    {
+        // An agent has taken this launcher for lost, and the end of its step would kill the command.
+        while is_finish_command_running(&options.output_directory, job)
+            && timeout(SRUN_EXIT_TIMEOUT, join_all(steps.iter_mut().map(Child::wait)))
+                .await
+                .is_err()
+        {}
+    }
+    if !observer.signal_relay.is_detached || observer.has_outcome() {
+        observer.links.interrupt_agents(options.failure_timeout).await;
+    }
     end_steps(&mut steps).await;
     observer.conclude_job(interruption).await
 }
@@ -249,6 +276,7 @@ pub async fn run_in_allocation(
 async fn follow_steps(
     observer: &mut JobObserver<'_>,
     steps: &mut [Child],
+    requests_spares: bool,
 ) -> anyhow::Result<Option<i32>> {
     let mut exits = std::pin::pin!(join_all(steps.iter_mut().map(Child::wait)));
     let mut has_steps = true;
@@ -264,6 +292,9 @@ async fn follow_steps(
             statuses = &mut exits, if has_steps => {
                 has_steps = false;
                 observer.has_agent_failed = statuses.iter().flatten().any(|status| !status.success());
+                if !requests_spares {
+                    detach_from_drained_job(observer);
+                }
             }
             observation = observer.observe_job() => match observation? {
                 Observation::Interrupted(number) => return Ok(Some(number)),
@@ -273,6 +304,16 @@ async fn follow_steps(
         }
     }
     Ok(None)
+}
+
+/// Call it once the steps have ended.
+fn detach_from_drained_job(observer: &mut JobObserver) {
+    if observer.has_drained_node && !observer.has_outcome() && observer.links.has_links() {
+        observer.signal_relay.is_detached = true;
+        print_diagnostic(
+            "the job runs only on nodes that have joined it, and outlives this Slurm job",
+        );
+    }
 }
 
 async fn end_steps(steps: &mut [Child]) {

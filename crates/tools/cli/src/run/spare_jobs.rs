@@ -10,6 +10,7 @@ use respare_publisher::directory::generate_unique_name;
 use respare_slurm::launcher::strip_srun;
 use respare_slurm::spare_jobs::{SpareJobs, format_shell_command, list_node_options};
 
+use super::arguments::RunArguments;
 use super::slurm_launcher::list_forwarded_arguments;
 use crate::options::JobOptions;
 
@@ -44,9 +45,10 @@ pub(super) fn check_options(options: &JobOptions) -> anyhow::Result<()> {
 
 /// Writes the script of the spare jobs, and sets the commands of `options` that request and withdraw them.
 pub(super) fn set_spare_commands(
-    options: &mut JobOptions,
+    arguments: &mut RunArguments,
     has_ranks_per_node: bool,
 ) -> anyhow::Result<()> {
+    let options = &mut arguments.job;
     let main_job_id = respare_slurm::read_job_id().context("SLURM_JOB_ID is not set")?;
     let parent = std::path::absolute(options.output_directory.join(".respare/slurm"))?;
     let jobs = SpareJobs { directory: parent.join(generate_unique_name("respare-spare")) };
@@ -65,6 +67,6 @@ pub(super) fn set_spare_commands(
     spares.spare_cancel_command = Some(jobs.format_cancel_command()?);
 
     let mut command = vec![executable, "run".into(), "--join".into()];
-    command.extend(list_forwarded_arguments(options, has_ranks_per_node, true));
+    command.extend(list_forwarded_arguments(arguments, has_ranks_per_node));
     jobs.write_script(&command)
 }

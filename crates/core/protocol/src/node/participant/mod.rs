@@ -1,5 +1,6 @@
 //! A node's part in its stripe: holds shards, and commands its ranks and its data plane.
 
+mod handover;
 mod ranks;
 mod transfers;
 
@@ -17,6 +18,7 @@ use super::{Action, Context};
 use crate::JobState;
 use crate::message::{EpochProgress, Queries, RanksReport, Report};
 use crate::state::{Phase, Stripe};
+use handover::plan_copy;
 use transfers::plan_transfer;
 
 /// After this many transfers in a row with a damaged segment, their links count as broken.
@@ -81,6 +83,7 @@ pub(super) struct Participant<S> {
     transfer: Option<ActiveTransfer>,
     last_transfer: TransferId,
     has_transfer_failed: bool,
+    copy_peer: Option<Incarnation>,
     /// For each transfer that a damaged segment has ended since the last success, its sender.
     damage_senders: Vec<Incarnation>,
     repair_result: Option<(TransferId, Result<Duration, String>)>,
@@ -118,6 +121,7 @@ impl<S> Default for Participant<S> {
             transfer: None,
             last_transfer: TransferId(0),
             has_transfer_failed: false,
+            copy_peer: None,
             damage_senders: Vec::new(),
             repair_result: None,
             awaited_restore: None,
@@ -177,6 +181,7 @@ impl<S: Clone> Participant<S> {
         Stall {
             is_transfer_stalled: self.has_transfer_failed
                 || self.transfer.as_ref().is_some_and(is_slow),
+            copy_peer: self.copy_peer,
             rank_peers: self.stalled_rank_peers.as_deref(),
         }
     }
@@ -230,7 +235,7 @@ impl<S: Clone> Participant<S> {
             self.pieces.clear();
         }
         let stripe = stripe_index.map(|index| &state.stripes[index]);
-        let plan = stripe.and_then(|stripe| plan_transfer(state, stripe));
+        let plan = plan_copy(state, own).or_else(|| plan_transfer(state, stripe?));
         if let Some(transfer) = &mut self.transfer
             && plan.as_ref().is_none_or(|plan| plan.id != transfer.plan.id)
             && !std::mem::replace(&mut transfer.is_cancelled, true)
@@ -240,10 +245,11 @@ impl<S: Clone> Participant<S> {
         let Some(stripe) = stripe else { return };
         // Only the log frees a shard: its epoch is superseded or aborted, or its slot has moved.
         let live_epochs = [state.get_saved_epoch(), state.open.map(|open| open.epoch)];
+        let holder = state.find_handover_pair(own).map_or(own, |(departing, _)| departing);
         let is_needed = |&(epoch, index): &(Epoch, u32)| {
             live_epochs.contains(&Some(epoch))
                 && [stripe.slots[index as usize].holder, stripe.get_transfer_node(index)]
-                    .contains(&Some(own))
+                    .contains(&Some(holder))
         };
         self.shards.retain(|key, _| is_needed(key));
         self.pieces.retain(|key, _| is_needed(key));
@@ -268,7 +274,10 @@ impl<S: Clone> Participant<S> {
         if let Some(plan) =
             plan.filter(|plan| self.transfer.is_none() && plan.id > self.last_transfer)
         {
-            self.start_transfer(context, state, stripe, plan);
+            match state.has_handover() {
+                true => self.start_copy(context, state, stripe, plan),
+                false => self.start_transfer(context, state, stripe, plan),
+            }
         }
     }
 }
