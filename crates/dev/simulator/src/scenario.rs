@@ -290,7 +290,7 @@ impl Scenario {
                 self.fault_kinds = vec![Crash, PowerLoss, Pause, Partition];
                 self.fault_kinds.extend([FaultKind::Drain; 4]);
                 (self.profile, self.fault_count) = (Profile::WithinTolerance, 8);
-                self.triggers = vec![SpeculationStarted, LearnerAdded, VoterPromoted, VoterRemoved];
+                self.triggers = vec![HandoverStarted, LearnerAdded, VoterPromoted, VoterRemoved];
                 return self;
             }
             Focus::TakeOver => return self.add_launches(random),

@@ -234,6 +234,26 @@ const FOCUSED_BUGS: &[(&str, PlantedBug)] = &[
         },
     ),
     (
+        "drain",
+        PlantedBug {
+            name: "a handover starts while an epoch is open",
+            file: "coordinator/handover.rs",
+            original: "filter(|_| !is_saving)",
+            replacement: "filter(|_| !is_saving || PLANTED)",
+            violation: "a handover delays an epoch",
+        },
+    ),
+    (
+        "drain",
+        PlantedBug {
+            name: "a handover starts before the retry of an aborted epoch",
+            file: "coordinator/handover.rs",
+            original: "state.is_epoch_overdue",
+            replacement: "ORIGINAL && !PLANTED",
+            violation: "a handover delays an epoch",
+        },
+    ),
+    (
         "second-group",
         PlantedBug {
             name: "a minority of the seeds starts the job without a shared directory",

@@ -148,12 +148,3 @@ fn a_faulty_host_is_replaced_and_an_outage_is_outlasted() {
         summary.coverage.get_counts().skip_while(|&(mark, _)| mark != Mark::WaitedForNetwork);
     assert_eq!(Vec::from_iter(counts.filter(|&(_, count)| count == 0)), []);
 }
-
-/// An open bug; see journal/bug-crash-during-drain-stops-job.md.
-#[test]
-#[should_panic(expected = "P2: the job stopped within the tolerance")]
-fn a_job_survives_a_second_crash_before_the_draining_node_votes_again() {
-    for seed in [124_009_511, 124_012_655, 124_018_837] {
-        assert_eq!(run_schedules(seed..seed + 1, Focus::Drain).violations, []);
-    }
-}

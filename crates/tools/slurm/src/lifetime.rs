@@ -30,7 +30,8 @@ pub struct TimeLimitWatcher {
     pub margin: Option<Duration>,
     /// The signal that the ranks get, besides the stop flag.
     pub signal: Option<i32>,
-    /// Whether the node has joined as a spare. It then leaves the job instead, if that can replace it.
+    /// Whether the node has joined as a spare. It then leaves the job instead, if that can replace it, and so
+    /// does a node whose launch has not taken the job over yet.
     pub is_spare_job: bool,
     pub secret: Secret,
     pub address: SocketAddr,
@@ -59,7 +60,8 @@ impl TimeLimitWatcher {
                     return Ok(());
                 }
                 Some(member)
-                    if self.is_spare_job
+                    if (self.is_spare_job
+                        || state.iter().any(|it| it.is_incoming(member.peer.incarnation)))
                         && (member.role == Role::Spare || state.iter().any(has_replacement)) =>
                 {
                     AdminRequest::Drain(member.node)

@@ -7,6 +7,7 @@ use respare_types::event::Role;
 use respare_types::signal::SIGTERM;
 use respare_types::{Epoch, Incarnation, LaunchId, TransferId};
 
+use super::epochs::PROMPT_ATTEMPT_COUNT;
 use super::recovery::get_transfer_deadline;
 use super::successors::assign_successors;
 use super::{ChangeTimer, Coordinator, View};
@@ -156,9 +157,9 @@ impl Coordinator {
         if let Some(handover) = &state.handover {
             return self.advance_handover(view, handover);
         }
-        // No epoch opens during a handover.
-        let is_saving =
-            state.open.is_some() || state.is_epoch_overdue && state.counters.refusal_count == 0;
+        // No epoch opens during a handover, so it would delay the retry of an aborted one.
+        let is_saving = state.open.is_some()
+            || state.is_epoch_overdue && state.counters.refusal_count < PROMPT_ATTEMPT_COUNT;
         let due = self.find_due_handover(view).filter(|_| !is_saving)?;
         // The program repeats everything since the epoch.
         let is_recent = |(epoch, time)| {

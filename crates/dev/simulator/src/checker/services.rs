@@ -51,6 +51,12 @@ impl Checker<'_> {
                 "liveness: healthy host {host} is drained as slow"
             );
         }
+        assert!(
+            !state.has_handover()
+                || state.open.is_none_or(|open| open.purpose == EpochPurpose::Final)
+                    && (!state.is_epoch_overdue || state.counters.refusal_count > 0),
+            "P5: a handover delays an epoch that is open or aborted"
+        );
         self.check_retry(previous, state, now);
         self.check_node_shortage(hosts, previous, state, now);
     }
