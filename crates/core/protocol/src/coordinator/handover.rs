@@ -41,8 +41,7 @@ pub(super) struct DueHandover<'a> {
 impl DueHandover<'_> {
     /// Returns whether a new epoch must precede the copies, as it must if ranks move.
     pub fn needs_epoch(&self, state: &JobState) -> bool {
-        state.has_empty_parity_node()
-            || self.departing.iter().any(|member| member.role == Role::Worker)
+        state.has_pieces() || self.departing.iter().any(|member| member.role == Role::Worker)
     }
 }
 
@@ -116,17 +115,13 @@ impl Coordinator {
             >= state.config.get_tick_interval();
         let due = self.find_due_take_over(view).or_else(|| {
             let due = self.collect_handover_nodes(state, state.launch, |member| {
-                let node = member.peer.incarnation;
-                let holds_pieces =
-                    |stripe: &Stripe| stripe.pieces.is_some() && !state.has_empty_parity_node();
-                member.is_draining
-                    && state.can_drain(node)
-                    && !state.get_stripe_of(node).is_some_and(holds_pieces)
+                member.is_draining && state.can_drain(member.peer.incarnation)
             });
             (is_complete && !due.departing.is_empty() && !due.spares.is_empty()).then_some(due)
         })?;
         let is_ready = now >= self.handover_timers.retry_at
             && state.can_hand_over()
+            && !state.stripes.iter().any(Stripe::keeps_pieces)
             && !self.has_assigned_suspect(state)
             && !state.voters.iter().any(|&voter| state.is_misplaced_voter(voter));
         is_ready.then_some(due)
@@ -165,7 +160,9 @@ impl Coordinator {
         let is_recent = |(epoch, time)| {
             Some(epoch) == state.get_saved_epoch() && now - time < state.config.failure_timeout
         };
-        if due.needs_epoch(state) && !self.handover_timers.commit.take().is_some_and(is_recent) {
+        if due.needs_epoch(state) && !self.handover_timers.commit.take().is_some_and(is_recent)
+            || state.has_pieces()
+        {
             return None;
         }
         let successors = assign_successors(state, due.departing, due.spares);

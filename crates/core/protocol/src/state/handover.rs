@@ -23,6 +23,13 @@ pub struct Handover {
     pub successors: BTreeMap<Incarnation, Incarnation>,
 }
 
+impl Stripe {
+    /// Returns whether the workers would hold parity of the next epoch too.
+    pub(crate) fn keeps_pieces(&self) -> bool {
+        self.pieces.is_some() && self.get_vacant_rows().next().is_some()
+    }
+}
+
 impl JobState {
     pub fn has_handover(&self) -> bool {
         self.handover.is_some()
@@ -72,11 +79,9 @@ impl JobState {
             && self.stripes.iter().all(is_idle)
     }
 
-    /// Returns whether a parity node has no shard to copy, because the workers still hold its row.
-    pub(crate) fn has_empty_parity_node(&self) -> bool {
-        self.stripes.iter().any(|stripe| {
-            stripe.get_parity_shard_indexes().any(|row| stripe.is_row_on_workers(row))
-        })
+    /// Returns whether workers hold parity of the saved epoch, which a handover does not copy.
+    pub(crate) fn has_pieces(&self) -> bool {
+        self.stripes.iter().any(|stripe| stripe.pieces.is_some())
     }
 
     pub(super) fn start_handover(
@@ -135,12 +140,6 @@ impl JobState {
             self.assign_role(successor, role, stripe, events);
         }
         self.reconfigure(&removals, &[], events);
-        // Pieces exist only without a spare, so only a take-over finds them. Its other nodes get those rows.
-        for index in 0..self.stripes.len() {
-            if is_take_over && self.stripes[index].pieces.take().is_some() {
-                self.restart_repair(index, events);
-            }
-        }
         if is_take_over {
             events.push(self.describe_voters());
         }

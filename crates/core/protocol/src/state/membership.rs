@@ -238,20 +238,14 @@ impl JobState {
 
     /// Returns the spare of the stripe's speculation, or else one that shares a failure domain with
     /// the fewest members of the stripe. Spares that work for other stripes come after those, and
-    /// then those that were faulty. A launch that waits to take over can be cancelled, so its spares are
-    /// last, and get no more roles than the stripe can lose.
+    /// then those that were faulty. A launch that waits to take over can be cancelled, so its spares are last.
     pub(crate) fn choose_spare(
         &self,
         stripe_index: usize,
         silent_spares: &[Incarnation],
     ) -> Option<Incarnation> {
         let domain_sizes = self.count_domain_members(stripe_index);
-        let incoming = self.members.values().filter(|member| member.launch != self.launch);
-        let incoming_count = incoming.filter(|it| it.stripe == Some(stripe_index as u32)).count();
-        let spares = self.get_spares().filter(|spare| {
-            spare.launch == self.launch || incoming_count < self.config.layout.parity_count as usize
-        });
-        let spare = spares.min_by_key(|spare| {
+        let spare = self.get_spares().min_by_key(|spare| {
             let domain_size = spare.domain.as_deref().and_then(|domain| domain_sizes.get(domain));
             let working_stripe = self.get_working_stripe_index(spare.peer.incarnation);
             (
