@@ -132,6 +132,7 @@ impl JobState {
         for voter in self.extra_voters.iter_mut().flatten() {
             *voter = *successors.get(voter).unwrap_or(voter);
         }
+        let first_index = events.len();
         for (node, &successor) in &successors {
             let member = self.members.get_mut(node).expect("a fence cancels the handover");
             let role = std::mem::replace(&mut member.role, Role::Spare);
@@ -140,6 +141,8 @@ impl JobState {
             self.assign_role(successor, role, stripe, events);
         }
         self.reconfigure(&removals, &[], events);
+        // In the event log, no two nodes have the same ranks.
+        events[first_index..].sort_by_key(|event| !matches!(event, Event::NodeFenced { .. }));
         if is_take_over {
             events.push(self.describe_voters());
         }

@@ -186,6 +186,10 @@ impl JobState {
         }
         self.counters.fault_count += u32::from(matches!(reason, FenceReason::Faulty(_)));
         events.push(Event::NodeFenced { node: member.node, reason: reason.describe() });
+        // A successor in a handover votes before it has a stripe.
+        if self.phase == Phase::Running && self.voters.contains(&incarnation) {
+            self.stripes[0].is_degraded = true;
+        }
 
         let stripe_index = member.stripe? as usize;
         let stripe = &mut self.stripes[stripe_index];

@@ -41,7 +41,8 @@ pub struct Tolerance {
     pub has_competing_job: bool,
     /// By stripe and position: the members that were lost since `redundancy_restored`.
     unrestored: BTreeSet<(usize, usize)>,
-    /// The spares that vote because of a handover that has not completed. Each is one more member.
+    /// The spares that vote because of a handover that has not completed. Each is one more member, whose failure
+    /// counts until `redundancy_restored`.
     handover_voters: BTreeSet<Incarnation>,
 }
 
@@ -93,8 +94,8 @@ impl Tolerance {
             state.members.get(voter).is_some_and(|member| member.stripe != Some(0))
         };
         for state in previous.into_iter().chain([state]) {
-            self.handover_voters
-                .extend(state.handover.iter().flat_map(|it| it.successors.values()));
+            let successors = state.handover.iter().flat_map(|it| it.successors.values());
+            self.handover_voters.extend(successors.filter(|node| state.voters.contains(node)));
         }
         let has_drained = previous.is_some_and(|previous| {
             state
@@ -103,11 +104,15 @@ impl Tolerance {
                 .any(|(node, &is_drained)| is_drained && !previous.fenced.contains_key(node))
         });
         self.handover_voters.retain(|voter| {
+            let is_degraded = || state.stripes[0].is_degraded;
             previous.is_some()
-                && state.voters.contains(voter)
-                && (is_spare(voter)
-                    || !has_drained
-                        && (state.stripes[0].is_degraded || state.fenced.contains_key(voter)))
+                && match state.fenced.contains_key(voter) {
+                    true => is_degraded() || state.voters.contains(voter),
+                    false => {
+                        state.voters.contains(voter)
+                            && (is_spare(voter) || !has_drained && is_degraded())
+                    }
+                }
         });
         self.unrestored
             .retain(|&(stripe, _)| previous.is_some() && state.stripes[stripe].is_degraded);
