@@ -155,7 +155,7 @@ echo "rank $rank: status $?""#;
 
 #[test]
 fn member_with_unsaved_kernel_state_is_named() -> Result<()> {
-    let commands = r#"(exec 7<> /dev/ptmx; exec sleep 1000) & "$model" inheritance; kill $!"#;
+    let commands = r#"(exec 7< /proc/$$/stat; exec sleep 1000) & "$model" inheritance; kill $!"#;
     create_script(Mpi::OpenMpi4, "bash", commands)?
         .check_refusal("has a wrapper or background process (sleep) that holds descriptor 7")
 }

@@ -127,6 +127,7 @@ impl ChildCommand {
             process_id: 0,
             agent_id: process::getpid().as_raw_pid(),
             variables: self.list_variables()?,
+            host_name: rustix::system::uname().nodename().to_bytes().into(),
             cpus: (0..CpuSet::MAX_CPU).filter(|&cpu| cpus.is_set(cpu)).collect(),
         })
     }

@@ -3,7 +3,7 @@
 //! The rank interrupts it with the suspension signal. The handler loads a lower half that sends the
 //! image, and unloads it afterwards. Between cuts a member is an ordinary process, which can fork.
 
-use std::ffi::c_void;
+use std::ffi::{CStr, c_void};
 use std::io::{self, Read, Write};
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, FromRawFd};
@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use respare_image_abi::system_call::{invoke, wait_for_kill};
 use respare_image_abi::{Task, WINDOW};
+use respare_output_client::open_files::STAGING_MARKER;
 use respare_rank_ipc::process_tree::{SuspensionReply, get_cut_address, send_message};
 
 use crate::loader::PreparedLowerHalf;
@@ -41,7 +42,8 @@ pub(crate) fn serve_cut_request(information: &libc::siginfo_t, context: *mut c_v
             return;
         }
         let suspension = Suspension::begin();
-        let is_busy = staging::is_in_call()
+        // SAFETY: `context` is that of the handler.
+        let is_busy = staging::count_calls() > unsafe { is_opening_named_pipe(context.cast()) }.into()
             || interpose::is_in_locale_call()
             || interpose::is_loader_locked();
         // An error means that the cut has ended.
@@ -50,6 +52,30 @@ pub(crate) fn serve_cut_request(information: &libc::siginfo_t, context: *mut c_v
         }
     });
     errno::set_errno(saved_errno);
+}
+
+/// Returns whether the signal has interrupted the opening of a FIFO whose path is valid in every generation.
+/// The kernel repeats that call, which can wait for the other end for the whole job.
+///
+/// # Safety
+/// `context` is that of the calling signal handler.
+unsafe fn is_opening_named_pipe(context: *const libc::ucontext_t) -> bool {
+    const SYSTEM_CALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
+    // SAFETY: the thread is about to execute that instruction, and then passes a string to the kernel.
+    unsafe {
+        let get_register = |index: i32| (*context).uc_mcontext.gregs[index as usize];
+        // The instruction has stored the address of its successor in `rcx`.
+        let is_repeated_call = get_register(libc::REG_RAX) == libc::SYS_openat
+            && get_register(libc::REG_RCX) == get_register(libc::REG_RIP) + 2
+            && *(get_register(libc::REG_RIP) as *const [u8; 2]) == SYSTEM_CALL_INSTRUCTION;
+        is_repeated_call && {
+            let [directory, path] = [libc::REG_RDI, libc::REG_RSI].map(|it| get_register(it) as usize);
+            let mut status: libc::stat = std::mem::zeroed();
+            invoke(libc::SYS_newfstatat, [directory, path, &raw mut status as usize, 0]) == 0
+                && status.st_mode & libc::S_IFMT == libc::S_IFIFO
+                && !CStr::from_ptr(path as _).to_string_lossy().contains(STAGING_MARKER)
+        }
+    }
 }
 
 fn connect_to_rank(rank_id: i32, token: u64) -> io::Result<UnixStream> {

@@ -62,9 +62,13 @@ pub(crate) fn find_obstacle() -> Option<&'static str> {
     has_filter.then_some("has installed a seccomp filter")
 }
 
-/// Returns whether any thread is inside a call on a staged path.
+/// Returns the number of calls on a staged path that are in progress.
+pub(crate) fn count_calls() -> u32 {
+    LIBRARY.get().into_iter().flatten().map(|library| library.call_count.load(Acquire)).sum()
+}
+
 pub(crate) fn is_in_call() -> bool {
-    LIBRARY.get().into_iter().flatten().any(|library| library.call_count.load(Acquire) > 0)
+    count_calls() > 0
 }
 
 /// Suspends the other threads at a time when none is inside a call on a staged path, or holds

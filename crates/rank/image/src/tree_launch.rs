@@ -81,6 +81,7 @@ fn create_lineage(launch: &TreeLaunch, mut variables: Vec<CString>) -> io::Resul
     for &(resource, limits) in &launch.limits {
         write_limit(resource, limits)?;
     }
+    launch.rank_identity.apply()?;
     let mut changes = launch.environment_changes.clone();
     for value in changes.iter_mut().flat_map(|(_, value)| value) {
         update_derived_value(value, &launch.source_variables, &variables);

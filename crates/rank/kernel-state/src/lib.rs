@@ -15,12 +15,15 @@ mod ownership;
 mod pending_signals;
 mod proc_file;
 mod process;
+mod process_identity;
 mod process_ids;
 mod process_list;
 mod ranks;
 mod timers;
 
 use std::ffi::CStr;
+use std::io;
+use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,7 +37,7 @@ pub use crate::children::{
     check_children, has_started_processes, reap_silent_child, set_inherited_children,
 };
 use crate::descriptors::OpenFiles;
-pub use crate::descriptors::{MemberFiles, PrivateMapping, SSSD_CACHE_DIRECTORY, SharedMapping};
+pub use crate::descriptors::{MappingTarget, MemberFiles, PrivateMapping, SSSD_CACHE_DIRECTORY, SharedMapping, serve_mapping_reads};
 use crate::error::Context;
 pub use crate::error::{Error, Obstacle};
 pub use crate::libc_hooks::invoke_and_record;
@@ -43,7 +46,7 @@ pub use crate::member_state::MemberState;
 pub use crate::ownership::claim_number;
 use crate::pending_signals::SignalSources;
 use crate::proc_file::ProcFile;
-pub use crate::process::check_launch_attributes;
+pub use crate::process_identity::{add_host_name, read_identity};
 use crate::process::{Confinement, ProcessAttributes};
 use crate::process_ids::ProcessIds;
 pub use crate::process_list::{
@@ -88,6 +91,9 @@ pub struct FileUses<'a> {
     pub temporary_paths: &'a [PathBuf],
     pub member_files: &'a MemberFiles,
 }
+
+/// Makes the member with an index of [`MemberFiles::add_mappings`] map a restored file.
+pub type MapInMember<'a> = dyn Fn(usize, &MappingTarget, BorrowedFd<'_>) -> io::Result<()> + 'a;
 
 /// Knows which kernel state belongs to the lower half. A process has one.
 pub struct ProcessAudit {
@@ -182,10 +188,11 @@ impl ProcessAudit {
         &mut self,
         state: &KernelState,
         ranks: Option<&dyn Ranks>,
+        map_in_member: &MapInMember<'_>,
     ) -> Result<IdChanges, Error> {
         self.locations.first_start_time = state.first_start_time;
         self.first_process_ids = state.first_process_ids;
-        let inodes = state.files.restore(&self.locations, RankGroup(ranks))?;
+        let inodes = state.files.restore(&self.locations, RankGroup(ranks), map_in_member)?;
         let process_ids = self.first_process_ids.exchange_changes(RankGroup(ranks));
         state.attributes.restore()?;
         state.signal_sources.restore()?;

@@ -61,28 +61,6 @@ impl Confinement {
     }
 }
 
-/// Refuses a process to which a wrapper such as `setpriv` or `unshare` has given attributes other than those of
-/// the agent. A restore starts with the agent's.
-pub fn check_launch_attributes(process_id: i32, agent_id: i32) -> Result<(), Obstacle> {
-    const KEYS: [&str; 4] = ["Uid", "Gid", "Groups", "CapBnd"];
-    const LINKS: [&str; 6] = ["root", "ns/mnt", "ns/net", "ns/pid", "ns/user", "ns/uts"];
-    let ids = [process_id, agent_id];
-    let [status, agent_status] =
-        ids.map(|id| ProcFile::read(format!("/proc/{id}/status")).context("read its credentials"));
-    let (status, agent_status) = (status?, agent_status?);
-    let key =
-        KEYS.into_iter().find(|key| status.list_values(key).ne(agent_status.list_values(key)));
-    let is_different = |name: &&str| {
-        let targets = ids.map(|id| rustix::fs::readlink(format!("/proc/{id}/{name}"), Vec::new()));
-        matches!(targets, [Ok(target), Ok(agent_target)] if target != agent_target)
-    };
-    key.or_else(|| LINKS.into_iter().find(is_different)).map_or(Ok(()), |name| {
-        Err(Obstacle::permanent(format!(
-            "differs from its agent in the attribute {name}; change that before `respare run`"
-        )))
-    })
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProcessAttributes {
     #[serde(with = "serde_bytes")]

@@ -135,7 +135,8 @@ impl Imager {
             .inspect_err(|_| self.skip_image())
             .map_err(create_refusal)?;
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
-        let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings())
+        let is_shared_in_tree = |inode| members.files.has_mapping(inode);
+        let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings(), is_shared_in_tree)
             .inspect_err(|_| self.skip_image())
             .map_err(|obstacle| RankMessage::CutRefused { obstacle, is_transient: false })?;
         let files = FileUses {
@@ -217,7 +218,12 @@ impl Imager {
         require_success(STAGE_OUTPUT, output.finish_reinitialization(make_progress));
         restorer.finish(&description.space).unwrap_or_else(|cause| fail_restore(&cause));
         let ranks = self.find_ranks();
-        let result = self.audit.restore(&description.kernel_state, ranks.as_deref());
+        for loss in description.kernel_state.list_losses() {
+            eprintln!("respare: warning: this restored rank {loss}");
+        }
+        let result = self.audit.restore(&description.kernel_state, ranks.as_deref(), &|index, target, file| {
+            self.tree.map_in_member(index, target, file)
+        });
         let mut id_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
         require_members(self.tree.restore_kernel_state(&description.tree, &mut id_changes));
         require_success(STAGE_OUTPUT, output.finish_cut());

@@ -14,6 +14,7 @@ mod late_cut;
 mod lease;
 mod mapping_cache;
 mod message;
+pub mod process_identity;
 pub mod process_tree;
 mod referenced_file;
 mod region_table;

@@ -16,6 +16,7 @@ use rustix::net::RecvFlags;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::process_identity::ProcessIdentity;
 use crate::{FrameReader, FrameWriter};
 
 /// The `si_errno` of the signal with which a rank asks a member to take part in a cut. Its value is
@@ -30,6 +31,7 @@ pub struct LaunchSettings {
     /// As `NAME=VALUE`.
     pub variables: Vec<CString>,
     pub cpus: Vec<usize>,
+    pub host_name: Vec<u8>,
     /// The device and the inode of each descriptor for MPI. A member inherits them, and never uses them.
     pub launcher_file_ids: Vec<[u64; 2]>,
 }
@@ -50,6 +52,7 @@ pub struct TreeLaunch {
     /// The outermost is first.
     pub ancestors: Vec<ProcessLaunch>,
     pub rank: ProcessLaunch,
+    pub rank_identity: ProcessIdentity,
     /// Whether the command has started any other process.
     pub has_members: bool,
     /// How the rank's variables differ from those in [`LaunchSettings`]. `None` removes one.

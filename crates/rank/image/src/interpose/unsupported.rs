@@ -68,6 +68,12 @@ fn create_object<R: Copy + Into<i64>>(obstacle: &'static str, create: impl FnOnc
     result
 }
 
+/// A member's image has these namespaces, and so has the launch record of a process that is no rank yet.
+fn is_restored_namespace(flags: c_int) -> bool {
+    let kinds = libc::CLONE_NEWNS | libc::CLONE_NEWUTS | libc::CLONE_NEWIPC | libc::CLONE_NEWCGROUP;
+    flags & !kinds == 0 && crate::lower::find_lower_half().is_none()
+}
+
 /// The audit cannot tell such a descriptor from the placeholder that it replaces.
 fn check_duplicate(number: c_int) -> c_int {
     // SAFETY: the call accesses no memory.
@@ -90,7 +96,10 @@ interpose! {
 
     fn pkey_alloc(flags: c_int, rights: c_int) -> c_int
         = |next| create_object(PROTECTION_KEY, || next(flags, rights));
-    fn unshare(flags: c_int) -> c_int = |next| create_object(NAMESPACE, || next(flags));
+    fn unshare(flags: c_int) -> c_int = |next| match is_restored_namespace(flags) {
+        true => next(flags),
+        false => create_object(NAMESPACE, || next(flags)),
+    };
     fn setns(file: c_int, kind: c_int) -> c_int = |next| create_object(NAMESPACE, || next(file, kind));
     fn chroot(path: *const c_void) -> c_int = |next| create_object(NAMESPACE, || next(path));
 

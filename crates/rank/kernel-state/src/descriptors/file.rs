@@ -55,6 +55,21 @@ impl SavedPath {
     }
 }
 
+/// Serializes a `PathBuf` as a [`SavedPath`].
+pub mod path_bytes {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+        SavedPath::new(path).serialize(serializer)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<PathBuf, D::Error> {
+        SavedPath::deserialize(deserializer).map(|path| path.as_path().into())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileVersion {
     pub size_bytes: u64,
@@ -102,6 +117,13 @@ pub struct NamedFile {
     origin: Origin,
 }
 
+pub fn is_stateless_device(descriptor: &OpenDescriptor) -> bool {
+    let device = descriptor.status.st_rdev;
+    descriptor.get_type() == FileType::CharacterDevice
+        && major(device) == 1
+        && STATELESS_DEVICES.contains(&minor(device))
+}
+
 /// Returns whether the kernel's path of `descriptor` still leads to it.
 pub fn is_linked(descriptor: &OpenDescriptor) -> bool {
     is_path_linked(&descriptor.path, descriptor.status.st_ino)
@@ -143,13 +165,7 @@ impl NamedFile {
         };
         let version = FileVersion::new(&first.status);
         let origin = match locations.classify_path(&first.path) {
-            _ if first.get_type() == FileType::CharacterDevice => {
-                let device = first.status.st_rdev;
-                if major(device) != 1 || !STATELESS_DEVICES.contains(&minor(device)) {
-                    return Err(first.refuse("a device whose state cannot be saved"));
-                }
-                Origin::Generated { is_text: false }
-            }
+            _ if is_stateless_device(first) => Origin::Generated { is_text: false },
             _ if !is_linked(first) => return Ok(None),
             Location::NodeLocal => return Ok(None),
             Location::Output { is_published } => {

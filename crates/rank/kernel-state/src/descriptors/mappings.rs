@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 
 use respare_image_abi::system_call::{check_result, invoke};
@@ -10,18 +10,22 @@ use rustix::fs::{FileType, OFlags};
 use serde::{Deserialize, Serialize};
 
 use super::file::{NamedFile, is_path_linked};
+use super::members::MappingHolder;
 use super::scratch::{RestoredFiles, ScratchTable, parse_memory_file_name};
 use super::{CaptureContext, OpenDescriptor, reopen_descriptor};
+use crate::MapInMember;
 use crate::error::{Context, Error, Obstacle};
 use crate::locations::Location;
 use crate::ownership::borrow_descriptor;
 
 /// A line of `/proc/self/maps`.
+#[derive(Serialize, Deserialize)]
 pub struct SharedMapping {
     pub range: Range<usize>,
     pub protection: i32,
     pub offset: u64,
     pub inode: u64,
+    #[serde(with = "super::file::path_bytes")]
     pub path: PathBuf,
 }
 
@@ -43,11 +47,34 @@ enum Source {
     Scratch(usize),
 }
 
+/// Where a process has a file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SavedMapping {
+pub struct MappingTarget {
     range: Range<usize>,
     protection: i32,
     offset: u64,
+}
+
+impl MappingTarget {
+    fn new(line: &SharedMapping) -> Self {
+        Self { range: line.range.clone(), protection: line.protection, offset: line.offset }
+    }
+
+    /// Replaces the memory that reserves the addresses.
+    pub fn map_shared(&self, file: BorrowedFd<'_>) -> io::Result<()> {
+        let (start, length, offset) = (self.range.start, self.range.len(), self.offset as usize);
+        let (flags, number) = (libc::MAP_SHARED | libc::MAP_FIXED, file.as_raw_fd() as usize);
+        let arguments = [start, length, self.protection as usize, flags as usize, number, offset];
+        // SAFETY: the saved process had this mapping, and no thread of the upper half runs.
+        check_result(unsafe { invoke(libc::SYS_mmap, arguments) }).map(drop)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedMapping {
+    target: MappingTarget,
+    /// The index among the members that have an image. `None` for a mapping of the rank.
+    member_index: Option<usize>,
     source: Source,
     /// `None` for a shared mapping.
     private_pages: Option<Vec<Range<usize>>>,
@@ -96,10 +123,11 @@ impl CaptureContext<'_> {
 impl SavedMapping {
     pub(super) fn capture(
         mapping: &SharedMapping,
+        member: Option<MappingHolder>,
         context: &CaptureContext<'_>,
         scratch_table: &mut ScratchTable<'_>,
     ) -> Result<Self, Obstacle> {
-        let SharedMapping { ref range, protection, offset, ref path, .. } = *mapping;
+        let SharedMapping { protection, ref path, .. } = *mapping;
         let descriptor = context.find_descriptor(mapping);
         let descriptor =
             descriptor.filter(|file| file.is_writable() || protection & libc::PROT_WRITE == 0);
@@ -112,11 +140,12 @@ impl SavedMapping {
             }
             // Without MPI, nothing shows whether another rank maps the file too.
             None if scratch_table.is_connected() && context.is_scratch_file(mapping) => {
-                Source::Scratch(scratch_table.add_mapping(mapping, true))
+                Source::Scratch(scratch_table.add_mapping(mapping, true, member))
             }
             None => return Err(refuse_mapping(path)),
         };
-        Ok(Self { range: range.clone(), protection, offset, source, private_pages: None })
+        let (target, member_index) = (MappingTarget::new(mapping), member.map(|it| it.index));
+        Ok(Self { target, member_index, source, private_pages: None })
     }
 
     /// Returns `None` unless the job can still write the file, and a restore rolls it back. The
@@ -127,29 +156,29 @@ impl SavedMapping {
         scratch_table: &mut ScratchTable<'_>,
     ) -> Option<Self> {
         let line = &mapping.line;
-        let SharedMapping { ref range, protection, offset, inode, ref path } = *line;
+        let SharedMapping { inode, ref path, .. } = *line;
         let source = match context.find_descriptor(line) {
             Some(file) if !is_path_linked(path, inode) => {
                 Source::Descriptor { number: file.number, is_writable: false }
             }
             _ if context.is_working_copy(line) => Source::Output(NamedFile::from_output_path(path)),
             _ if context.is_scratch_file(line) => {
-                Source::Scratch(scratch_table.add_mapping(line, false))
+                Source::Scratch(scratch_table.add_mapping(line, false, None))
             }
             _ => return None,
         };
         let private_pages = Some(mapping.private_pages.clone());
-        Some(Self { range: range.clone(), protection, offset, source, private_pages })
+        Some(Self { target: MappingTarget::new(line), member_index: None, source, private_pages })
     }
 
     /// Replaces the image's copy with a private mapping of `file` that has the same `private_pages`.
     fn map_privately(&self, file: &OwnedFd, private_pages: &[Range<usize>]) -> io::Result<()> {
-        let (start, length) = (self.range.start, self.range.len());
-        let protection = self.protection as usize;
+        let (start, length) = (self.target.range.start, self.target.range.len());
+        let protection = self.target.protection as usize;
         let write_protection = if private_pages.is_empty() { 0 } else { libc::PROT_WRITE };
         let map_flags = (libc::MAP_PRIVATE | libc::MAP_NORESERVE) as usize;
         let move_flags = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as usize;
-        let (number, offset) = (file.as_raw_fd() as usize, self.offset as usize);
+        let (number, offset) = (file.as_raw_fd() as usize, self.target.offset as usize);
         let arguments =
             [0, length, protection | write_protection as usize, map_flags, number, offset];
         // SAFETY: the saved process had this mapping, and no thread of the upper half runs. The
@@ -168,20 +197,13 @@ impl SavedMapping {
     }
 
     /// Replaces the memory that reserves the addresses.
-    pub fn restore(&self, scratch_files: &RestoredFiles<'_>) -> Result<(), Error> {
-        let map_file = |file: OwnedFd| {
-            if let Some(private_pages) = &self.private_pages {
-                return self.map_privately(&file, private_pages);
-            }
-            let (start, length, offset) =
-                (self.range.start, self.range.len(), self.offset as usize);
-            let (flags, number) = (libc::MAP_SHARED | libc::MAP_FIXED, file.as_raw_fd() as usize);
-            let arguments =
-                [start, length, self.protection as usize, flags as usize, number, offset];
-            // SAFETY: the saved process had this mapping, and no thread of the upper half runs.
-            check_result(unsafe { invoke(libc::SYS_mmap, arguments) }).map(drop)
+    pub fn restore(&self, scratch_files: &RestoredFiles<'_>, map_in_member: &MapInMember<'_>) -> Result<(), Error> {
+        let map_file = |file: OwnedFd| match (&self.private_pages, self.member_index) {
+            (Some(private_pages), _) => self.map_privately(&file, private_pages),
+            (None, Some(index)) => map_in_member(index, &self.target, file.as_fd()),
+            (None, None) => self.target.map_shared(file.as_fd()),
         };
-        let action = format_args!("restore the file mapping at {:#x}", self.range.start);
+        let action = format_args!("restore the file mapping at {:#x}", self.target.range.start);
         let file = self.open_source(scratch_files).context(action)?;
         file.map_or(Ok(()), map_file).context(action)
     }

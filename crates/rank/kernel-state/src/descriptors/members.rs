@@ -1,20 +1,23 @@
-//! The descriptors of a rank's members.
+//! The descriptors and the shared mappings of a rank's members.
 //!
 //! During a cut and a restore, the rank holds a duplicate of each. One table therefore has both ends of
 //! every pipe in the tree, and knows which processes share an open file description.
 
-use std::io;
-use std::os::fd::{BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::io::{self, Read, Write};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
 
 use respare_image_abi::{FileId, WatchedPath};
 use respare_output_client::file_lock::LockKind;
+use respare_rank_ipc::process_tree::{receive_message, send_message};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use super::events::EventObject;
 use super::inotify::capture_watches;
 use super::locks::{self, Lock};
-use super::{OpenDescriptor, get_file_id};
+use super::scratch::read_through_mapping;
+use super::{OpenDescriptor, SharedMapping, get_file_id};
 use crate::error::{Context, Obstacle};
 use crate::ownership::{ExclusiveAccess, borrow_descriptor, close_descriptor, forget_number};
 
@@ -98,17 +101,50 @@ impl MemberDescriptor {
     }
 }
 
+/// A member that has a shared mapping.
+#[derive(Clone, Copy)]
+pub struct MappingHolder {
+    /// Its index among the members that have an image.
+    pub index: usize,
+    /// The rank's socket to it, which stays open until the end of the cut.
+    link: RawFd,
+}
+
+impl MappingHolder {
+    /// Gets the result of [`read_through_mapping`] from [`serve_mapping_reads`].
+    pub fn read_mapping(self, start: usize, offset: usize) -> io::Result<Option<Vec<u8>>> {
+        let link = borrow_descriptor(self.link);
+        send_message(link, &(start, offset), None)?;
+        let (reply, _) = receive_message::<Result<Option<usize>, String>>(link)?;
+        let Some(size_bytes) = reply.map_err(io::Error::other)? else { return Ok(None) };
+        let mut content = vec![0; size_bytes];
+        UnixStream::from(link.try_clone_to_owned()?).read_exact(&mut content)?;
+        Ok(Some(content))
+    }
+}
+
+/// Runs in a member until the rank closes `link`. Only a process that maps a file without a name can read it.
+pub fn serve_mapping_reads(mut link: &UnixStream) -> io::Result<()> {
+    loop {
+        let ((start, offset), _) = receive_message(link)?;
+        let content = read_through_mapping(start, offset).map_err(|error| error.to_string());
+        send_message(link, &content.as_ref().map(|it| it.as_ref().map(Vec::len)), None)?;
+        link.write_all(&content.ok().flatten().unwrap_or_default())?;
+    }
+}
+
 /// The rank's duplicates. They count as the application's descriptors until `self` is dropped.
 #[derive(Default)]
 pub struct MemberFiles {
     /// Each number, and a text that replaces "holds descriptor N" in an obstacle.
     holders: Vec<(RawFd, String)>,
+    pub(super) mappings: Vec<(MappingHolder, SharedMapping)>,
 }
 
 impl MemberFiles {
     /// Takes over the `numbers` that a restore has given the rank.
     pub fn from_restored(numbers: impl Iterator<Item = RawFd>) -> Self {
-        Self { holders: numbers.map(|number| (number, String::new())).collect() }
+        Self { holders: numbers.map(|number| (number, String::new())).collect(), mappings: Vec::new() }
     }
 
     /// Call it before the rank receives descriptors of `file_ids`. Closing one would release its locks.
@@ -135,6 +171,16 @@ impl MemberFiles {
         forget_number(number);
         self.holders.push((number, holder));
         number
+    }
+
+    /// `index` counts the members that have an image. `link` must stay open while `self` exists.
+    pub fn add_mappings(&mut self, index: usize, link: &UnixStream, mappings: Vec<SharedMapping>) {
+        let holder = MappingHolder { index, link: link.as_raw_fd() };
+        self.mappings.extend(mappings.into_iter().map(|mapping| (holder, mapping)));
+    }
+
+    pub fn has_mapping(&self, inode: u64) -> bool {
+        self.mappings.iter().any(|(_, mapping)| mapping.inode == inode)
     }
 
     pub fn get_descriptor(&self, number: RawFd) -> BorrowedFd<'_> {

@@ -1,6 +1,5 @@
 //! The application's descriptors: numbers refer to open file descriptions, and those to objects.
 
-mod datagram_socket;
 mod devices;
 mod directory;
 mod epoll_set;
@@ -12,6 +11,8 @@ mod inotify;
 mod listing_order;
 mod locks;
 mod mappings;
+mod member_device;
+mod member_socket;
 mod members;
 mod name_service;
 mod nfs_paths;
@@ -21,7 +22,9 @@ mod pipe;
 mod scratch;
 mod socket;
 mod stdin;
+mod tcp_pair;
 mod temporary;
+mod terminal;
 
 use std::collections::HashMap;
 use std::ffi::OsString;
@@ -36,8 +39,8 @@ use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
 
 use self::locks::Lock;
-pub use self::mappings::{PrivateMapping, SharedMapping};
-pub use self::members::{MemberDescriptor, MemberFiles};
+pub use self::mappings::{MappingTarget, PrivateMapping, SharedMapping};
+pub use self::members::{MemberDescriptor, MemberFiles, serve_mapping_reads};
 pub use self::name_service::SSSD_CACHE_DIRECTORY;
 pub use self::open_files::OpenFiles;
 use crate::error::{Obstacle, check_result};
@@ -148,6 +151,18 @@ struct CaptureContext<'a> {
     descriptors: &'a [OpenDescriptor],
     temporary_paths: &'a [PathBuf],
     locations: &'a Locations,
+}
+
+impl CaptureContext<'_> {
+    /// Returns whether the rank reads a pipe that a member writes.
+    fn is_rank_fed_by_member(&self) -> bool {
+        let pipes = || self.descriptors.iter().filter(|it| it.get_type() == FileType::Fifo);
+        pipes().filter(|reader| !reader.is_of_member() && reader.is_readable()).any(|reader| {
+            pipes().any(|writer| {
+                writer.is_of_member() && writer.is_writable() && writer.get_inode() == reader.get_inode()
+            })
+        })
+    }
 }
 
 /// Opens a new description of the object of `descriptor`.

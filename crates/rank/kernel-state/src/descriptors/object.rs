@@ -7,16 +7,18 @@ use respare_output_client::stdin::is_job_stdin;
 use rustix::fs::{FileType, OFlags};
 use serde::{Deserialize, Serialize};
 
-use super::datagram_socket::DatagramSocket;
 use super::directory::Directory;
 use super::events::{self, EventObject};
-use super::file::NamedFile;
+use super::file::{NamedFile, is_linked, is_stateless_device};
 use super::huge_page_file::HugePageFile;
+use super::member_device::MemberDevice;
+use super::member_socket::MemberSocket;
 use super::name_service::NameServiceLink;
-use super::pipe::{self, Pipe};
+use super::pipe::{self, NamedPipe, Pipe};
 use super::scratch::{RestoredFiles, ScratchTable};
 use super::socket::{self, SocketPair};
 use super::stdin::Stdin;
+use super::terminal::{self, Terminal};
 use super::{
     CaptureContext, Description, InheritedDescriptors, LASTING_FLAGS, OpenDescriptor, locks,
 };
@@ -37,22 +39,34 @@ pub enum Object {
     Event(EventObject),
     HugePageFile(HugePageFile),
     NameService(NameServiceLink),
-    DatagramSocket(DatagramSocket),
+    MemberSocket(MemberSocket),
+    MemberDevice(MemberDevice),
+    NamedPipe(NamedPipe),
+    Terminal(Terminal),
 }
 
-/// Groups the descriptors of each inode, and those of both ends of a socket pair.
-pub fn group_by_object(
-    descriptors: &[OpenDescriptor],
-) -> Result<Vec<Vec<&OpenDescriptor>>, Obstacle> {
+impl Object {
+    /// Returns what a restore loses, which completes "rank N ...".
+    pub fn describe_loss(&self) -> Option<String> {
+        match self {
+            Self::MemberSocket(socket) => socket.describe_loss(),
+            Self::MemberDevice(device) => Some(device.describe_loss()),
+            _ => None,
+        }
+    }
+}
+
+/// Groups the descriptors of each inode, and those of both ends of a connection or a terminal.
+pub fn group_by_object(descriptors: &[OpenDescriptor]) -> Vec<Vec<&OpenDescriptor>> {
     let mut groups: Vec<Vec<&OpenDescriptor>> = Vec::new();
     let mut group_indices = HashMap::new();
     for descriptor in descriptors {
-        let [device, mut inode] = descriptor.get_inode();
-        if descriptor.get_type() == FileType::Socket
-            && NameServiceLink::recognize(descriptor).is_none()
-            && DatagramSocket::recognize(descriptor).is_none()
-        {
-            inode = inode.min(socket::find_peer_inode(descriptor)?.unwrap_or(inode));
+        let [mut device, mut inode] = descriptor.get_inode();
+        if descriptor.get_type() == FileType::Socket {
+            inode = inode.min(socket::find_peer_inode(descriptor, descriptors).unwrap_or(inode));
+        } else if let Some(master) = terminal::find_master(descriptor, descriptors) {
+            // All masters share one inode. No file system has this device.
+            (device, inode) = (0, master.number as u64);
         } else if events::is_event_object(descriptor) {
             // All of these share one inode.
             let is_same = |other: &&OpenDescriptor| {
@@ -65,7 +79,7 @@ pub fn group_by_object(
         groups.resize_with(groups.len().max(index + 1), Vec::new);
         groups[index].push(descriptor);
     }
-    Ok(groups)
+    groups
 }
 
 pub fn capture_descriptions(group: &[&OpenDescriptor]) -> Result<Vec<Description>, Obstacle> {
@@ -103,8 +117,8 @@ pub fn capture_object(
         return EventObject::capture(first, context.descriptors).map(Object::Event);
     } else if let Some(link) = NameServiceLink::recognize(first) {
         return Ok(Object::NameService(link));
-    } else if let Some(socket) = DatagramSocket::recognize(first) {
-        return Ok(Object::DatagramSocket(socket));
+    } else if let Some(master) = terminal::find_master(first, context.descriptors) {
+        return Terminal::capture(master, group).map(Object::Terminal);
     } else if let Some(file) = HugePageFile::capture(first, !locks.is_empty())? {
         return Ok(Object::HugePageFile(file));
     }
@@ -113,6 +127,9 @@ pub fn capture_object(
         FileType::RegularFile if context.temporary_paths.contains(&first.path) => scratch_table
             .add_descriptors(group, &locks, context.temporary_paths)
             .map(Object::ScratchFile),
+        FileType::CharacterDevice if !is_stateless_device(first) => MemberDevice::capture(group)
+            .map(Object::MemberDevice)
+            .ok_or_else(|| first.refuse("a device whose state cannot be saved")),
         FileType::RegularFile | FileType::CharacterDevice => {
             match NamedFile::capture(group, &locks, locations)? {
                 Some(file) => Ok(Object::File(file)),
@@ -122,7 +139,9 @@ pub fn capture_object(
             }
         }
         FileType::Directory => Directory::capture(group, &locks, locations).map(Object::Directory),
-        FileType::Fifo if first.path.is_absolute() => Err(first.refuse("a named pipe")),
+        FileType::Fifo if first.path.is_absolute() && is_linked(first) => {
+            NamedPipe::capture(group, context).map(Object::NamedPipe)
+        }
         FileType::Fifo => {
             let inode = Some(first.status.st_ino);
             match locations.stream_inodes.iter().position(|&stream| stream == inode) {
@@ -130,7 +149,13 @@ pub fn capture_object(
                 None => Pipe::capture(group).map(Object::Pipe),
             }
         }
-        FileType::Socket => SocketPair::capture(group).map(Object::SocketPair),
+        FileType::Socket => match SocketPair::capture(group)? {
+            Some(pair) => Ok(Object::SocketPair(pair)),
+            None => match group.iter().find(|it| !it.is_of_member()) {
+                None => MemberSocket::capture(first, context).map(Object::MemberSocket),
+                Some(socket) => Err(socket.refuse("a socket whose connection cannot be saved")),
+            },
+        },
         _ => Err(first.refuse("whose kind cannot be saved")),
     }
 }
@@ -159,7 +184,10 @@ pub fn restore_object(
         Object::NameService(link) => {
             descriptions.iter().try_for_each(|description| description.install(link.create()?))
         }
-        Object::DatagramSocket(socket) => descriptions[0].install(socket.create()?),
+        Object::MemberSocket(socket) => descriptions[0].install(socket.create()?),
+        Object::MemberDevice(device) => device.restore(descriptions),
+        Object::NamedPipe(pipe) => pipe.restore(descriptions),
+        Object::Terminal(terminal) => terminal.restore(descriptions),
         Object::Event(event) => descriptions[0].install(event.create()?),
     }
 }

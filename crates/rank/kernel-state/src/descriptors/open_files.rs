@@ -29,7 +29,7 @@ use crate::error::{Context, Error, Obstacle};
 use crate::locations::Locations;
 use crate::ownership::{ExclusiveAccess, borrow_descriptor, close_descriptor, install_descriptor};
 use crate::ranks::RankGroup;
-use crate::{FileUses, KernelState, run_with_listed_memory_files};
+use crate::{FileUses, KernelState, MapInMember, run_with_listed_memory_files};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenFiles {
@@ -44,6 +44,11 @@ pub struct OpenFiles {
 }
 
 impl KernelState {
+    /// Returns what a restore cannot give back to the members. Each text completes "rank N ...".
+    pub fn list_losses(&self) -> impl Iterator<Item = String> {
+        self.files.objects.iter().filter_map(|(object, _)| object.describe_loss())
+    }
+
     /// Returns the open files whose version a restore checks.
     pub fn list_inputs(&self) -> impl Iterator<Item = ReferencedFile> {
         self.files.objects.iter().filter_map(|(object, _)| match object {
@@ -122,15 +127,16 @@ impl OpenFiles {
         let temporary_paths = files.temporary_paths;
         let context = CaptureContext { descriptors: &descriptors, temporary_paths, locations };
         let mut objects = Vec::new();
-        for group in group_by_object(&descriptors)? {
+        for group in group_by_object(&descriptors) {
             let descriptions = capture_descriptions(&group)?;
             let object = capture_object(&group, &descriptions, &context, &mut table)?;
             objects.push((object, descriptions));
         }
         let mut mappings = Vec::new();
-        for mapping in files.mappings {
+        let member_mappings = files.member_files.mappings.iter().map(|(holder, it)| (Some(*holder), it));
+        for (member, mapping) in files.mappings.iter().map(|it| (None, it)).chain(member_mappings) {
             let mapping = correct_shared_mapping(mapping).context("find a mapped file")?;
-            mappings.push(SavedMapping::capture(&mapping, &context, &mut table)?);
+            mappings.push(SavedMapping::capture(&mapping, member, &context, &mut table)?);
         }
         for mapping in files.private_mappings {
             let mapping = correct_private_mapping(mapping).context("find a mapped file")?;
@@ -174,6 +180,7 @@ impl OpenFiles {
         &self,
         locations: &Locations,
         ranks: RankGroup<'_>,
+        map_in_member: &MapInMember<'_>,
     ) -> Result<Vec<InodeChange>, Error> {
         let ranks = RankGroup(ranks.0.filter(|_| self.is_collective));
         let inherited = self.occupy_numbers().context("restore the descriptor numbers")?;
@@ -197,7 +204,7 @@ impl OpenFiles {
             restore_object(object, descriptions, &inherited, &scratch_files, locations)
                 .context(format_args!("restore descriptor {number}"))?;
         }
-        self.mappings.iter().try_for_each(|mapping| mapping.restore(&scratch_files))?;
+        self.mappings.iter().try_for_each(|mapping| mapping.restore(&scratch_files, map_in_member))?;
         ranks.wait_for_ranks();
         let mut inode_changes = scratch_files.finish()?;
         inode_changes

@@ -9,7 +9,8 @@ use rustix::fs::{FileType, OFlags};
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size};
 use serde::{Deserialize, Serialize};
 
-use super::{Description, InheritedDescriptors, OpenDescriptor, reopen_descriptor};
+use super::file::SavedPath;
+use super::{CaptureContext, Description, InheritedDescriptors, OpenDescriptor, reopen_descriptor};
 use crate::error::{Context, Obstacle};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,12 +66,74 @@ impl Pipe {
 
     pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
         let (_reader, writer) = create_pipe(self.capacity_bytes)?;
+        self.install(writer, descriptions)
+    }
+
+    /// `writer` is of an empty pipe that has a reader.
+    fn install(&self, writer: OwnedFd, descriptions: &[Description]) -> io::Result<()> {
         let mut writer = File::from(writer);
         writer.write_all(&self.content)?;
         descriptions.iter().try_for_each(|description| {
             description
                 .install(reopen_descriptor(&writer, description.get_flags() & OFlags::ACCMODE)?)
         })
+    }
+}
+
+/// A FIFO that has a name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamedPipe {
+    path: SavedPath,
+    /// `None` if the FIFO leads to a process outside the tree. A restore only opens it then.
+    pipe: Option<Pipe>,
+}
+
+impl NamedPipe {
+    /// `group` has one inode.
+    pub fn capture(group: &[&OpenDescriptor], context: &CaptureContext<'_>) -> Result<Self, Obstacle> {
+        let first = group[0];
+        let has_end = |is_readable: bool| {
+            group.iter().any(|end| (end.is_readable(), end.is_writable()) == (is_readable, !is_readable))
+        };
+        let has_lost_end = !poll_events(first, PollFlags::empty()).context("inspect a pipe")?.is_empty();
+        let is_private = context.temporary_paths.contains(&first.path)
+            || has_end(true) && has_end(false)
+            || has_lost_end;
+        let is_rank_end = group.iter().any(|end| !end.is_of_member());
+        let pipe = match is_private.then(|| Pipe::capture(group)) {
+            Some(Ok(pipe)) => Some(pipe),
+            Some(Err(obstacle)) if is_rank_end => return Err(obstacle),
+            _ if is_rank_end => return Err(first.refuse("a named pipe to another process")),
+            _ if group.iter().any(|end| end.is_readable() && rustix::io::ioctl_fionread(end) != Ok(0)) => {
+                return Err(first.refuse("a named pipe with unread bytes of another process"));
+            }
+            _ if context.is_rank_fed_by_member() && has_end(true) => {
+                return Err(first.refuse("a named pipe that can be the source of the rank's pipe"));
+            }
+            _ => None,
+        };
+        Ok(Self { path: SavedPath::new(&first.path), pipe })
+    }
+
+    pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
+        let both_ends = match self.path.open_staged(OFlags::RDWR | OFlags::NONBLOCK) {
+            // It was on the first host, or a lost step has removed it.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let empty_pipe = Pipe { capacity_bytes: 1 << 16, content: Vec::new() };
+                return self.pipe.as_ref().unwrap_or(&empty_pipe).restore(descriptions);
+            }
+            result => result.map_err(|error| self.path.add_to_error(error))?,
+        };
+        if FileType::from_raw_mode(rustix::fs::fstat(&both_ends)?.st_mode) != FileType::Fifo {
+            return Err(self.path.add_to_error(io::Error::other("it is no longer a named pipe")));
+        }
+        let Some(pipe) = &self.pipe else {
+            return Pipe { capacity_bytes: 0, content: Vec::new() }.install(both_ends, descriptions);
+        };
+        // A paused process of the previous generation keeps the bytes in the pipe.
+        while rustix::io::read(&both_ends, &mut [0; 4096]).is_ok() {}
+        fcntl_setpipe_size(&both_ends, pipe.capacity_bytes)?;
+        pipe.install(both_ends, descriptions)
     }
 }
 

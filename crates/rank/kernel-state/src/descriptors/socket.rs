@@ -1,5 +1,5 @@
-//! Socket pairs with both ends in the rank's tree, or one closed. Event loops use them to wake
-//! themselves, and ksh for its pipelines.
+//! Connections with both ends in the rank's tree, and socket pairs with one end closed. Event loops use
+//! them to wake themselves, ksh for its pipelines, and Python's `multiprocessing` for its managers.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
@@ -14,7 +14,7 @@ use rustix::net::{
 use serde::{Deserialize, Serialize};
 
 use super::pipe::poll_events;
-use super::{Description, OpenDescriptor};
+use super::{Description, OpenDescriptor, tcp_pair};
 use crate::error::{Context, Obstacle, check_result};
 
 // From linux/sock_diag.h and linux/unix_diag.h.
@@ -43,13 +43,29 @@ struct SocketEnd {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SocketPair {
+    family: u16,
     socket_type: u32,
     /// The second is missing if it has been closed.
     ends: Vec<SocketEnd>,
 }
 
-/// Returns the inode of the other end unless that is closed, or refuses a socket that `socketpair` has not created.
-pub fn find_peer_inode(descriptor: &OpenDescriptor) -> Result<Option<u64>, Obstacle> {
+/// Returns the inode of the other end, if that is among `descriptors`.
+pub fn find_peer_inode(socket: &OpenDescriptor, descriptors: &[OpenDescriptor]) -> Option<u64> {
+    if !is_unix_socket(socket) {
+        return tcp_pair::find_peer_inode(socket, descriptors);
+    }
+    let (inode, _) = query_socket(socket).ok()?;
+    let peer = descriptors.iter().find(|it| it.get_inode() == [socket.status.st_dev, inode])?;
+    // A datagram socket can have any number of senders.
+    (query_socket(peer).ok()?.0 == socket.status.st_ino).then_some(inode)
+}
+
+fn is_unix_socket(socket: &OpenDescriptor) -> bool {
+    sockopt::socket_domain(socket) == Ok(AddressFamily::UNIX)
+}
+
+/// Returns whether `socketpair` has created the socket, and the other end is closed.
+fn is_remaining_end(descriptor: &OpenDescriptor) -> Result<bool, Obstacle> {
     let is_unnamed = |address: SocketAddrAny| {
         address.address_family() == AddressFamily::UNIX
             && address.addr_len() as usize == size_of::<libc::sa_family_t>()
@@ -57,9 +73,9 @@ pub fn find_peer_inode(descriptor: &OpenDescriptor) -> Result<Option<u64>, Obsta
     let is_pair = rustix::net::getsockname(descriptor).is_ok_and(is_unnamed)
         && rustix::net::getpeername(descriptor).ok().flatten().is_some_and(is_unnamed);
     if !is_pair {
-        return Err(descriptor.refuse("a socket whose connection cannot be saved"));
+        return Ok(false);
     }
-    query_socket(descriptor).map(|(inode, _)| (inode != 0).then_some(inode)).map_err(|error| {
+    query_socket(descriptor).map(|(inode, _)| inode == 0).map_err(|error| {
         descriptor.refuse(&format!("a socket whose peer the kernel does not name: {error}"))
     })
 }
@@ -91,7 +107,7 @@ fn query_socket(descriptor: &OpenDescriptor) -> io::Result<(u64, u8)> {
     }
 }
 
-fn read_option(socket: &OpenDescriptor, option: i32) -> io::Result<i32> {
+pub fn read_option(socket: &OpenDescriptor, option: i32) -> io::Result<i32> {
     let (mut value, mut length) = (0, size_of::<i32>() as u32);
     // SAFETY: the kernel writes only to `value` and `length`.
     let result = unsafe {
@@ -106,7 +122,7 @@ fn read_option(socket: &OpenDescriptor, option: i32) -> io::Result<i32> {
     check_result(result).map(|_| value)
 }
 
-fn write_option(socket: impl AsFd, option: i32, value: i32) -> io::Result<()> {
+pub fn write_option(socket: impl AsFd, option: i32, value: i32) -> io::Result<()> {
     let (number, length) = (socket.as_fd().as_raw_fd(), size_of::<i32>() as u32);
     // SAFETY: the kernel only reads `value`.
     let result = unsafe {
@@ -120,7 +136,8 @@ impl SocketEnd {
     fn capture(descriptor: &OpenDescriptor, is_stream: bool) -> io::Result<Option<Self>> {
         let events = poll_events(descriptor, PollFlags::IN | PollFlags::PRI)?;
         // With a peek offset, reading the unread bytes would move it.
-        let has_peek_offset = read_option(descriptor, libc::SO_PEEK_OFF)? >= 0;
+        let has_peek_offset = read_option(descriptor, libc::SO_PEEK_OFF).is_ok_and(|it| it >= 0);
+        let is_unix = is_unix_socket(descriptor);
         if !(events - PollFlags::IN - PollFlags::HUP).is_empty()
             || !is_stream && !events.is_empty()
             || has_peek_offset
@@ -138,10 +155,10 @@ impl SocketEnd {
             }
         }
         let [first, second] = INTEGER_OPTIONS.map(|option| read_option(descriptor, option));
-        Ok((!sockopt::socket_passcred(descriptor)?).then_some(Self {
+        Ok((!is_unix || !sockopt::socket_passcred(descriptor)?).then_some(Self {
             options: [first?, second?],
             number: descriptor.number,
-            shutdown_bits: query_socket(descriptor)?.1,
+            shutdown_bits: if is_unix { query_socket(descriptor)?.1 } else { 0 },
             send_buffer_bytes: sockopt::socket_send_buffer_size(descriptor)?,
             timeouts: [
                 sockopt::socket_timeout(descriptor, Timeout::Recv)?,
@@ -178,12 +195,22 @@ impl SocketEnd {
 }
 
 impl SocketPair {
-    /// `group` has the descriptors of a socket and of its peer.
-    pub fn capture(group: &[&OpenDescriptor]) -> Result<Self, Obstacle> {
+    /// `group` has the descriptors of a socket and of its peer. Returns `None` for any other socket.
+    pub fn capture(group: &[&OpenDescriptor]) -> Result<Option<Self>, Obstacle> {
         let (first, action) = (group[0], "inspect a socket pair");
         let second = group.iter().find(|end| end.get_inode() != first.get_inode());
-        if second.is_none() && find_peer_inode(first)?.is_some() {
-            return Err(first.refuse("a socket to another process"));
+        // That is a member's connection that an earlier restore has reset.
+        let is_reset = || {
+            let events = poll_events(first, PollFlags::empty());
+            first.is_of_member() && events.is_ok_and(|it| it.contains(PollFlags::ERR))
+        };
+        if second.is_none() && (!is_remaining_end(first)? || is_reset()) {
+            return Ok(None);
+        }
+        for end in group.iter().filter(|end| !is_unix_socket(end)) {
+            if !tcp_pair::wait_for_delivery(end).context(action)? {
+                return Err(end.refuse("a TCP connection that is full or half closed"));
+            }
         }
         let socket_type = sockopt::socket_type(first).context(action)?;
         let capture_end = |end: &OpenDescriptor| {
@@ -193,20 +220,25 @@ impl SocketPair {
                 end.refuse("a socket with an error, packets or ancillary data, or SO_PEEK_OFF")
             })
         };
-        Ok(Self {
+        Ok(Some(Self {
+            family: sockopt::socket_domain(first).context(action)?.as_raw(),
             socket_type: socket_type.as_raw(),
             ends: [first]
                 .into_iter()
                 .chain(second.copied())
                 .map(capture_end)
                 .collect::<Result<_, _>>()?,
-        })
+        }))
     }
 
     pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
-        let (family, socket_type) = (AddressFamily::UNIX, SocketType::from_raw(self.socket_type));
-        let sockets: [_; 2] =
-            rustix::net::socketpair(family, socket_type, SocketFlags::CLOEXEC, None)?.into();
+        let socket_type = SocketType::from_raw(self.socket_type);
+        let sockets: [_; 2] = match AddressFamily::from_raw(self.family) {
+            family @ AddressFamily::UNIX => {
+                rustix::net::socketpair(family, socket_type, SocketFlags::CLOEXEC, None)?.into()
+            }
+            family => tcp_pair::create_pair(family == AddressFamily::INET6)?,
+        };
         for (end, peer) in self.ends.iter().zip(sockets.iter().rev()) {
             end.restore_unread_bytes(peer)?;
         }

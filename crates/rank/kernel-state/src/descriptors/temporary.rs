@@ -2,9 +2,11 @@
 
 use std::collections::HashSet;
 use std::env;
+use std::ffi::CString;
 use std::fs::{self, Permissions};
+use std::os::unix::ffi::OsStrExt;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use respare_image_abi::{FileId, InodeChange};
@@ -16,7 +18,7 @@ use super::file::{FileVersion, SavedPath};
 use super::get_file_id;
 use super::huge_page_file::is_on_hugetlbfs;
 use super::scratch::ScratchTable;
-use crate::error::{Context, Error, Obstacle};
+use crate::error::{Context, Error, Obstacle, check_result};
 
 const OWNER_PERMISSIONS: u32 = 0o700;
 
@@ -30,6 +32,9 @@ enum Content {
     SymbolicLink(SavedPath),
     /// It is among the scratch files.
     File,
+    NamedPipe {
+        mode: u32,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +116,10 @@ pub fn remove_outdated_entries(entries: &[TemporaryEntry]) -> Result<(), Error> 
         }
         match rustix::fs::lstat(path).map(|status| FileType::from_raw_mode(status.st_mode)) {
             Ok(FileType::Symlink) => remove_link(path).context(entry.describe_action())?,
+            // A paused process of the previous generation can hold it.
+            Ok(FileType::Fifo) if matches!(entry.content, Content::NamedPipe { .. }) => {
+                remove_link(path).context(entry.describe_action())?;
+            }
             // A repeated wrapper script can have made a directory read-only.
             Ok(FileType::Directory) if matches!(entry.content, Content::Directory { .. }) => {
                 entry.restore()?;
@@ -196,6 +205,7 @@ fn capture_content(
             scratch_table.add_name(path, status);
             Ok(Content::File)
         }
+        FileType::Fifo => Ok(Content::NamedPipe { mode: status.st_mode & 0o7777 }),
         _ => Err(Obstacle::transient(format!("has created the special file {}", path.display()))),
     }
 }
@@ -233,6 +243,19 @@ fn replace_with_directory(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)
 }
 
+/// Another rank can do the same meanwhile.
+fn create_named_pipe(path: &Path, mode: u32) -> io::Result<()> {
+    if path.symlink_metadata().is_ok_and(|entry| !entry.file_type().is_fifo()) {
+        remove_entry(path)?;
+    }
+    let name = CString::new(path.as_os_str().as_bytes())?;
+    // SAFETY: `name` is a string.
+    match check_result(unsafe { libc::mkfifo(name.as_ptr(), mode) }) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+        _ => fs::set_permissions(path, Permissions::from_mode(mode)),
+    }
+}
+
 impl TemporaryEntry {
     fn describe_action(&self) -> String {
         format!("restore the temporary file {}", self.path.as_path().display())
@@ -247,6 +270,7 @@ impl TemporaryEntry {
                 fs::set_permissions(path, Permissions::from_mode(mode | OWNER_PERMISSIONS))
             }),
             Content::SymbolicLink(target) => replace_with_link(path, target.as_path()),
+            Content::NamedPipe { mode } => create_named_pipe(path, *mode),
             Content::File => {
                 if path.symlink_metadata().is_ok_and(|entry| entry.is_dir()) {
                     // Another rank can be first. If the directory remains, the file's restore fails.

@@ -40,12 +40,10 @@ impl CapturedMemory {
         })
     }
 
-    /// Returns whether another process can have, and change, the pages of any mapping.
-    pub fn has_shared_pages(&self) -> bool {
-        self.space.mappings.iter().any(|mapping| {
-            mapping.is_shared
-                && !matches!(mapping.backing, Backing::File { .. } | Backing::InvalidCache)
-        })
+    /// Returns whether another process can have pages of which a restore would make a copy.
+    pub fn has_shared_huge_pages(&self) -> bool {
+        let mut mappings = self.space.mappings.iter();
+        mappings.any(|it| it.is_shared && matches!(it.backing, Backing::HugePages { .. }))
     }
 
     fn protect_unreadable_mappings(&self, added_protection: i32) {
@@ -67,11 +65,12 @@ impl Drop for CapturedMemory {
 }
 
 /// Lists the upper half's memory. `runtime_ranges` are mappings of the lower half that can lie
-/// outside the window. An error completes "rank N ...".
+/// outside the window. `is_shared_in_tree` takes the inode of a shared anonymous mapping. An error completes "rank N ...".
 pub(crate) fn capture_memory(
     catalog: &mut FileCatalog,
     temporary_paths: &[PathBuf],
     runtime_ranges: impl Iterator<Item = Range<usize>>,
+    is_shared_in_tree: impl Fn(u64) -> bool,
 ) -> Result<CapturedMemory, String> {
     let mut lower_ranges: Vec<_> = runtime_ranges.chain([WINDOW]).collect();
     lower_ranges.sort_by_key(|range| range.start);
@@ -99,8 +98,12 @@ pub(crate) fn capture_memory(
         for range in subtract_ranges(entry.range.clone(), &lower_ranges) {
             let offset = entry.offset + (range.start - entry.range.start) as u64;
             let entry = MapsEntry { range, offset, ..entry };
-            check_aliases(&maps, &entry)?;
-            let backing = scan.find_backing(&entry)?;
+            let backing = if entry.name == SHARED_ZEROS_NAME && is_shared_in_tree(entry.inode) {
+                scan.add_shared_file(&entry)
+            } else {
+                check_aliases(&maps, &entry)?;
+                scan.find_backing(&entry)?
+            };
             if backing.is_none()
                 && !entry.is_shared
                 && Some(entry.get_path()) != executable.as_deref()
@@ -179,7 +182,7 @@ impl<'a> Scan<'a> {
             b"" if is_growing_downwards(entry) => return Ok(Some(Backing::Stack)),
             b"" | b"[heap]" | b"/dev/zero" if !entry.is_shared => return Ok(Some(Backing::Zeros)),
             name if name.starts_with(b"[anon:") => return Ok(Some(Backing::Zeros)),
-            // Only a child process could share it, and a child refuses the cut.
+            // No member has it, and a child refuses the cut.
             SHARED_ZEROS_NAME => return Ok(None),
             _ if name_service::is_cache(entry) => return Ok(Some(Backing::InvalidCache)),
             _ => {}
@@ -217,11 +220,15 @@ impl<'a> Scan<'a> {
             }
         }
         if entry.is_shared && (index.is_none() || entry.protection & libc::PROT_WRITE != 0) {
-            self.shared_mappings.push(convert_entry(entry));
-            // The kernel state replaces these zeros with the file.
-            return Ok(Some(Backing::Zeros));
+            return Ok(self.add_shared_file(entry));
         }
         Ok(index.map(|index| Backing::File { index, offset: entry.offset }))
+    }
+
+    /// The kernel state replaces the returned zeros with the file.
+    fn add_shared_file(&mut self, entry: &MapsEntry<'_>) -> Option<Backing> {
+        self.shared_mappings.push(convert_entry(entry));
+        Some(Backing::Zeros)
     }
 
     fn add_mapping(&mut self, entry: &MapsEntry<'_>, backing: Option<Backing>) -> io::Result<()> {

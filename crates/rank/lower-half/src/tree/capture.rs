@@ -4,9 +4,9 @@ use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
 
 use respare_image_abi::system_call::get_process_id;
-use respare_image_abi::{FileId, find_application_id};
-use respare_kernel_state::{MemberFiles, Obstacle, ProcessStatus, check_launch_attributes};
-use respare_rank_ipc::process_tree::{receive_message, send_message};
+use respare_image_abi::find_application_id;
+use respare_kernel_state::{MemberFiles, Obstacle, ProcessStatus, add_host_name, read_identity};
+use respare_rank_ipc::process_tree::{LaunchSettings, receive_message, send_message};
 
 use super::suspension::{
     SuspendedMember, attribute_obstacle, create_obstacle, describe_member, suspend_members,
@@ -26,7 +26,7 @@ pub(crate) struct SuspendedTree {
 impl ProcessTree {
     /// Call it before any file is listed.
     pub fn capture(&mut self) -> Result<(SuspendedTree, SavedTree), Obstacle> {
-        check_launch_attributes(get_process_id(), self.settings.agent_id)?;
+        read_identity(get_process_id(), self.settings.agent_id)?;
         let mut suspended = SuspendedTree::default();
         let mut saved = SavedTree { launch_cpus: self.settings.cpus.clone(), ..Default::default() };
         if self.has_members {
@@ -59,11 +59,9 @@ impl ProcessTree {
         let convert_id = |id| find_application_id(&self.id_changes, id);
         let find_index = |id| members.iter().position(|member| member.status.id == id);
         for SuspendedMember { status, link } in members.iter() {
-            check_launch_attributes(status.id, self.settings.agent_id)
-                .map_err(|obstacle| attribute_obstacle(status, obstacle))?;
-            let launcher_file_ids = &self.settings.launcher_file_ids;
+            let index = saved.iterate_images().count();
             let image =
-                link.as_ref().map(|link| receive_image(status, link, files, launcher_file_ids));
+                link.as_ref().map(|link| receive_image(status, index, link, files, &self.settings));
             saved.members.push(SavedMember {
                 process_id: convert_id(status.id),
                 group_id: convert_id(status.group_id),
@@ -92,24 +90,30 @@ impl ProcessTree {
     }
 }
 
+/// `index` counts the members that have an image.
 fn receive_image(
     status: &ProcessStatus,
+    index: usize,
     mut link: &UnixStream,
     files: &mut MemberFiles,
-    launcher_file_ids: &[FileId],
+    settings: &LaunchSettings,
 ) -> Result<MemberImage, Obstacle> {
     let convert_error = |error| attribute_obstacle(status, create_obstacle(error));
     let (reply, _) = receive_message::<CaptureReply>(link).map_err(convert_error)?;
     let header = reply.map_err(|obstacle| attribute_obstacle(status, obstacle))?;
+    let identity = read_identity(status.id, settings.agent_id);
+    let mut identity = identity.map_err(|obstacle| attribute_obstacle(status, obstacle))?;
+    add_host_name(&mut identity, &header.host_name, &settings.host_name);
     let mut bytes = vec![0; header.image_bytes];
     link.read_exact(&mut bytes).map_err(convert_error)?;
     MemberFiles::check_reception(&Vec::from_iter(header.descriptors.iter().map(|&(_, id)| id)))?;
+    files.add_mappings(index, link, header.mappings);
     let receive_descriptor = |(number, file_id)| {
         let descriptor = receive_message::<()>(link)?.1.ok_or(io::ErrorKind::InvalidData)?;
         let holder = describe_member(status, &format!("holds descriptor {number}"));
-        Ok((!launcher_file_ids.contains(&file_id))
+        Ok((!settings.launcher_file_ids.contains(&file_id))
             .then(|| files.add_descriptor(descriptor, holder)))
     };
     let numbers: io::Result<_> = header.descriptors.into_iter().map(receive_descriptor).collect();
-    Ok(MemberImage { bytes, rank_numbers: numbers.map_err(convert_error)? })
+    Ok(MemberImage { identity, bytes, rank_numbers: numbers.map_err(convert_error)? })
 }

@@ -2,19 +2,19 @@
 
 use std::io::{self, Read, Write};
 use std::mem::ManuallyDrop;
-use std::os::fd::{AsRawFd, FromRawFd, IntoRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 
 use respare_image_abi::system_call::wait_for_kill;
 use respare_image_abi::{Restoration, ResumeFunction, WatchedPath};
-use respare_kernel_state::{MemberState, Obstacle};
+use respare_kernel_state::{MemberState, Obstacle, serve_mapping_reads};
 use respare_output_client::Agent;
 use respare_output_client::protocol::Operation;
 use respare_rank_ipc::process_tree::{receive_message, send_message};
 use serde::{Deserialize, Serialize};
 
 use super::suspension::create_obstacle;
-use super::{CaptureReply, ImageHeader, ResumeRequest, convert_cpus, join_group};
+use super::{CaptureReply, ImageHeader, RestoreRequest, convert_cpus, join_group, read_host_name};
 use crate::memory::{AddressSpace, FileCatalog, MemoryRestorer, PageReserve, capture_memory};
 
 /// The start of a member's image. Its pages follow.
@@ -40,7 +40,7 @@ pub(crate) fn save_member(
         let _ = send_message(&*link, &CaptureReply::Err(obstacle), None);
         let _ = link.shutdown(std::net::Shutdown::Write);
     }
-    let _ = receive_message::<()>(&*link);
+    let _ = serve_mapping_reads(&link);
 }
 
 fn send_image(
@@ -51,10 +51,12 @@ fn send_image(
 ) -> Result<(), Obstacle> {
     announce_member().map_err(create_obstacle)?;
     let state = MemberState::capture(link.as_raw_fd(), watched_paths)?;
-    let memory = capture_memory(catalog, &[], std::iter::empty()).map_err(Obstacle::permanent)?;
-    if memory.has_shared_pages() {
-        return Err(Obstacle::transient("has a shared mapping that the job can change"));
+    let memory = capture_memory(catalog, &[], std::iter::empty(), |_| true);
+    let mut memory = memory.map_err(Obstacle::permanent)?;
+    if memory.has_shared_huge_pages() {
+        return Err(Obstacle::transient("has a shared mapping of huge pages"));
     }
+    let mappings = std::mem::take(&mut memory.shared_mappings);
     let description =
         MemberDescription { space: &memory.space, state, resume_address: resume as usize };
     let mut image = postcard::to_stdvec(&description).expect("a description is serializable");
@@ -63,6 +65,8 @@ fn send_image(
     let header = ImageHeader {
         image_bytes: image.len(),
         descriptors: descriptors.iter().map(|(it, file_id)| (it.as_raw_fd(), *file_id)).collect(),
+        mappings,
+        host_name: read_host_name(),
     };
     let send_parts = || {
         send_message(link, &CaptureReply::Ok(header), None)?;
@@ -113,7 +117,21 @@ pub(crate) unsafe fn restore_member(
     result.unwrap_or_else(|cause| fail_restore(&cause));
     require_rank(send_message(&link, &(), None));
 
-    let request: ResumeRequest = require_rank(receive_message(&link)).0;
+    let request = loop {
+        match require_rank(receive_message(&link)) {
+            (RestoreRequest::Resume(request), _) => break request,
+            (RestoreRequest::MapFile(target), file) => {
+                let file = file.unwrap_or_else(|| fail_restore("cannot receive a mapped file"));
+                target.map_shared(file.as_fd()).unwrap_or_else(|error| {
+                    fail_restore(&format!("cannot map a shared file: {error}"))
+                });
+                require_rank(send_message(&link, &(), None));
+            }
+        }
+    };
+    request.identity.apply().unwrap_or_else(|error| {
+        fail_restore(&format!("cannot restore its credentials and namespaces: {error}"))
+    });
     let link = state.restore(link, |link| require_rank(receive_message::<()>(link)).1);
     let link = link.unwrap_or_else(|error| fail_restore(&error.to_string()));
     join_group(request.group_id).unwrap_or_else(|cause| fail_restore(&cause));

@@ -18,7 +18,8 @@ use std::os::unix::net::UnixStream;
 use respare_image_abi::system_call::{get_process_id, read_limit};
 use respare_image_abi::variables::{is_source_variable, list_environment_changes};
 use respare_image_abi::{CpuSet, FileId, IdChanges, ProcessIdChange};
-use respare_kernel_state::{Obstacle, ProcessStatus, has_own_tag, has_started_processes};
+use respare_kernel_state::{MappingTarget, Obstacle, ProcessStatus, SharedMapping, add_host_name, has_own_tag, has_started_processes, read_identity};
+use respare_rank_ipc::process_identity::ProcessIdentity;
 use respare_rank_ipc::process_tree::{LaunchSettings, ProcessLaunch, TreeLaunch};
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +73,7 @@ struct SavedMember {
 
 #[derive(Serialize, Deserialize)]
 struct MemberImage {
+    identity: ProcessIdentity,
     /// For each of its descriptors, the number of the rank's duplicate.
     rank_numbers: Vec<Option<RawFd>>,
     /// Only the member reads it.
@@ -106,15 +108,30 @@ type CaptureReply = Result<ImageHeader, Obstacle>;
 struct ImageHeader {
     image_bytes: usize,
     descriptors: Vec<(RawFd, FileId)>,
+    mappings: Vec<SharedMapping>,
+    host_name: Vec<u8>,
+}
+
+/// What the rank asks of a member whose memory is restored.
+#[derive(Serialize, Deserialize)]
+enum RestoreRequest {
+    /// It comes with the file, and gets an empty answer.
+    MapFile(MappingTarget),
+    Resume(ResumeRequest),
 }
 
 /// The rank sends it to a member once the files are restored. One message for each descriptor follows.
 #[derive(Serialize, Deserialize)]
 struct ResumeRequest {
+    identity: ProcessIdentity,
     id_changes: IdChanges,
     launch_cpus: [Vec<usize>; 2],
     /// The kernel's id of its process group, if that is led by a process of the tree.
     group_id: Option<i32>,
+}
+
+fn read_host_name() -> Vec<u8> {
+    rustix::system::uname().nodename().to_bytes().into()
 }
 
 fn convert_cpus(cpus: [Vec<usize>; 2]) -> [CpuSet; 2] {
@@ -166,7 +183,11 @@ impl ProcessTree {
         source_variables.retain(|variable| is_source_variable(variable, &environment_changes));
         let read_limits = |resource| Some((resource, read_limit(0, resource).ok()?));
         self.has_members = get_process_id() != self.settings.process_id || has_started_processes();
+        // Each cut reports an obstacle.
+        let mut rank_identity = read_identity(get_process_id(), self.settings.agent_id).unwrap_or_default();
+        add_host_name(&mut rank_identity, &read_host_name(), &self.settings.host_name);
         TreeLaunch {
+            rank_identity,
             ancestors: self.ancestor_ids.iter().map(describe_process).collect(),
             rank: describe_process(&get_process_id()),
             has_members: self.has_members,

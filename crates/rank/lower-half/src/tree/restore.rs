@@ -1,16 +1,16 @@
 //! Gives a restored rank's members their processes, their images and their descriptors.
 
 use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 
 use respare_image_abi::system_call::get_process_id;
 use respare_image_abi::{IdChanges, ProcessIdChange, find_tree_kernel_id};
-use respare_kernel_state::{MemberFiles, reap_silent_child, set_inherited_children};
+use respare_kernel_state::{MappingTarget, MemberFiles, reap_silent_child, set_inherited_children};
 use respare_rank_ipc::process_tree::{CreationRequest, receive_message, send_message};
 
 use super::{
-    EXITED_ID, MemberImage, Parent, ProcessTree, ResumeRequest, SavedMember, SavedTree, join_group,
+    EXITED_ID, MemberImage, Parent, ProcessTree, RestoreRequest, ResumeRequest, SavedMember, SavedTree, join_group,
 };
 
 fn create_member(creator: &UnixStream, member: &SavedMember) -> io::Result<(i32, UnixStream)> {
@@ -22,7 +22,7 @@ fn create_member(creator: &UnixStream, member: &SavedMember) -> io::Result<(i32,
 }
 
 impl SavedTree {
-    fn iterate_images(&self) -> impl Iterator<Item = (&SavedMember, &MemberImage)> {
+    pub(super) fn iterate_images(&self) -> impl Iterator<Item = (&SavedMember, &MemberImage)> {
         self.members.iter().filter_map(|member| Some((member, member.image.as_ref()?)))
     }
 
@@ -114,6 +114,12 @@ impl ProcessTree {
         Ok(())
     }
 
+    /// `index` counts the members that have an image.
+    pub fn map_in_member(&self, index: usize, target: &MappingTarget, file: BorrowedFd<'_>) -> io::Result<()> {
+        send_message(&self.links[index], &RestoreRequest::MapFile(target.clone()), Some(file))?;
+        receive_message::<()>(&self.links[index]).map(drop)
+    }
+
     /// Passes on the descriptors that the rank has restored for its members, and adds the tree's ids to
     /// `id_changes`. Returns once every member is ready to continue.
     pub fn restore_kernel_state(
@@ -133,11 +139,12 @@ impl ProcessTree {
             |id| find_group(id).filter(|_| saved.zombies.iter().all(|it| it.process_id != id));
         for (link, (member, image)) in self.links.iter().zip(saved.iterate_images()) {
             let request = ResumeRequest {
+                identity: image.identity.clone(),
                 id_changes: id_changes.clone(),
                 launch_cpus: self.list_launch_cpus(saved),
                 group_id: find_group(member.group_id),
             };
-            send_message(link, &request, None)?;
+            send_message(link, &RestoreRequest::Resume(request), None)?;
             for number in &image.rank_numbers {
                 send_message(link, &(), number.map(|number| files.get_descriptor(number)))?;
             }

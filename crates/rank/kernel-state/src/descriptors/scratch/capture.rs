@@ -11,6 +11,7 @@ use super::content::Source;
 use super::{Content, InodeKey, Placement, ScratchFile, sharing};
 use crate::descriptors::file::{FileVersion, SavedPath, is_linked, is_path_linked};
 use crate::descriptors::locks::{self, Lock};
+use crate::descriptors::members::MappingHolder;
 use crate::descriptors::{OpenDescriptor, SharedMapping};
 use crate::error::{Context, Obstacle};
 use crate::locations::{Location, Locations};
@@ -184,7 +185,7 @@ impl<'a> ScratchTable<'a> {
         self.add_file(path, status.st_ino, Some(status), true, Source::Path(SavedPath::new(path)))
     }
 
-    pub fn add_mapping(&mut self, mapping: &SharedMapping, is_shared: bool) -> usize {
+    pub fn add_mapping(&mut self, mapping: &SharedMapping, is_shared: bool, member: Option<MappingHolder>) -> usize {
         let SharedMapping { ref range, protection, offset, inode, ref path } = *mapping;
         let status = rustix::fs::stat(path).ok().filter(|_| is_path_linked(path, inode));
         let index = match status {
@@ -194,7 +195,7 @@ impl<'a> ScratchTable<'a> {
                 inode,
                 None,
                 false,
-                Source::Mapping { start: range.start, offset },
+                Source::Mapping { start: range.start, offset, member },
             ),
             None => self.add_file(path, inode, None, false, Source::None),
         };
@@ -216,7 +217,11 @@ impl<'a> ScratchTable<'a> {
     }
 }
 
+/// A shared anonymous mapping has a file of the same kind as a memfd.
 pub fn parse_memory_file_name(path: &Path) -> Option<&Path> {
+    if path == "/dev/zero (deleted)" {
+        return Some("zero".as_ref());
+    }
     let name = path.as_os_str().as_bytes().strip_prefix(b"/memfd:")?.strip_suffix(b" (deleted)")?;
     Some(Path::new(OsStr::from_bytes(name)))
 }

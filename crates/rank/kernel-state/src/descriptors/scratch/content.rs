@@ -13,6 +13,7 @@ use rustix::fs::{OFlags, SeekFrom, seek};
 use super::capture::ListedFile;
 use super::{Content, SparseBytes};
 use crate::descriptors::file::SavedPath;
+use crate::descriptors::members::MappingHolder;
 use crate::descriptors::reopen_descriptor;
 use crate::error::{Context, Obstacle};
 use crate::ownership::borrow_descriptor;
@@ -26,6 +27,8 @@ pub enum Source {
     Mapping {
         start: usize,
         offset: u64,
+        /// `None` for the rank.
+        member: Option<MappingHolder>,
     },
     Path(SavedPath),
     Descriptor {
@@ -87,7 +90,7 @@ fn list_holes(file: impl AsFd, size_bytes: usize) -> io::Result<Vec<Range<usize>
 
 /// Returns all of a file that a program can still reach, which with `mremap` is all from `offset`
 /// on, or `None` if the file is too large. Opening `/proc/self/map_files` would need a privilege.
-fn read_through_mapping(start: usize, offset: usize) -> io::Result<Option<Vec<u8>>> {
+pub fn read_through_mapping(start: usize, offset: usize) -> io::Result<Option<Vec<u8>>> {
     let Some(max_bytes) = (MAX_CONTENT_SIZE.as_u64() as usize).checked_sub(offset) else {
         return Ok(None);
     };
@@ -137,7 +140,10 @@ impl ListedFile {
         let content = match self.source {
             Source::None => return Ok(Content::Unneeded),
             _ if size_bytes > MAX_CONTENT_SIZE.as_u64() => Ok(None),
-            Source::Mapping { start, offset } => read_through_mapping(start, offset as usize)
+            Source::Mapping { start, offset, member } => match member {
+                Some(member) => member.read_mapping(start, offset as usize),
+                None => read_through_mapping(start, offset as usize),
+            }
                 .map(|bytes| Some(SparseBytes { bytes: bytes?, holes: Vec::new() })),
             Source::Path(ref path) => path.open_directly(OFlags::RDONLY).and_then(read_file),
             Source::Descriptor { number, is_readable: true } => {

@@ -11,6 +11,7 @@ mod sharing;
 use serde::{Deserialize, Serialize};
 
 pub use self::capture::{ScratchTable, parse_memory_file_name};
+pub use self::content::read_through_mapping;
 pub use self::restore::RestoredFiles;
 pub use self::sharing::exchange_nothing;
 use super::file::{FileVersion, SavedPath};
