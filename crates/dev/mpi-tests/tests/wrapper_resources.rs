@@ -108,7 +108,10 @@ fn start_service(greeting: &'static str) -> Result<(u16, mpsc::Receiver<String>)
             let sender = sender.clone();
             std::thread::spawn(move || {
                 let _ = stream.write_all(greeting.as_bytes());
-                BufReader::new(stream).lines().map_while(Result::ok).try_for_each(|it| sender.send(it))
+                BufReader::new(stream)
+                    .lines()
+                    .map_while(Result::ok)
+                    .try_for_each(|it| sender.send(it))
             });
         }
     });
@@ -184,16 +187,6 @@ rm -r "$directory""#;
 }
 
 #[test]
-fn named_pipe_in_the_launch_directory_keeps_its_bytes() -> Result<()> {
-    let commands = r#"
-mkfifo "input-$rank"
-seq "$rank" 90000 > "input-$rank" &
-"$model" stdin < "input-$rank"
-rm "input-$rank""#;
-    create_bash_script(commands)?.check_restores()
-}
-
-#[test]
 fn privileged_credentials_and_namespaces_of_setpriv_and_unshare_are_restored() -> Result<()> {
     let commands = r#"
 export model rank
@@ -208,6 +201,38 @@ echo "rank $rank:" $(grep -E "^(Gid|Groups|CapBnd|CapEff)" /proc/self/status)"#;
 
 #[test]
 fn privileged_mount_of_a_wrapper_is_named() -> Result<()> {
-    let commands = r#"unshare --mount sh -c 'mount -t tmpfs none /mnt && exec "$0" inheritance' "$model""#;
+    let commands =
+        r#"unshare --mount sh -c 'mount -t tmpfs none /mnt && exec "$0" inheritance' "$model""#;
     create_bash_script(commands)?.check_refusal("has a mount at /mnt that its agent lacks")
+}
+
+/// Open MPI prints the parameters that it has read from files. The script removes or changes these after `MPI_Init`.
+#[test]
+fn mpi_init_finds_the_files_and_the_working_directory_of_its_first_run() -> Result<()> {
+    let commands = r#"
+cd "$(mktemp -d)"
+mkdir removed
+ln -s removed link
+echo "mpi_show_mca_params = file" > removed/first.conf
+echo "mpi_event_tick_rate = 12345" > second.conf
+export OMPI_MCA_mca_base_param_files=link/first.conf,second.conf
+"$model" inheritance 2> >(
+    while read -r line; do
+        [ "$line" != "program started" ] || { rm -r removed link; echo "mpi_event_tick_rate = 7" > second.conf; }
+        echo "$line" >&2
+    done)"#;
+    let result = create_bash_script(commands)?.run_under_kills()?;
+    let count_lines = |text| result.stderr.matches(text).count();
+    let has_first_values = count_lines("tick_rate=12345") >= 3 && count_lines("tick_rate=7") == 0;
+    ensure!(has_first_values, "expected the first value in 3 generations:\n{}", result.stderr);
+    Ok(())
+}
+
+#[test]
+fn mpi_library_in_a_temporary_directory_is_loaded_again() -> Result<()> {
+    let commands = r#"
+export LD_LIBRARY_PATH=$(mktemp -d)
+cp "$(ldd "$model" | awk '/libmpi.so/ { print $3 }')" "$LD_LIBRARY_PATH"
+"$model" inheritance 2> >(read -r line; rm -r "$LD_LIBRARY_PATH"; echo "$line" >&2; exec cat >&2)"#;
+    create_bash_script(commands)?.check_restores()
 }

@@ -43,7 +43,8 @@ pub(crate) fn serve_cut_request(information: &libc::siginfo_t, context: *mut c_v
         }
         let suspension = Suspension::begin();
         // SAFETY: `context` is that of the handler.
-        let is_busy = staging::count_calls() > unsafe { is_opening_named_pipe(context.cast()) }.into()
+        let is_busy = staging::count_calls()
+            > unsafe { is_opening_named_pipe(context.cast()) }.into()
             || interpose::is_in_locale_call()
             || interpose::is_loader_locked();
         // An error means that the cut has ended.
@@ -64,17 +65,20 @@ unsafe fn is_opening_named_pipe(context: *const libc::ucontext_t) -> bool {
     // SAFETY: the thread is about to execute that instruction, and then passes a string to the kernel.
     unsafe {
         let get_register = |index: i32| (*context).uc_mcontext.gregs[index as usize];
+        let (directory, path) = match get_register(libc::REG_RAX) {
+            libc::SYS_open => (libc::AT_FDCWD.into(), get_register(libc::REG_RDI)),
+            libc::SYS_openat => (get_register(libc::REG_RDI), get_register(libc::REG_RSI)),
+            _ => return false,
+        };
+        let mut status: libc::stat = std::mem::zeroed();
+        let arguments = [directory as usize, path as usize, &raw mut status as usize, 0];
         // The instruction has stored the address of its successor in `rcx`.
-        let is_repeated_call = get_register(libc::REG_RAX) == libc::SYS_openat
-            && get_register(libc::REG_RCX) == get_register(libc::REG_RIP) + 2
-            && *(get_register(libc::REG_RIP) as *const [u8; 2]) == SYSTEM_CALL_INSTRUCTION;
-        is_repeated_call && {
-            let [directory, path] = [libc::REG_RDI, libc::REG_RSI].map(|it| get_register(it) as usize);
-            let mut status: libc::stat = std::mem::zeroed();
-            invoke(libc::SYS_newfstatat, [directory, path, &raw mut status as usize, 0]) == 0
-                && status.st_mode & libc::S_IFMT == libc::S_IFIFO
-                && !CStr::from_ptr(path as _).to_string_lossy().contains(STAGING_MARKER)
-        }
+        get_register(libc::REG_RCX) == get_register(libc::REG_RIP) + 2
+            && *(get_register(libc::REG_RIP) as *const [u8; 2]) == SYSTEM_CALL_INSTRUCTION
+            && invoke(libc::SYS_newfstatat, arguments) == 0
+            && status.st_mode & libc::S_IFMT == libc::S_IFIFO
+            && !(CStr::from_ptr(path as _).to_bytes().windows(STAGING_MARKER.len()))
+                .any(|window| window == STAGING_MARKER.as_bytes())
     }
 }
 

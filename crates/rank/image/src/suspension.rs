@@ -301,9 +301,7 @@ fn suspend_threads(sequence: u32) -> Result<(), String> {
         running_ids.retain(|&id| suspended_threads.clone().all(|thread| thread.thread_id != id));
         let Some(&running_id) = running_ids.first() else { return Ok(()) };
         if running_ids == [get_process_id()] && crate::interpose::has_main_thread_exited() {
-            return Err(
-                "has a main thread that has exited, and was joined or held a robust mutex".into()
-            );
+            return Err("has a main thread that has exited while it held a robust mutex".into());
         }
         if MonotonicTime::now().duration_since(started_at) > SUSPENSION_TIMEOUT {
             return Err(format!(

@@ -11,6 +11,7 @@ mod error;
 mod libc_hooks;
 mod locations;
 mod member_state;
+mod mpi_inputs;
 mod ownership;
 mod pending_signals;
 mod proc_file;
@@ -37,17 +38,21 @@ pub use crate::children::{
     check_children, has_started_processes, reap_silent_child, set_inherited_children,
 };
 use crate::descriptors::OpenFiles;
-pub use crate::descriptors::{MappingTarget, MemberFiles, PrivateMapping, SSSD_CACHE_DIRECTORY, SharedMapping, serve_mapping_reads};
+pub use crate::descriptors::{
+    MappingTarget, MemberFiles, PrivateMapping, SSSD_CACHE_DIRECTORY, SharedMapping,
+    serve_mapping_reads,
+};
 use crate::error::Context;
 pub use crate::error::{Error, Obstacle};
 pub use crate::libc_hooks::invoke_and_record;
 use crate::locations::Locations;
 pub use crate::member_state::MemberState;
+pub use crate::mpi_inputs::MpiInputs;
 pub use crate::ownership::claim_number;
 use crate::pending_signals::SignalSources;
 use crate::proc_file::ProcFile;
-pub use crate::process_identity::{add_host_name, read_identity};
 use crate::process::{Confinement, ProcessAttributes};
+pub use crate::process_identity::{add_host_name, read_identity};
 use crate::process_ids::ProcessIds;
 pub use crate::process_list::{
     ProcessStatus, find_tagged_processes, has_own_tag, has_signal_handler, is_tracer,

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use respare_image_abi::patch_function_entries;
 use respare_image_abi::system_call::{get_process_id, invoke};
 
+use crate::mpi_inputs::observe_open;
 use crate::ownership::{claim_number, forget_number, reserve_closed_number, run_change};
 
 const CURRENT_DIRECTORY: usize = libc::AT_FDCWD as usize;
@@ -43,8 +44,15 @@ pub unsafe fn invoke_and_record(number: c_long, arguments: [usize; 6]) -> isize 
     };
     let is_duplication = matches!(arguments[1] as i32, libc::F_DUPFD | libc::F_DUPFD_CLOEXEC);
     match number {
+        libc::SYS_openat if is_rank() => {
+            let result = create_descriptor();
+            if result >= 0 && arguments[2] as i32 & libc::O_ACCMODE == libc::O_RDONLY {
+                // SAFETY: the kernel has read the string.
+                observe_open(unsafe { CStr::from_ptr(arguments[1] as _) }, result as RawFd);
+            }
+            result
+        }
         libc::SYS_open
-        | libc::SYS_openat
         | libc::SYS_creat
         | libc::SYS_socket
         | libc::SYS_dup

@@ -80,7 +80,9 @@ pub fn read_identity(process_id: i32, agent_id: i32) -> Result<ProcessIdentity, 
         // Only a privileged program can have made these changes.
         if group_ids.is_some() || supplementary_group_ids.is_some() {
             return Err(refuse_attribute("Gid"));
-        } else if let Some((name, _)) = RESTORED_NAMESPACES.iter().find(|it| namespace_flags & it.1 != 0) {
+        } else if let Some((name, _)) =
+            RESTORED_NAMESPACES.iter().find(|it| namespace_flags & it.1 != 0)
+        {
             return Err(refuse_attribute(name));
         }
     } else if namespace_flags & libc::CLONE_NEWNS != 0 {

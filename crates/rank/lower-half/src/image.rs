@@ -1,5 +1,6 @@
 //! Saves an image at a cut, and restores one.
 
+use std::ffi::c_int;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -8,12 +9,12 @@ use std::time::Duration;
 use respare_coding::update_placement;
 use respare_image_abi::{CpuSet, IdChanges, SuspendedProcess};
 use respare_kernel_state::{
-    FileUses, KernelState, Obstacle, ProcessAudit, Ranks, check_children, skip_capture,
+    FileUses, KernelState, MpiInputs, Obstacle, ProcessAudit, Ranks, check_children, skip_capture,
 };
 use respare_output_client::OutputClient;
 use respare_rank_ipc::{
-    ImageTrailer, LaunchRecord, MappingCache, MonotonicTime, RankMessage, SnapshotSize,
-    SupervisorMessage, choose_copy_thread_count,
+    ImageTrailer, LaunchRecord, MappingCache, MonotonicTime, MpiContext, MpiLaunch, RankMessage,
+    SnapshotSize, SupervisorMessage, choose_copy_thread_count,
 };
 use respare_types::Step;
 use serde::{Deserialize, Serialize};
@@ -22,10 +23,11 @@ use crate::agent_link::{
     AgentLink, Received, fail_generation, fail_restore, fail_unsupported, require_success,
 };
 use crate::collectives::Collectives;
+use crate::host_variables::{find_host_variables, update_host_variables};
 use crate::image_bytes::ImageBytes;
 use crate::memory::{
     AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, PageReserve, capture_memory,
-    find_held_path,
+    find_held_path, is_scratch_file, list_lower_files,
 };
 use crate::mpi::{MpiLibrary, apply_environment_changes};
 use crate::tree::{ProcessTree, SavedTree, SuspendedTree};
@@ -36,8 +38,9 @@ pub(crate) const STAGE_OUTPUT: &str = "stage the program's output";
 
 /// The `process` of an [`ImageTrailer`].
 #[derive(Serialize, Deserialize)]
-struct ProcessDescription<Space> {
+struct ProcessDescription<Space, Inputs> {
     space: Space,
+    mpi_inputs: Inputs,
     kernel_state: KernelState,
     resume_address: usize,
     tree: SavedTree,
@@ -55,9 +58,33 @@ pub(crate) struct Imager {
     pub tree: ProcessTree,
     /// `None` unless MPI is initialized and not finalized.
     pub mpi: Option<MpiLibrary>,
+    pub mpi_inputs: MpiInputs,
 }
 
 impl Imager {
+    /// Runs the first `MPI_Init`, and records what a later one needs. Returns the provided thread level.
+    pub fn initialize_mpi(&mut self, launch: &MpiLaunch, output: &OutputClient) -> c_int {
+        apply_environment_changes(launch);
+        let host_variables = find_host_variables(self.tree.get_launch_variables());
+        let working_directory = std::env::current_dir().unwrap_or_default().into();
+        let temporary_paths = require_success(STAGE_OUTPUT, output.list_temporary_paths());
+        let initialize =
+            || self.audit.run_mpi_initialization(|| MpiLibrary::start(launch, self.link));
+        let (library, inputs) = MpiInputs::record(&temporary_paths, initialize, |mut paths| {
+            paths.extend(require_success("list its libraries", list_lower_files()));
+            paths.retain(|path| is_scratch_file(path));
+            paths
+        });
+        let library = library.map_err(|error| error.to_string()).flatten();
+        let library = library.unwrap_or_else(|cause| fail_unsupported(&cause));
+        *self.launch.mpi_context =
+            MpiContext { working_directory, host_variables, has_inputs: !inputs.is_empty() };
+        self.launch.mpi = Some(launch.clone());
+        self.mpi = Some(library);
+        self.mpi_inputs = inputs;
+        library.thread_level
+    }
+
     /// Takes this rank's part in a cut. Returns whether the program should stop.
     pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) {
         // The members continue when the rank does.
@@ -136,9 +163,14 @@ impl Imager {
             .map_err(create_refusal)?;
         let temporary_paths = &require_success(STAGE_OUTPUT, output.list_temporary_paths());
         let is_shared_in_tree = |inode| members.files.has_mapping(inode);
-        let mut memory = capture_memory(&mut self.catalog, temporary_paths, output.list_mappings(), is_shared_in_tree)
-            .inspect_err(|_| self.skip_image())
-            .map_err(|obstacle| RankMessage::CutRefused { obstacle, is_transient: false })?;
+        let mut memory = capture_memory(
+            &mut self.catalog,
+            temporary_paths,
+            output.list_mappings(),
+            is_shared_in_tree,
+        )
+        .inspect_err(|_| self.skip_image())
+        .map_err(|obstacle| RankMessage::CutRefused { obstacle, is_transient: false })?;
         let files = FileUses {
             mappings: &memory.shared_mappings,
             private_mappings: &memory.private_mappings,
@@ -151,8 +183,13 @@ impl Imager {
         memory.space.extents.clone_from(&self.placement);
         report_referenced_files(self.link, &memory.space, &kernel_state);
         let resume_address = process.resume as usize;
-        let description =
-            ProcessDescription { space: &memory.space, kernel_state, resume_address, tree };
+        let description = ProcessDescription {
+            space: &memory.space,
+            mpi_inputs: &self.mpi_inputs,
+            kernel_state,
+            resume_address,
+            tree,
+        };
         let process = postcard::to_stdvec(&description).expect("a description is serializable");
         let trailer = ImageTrailer { launch: self.launch.clone(), process }.encode();
         Ok((memory, trailer, members))
@@ -183,6 +220,7 @@ impl Imager {
         };
         self.launch = launch;
         self.launch.mpi.as_ref().inspect(|launch| apply_environment_changes(launch));
+        update_host_variables(&self.launch.mpi_context.host_variables);
         // SAFETY: the caller's obligation is the same.
         let restorer = unsafe { MemoryRestorer::new(output.list_mappings()) }
             .unwrap_or_else(|error| fail_restore(&format!("cannot clear its memory: {error}")));
@@ -198,13 +236,24 @@ impl Imager {
             require_members(tree.restore_memory(&description.tree));
             description
         };
+        let mut start_mpi = || {
+            // A directory that the job has since removed or renamed holds nothing for MPI.
+            let _ = std::env::set_current_dir(&launch.mpi_context.working_directory);
+            let library =
+                launch.mpi.as_ref().map(|launch| MpiLibrary::start(launch, link)).transpose();
+            *mpi = library.unwrap_or_else(|cause| fail_unsupported(&cause));
+        };
         let description = audit.run_mpi_initialization(|| {
+            if launch.mpi_context.has_inputs {
+                let description = restore_memory();
+                let result = description.mpi_inputs.provide(start_mpi);
+                result.unwrap_or_else(|error| fail_restore(&error.to_string()));
+                return description;
+            }
             thread::scope(|scope| {
                 let memory_thread = thread::Builder::new().spawn_scoped(scope, &mut restore_memory);
                 let memory_thread = require_success("create a thread", memory_thread);
-                let library =
-                    launch.mpi.as_ref().map(|launch| MpiLibrary::start(launch, link)).transpose();
-                *mpi = library.unwrap_or_else(|cause| fail_unsupported(&cause));
+                start_mpi();
                 memory_thread.join().expect("a panic aborts the process")
             })
         });
@@ -221,9 +270,11 @@ impl Imager {
         for loss in description.kernel_state.list_losses() {
             eprintln!("respare: warning: this restored rank {loss}");
         }
-        let result = self.audit.restore(&description.kernel_state, ranks.as_deref(), &|index, target, file| {
-            self.tree.map_in_member(index, target, file)
-        });
+        let result = self.audit.restore(
+            &description.kernel_state,
+            ranks.as_deref(),
+            &|index, target, file| self.tree.map_in_member(index, target, file),
+        );
         let mut id_changes = result.unwrap_or_else(|error| fail_restore(&error.to_string()));
         require_members(self.tree.restore_kernel_state(&description.tree, &mut id_changes));
         require_success(STAGE_OUTPUT, output.finish_cut());
@@ -231,6 +282,7 @@ impl Imager {
         ranks.inspect(|ranks| ranks.wait_for_ranks());
         require_members(self.tree.resume_members());
         self.placement = description.space.extents;
+        self.mpi_inputs = description.mpi_inputs;
         (description.resume_address, id_changes, self.tree.get_launch_cpus(&description.tree))
     }
 }
@@ -259,7 +311,7 @@ fn receive_memory(
     restorer: &MemoryRestorer,
     catalog: &FileCatalog,
     buffers: &mut MappingCache,
-) -> ProcessDescription<AddressSpace> {
+) -> ProcessDescription<AddressSpace, MpiInputs> {
     loop {
         let reserve =
             PageReserve::allocate(link.expected_bytes, || !link.wait_for_message(Duration::ZERO));
@@ -268,7 +320,7 @@ fn receive_memory(
         };
         let image = require_success("map a buffer", buffers.map_snapshot(&source, &file));
         if let Ok((trailer, packing)) = ImageTrailer::read_with_packing(&image) {
-            let description: ProcessDescription<AddressSpace> =
+            let description: ProcessDescription<AddressSpace, MpiInputs> =
                 postcard::from_bytes(&trailer.process).expect("a verified trailer is well formed");
             let space = &description.space;
             restorer

@@ -7,6 +7,7 @@ mod agent_link;
 mod collectives;
 mod confinement;
 mod finalization;
+mod host_variables;
 mod image;
 mod image_bytes;
 mod memory;

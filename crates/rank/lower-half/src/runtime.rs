@@ -23,7 +23,6 @@ use respare_types::Step;
 use crate::agent_link::{AgentLink, fail_restore, fail_unsupported, require_success};
 use crate::image::{Imager, STAGE_OUTPUT};
 use crate::memory::FileCatalog;
-use crate::mpi::MpiLibrary;
 use crate::tree::ProcessTree;
 use crate::{confinement, mpi, thread_pointers, tree};
 
@@ -107,6 +106,7 @@ fn join_agent(handshake: &Handshake<'_>, catalog: FileCatalog, links: &[RawFd]) 
             launch,
             tree,
             mpi: None,
+            mpi_inputs: Default::default(),
         }),
         output: Mutex::new(output),
         output_path: Mutex::default(),
@@ -166,12 +166,7 @@ impl LowerHalf for Runtime {
     }
 
     fn initialize_mpi(&self, launch: &MpiLaunch) -> c_int {
-        let mut imager = lock_state(&self.imager);
-        mpi::apply_environment_changes(launch);
-        let library = imager.audit.run_mpi_initialization(|| MpiLibrary::start(launch, self.link));
-        let library = require_audit(library).unwrap_or_else(|cause| fail_unsupported(&cause));
-        (imager.launch.mpi, imager.mpi) = (Some(launch.clone()), Some(library));
-        library.thread_level
+        lock_state(&self.imager).initialize_mpi(launch, &lock_state(&self.output))
     }
 
     unsafe fn restore_image(&self) -> ! {

@@ -3,7 +3,7 @@
 //! An image is the saved pages, an [`ImageTrailer`], and the length of that trailer as 8 bytes. The
 //! pages come first, so that their offsets do not depend on the trailer's length.
 
-use std::ffi::CString;
+use std::ffi::{CString, OsString};
 
 use respare_coding::{ChecksumMismatch, PackingIndex, SnapshotView};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,35 @@ pub struct LaunchRecord {
     pub tree: Box<TreeLaunch>,
     /// `None` unless MPI is initialized.
     pub mpi: Option<MpiLaunch>,
+    pub mpi_context: Box<MpiContext>,
+}
+
+/// What the first `MPI_Init` had besides its [`MpiLaunch`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MpiContext {
+    pub working_directory: OsString,
+    pub host_variables: Vec<HostVariable>,
+    /// Whether it needs temporary files that the image holds, and so has to wait for that.
+    pub has_inputs: bool,
+}
+
+/// A variable that holds `first_value`, the `property` of the rank's first host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostVariable {
+    pub name: String,
+    pub property: HostProperty,
+    pub first_value: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostProperty {
+    Name,
+    /// The name without its domain.
+    ShortName,
+    Address {
+        interface: String,
+        is_ipv6: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +109,7 @@ mod tests {
     fn trailer_is_read_only_if_its_segments_are_intact() {
         let process = vec![7; SEGMENT_BYTES];
         let tree = TreeLaunch { has_members: true, ..Default::default() };
-        let launch = LaunchRecord { tree: tree.into(), mpi: None };
+        let launch = LaunchRecord { tree: tree.into(), ..Default::default() };
         let mut image = vec![1; SEGMENT_BYTES + 100];
         image.extend(ImageTrailer { launch: launch.clone(), process: process.clone() }.encode());
         let checksums = compute_segment_checksums(&image);

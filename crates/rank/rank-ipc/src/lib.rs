@@ -28,7 +28,7 @@ pub use abort_state::AbortState;
 pub use connection::{AgentAddress, AgentConnection};
 pub use control_block::{ControlBlock, NO_LIMIT, SharedControlBlock};
 pub use file_digest::FileDigest;
-pub use image::{ImageTrailer, LaunchRecord, MpiLaunch};
+pub use image::{HostProperty, HostVariable, ImageTrailer, LaunchRecord, MpiContext, MpiLaunch};
 pub use image_functions::ImageFunctions;
 pub use late_cut::{CollectiveId, FORCED_CUT_MARKER, GUARD_COUNT, LateCutState};
 pub use lease::Lease;

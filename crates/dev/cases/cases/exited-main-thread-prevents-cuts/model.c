@@ -5,6 +5,7 @@
 
 static FILE *log_file;
 static int step;
+static pthread_t main_thread;
 
 static void run_steps(int end_step) {
     for (; step < end_step; step++) {
@@ -14,6 +15,8 @@ static void run_steps(int end_step) {
 }
 
 static void *finish_model(void *argument) {
+    void *result = NULL;
+    if (is_variant("joined_exit")) REQUIRE(pthread_join(main_thread, &result) == 0 && result == &step);
     run_steps(STEP_COUNT);
     exit(finalize_model());
     return argument;
@@ -25,8 +28,9 @@ int main(int argc, char **argv) {
     snprintf(path, sizeof path, "log-%d", rank);
     REQUIRE(log_file = fopen(path, "w"));
     run_steps(STEP_COUNT / 2);
+    main_thread = pthread_self();
     pthread_t thread;
     REQUIRE(pthread_create(&thread, NULL, finish_model, NULL) == 0);
-    if (is_variant("exit")) pthread_exit(NULL);
+    if (!is_variant("join")) pthread_exit(&step);
     return pthread_join(thread, NULL);
 }

@@ -104,10 +104,11 @@ interpose! {
         version "GLIBC_2.3.3" = |next| set_timer(flags, new, |new| next(timer, flags, new, old));
 
     fn pthread_clockjoin_np(
-        thread: usize, result: *mut c_void, clock: clockid_t, deadline: *const timespec,
+        thread: usize, result: *mut usize, clock: clockid_t, deadline: *const timespec,
     ) -> c_int = |next| {
-        let wait = |deadline| next(super::main_thread::record_join(thread), result, clock, deadline);
-        wait_until(clock, deadline, wait, |error| error == libc::ETIMEDOUT)
+        let wait = |deadline| next(thread, result, clock, deadline);
+        let join = || wait_until(clock, deadline, wait, |error| error == libc::ETIMEDOUT);
+        super::main_thread::join_until(thread, result, clock, deadline, join)
     };
 
     fn pthread_rwlock_clockrdlock(lock: usize, clock: clockid_t, deadline: *const timespec) -> c_int

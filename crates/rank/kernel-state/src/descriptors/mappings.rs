@@ -197,7 +197,11 @@ impl SavedMapping {
     }
 
     /// Replaces the memory that reserves the addresses.
-    pub fn restore(&self, scratch_files: &RestoredFiles<'_>, map_in_member: &MapInMember<'_>) -> Result<(), Error> {
+    pub fn restore(
+        &self,
+        scratch_files: &RestoredFiles<'_>,
+        map_in_member: &MapInMember<'_>,
+    ) -> Result<(), Error> {
         let map_file = |file: OwnedFd| match (&self.private_pages, self.member_index) {
             (Some(private_pages), _) => self.map_privately(&file, private_pages),
             (None, Some(index)) => map_in_member(index, &self.target, file.as_fd()),

@@ -29,7 +29,10 @@ impl MemberDevice {
         let first = group[0];
         group.iter().all(|it| it.is_of_member()).then(|| Self {
             path: SavedPath::new(&first.path),
-            terminal_time: first.path.starts_with("/dev/pts").then(|| get_change_time(&first.status)),
+            terminal_time: first
+                .path
+                .starts_with("/dev/pts")
+                .then(|| get_change_time(&first.status)),
             holder: first.holder.clone().unwrap_or_default(),
         })
     }

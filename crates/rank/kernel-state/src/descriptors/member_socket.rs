@@ -69,9 +69,12 @@ impl SavedAddress {
 
     fn bind_socket(&self, socket: &OwnedFd) -> io::Result<()> {
         if let Some(path) = self.find_path() {
-            // The previous generation has left the file.
-            if path.symlink_metadata().is_ok_and(|entry| entry.file_type().is_socket()) {
+            // Only `bind` can create a file that leads to the socket.
+            if let Some(file) = path.symlink_metadata().ok().filter(|it| it.file_type().is_socket())
+            {
                 std::fs::remove_file(path)?;
+                rustix::net::bind(socket, &self.convert())?;
+                return std::fs::set_permissions(path, file.permissions());
             }
         } else if SocketAddr::try_from(self.convert()).is_ok() {
             sockopt::set_socket_reuseaddr(socket, true)?;
@@ -185,9 +188,10 @@ impl MemberSocket {
             return Err(socket.refuse("a socket with a connection that it has yet to accept"));
         }
         let address = SavedAddress::new(&rustix::net::getsockname(socket).context(action)?);
-        if address.find_path().is_some_and(|path| {
-            context.locations.classify_path(path) != Location::NodeLocal
-        }) {
+        if address
+            .find_path()
+            .is_some_and(|path| context.locations.classify_path(path) != Location::NodeLocal)
+        {
             return Err(socket.refuse("a socket whose file is in no temporary directory"));
         }
         let is_set = |&option: &i32| read_option(socket, option).is_ok_and(|value| value != 0);
@@ -215,8 +219,10 @@ impl MemberSocket {
             return Err(socket.refuse("a connection that can be the source of the rank's pipe"));
         }
         let is_accepted = |listener: &OpenDescriptor| {
-            let read_port = |it| Some(SocketAddr::try_from(rustix::net::getsockname(it).ok()?).ok()?.port());
-            sockopt::socket_acceptconn(listener) == Ok(true) && read_port(listener) == read_port(socket)
+            let read_port =
+                |it| Some(SocketAddr::try_from(rustix::net::getsockname(it).ok()?).ok()?.port());
+            sockopt::socket_acceptconn(listener) == Ok(true)
+                && read_port(listener) == read_port(socket)
         };
         Ok(match SocketAddr::try_from(peer) {
             Ok(peer)
@@ -236,7 +242,9 @@ impl MemberSocket {
             Self::Sender { peer } => Some(format!(
                 "has a wrapper or background process whose connection to {peer} is replaced by a new one"
             )),
-            Self::Reset { holder } => holder.as_ref().map(|it| format!("{it}, a connection that is reset")),
+            Self::Reset { holder } => {
+                holder.as_ref().map(|it| format!("{it}, a connection that is reset"))
+            }
         }
     }
 

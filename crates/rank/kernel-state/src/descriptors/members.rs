@@ -144,7 +144,10 @@ pub struct MemberFiles {
 impl MemberFiles {
     /// Takes over the `numbers` that a restore has given the rank.
     pub fn from_restored(numbers: impl Iterator<Item = RawFd>) -> Self {
-        Self { holders: numbers.map(|number| (number, String::new())).collect(), mappings: Vec::new() }
+        Self {
+            holders: numbers.map(|number| (number, String::new())).collect(),
+            mappings: Vec::new(),
+        }
     }
 
     /// Call it before the rank receives descriptors of `file_ids`. Closing one would release its locks.

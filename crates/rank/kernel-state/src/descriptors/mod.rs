@@ -38,6 +38,7 @@ use rustix::fs::{FileType, OFlags, SeekFrom, Stat, fcntl_getfl, fcntl_setfl};
 use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
 
+pub use self::file::SavedPath;
 use self::locks::Lock;
 pub use self::mappings::{MappingTarget, PrivateMapping, SharedMapping};
 pub use self::members::{MemberDescriptor, MemberFiles, serve_mapping_reads};
@@ -159,14 +160,16 @@ impl CaptureContext<'_> {
         let pipes = || self.descriptors.iter().filter(|it| it.get_type() == FileType::Fifo);
         pipes().filter(|reader| !reader.is_of_member() && reader.is_readable()).any(|reader| {
             pipes().any(|writer| {
-                writer.is_of_member() && writer.is_writable() && writer.get_inode() == reader.get_inode()
+                writer.is_of_member()
+                    && writer.is_writable()
+                    && writer.get_inode() == reader.get_inode()
             })
         })
     }
 }
 
 /// Opens a new description of the object of `descriptor`.
-fn reopen_descriptor(descriptor: impl AsFd, flags: OFlags) -> io::Result<OwnedFd> {
+pub fn reopen_descriptor(descriptor: impl AsFd, flags: OFlags) -> io::Result<OwnedFd> {
     let path = format!("/proc/self/fd/{}", descriptor.as_fd().as_raw_fd());
     open_directly(path.as_ref(), flags)
 }

@@ -133,7 +133,8 @@ impl OpenFiles {
             objects.push((object, descriptions));
         }
         let mut mappings = Vec::new();
-        let member_mappings = files.member_files.mappings.iter().map(|(holder, it)| (Some(*holder), it));
+        let member_mappings =
+            files.member_files.mappings.iter().map(|(holder, it)| (Some(*holder), it));
         for (member, mapping) in files.mappings.iter().map(|it| (None, it)).chain(member_mappings) {
             let mapping = correct_shared_mapping(mapping).context("find a mapped file")?;
             mappings.push(SavedMapping::capture(&mapping, member, &context, &mut table)?);
@@ -204,7 +205,9 @@ impl OpenFiles {
             restore_object(object, descriptions, &inherited, &scratch_files, locations)
                 .context(format_args!("restore descriptor {number}"))?;
         }
-        self.mappings.iter().try_for_each(|mapping| mapping.restore(&scratch_files, map_in_member))?;
+        self.mappings
+            .iter()
+            .try_for_each(|mapping| mapping.restore(&scratch_files, map_in_member))?;
         ranks.wait_for_ranks();
         let mut inode_changes = scratch_files.finish()?;
         inode_changes

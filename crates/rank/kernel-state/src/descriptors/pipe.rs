@@ -90,12 +90,18 @@ pub struct NamedPipe {
 
 impl NamedPipe {
     /// `group` has one inode.
-    pub fn capture(group: &[&OpenDescriptor], context: &CaptureContext<'_>) -> Result<Self, Obstacle> {
+    pub fn capture(
+        group: &[&OpenDescriptor],
+        context: &CaptureContext<'_>,
+    ) -> Result<Self, Obstacle> {
         let first = group[0];
         let has_end = |is_readable: bool| {
-            group.iter().any(|end| (end.is_readable(), end.is_writable()) == (is_readable, !is_readable))
+            group
+                .iter()
+                .any(|end| (end.is_readable(), end.is_writable()) == (is_readable, !is_readable))
         };
-        let has_lost_end = !poll_events(first, PollFlags::empty()).context("inspect a pipe")?.is_empty();
+        let has_lost_end =
+            !poll_events(first, PollFlags::empty()).context("inspect a pipe")?.is_empty();
         let is_private = context.temporary_paths.contains(&first.path)
             || has_end(true) && has_end(false)
             || has_lost_end;
@@ -104,7 +110,10 @@ impl NamedPipe {
             Some(Ok(pipe)) => Some(pipe),
             Some(Err(obstacle)) if is_rank_end => return Err(obstacle),
             _ if is_rank_end => return Err(first.refuse("a named pipe to another process")),
-            _ if group.iter().any(|end| end.is_readable() && rustix::io::ioctl_fionread(end) != Ok(0)) => {
+            _ if group
+                .iter()
+                .any(|end| end.is_readable() && rustix::io::ioctl_fionread(end) != Ok(0)) =>
+            {
                 return Err(first.refuse("a named pipe with unread bytes of another process"));
             }
             _ if context.is_rank_fed_by_member() && has_end(true) => {
@@ -128,7 +137,8 @@ impl NamedPipe {
             return Err(self.path.add_to_error(io::Error::other("it is no longer a named pipe")));
         }
         let Some(pipe) = &self.pipe else {
-            return Pipe { capacity_bytes: 0, content: Vec::new() }.install(both_ends, descriptions);
+            return Pipe { capacity_bytes: 0, content: Vec::new() }
+                .install(both_ends, descriptions);
         };
         // A paused process of the previous generation keeps the bytes in the pipe.
         while rustix::io::read(&both_ends, &mut [0; 4096]).is_ok() {}

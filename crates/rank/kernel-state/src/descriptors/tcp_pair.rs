@@ -18,7 +18,8 @@ const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Returns the addresses of a connected TCP socket and of its peer.
 fn read_addresses(socket: &OpenDescriptor) -> Option<[SocketAddr; 2]> {
-    let addresses = [rustix::net::getsockname(socket).ok()?, rustix::net::getpeername(socket).ok()??];
+    let addresses =
+        [rustix::net::getsockname(socket).ok()?, rustix::net::getpeername(socket).ok()??];
     let [own, peer] = addresses.map(|address| {
         let address = SocketAddr::try_from(address).ok()?;
         Some(SocketAddr::new(address.ip().to_canonical(), address.port()))

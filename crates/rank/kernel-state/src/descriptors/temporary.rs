@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::env;
 use std::ffi::CString;
 use std::fs::{self, Permissions};
-use std::os::unix::ffi::OsStrExt;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt, symlink};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use respare_image_abi::{FileId, InodeChange};
@@ -32,7 +32,8 @@ enum Content {
     SymbolicLink(SavedPath),
     /// It is among the scratch files.
     File,
-    NamedPipe {
+    /// A FIFO, or the file of a socket. `mode` includes that type.
+    Special {
         mode: u32,
     },
 }
@@ -117,7 +118,7 @@ pub fn remove_outdated_entries(entries: &[TemporaryEntry]) -> Result<(), Error> 
         match rustix::fs::lstat(path).map(|status| FileType::from_raw_mode(status.st_mode)) {
             Ok(FileType::Symlink) => remove_link(path).context(entry.describe_action())?,
             // A paused process of the previous generation can hold it.
-            Ok(FileType::Fifo) if matches!(entry.content, Content::NamedPipe { .. }) => {
+            Ok(FileType::Fifo) if matches!(entry.content, Content::Special { .. }) => {
                 remove_link(path).context(entry.describe_action())?;
             }
             // A repeated wrapper script can have made a directory read-only.
@@ -205,7 +206,7 @@ fn capture_content(
             scratch_table.add_name(path, status);
             Ok(Content::File)
         }
-        FileType::Fifo => Ok(Content::NamedPipe { mode: status.st_mode & 0o7777 }),
+        FileType::Fifo | FileType::Socket => Ok(Content::Special { mode: status.st_mode }),
         _ => Err(Obstacle::transient(format!("has created the special file {}", path.display()))),
     }
 }
@@ -244,15 +245,15 @@ fn replace_with_directory(path: &Path) -> io::Result<()> {
 }
 
 /// Another rank can do the same meanwhile.
-fn create_named_pipe(path: &Path, mode: u32) -> io::Result<()> {
-    if path.symlink_metadata().is_ok_and(|entry| !entry.file_type().is_fifo()) {
+fn create_special_file(path: &Path, mode: u32) -> io::Result<()> {
+    if path.symlink_metadata().is_ok_and(|entry| (entry.mode() ^ mode) & libc::S_IFMT != 0) {
         remove_entry(path)?;
     }
     let name = CString::new(path.as_os_str().as_bytes())?;
     // SAFETY: `name` is a string.
-    match check_result(unsafe { libc::mkfifo(name.as_ptr(), mode) }) {
+    match check_result(unsafe { libc::mknod(name.as_ptr(), mode, 0) }) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-        _ => fs::set_permissions(path, Permissions::from_mode(mode)),
+        _ => fs::set_permissions(path, Permissions::from_mode(mode & 0o7777)),
     }
 }
 
@@ -270,7 +271,7 @@ impl TemporaryEntry {
                 fs::set_permissions(path, Permissions::from_mode(mode | OWNER_PERMISSIONS))
             }),
             Content::SymbolicLink(target) => replace_with_link(path, target.as_path()),
-            Content::NamedPipe { mode } => create_named_pipe(path, *mode),
+            Content::Special { mode } => create_special_file(path, *mode),
             Content::File => {
                 if path.symlink_metadata().is_ok_and(|entry| entry.is_dir()) {
                     // Another rank can be first. If the directory remains, the file's restore fails.

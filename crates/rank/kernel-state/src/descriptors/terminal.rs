@@ -58,7 +58,11 @@ pub fn find_master<'a>(
 }
 
 /// Returns `settings` as `request` has left them.
-fn transfer_settings(end: impl AsFd, request: libc::Ioctl, mut settings: Settings) -> io::Result<Settings> {
+fn transfer_settings(
+    end: impl AsFd,
+    request: libc::Ioctl,
+    mut settings: Settings,
+) -> io::Result<Settings> {
     // SAFETY: the callers' requests access only `settings`.
     let result = unsafe { libc::ioctl(end.as_fd().as_raw_fd(), request, &mut settings) };
     check_result(result).map(|_| settings)

@@ -121,7 +121,7 @@ pub(crate) fn find_held_path(path: &Path) -> Option<PathBuf> {
 }
 
 /// Returns whether any rank of this host has changed the temporary file `path`.
-fn is_scratch_file(path: &Path) -> bool {
+pub(crate) fn is_scratch_file(path: &Path) -> bool {
     let operation = Operation::FindScratchFile { path: path.as_os_str().as_bytes().into() };
     let call_agent = || Agent::from_environment()?.call(operation);
     !path.starts_with("/usr/lib") && matches!(call_agent(), Ok(Reply::Path(_)))

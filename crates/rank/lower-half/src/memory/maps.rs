@@ -4,10 +4,10 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::{check_result, invoke};
+use respare_image_abi::{PAGE_BYTES, WINDOW};
 pub(super) use respare_output_client::maps::{MapsEntry, iterate_entries};
 
 const PAGE_IS_PRESENT_OR_SWAPPED: u64 = 3 << 62;
@@ -21,6 +21,15 @@ const PAGES_PER_READ: usize = 8192;
 pub(super) fn read_proc_file(name: &str) -> io::Result<Vec<u8>> {
     let mut text = Vec::with_capacity(1 << 16);
     File::open(Path::new("/proc/self").join(name))?.read_to_end(&mut text).map(|_| text)
+}
+
+/// Returns the files that the lower half has mapped privately, such as its libraries.
+pub(crate) fn list_lower_files() -> io::Result<Vec<PathBuf>> {
+    let maps = read_proc_file("maps")?;
+    let entries = iterate_entries(&maps).filter(|entry| {
+        WINDOW.contains(&entry.range.start) && entry.name.starts_with(b"/") && !entry.is_shared
+    });
+    Ok(entries.map(|entry| entry.get_path().into()).collect())
 }
 
 /// The content of `/proc/self/smaps`, for which the kernel walks all page tables.

@@ -13,7 +13,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use capture::{CapturedMemory, capture_memory};
-pub(crate) use mapped_file::{FileCatalog, find_held_path};
+pub(crate) use mapped_file::{FileCatalog, find_held_path, is_scratch_file};
+pub(crate) use maps::list_lower_files;
 pub(crate) use page_reserve::PageReserve;
 pub(crate) use restore::MemoryRestorer;
 

@@ -3,8 +3,8 @@
 use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
 
-use respare_image_abi::system_call::get_process_id;
 use respare_image_abi::find_application_id;
+use respare_image_abi::system_call::get_process_id;
 use respare_kernel_state::{MemberFiles, Obstacle, ProcessStatus, add_host_name, read_identity};
 use respare_rank_ipc::process_tree::{LaunchSettings, receive_message, send_message};
 

@@ -18,7 +18,10 @@ use std::os::unix::net::UnixStream;
 use respare_image_abi::system_call::{get_process_id, read_limit};
 use respare_image_abi::variables::{is_source_variable, list_environment_changes};
 use respare_image_abi::{CpuSet, FileId, IdChanges, ProcessIdChange};
-use respare_kernel_state::{MappingTarget, Obstacle, ProcessStatus, SharedMapping, add_host_name, has_own_tag, has_started_processes, read_identity};
+use respare_kernel_state::{
+    MappingTarget, Obstacle, ProcessStatus, SharedMapping, add_host_name, has_own_tag,
+    has_started_processes, read_identity,
+};
 use respare_rank_ipc::process_identity::ProcessIdentity;
 use respare_rank_ipc::process_tree::{LaunchSettings, ProcessLaunch, TreeLaunch};
 use serde::{Deserialize, Serialize};
@@ -184,7 +187,8 @@ impl ProcessTree {
         let read_limits = |resource| Some((resource, read_limit(0, resource).ok()?));
         self.has_members = get_process_id() != self.settings.process_id || has_started_processes();
         // Each cut reports an obstacle.
-        let mut rank_identity = read_identity(get_process_id(), self.settings.agent_id).unwrap_or_default();
+        let mut rank_identity =
+            read_identity(get_process_id(), self.settings.agent_id).unwrap_or_default();
         add_host_name(&mut rank_identity, &read_host_name(), &self.settings.host_name);
         TreeLaunch {
             rank_identity,
@@ -195,6 +199,10 @@ impl ProcessTree {
             source_variables,
             limits: LAUNCH_RESOURCES.into_iter().filter_map(read_limits).collect(),
         }
+    }
+
+    pub fn get_launch_variables(&self) -> &[CString] {
+        &self.settings.variables
     }
 
     /// Returns `Restoration::launch_cpus`.

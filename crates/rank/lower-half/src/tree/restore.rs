@@ -10,7 +10,8 @@ use respare_kernel_state::{MappingTarget, MemberFiles, reap_silent_child, set_in
 use respare_rank_ipc::process_tree::{CreationRequest, receive_message, send_message};
 
 use super::{
-    EXITED_ID, MemberImage, Parent, ProcessTree, RestoreRequest, ResumeRequest, SavedMember, SavedTree, join_group,
+    EXITED_ID, MemberImage, Parent, ProcessTree, RestoreRequest, ResumeRequest, SavedMember,
+    SavedTree, join_group,
 };
 
 fn create_member(creator: &UnixStream, member: &SavedMember) -> io::Result<(i32, UnixStream)> {
@@ -115,7 +116,12 @@ impl ProcessTree {
     }
 
     /// `index` counts the members that have an image.
-    pub fn map_in_member(&self, index: usize, target: &MappingTarget, file: BorrowedFd<'_>) -> io::Result<()> {
+    pub fn map_in_member(
+        &self,
+        index: usize,
+        target: &MappingTarget,
+        file: BorrowedFd<'_>,
+    ) -> io::Result<()> {
         send_message(&self.links[index], &RestoreRequest::MapFile(target.clone()), Some(file))?;
         receive_message::<()>(&self.links[index]).map(drop)
     }

@@ -185,7 +185,12 @@ impl<'a> ScratchTable<'a> {
         self.add_file(path, status.st_ino, Some(status), true, Source::Path(SavedPath::new(path)))
     }
 
-    pub fn add_mapping(&mut self, mapping: &SharedMapping, is_shared: bool, member: Option<MappingHolder>) -> usize {
+    pub fn add_mapping(
+        &mut self,
+        mapping: &SharedMapping,
+        is_shared: bool,
+        member: Option<MappingHolder>,
+    ) -> usize {
         let SharedMapping { ref range, protection, offset, inode, ref path } = *mapping;
         let status = rustix::fs::stat(path).ok().filter(|_| is_path_linked(path, inode));
         let index = match status {

@@ -144,7 +144,7 @@ impl ListedFile {
                 Some(member) => member.read_mapping(start, offset as usize),
                 None => read_through_mapping(start, offset as usize),
             }
-                .map(|bytes| Some(SparseBytes { bytes: bytes?, holes: Vec::new() })),
+            .map(|bytes| Some(SparseBytes { bytes: bytes?, holes: Vec::new() })),
             Source::Path(ref path) => path.open_directly(OFlags::RDONLY).and_then(read_file),
             Source::Descriptor { number, is_readable: true } => {
                 read_sparse_bytes(borrow_descriptor(number), size_bytes as usize).map(Some)
