@@ -240,7 +240,7 @@ fn each_obstacle_refuses_every_cut_by_name() -> Result<()> {
         ("partial_text", "a generated file that it has partly read"),
         ("seccomp_filter", "seccomp filter"),
         ("semaphore", "System V"),
-        ("named_pipe", "a named pipe to another process"),
+        ("named_pipe", "a named pipe"),
         ("partial_listing", "/usr/bin), a directory that it has partly read"),
         ("stale_epoll_target", "watches a closed descriptor"),
         ("unread_datagram", "a socket with an error, packets or ancillary data"),

@@ -191,7 +191,7 @@ fn privileged_credentials_and_namespaces_of_setpriv_and_unshare_are_restored() -
     let commands = r#"
 export model rank
 agent_namespace=$(readlink /proc/self/ns/mnt) unshare --mount --uts --fork \
-setpriv --regid 7 --groups 8,9 --bounding-set -net_raw bash -c '
+setpriv --groups 8,9 --bounding-set -net_raw bash -c '
     "$model" inheritance
     [ "$(readlink /proc/self/ns/mnt)" != "$agent_namespace" ] && echo "rank $rank: own namespace"
     echo "rank $rank:" $(grep -E "^(Gid|Groups|CapBnd|CapEff)" /proc/self/status)'

@@ -3,6 +3,7 @@
 
 #include <arpa/inet.h>
 #include <dirent.h>
+#include <errno.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
@@ -36,8 +37,9 @@ static void create_seccomp_filter(void) {
 }
 
 static void create_named_pipe(void) {
-    CHECK(!mkfifo(get_temporary_path(""), 0600));
-    open_file(get_temporary_path(""), O_RDWR);
+    const char *path = format_text("%s/pipe", getenv("SCRATCH_DIRECTORY"));
+    CHECK(!mkfifo(path, 0600) || errno == EEXIST);
+    open_file(path, O_RDWR);
 }
 
 static void create_partial_listing(void) {

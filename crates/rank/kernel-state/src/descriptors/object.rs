@@ -140,7 +140,15 @@ pub fn capture_object(
         }
         FileType::Directory => Directory::capture(group, &locks, locations).map(Object::Directory),
         FileType::Fifo if first.path.is_absolute() && is_linked(first) => {
-            NamedPipe::capture(group, context).map(Object::NamedPipe)
+            let pipe = NamedPipe::capture(group, context)?;
+            if pipe.has_content() {
+                scratch_table.add_pipe(first);
+            }
+            Ok(Object::NamedPipe(pipe))
+        }
+        FileType::Fifo if first.path.is_absolute() => {
+            scratch_table.add_pipe(first);
+            Pipe::capture(group).map(Object::Pipe)
         }
         FileType::Fifo => {
             let inode = Some(first.status.st_ino);

@@ -124,6 +124,11 @@ impl NamedPipe {
         Ok(Self { path: SavedPath::new(&first.path), pipe })
     }
 
+    /// Returns whether a restore replaces the bytes in the FIFO.
+    pub fn has_content(&self) -> bool {
+        self.pipe.is_some()
+    }
+
     pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
         let both_ends = match self.path.open_staged(OFlags::RDWR | OFlags::NONBLOCK) {
             // It was on the first host, or a lost step has removed it.

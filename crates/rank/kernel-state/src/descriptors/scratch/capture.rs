@@ -5,6 +5,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use respare_image_abi::FileId;
 use rustix::fs::{OFlags, Stat};
 
 use super::content::Source;
@@ -53,6 +54,8 @@ impl ListedFile {
 pub struct ScratchTable<'a> {
     files: Vec<ListedFile>,
     indices: HashMap<InodeKey, usize>,
+    /// The FIFOs that have or had a name, and whose bytes the rank saves.
+    pipes: Vec<(FileId, PathBuf)>,
     locations: &'a Locations,
     /// Whether the rank can ask the others which files they hold.
     is_connected: bool,
@@ -61,11 +64,11 @@ pub struct ScratchTable<'a> {
 impl<'a> ScratchTable<'a> {
     pub fn new(locations: &'a Locations, ranks: RankGroup<'_>) -> Self {
         let is_connected = ranks.is_connected();
-        Self { files: Vec::new(), indices: HashMap::new(), locations, is_connected }
+        Self { files: Vec::new(), indices: HashMap::new(), pipes: Vec::new(), locations, is_connected }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.files.is_empty()
+        self.files.is_empty() && self.pipes.is_empty()
     }
 
     pub fn is_connected(&self) -> bool {
@@ -180,6 +183,11 @@ impl<'a> ScratchTable<'a> {
         Ok(index)
     }
 
+    /// Makes [`Self::read_files`] refuse the cut if another rank adds the same FIFO.
+    pub(in crate::descriptors) fn add_pipe(&mut self, descriptor: &OpenDescriptor) {
+        self.pipes.push((descriptor.get_inode(), descriptor.path.clone()));
+    }
+
     /// Adds the regular file at `path`, whose content the caller has not opened.
     pub fn add_name(&mut self, path: &Path, status: &Stat) -> usize {
         self.add_file(path, status.st_ino, Some(status), true, Source::Path(SavedPath::new(path)))
@@ -211,7 +219,7 @@ impl<'a> ScratchTable<'a> {
 
     /// Agrees with the other ranks on who saves each file, and reads the content of this rank's.
     pub fn read_files(mut self, ranks: RankGroup<'_>) -> Result<Vec<ScratchFile>, Obstacle> {
-        sharing::assign_owners(&mut self.files, ranks)?;
+        sharing::assign_owners(&mut self.files, &self.pipes, ranks)?;
         let read_file = |mut listed: ListedFile| {
             if matches!(listed.file.content, Content::Unneeded) {
                 listed.file.content = listed.read_content()?;

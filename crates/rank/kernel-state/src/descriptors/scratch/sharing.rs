@@ -1,8 +1,9 @@
 //! Finds the scratch files that several ranks hold, and chooses the one rank that saves each.
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use respare_image_abi::FileId;
 use respare_output_client::protocol::SOCKET_VARIABLE;
 use rustix::fs::FsWord;
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,7 @@ struct RankHoldings {
     host_id: u64,
     agent_id: u64,
     holdings: Vec<Holding>,
+    pipe_ids: Vec<FileId>,
 }
 
 struct Holder<'a> {
@@ -74,26 +76,35 @@ fn describe_holding(listed: &ListedFile) -> Option<Holding> {
     })
 }
 
-fn gather_holdings(files: &[ListedFile], ranks: RankGroup<'_>) -> Vec<RankHoldings> {
+fn gather_holdings(files: &[ListedFile], pipes: &[(FileId, PathBuf)], ranks: RankGroup<'_>) -> Vec<RankHoldings> {
     ranks.gather_values(RankHoldings {
         host_id: get_host_id(),
         agent_id: compute_hash(std::env::var_os(SOCKET_VARIABLE)),
         holdings: files.iter().filter_map(describe_holding).collect(),
+        pipe_ids: pipes.iter().map(|&(id, _)| id).collect(),
     })
 }
 
 /// Takes the part of a rank without scratch files in [`assign_owners`].
 pub fn exchange_nothing(ranks: RankGroup<'_>) {
-    gather_holdings(&[], ranks);
+    gather_holdings(&[], &[], ranks);
 }
 
 /// Sets the content of each of `files` that another rank saves.
 pub(super) fn assign_owners(
     files: &mut [ListedFile],
+    pipes: &[(FileId, PathBuf)],
     ranks: RankGroup<'_>,
 ) -> Result<(), Obstacle> {
-    let all_ranks = gather_holdings(files, ranks);
+    let all_ranks = gather_holdings(files, pipes, ranks);
     let (own_index, own) = (ranks.get_own_index(), &all_ranks[ranks.get_own_index()]);
+    for (id, path) in pipes {
+        let is_holder = |rank: &&RankHoldings| rank.host_id == own.host_id && rank.pipe_ids.contains(id);
+        if all_ranks.iter().filter(is_holder).count() > 1 {
+            let path = path.display();
+            return Err(Obstacle::transient(format!("holds {path}, a named pipe that ranks share")));
+        }
+    }
     let has_other_hosts = all_ranks.iter().any(|rank| rank.host_id != own.host_id);
     let mut local_holders: HashMap<_, Vec<_>> = HashMap::new();
     // Whether a rank of another host changes the file.
