@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use procfs::{CpuInfo, Current};
 use respare_coding::compute_checksum;
-use respare_output_client::maps::iterate_entries;
 use rustix::process::{Resource, getrlimit};
 
 /// How the flags start by which glibc and other libraries choose their code.
@@ -55,19 +53,9 @@ pub fn describe_host(libraries: &[PathBuf]) -> io::Result<BTreeMap<String, Strin
     let builds = libraries.iter().map(|path| describe_library(path));
     Ok(BTreeMap::from([
         ("CPU features".into(), features.join(" ")),
-        ("kernel build (vDSO)".into(), format!("{:016x}", compute_vdso_checksum()?)),
         ("stack limit".into(), stack_limit.map_or("unlimited".into(), |bytes| bytes.to_string())),
         ("library builds".into(), builds.collect::<io::Result<Vec<_>>>()?.join(" ")),
     ]))
-}
-
-fn compute_vdso_checksum() -> io::Result<u64> {
-    let maps = std::fs::read("/proc/self/maps")?;
-    let vdso = iterate_entries(&maps).find(|entry| entry.name == b"[vdso]");
-    let range = vdso.map_or(0..0, |entry| entry.range);
-    let mut bytes = vec![0; range.len()];
-    File::open("/proc/self/mem")?.read_exact_at(&mut bytes, range.start as u64)?;
-    Ok(compute_checksum(&bytes))
 }
 
 fn describe_library(path: &Path) -> io::Result<String> {

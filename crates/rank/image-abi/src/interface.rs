@@ -8,6 +8,7 @@ use respare_rank_ipc::{MonotonicTime, MpiLaunch};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
+use crate::vdso::MovedCode;
 use crate::{CpuSet, ProcessIdChange};
 
 /// Its address is the only argument of the lower half's program.
@@ -64,6 +65,8 @@ pub struct Restoration {
     /// The CPUs with which the agent had launched the saved tree, and this one.
     pub launch_cpus: [CpuSet; 2],
     pub id_changes: IdChanges,
+    /// `None` if the process has the saved vDSO.
+    pub moved_code: Option<MovedCode>,
     /// Like [`LowerHalf::fail_restore`].
     pub fail: fn(&str) -> !,
 }

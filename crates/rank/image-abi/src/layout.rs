@@ -9,6 +9,9 @@ const TIB: usize = 1 << 40;
 /// Holds the lower half. It is below the kernel's `mmap_base`, from which mappings grow upwards.
 pub const WINDOW: Range<usize> = 8 * TIB..16 * TIB;
 
+/// Holds the vDSO of a process that has continued under another kernel.
+pub const VDSO_REGION: Range<usize> = WINDOW.start - TIB..WINDOW.start;
+
 /// The load address of the second dynamic loader.
 pub const LOADER_ADDRESS: usize = WINDOW.start;
 pub const LOADER_TRAMPOLINE_ADDRESS: usize = WINDOW.start + GIB / 4;

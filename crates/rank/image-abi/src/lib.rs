@@ -11,6 +11,7 @@ pub mod context;
 mod cpu_set;
 mod interface;
 mod layout;
+pub mod layout_addresses;
 mod patch;
 pub mod placeholders;
 mod process_ids;
@@ -19,6 +20,7 @@ pub mod signal_action;
 pub mod system_call;
 pub mod thread_pointer;
 pub mod variables;
+pub mod vdso;
 
 pub use cpu_set::CpuSet;
 pub use interface::{

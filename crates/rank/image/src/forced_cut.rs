@@ -15,8 +15,7 @@ use respare_rank_ipc::LateCutState;
 use crate::cut::{find_mpi_layer, is_cut_requested};
 use crate::lower::get_control_block;
 use crate::runtime_stack::{CUT_STACK_BYTES, run_on_runtime_stack};
-use crate::signal_frame::find_lost_component;
-use crate::suspension::{CriticalSection, check_restored_registers, install_handler};
+use crate::suspension::{CriticalSection, adopt_signal_frame, install_handler};
 use crate::thread_storage::get_thread_storage;
 use crate::{interpose, staging};
 
@@ -77,7 +76,7 @@ pub(crate) fn serve_forced_cut(context: *mut c_void) {
     }
     if interpose::get_restore_count() != restore_count {
         // SAFETY: `context` is that of the handler, which blocks all signals.
-        check_restored_registers(unsafe { find_lost_component(context.cast()) });
+        unsafe { adopt_signal_frame(context) };
     }
     errno::set_errno(saved_errno);
 }

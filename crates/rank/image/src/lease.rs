@@ -13,7 +13,7 @@ use crate::lower::get_control_block;
 
 type ClockFunction = extern "C" fn(clockid_t, &mut timespec) -> c_int;
 
-/// A restore requires the vDSO at the same address.
+/// A restore keeps the address valid.
 pub(crate) static VDSO_CLOCK: LazyLock<Option<ClockFunction>> = LazyLock::new(|| {
     // SAFETY: the function has this signature; see vdso(7).
     unsafe {

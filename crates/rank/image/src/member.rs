@@ -18,9 +18,8 @@ use respare_rank_ipc::process_tree::{SuspensionReply, get_cut_address, send_mess
 use crate::loader::PreparedLowerHalf;
 use crate::lower::{find_lower_half, get_restoration};
 use crate::runtime_stack::{CUT_STACK_BYTES, run_on_runtime_stack};
-use crate::signal_frame::find_lost_component;
 use crate::signals::SignalActions;
-use crate::suspension::{Suspension, check_restored_registers, resume_process};
+use crate::suspension::{Suspension, adopt_signal_frame, resume_process};
 use crate::thread_state::ThreadState;
 use crate::thread_storage::get_thread_storage;
 use crate::{environment, interpose, staging, tile_registers};
@@ -140,7 +139,7 @@ fn adopt_new_process(context: *mut c_void) {
     let mut link = unsafe { UnixStream::from_raw_fd(restoration.link.expect("it is a member")) };
     environment::update_after_restore(&restoration.generation_variables);
     // SAFETY: `context` is that of the handler, which blocks all signals.
-    check_restored_registers(unsafe { find_lost_component(context.cast()) });
+    unsafe { adopt_signal_frame(context) };
     interpose::resume(true);
     if link.write_all(&[0]).and_then(|()| link.read_exact(&mut [0])).is_err() {
         wait_for_kill();

@@ -17,12 +17,13 @@ use respare_image_abi::signal_action::{SUSPENSION_SIGNAL, SignalAction, replace_
 use respare_image_abi::system_call::{
     get_process_id, get_thread_id, invoke, wait_for_change, wake_waiters,
 };
+use respare_image_abi::vdso::MovedCode;
 use respare_image_abi::{Restoration, WINDOW, thread_pointer};
 use respare_rank_ipc::process_tree::CUT_REQUEST_CODE;
 use respare_rank_ipc::{FORCED_CUT_MARKER, MonotonicTime};
 use rustix::fs::{Mode, OFlags, RawDir};
 
-use crate::lower::set_restoration;
+use crate::lower::{get_restoration, set_restoration};
 use crate::runtime_stack::{SUSPENSION_STACK_BYTES, run_on_runtime_stack};
 use crate::signal_frame::find_lost_component;
 use crate::signals::SA_RESTORER;
@@ -127,9 +128,27 @@ fn wait_in_handler(context: *mut c_void) {
         });
         if is_restored {
             // SAFETY: `context` is that of the handler, which blocks all signals.
-            check_restored_registers(unsafe { find_lost_component(context.cast()) });
+            unsafe { adopt_signal_frame(context) };
         }
         wait_for_release(sequence);
+    }
+}
+
+/// Prepares a restored thread for its return from the signal handler that has `context`.
+///
+/// # Safety
+/// That handler is the caller, and blocks all signals.
+pub(crate) unsafe fn adopt_signal_frame(context: *mut c_void) {
+    let context = context.cast::<libc::ucontext_t>();
+    // SAFETY: the caller's obligation is the same. The code of a vDSO is position-independent.
+    unsafe {
+        check_restored_registers(find_lost_component(context.cast()));
+        let address = &mut (*context).uc_mcontext.gregs[libc::REG_RIP as usize];
+        if let Some(MovedCode { range, copy_address }) = &get_restoration().moved_code
+            && range.contains(&(*address as usize))
+        {
+            *address = (copy_address + (*address as usize - range.start)) as i64;
+        }
     }
 }
 

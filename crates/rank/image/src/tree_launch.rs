@@ -16,9 +16,10 @@ use respare_image_abi::signal_action::{SignalAction, replace_signal_mask};
 use respare_image_abi::system_call::{
     check_result, get_process_id, invoke, read_file_version, wait_for_kill, write_limit,
 };
-use respare_image_abi::variables::update_derived_value;
+use respare_image_abi::variables::{find_value, update_derived_value};
+use respare_image_abi::vdso::VdsoMappings;
 use respare_output_client::open_files::strip_deleted_suffix;
-use respare_rank_ipc::environment::RESTORE_ROLE;
+use respare_rank_ipc::environment::{MOVES_VDSO, RESTORE_ROLE};
 use respare_rank_ipc::process_tree::{
     CreationRequest, ProcessLaunch, RestoreRole, TreeLaunch, receive_message, send_message,
 };
@@ -26,6 +27,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 
 use crate::environment::{apply_changes, list_variables};
 use crate::process::{fail_generation, restore_member, restore_rank};
+use crate::suspension::Suspension;
 
 const TRACEE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const OWN_EXECUTABLE: &CStr = c"/proc/self/exe";
@@ -45,18 +47,34 @@ fn try_assume_role(role: RestoreRole, variables: Vec<CString>) -> io::Result<Inf
             let launch = TreeLaunch::read_file(&unsafe { File::from_raw_fd(number) })?;
             create_lineage(&launch, variables)
         }
-        RestoreRole::Rank(links) => restore_rank(&links, variables),
+        RestoreRole::Rank(links) => {
+            move_vdso(&variables)?;
+            restore_rank(&links, variables)
+        }
         RestoreRole::Member(link) => {
             // SAFETY: the parent has passed the descriptor for this alone.
             serve_creation_requests(unsafe { BorrowedFd::borrow_raw(link) }, &variables)?;
+            move_vdso(&variables)?;
             restore_member(link, variables)
         }
         RestoreRole::Probe => exit_process(0),
     }
 }
 
+fn move_vdso(variables: &[CString]) -> io::Result<()> {
+    if find_value(variables, MOVES_VDSO.as_bytes()).is_some() {
+        // A constructor can have started threads.
+        let _suspension = Suspension::begin();
+        VdsoMappings::read()?.move_to_slot()?;
+    }
+    Ok(())
+}
+
 /// Turns this process into the outermost one of `launch`, and forks the others down to the rank.
 fn create_lineage(launch: &TreeLaunch, mut variables: Vec<CString>) -> io::Result<Infallible> {
+    if launch.vdso_checksum != Some(VdsoMappings::read()?.compute_checksum()) {
+        variables.push(CString::new(format!("{MOVES_VDSO}=1"))?);
+    }
     let mut links = Vec::new();
     for ancestor in &launch.ancestors {
         restore_leadership(ancestor)?;

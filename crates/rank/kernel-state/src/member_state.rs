@@ -42,6 +42,12 @@ impl MemberState {
         descriptors.map(|saved| (borrow_descriptor(saved.number), saved.file_id))
     }
 
+    /// Undoes the effects of the rank's inspection. Call it at the end of the cut.
+    pub fn finish_capture(&self) {
+        // The member then gets an event once more, as epoll permits.
+        self.descriptors.iter().for_each(|descriptor| _ = descriptor.finish_capture());
+    }
+
     /// Replaces the state of this process. `receive_descriptor` gives the successor of each result of
     /// [`Self::iterate_descriptors`], if it has one. Returns `link` with another number.
     pub fn restore(

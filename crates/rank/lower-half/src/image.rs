@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use respare_coding::update_placement;
+use respare_image_abi::vdso::MovedCode;
 use respare_image_abi::{CpuSet, IdChanges, SuspendedProcess};
 use respare_kernel_state::{
     FileUses, KernelState, MpiInputs, Obstacle, ProcessAudit, Ranks, check_children, skip_capture,
@@ -207,14 +208,14 @@ impl Imager {
     }
 
     /// Starts MPI and replaces the upper half. Returns the address of its `resume` function,
-    /// its new ids, and its old and new CPUs.
+    /// its new ids, its old and new CPUs, and its old vDSO.
     ///
     /// # Safety
     /// No thread uses the upper half any more.
     pub unsafe fn restore_image(
         &mut self,
         output: &mut OutputClient,
-    ) -> (usize, IdChanges, [CpuSet; 2]) {
+    ) -> (usize, IdChanges, [CpuSet; 2], Option<MovedCode>) {
         let (SupervisorMessage::Relaunch(launch), _) = self.link.receive() else {
             unreachable!("a resumed generation starts with the launch record");
         };
@@ -265,7 +266,11 @@ impl Imager {
         // Another rank can still wait for a message that this one has only queued.
         let make_progress = self.mpi.map(|mpi| move || mpi.make_progress());
         require_success(STAGE_OUTPUT, output.finish_reinitialization(make_progress));
-        restorer.finish(&description.space).unwrap_or_else(|cause| fail_restore(&cause));
+        if restorer.has_moved_vdso() {
+            self.launch.tree.vdso_checksum = None;
+        }
+        let moved_code =
+            restorer.finish(&description.space).unwrap_or_else(|cause| fail_restore(&cause));
         let ranks = self.find_ranks();
         for loss in description.kernel_state.list_losses() {
             eprintln!("respare: warning: this restored rank {loss}");
@@ -283,7 +288,12 @@ impl Imager {
         require_members(self.tree.resume_members());
         self.placement = description.space.extents;
         self.mpi_inputs = description.mpi_inputs;
-        (description.resume_address, id_changes, self.tree.get_launch_cpus(&description.tree))
+        (
+            description.resume_address,
+            id_changes,
+            self.tree.get_launch_cpus(&description.tree),
+            moved_code,
+        )
     }
 }
 

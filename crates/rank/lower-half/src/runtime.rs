@@ -172,7 +172,7 @@ impl LowerHalf for Runtime {
     unsafe fn restore_image(&self) -> ! {
         // SAFETY: the caller has ended the upper half. The address is `SuspendedProcess::resume`.
         unsafe {
-            let (address, id_changes, launch_cpus) =
+            let (address, id_changes, launch_cpus, moved_code) =
                 lock_state(&self.imager).restore_image(&mut lock_state(&self.output));
             let restoration = Restoration {
                 lower_half: INTERFACE.get(),
@@ -180,6 +180,7 @@ impl LowerHalf for Runtime {
                 generation_variables: self.generation_variables.clone(),
                 launch_cpus,
                 id_changes,
+                moved_code,
                 fail: fail_restore,
             };
             std::mem::transmute::<usize, ResumeFunction>(address)(Box::leak(restoration.into()))

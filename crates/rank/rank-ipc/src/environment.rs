@@ -12,6 +12,8 @@ pub const SNAPSHOT: &str = "RESPARE_SNAPSHOT";
 pub const LOWER_HALF: &str = "RESPARE_LOWER_HALF";
 /// In a generation that resumes from images, the encoded `RestoreRole` of a new process.
 pub const RESTORE_ROLE: &str = "RESPARE_RESTORE_ROLE";
+/// Set beside [`RESTORE_ROLE`] if the image can have the vDSO of another kernel.
+pub const MOVES_VDSO: &str = "RESPARE_MOVES_VDSO";
 /// A restored process passes the old and new ids of its tree to the programs that it executes.
 pub const PROCESS_IDS: &str = "RESPARE_PROCESS_IDS";
 /// Set if `PMI_FD` leads to the agent, which serves version 1 of the protocol.

@@ -53,6 +53,8 @@ pub struct TreeLaunch {
     pub ancestors: Vec<ProcessLaunch>,
     pub rank: ProcessLaunch,
     pub rank_identity: ProcessIdentity,
+    /// Identifies the kernel of the first host. It is `None` once the tree has run under another one.
+    pub vdso_checksum: Option<u64>,
     /// Whether the command has started any other process.
     pub has_members: bool,
     /// How the rank's variables differ from those in [`LaunchSettings`]. `None` removes one.

@@ -229,6 +229,9 @@ interpose! {
         read_application_time(clock, time, || next(clock, time))
     };
 
+    // A call that a restore under another kernel has interrupted can read a zero.
+    fn time(result: *mut libc::time_t) -> libc::time_t = |next| read_adjusted(|| next(result), |seconds| seconds);
+
     fn clock() -> clock_t = |_next| read_clock(libc::CLOCK_PROCESS_CPUTIME_ID) / 1000;
 
     fn getrusage(target: c_int, usage: *mut rusage) -> c_int = |next| {

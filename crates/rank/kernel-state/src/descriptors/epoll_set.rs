@@ -10,10 +10,11 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::OpenDescriptor;
+use super::events::is_tested_counter;
 use super::pipe::poll_events;
 use crate::error::{Context, Obstacle};
 use crate::ownership::borrow_descriptor;
-use crate::proc_file::parse_number;
+use crate::proc_file::{ProcFile, parse_number};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EpollTarget {
@@ -145,6 +146,28 @@ fn requeue_pending_events(set: BorrowedFd<'_>, targets: &mut Vec<EpollTarget>) -
             target.remove_from_set(set)?;
             target.add_to_set(set)?;
             targets.push(EpollTarget { has_consumed_edge: false, ..target });
+        }
+    }
+    Ok(())
+}
+
+/// Removes the events that the tests of eventfds have caused since [`capture_targets`], and keeps the others.
+pub fn discard_repeated_events(set: BorrowedFd<'_>, targets: &[EpollTarget]) -> io::Result<()> {
+    let enabled_targets = targets.iter().filter(|target| target.is_enabled());
+    let repeated_targets = enabled_targets.clone().filter(|target| {
+        target.has_consumed_edge
+            && ProcFile::read(format!("/proc/self/fdinfo/{}", target.number))
+                .is_ok_and(|it| is_tested_counter(&it))
+    });
+    let repeated_data = Vec::from_iter(repeated_targets.map(|target| target.data));
+    if repeated_data.is_empty() {
+        return Ok(());
+    }
+    let events = consume_events(set, targets.len())?.into_iter().map(|event| event.data.u64());
+    for data in events.filter(|data| !repeated_data.contains(data)) {
+        for target in enabled_targets.clone().filter(|target| target.data == data) {
+            target.remove_from_set(set)?;
+            target.add_to_set(set)?;
         }
     }
     Ok(())

@@ -12,6 +12,7 @@ use super::epoll_set::{self, EpollTarget};
 use super::inotify::{self, Watch};
 use super::pipe::poll_events;
 use crate::error::{Context, Obstacle, check_result};
+use crate::proc_file::ProcFile;
 use crate::timers::Schedule;
 
 const PATH_PREFIX: &[u8] = b"anon_inode:";
@@ -33,7 +34,13 @@ fn add_to_counter(counter: impl std::os::fd::AsFd, value: u64) -> io::Result<()>
     Ok(rustix::io::write(counter, &value.to_ne_bytes()).map(drop)?)
 }
 
-/// Adds 2 and reads it back, because kernels before 6.5 do not list the semaphore flag.
+/// Returns whether `details` are those of an eventfd without the semaphore flag, which Linux 6.5 has added.
+pub fn is_tested_counter(details: &ProcFile) -> bool {
+    let has_key = |key| details.list_values(key).next().is_some();
+    has_key("eventfd-count") && !has_key("eventfd-semaphore")
+}
+
+/// Adds 2 and reads it back. That is a new edge for each epoll set; see [`EventObject::discard_repeated_events`].
 fn test_semaphore(counter: &OpenDescriptor, count: u64) -> io::Result<bool> {
     let mut value = [0; 8];
     add_to_counter(counter, 2)?;
@@ -111,6 +118,14 @@ impl EventObject {
                 check_result(libc::timerfd_settime(timer.as_raw_fd(), 0, &new, old))?;
                 Ok(timer)
             },
+        }
+    }
+
+    /// Call it for each epoll set, which must have been captured before any eventfd, once all are captured.
+    pub fn discard_repeated_events(&self, set: BorrowedFd<'_>) -> io::Result<()> {
+        match self {
+            Self::Epoll(targets) => epoll_set::discard_repeated_events(set, targets),
+            _ => Ok(()),
         }
     }
 

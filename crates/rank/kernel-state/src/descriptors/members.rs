@@ -92,6 +92,13 @@ impl MemberDescriptor {
         Ok(Some(descriptor))
     }
 
+    /// Call it once the rank has captured the duplicates.
+    pub fn finish_capture(&self) -> io::Result<()> {
+        self.own_object
+            .iter()
+            .try_for_each(|set| set.discard_repeated_events(borrow_descriptor(self.number)))
+    }
+
     /// Call it once all descriptors have their numbers.
     pub fn finish_restore(&self) -> io::Result<()> {
         self.own_object

@@ -14,6 +14,7 @@ use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
 
 use super::devices::Devices;
+use super::events::is_tested_counter;
 use super::listing_order::ListingOrder;
 use super::mappings::SavedMapping;
 use super::nfs_paths::{correct_private_mapping, correct_shared_mapping};
@@ -127,11 +128,22 @@ impl OpenFiles {
         let temporary_paths = files.temporary_paths;
         let context = CaptureContext { descriptors: &descriptors, temporary_paths, locations };
         let mut objects = Vec::new();
-        for group in group_by_object(&descriptors) {
-            let descriptions = capture_descriptions(&group)?;
-            let object = capture_object(&group, &descriptions, &context, &mut table)?;
+        let mut groups = group_by_object(&descriptors);
+        groups.sort_by_key(|group| is_tested_counter(&group[0].details));
+        let result = groups.iter().try_for_each(|group| {
+            let descriptions = capture_descriptions(group)?;
+            let object = capture_object(group, &descriptions, &context, &mut table)?;
             objects.push((object, descriptions));
+            Ok::<_, Obstacle>(())
+        });
+        for (object, descriptions) in &objects {
+            if let Object::Event(event) = object {
+                event
+                    .discard_repeated_events(descriptions[0].get_descriptor())
+                    .context("inspect an epoll set")?;
+            }
         }
+        result?;
         let mut mappings = Vec::new();
         let member_mappings =
             files.member_files.mappings.iter().map(|(holder, it)| (Some(*holder), it));

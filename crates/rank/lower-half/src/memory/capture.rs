@@ -8,6 +8,7 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 
 use respare_image_abi::system_call::invoke;
+use respare_image_abi::vdso::is_stub;
 use respare_image_abi::{PAGE_BYTES, WINDOW, find_readable_prefix};
 use respare_kernel_state::{PrivateMapping, SharedMapping};
 
@@ -94,7 +95,9 @@ pub(crate) fn capture_memory(
     let mut private_mappings = Vec::new();
     // The kernel lets nobody write it.
     let executable = std::env::current_exe().ok();
-    for entry in iterate_entries(&maps).filter(|entry| !entry.is_kernel_mapping()) {
+    for entry in
+        iterate_entries(&maps).filter(|entry| !entry.is_kernel_mapping() && !is_stub(entry))
+    {
         for range in subtract_ranges(entry.range.clone(), &lower_ranges) {
             let offset = entry.offset + (range.start - entry.range.start) as u64;
             let entry = MapsEntry { range, offset, ..entry };

@@ -8,11 +8,11 @@ use std::os::fd::AsRawFd;
 use libc::{MAP_ANONYMOUS, MAP_FIXED_NOREPLACE, MAP_NORESERVE, MAP_PRIVATE, PROT_READ, PROT_WRITE};
 use respare_coding::{ChecksumMismatch, PackingIndex, SnapshotView};
 use respare_image_abi::WINDOW;
+use respare_image_abi::layout_addresses::write_layout_addresses;
 use respare_image_abi::system_call::{check_result, invoke};
+use respare_image_abi::vdso::{MovedCode, VdsoMappings};
 
-use super::maps::read_proc_file;
 use super::name_service::INVALID_HEADER;
-use super::process_layout::KernelMappings;
 use super::{AddressSpace, Backing, FileCatalog, PageReserve, SavedMapping, subtract_ranges};
 
 /// `vm.mmap_min_addr` protects the first pages.
@@ -22,7 +22,7 @@ const MAX_FILLED_BYTES: usize = 64 << 10;
 const MADV_GUARD_INSTALL: usize = 102;
 
 pub(crate) struct MemoryRestorer {
-    kernel_mappings: KernelMappings,
+    vdso: VdsoMappings,
     /// The addresses that the upper half can use.
     upper_ranges: Vec<Range<usize>>,
 }
@@ -31,13 +31,16 @@ impl MemoryRestorer {
     /// # Safety
     /// No thread uses the upper half any more.
     pub unsafe fn new(runtime_ranges: impl Iterator<Item = Range<usize>>) -> io::Result<Self> {
-        let kernel_mappings = KernelMappings::find(&read_proc_file("maps")?);
-        let mut holes = kernel_mappings.ranges.clone();
+        let vdso = VdsoMappings::read()?;
+        let mut holes = Vec::from_iter(vdso.iterate_real_ranges());
         holes.extend(runtime_ranges.chain([WINDOW]));
         holes.sort_by_key(|range| range.start);
-        let restorer =
-            Self { kernel_mappings, upper_ranges: subtract_ranges(UPPER_ADDRESSES, &holes) };
+        let restorer = Self { vdso, upper_ranges: subtract_ranges(UPPER_ADDRESSES, &holes) };
         restorer.remove_mappings().map(|()| restorer)
+    }
+
+    pub fn has_moved_vdso(&self) -> bool {
+        self.vdso.is_moved()
     }
 
     pub fn remove_mappings(&self) -> io::Result<()> {
@@ -54,7 +57,7 @@ impl MemoryRestorer {
         catalog: &FileCatalog,
         mut reserve: PageReserve,
     ) -> Result<(), String> {
-        space.layout.check_kernel_mappings(&self.kernel_mappings)?;
+        space.layout.vdso.check_restore(&self.vdso)?;
         // The mappings of one file are adjacent, so one descriptor at a time suffices.
         let mut open_file = None;
         for mapping in &space.mappings {
@@ -111,8 +114,8 @@ impl MemoryRestorer {
         }
     }
 
-    /// Gives the mappings their protection, and tells the kernel where the heap is.
-    pub fn finish(self, space: &AddressSpace) -> Result<(), String> {
+    /// Gives the mappings their protection, tells the kernel where the heap is, and redirects the saved vDSO.
+    pub fn finish(self, space: &AddressSpace) -> Result<Option<MovedCode>, String> {
         let mut extents = space.extents.clone();
         extents.sort_unstable_by_key(|extent| extent.start);
         for mapping in &space.mappings {
@@ -126,7 +129,13 @@ impl MemoryRestorer {
                 check_result(result).map_err(|error| mapping.describe_error(error))?;
             }
         }
-        space.layout.restore().map_err(|error| format!("cannot move its heap: {error}"))
+        write_layout_addresses(space.layout.addresses, &[])
+            .map_err(|error| format!("cannot move its heap: {error}"))?;
+        space
+            .layout
+            .vdso
+            .restore(&self.vdso)
+            .map_err(|error| format!("cannot redirect its vDSO: {error}"))
     }
 }
 

@@ -34,13 +34,16 @@ pub(crate) fn save_member(
 ) {
     // SAFETY: the upper half owns the descriptor, and does not run.
     let link = ManuallyDrop::new(unsafe { UnixStream::from_raw_fd(link) });
-    if receive_message::<()>(&*link).is_ok()
-        && let Err(obstacle) = send_image(&link, &mut catalog, resume, watched_paths)
-    {
-        let _ = send_message(&*link, &CaptureReply::Err(obstacle), None);
+    if receive_message::<()>(&*link).is_err() {
+        return;
+    }
+    let result = send_image(&link, &mut catalog, resume, watched_paths);
+    if let Err(obstacle) = &result {
+        let _ = send_message(&*link, &CaptureReply::Err(obstacle.clone()), None);
         let _ = link.shutdown(std::net::Shutdown::Write);
     }
     let _ = serve_mapping_reads(&link);
+    result.iter().for_each(MemberState::finish_capture);
 }
 
 fn send_image(
@@ -48,7 +51,7 @@ fn send_image(
     catalog: &mut FileCatalog,
     resume: ResumeFunction,
     watched_paths: &[WatchedPath],
-) -> Result<(), Obstacle> {
+) -> Result<MemberState, Obstacle> {
     announce_member().map_err(create_obstacle)?;
     let state = MemberState::capture(link.as_raw_fd(), watched_paths)?;
     let memory = capture_memory(catalog, &[], std::iter::empty(), |_| true);
@@ -75,7 +78,8 @@ fn send_image(
             .iter()
             .try_for_each(|&(descriptor, _)| send_message(link, &(), Some(descriptor)))
     };
-    send_parts().map_err(create_obstacle)
+    send_parts().map_err(create_obstacle)?;
+    Ok(description.state)
 }
 
 fn announce_member() -> io::Result<()> {
@@ -114,7 +118,7 @@ pub(crate) unsafe fn restore_member(
         restorer.copy_pages(&space, pages);
         restorer.finish(&space)
     });
-    result.unwrap_or_else(|cause| fail_restore(&cause));
+    let moved_code = result.unwrap_or_else(|cause| fail_restore(&cause));
     require_rank(send_message(&link, &(), None));
 
     let request = loop {
@@ -142,6 +146,7 @@ pub(crate) unsafe fn restore_member(
         generation_variables,
         launch_cpus: convert_cpus(request.launch_cpus),
         id_changes: request.id_changes,
+        moved_code,
         fail: fail_restore,
     };
     // SAFETY: the address is that of `Task::SaveMember`, and its memory is restored.

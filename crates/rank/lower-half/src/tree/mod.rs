@@ -17,6 +17,7 @@ use std::os::unix::net::UnixStream;
 
 use respare_image_abi::system_call::{get_process_id, read_limit};
 use respare_image_abi::variables::{is_source_variable, list_environment_changes};
+use respare_image_abi::vdso::VdsoMappings;
 use respare_image_abi::{CpuSet, FileId, IdChanges, ProcessIdChange};
 use respare_kernel_state::{
     MappingTarget, Obstacle, ProcessStatus, SharedMapping, add_host_name, has_own_tag,
@@ -192,6 +193,7 @@ impl ProcessTree {
         add_host_name(&mut rank_identity, &read_host_name(), &self.settings.host_name);
         TreeLaunch {
             rank_identity,
+            vdso_checksum: VdsoMappings::read().ok().map(|vdso| vdso.compute_checksum()),
             ancestors: self.ancestor_ids.iter().map(describe_process).collect(),
             rank: describe_process(&get_process_id()),
             has_members: self.has_members,

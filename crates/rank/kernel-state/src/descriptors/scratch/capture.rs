@@ -64,7 +64,13 @@ pub struct ScratchTable<'a> {
 impl<'a> ScratchTable<'a> {
     pub fn new(locations: &'a Locations, ranks: RankGroup<'_>) -> Self {
         let is_connected = ranks.is_connected();
-        Self { files: Vec::new(), indices: HashMap::new(), pipes: Vec::new(), locations, is_connected }
+        Self {
+            files: Vec::new(),
+            indices: HashMap::new(),
+            pipes: Vec::new(),
+            locations,
+            is_connected,
+        }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -76,7 +76,11 @@ fn describe_holding(listed: &ListedFile) -> Option<Holding> {
     })
 }
 
-fn gather_holdings(files: &[ListedFile], pipes: &[(FileId, PathBuf)], ranks: RankGroup<'_>) -> Vec<RankHoldings> {
+fn gather_holdings(
+    files: &[ListedFile],
+    pipes: &[(FileId, PathBuf)],
+    ranks: RankGroup<'_>,
+) -> Vec<RankHoldings> {
     ranks.gather_values(RankHoldings {
         host_id: get_host_id(),
         agent_id: compute_hash(std::env::var_os(SOCKET_VARIABLE)),
@@ -99,10 +103,13 @@ pub(super) fn assign_owners(
     let all_ranks = gather_holdings(files, pipes, ranks);
     let (own_index, own) = (ranks.get_own_index(), &all_ranks[ranks.get_own_index()]);
     for (id, path) in pipes {
-        let is_holder = |rank: &&RankHoldings| rank.host_id == own.host_id && rank.pipe_ids.contains(id);
+        let is_holder =
+            |rank: &&RankHoldings| rank.host_id == own.host_id && rank.pipe_ids.contains(id);
         if all_ranks.iter().filter(is_holder).count() > 1 {
             let path = path.display();
-            return Err(Obstacle::transient(format!("holds {path}, a named pipe that ranks share")));
+            return Err(Obstacle::transient(format!(
+                "holds {path}, a named pipe that ranks share"
+            )));
         }
     }
     let has_other_hosts = all_ranks.iter().any(|rank| rank.host_id != own.host_id);
