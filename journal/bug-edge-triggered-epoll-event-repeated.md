@@ -16,8 +16,8 @@ event.
 ## Fix
 
 The semaphore flag comes from `fdinfo`. If a set has no pending event at the cut, its ready edge-triggered targets are
-added first at a restore, and their events are consumed. Still open: before Linux 6.5, `fdinfo` lacks the flag and the
-write remains. For a set with a pending event, see bug-pending-epoll-event-repeats-other-edges.md.
+added first at a restore, and their events are consumed. Before Linux 6.5, `fdinfo` lacks the flag and the
+write remains. So the cut captures the epoll sets first, and afterwards takes the events that its writes have queued. For a set with a pending event, see bug-pending-epoll-event-repeats-other-edges.md.
 
 ## Cost
 

@@ -17,7 +17,8 @@ Tester of clients and connectors.
 With images, the main thread waits in the last iteration of its key destructors, with the program's signals blocked, until
 the program's other threads have exited. Until then it is saved and restored like any other thread, and `/proc/PID` stays complete.
 
-It still exits at once if another thread joins it or it holds a robust mutex, because only the kernel can complete those.
+A join of it returns the recorded argument of its `pthread_exit` once it waits, without glibc's join. At first a join made it exit,
+which refused all later cuts. It still exits at once if it holds a robust mutex, because only the kernel can release that.
 Each later cut is then refused at once, with that cause. Clearing the thread id for the joiner was rejected: the joiner frees the
 thread's TLS, which the exit handlers would then use.
 

@@ -67,6 +67,40 @@ These were rejected by reasoning. None was built.
   before the ranks resumed. The launch record now names the variables whose paths occur in the wrapper's values, and MPI gets the new paths.
 - A program that its wrapper had copied to a temporary directory saw the shell as `/proc/self/exe`. `readlink` now returns the saved target.
 
+## What members hold
+
+The first design refused the cut for a member with shared memory, a stream connection, a device, or other credentials. 64bc346 had
+protected such jobs, since it ran the wrapper again. Any Python wrapper that used `multiprocessing` was affected.
+
+| State | Decision | Rejected, by reasoning |
+|---|---|---|
+| Shared mappings | They enter the rank's table of scratch files, so sharing with descriptors, names and other ranks needs no new code. The rank asks the member for the bytes of a file without a name. | Sending the bytes with the member's image: another rank's script can still write them then. |
+| Connections within the tree | A new socket pair, or a new loopback connection, with the unread bytes | `TCP_REPAIR` needs `CAP_NET_ADMIN`. |
+| A connection to a service | The peer's state is in no image. A TCP connection that has received nothing is connected again and shut down for reading; any other is reset. Both warn. | Reconnecting all: a download would repeat its bytes. A plain end of file: a reader would take a part for the whole. |
+| The same, while the rank reads a member's pipe | It refuses the cut. | A reset: `nc host port \| ./model` would end its input early. |
+| Pseudoterminals | A new pair. The kernel cannot peek, so the cut reads the output and writes it again without `OPOST`. | Opening `/dev/pts/N` again: it can be another session's. |
+| Other devices | Opened again by name, with a warning | |
+| FIFOs | A new inode with the unread bytes. A member that waits in the `open` of one can be cut, since its path is the same in every generation. | |
+| Credentials and namespaces | Each process applies its own difference from the agent, after it has forked its children. | Applying them from the outermost inwards: an orphan's creator would lack the capabilities. |
+
+`setpriv --regid` needs no test: Open MPI's launcher rejects such a rank under `mpiexec` too.
+
+## What `MPI_Init` finds
+
+The ranks restore their files together, through MPI, so `MPI_Init` ran before them. It silently missed a parameter file that a wrapper had
+put in a temporary directory or in its working directory.
+
+| Option | Result |
+|---|---|
+| Restore the cut's temporary files first | Rejected. A rank can read what another rank's script has written, and there is no barrier yet. The script can also have removed the file. |
+| Keep all temporary files as they were at `MPI_Init` | Rejected. It doubles a copied input. |
+| Keep the directories, and the files that `MPI_Init` has opened or loaded | Chosen. The lower half's `open` hook finds them. A restore creates what is missing, and substitutes a memfd for what differs. |
+
+Such a rank starts MPI only once it has its image. Any other still starts it while the shard is rebuilt.
+
+A script keeps the values that it has derived from its first host, as all its memory: a new value beside results of the old one is a
+state that no run has. MPI is a new instance, so it gets the new host's name or address where a variable holds the first one's.
+
 ## Tracers
 
 A tracer must run while its tracee takes the cut, and its `ptrace` or `perf_event` state is in no image.
@@ -110,13 +144,13 @@ the count of its appends, the draining of its pipes and the digest that recogniz
 ## Tests
 
 `mpi-tests/tests/process_tree.rs` restores bash, dash, ksh, zsh, tcsh and Python through a killed rank and a killed node.
+`wrapper_resources.rs` covers what members hold, and what `MPI_Init` finds.
 `diverging-initialization-ends-job` covers the stops of regions. The first run of the whole suite failed 14 of 1,904 tests: nine were
 expected failures that passed, three relied on a repeated wrapper or a refused pipe, one had a reference whose lines `mpiexec`
 interleaved, and one was the spool directory above.
 
 ## Limits
 
-- `MPI_Init` runs before the wrapper's temporary files and working directory are restored. An MPI library or a parameter file there is
-  missing, which the cut does not detect. A variable that the wrapper has derived from its host keeps the first host's value.
-- `setpriv` or `unshare` as a wrapper, and a member with a stream connection, a device or shared memory, refuse the cut by name.
+- A member with another user id, root directory, or user, PID or network namespace, or with a mount of its own, refuses the cut by name.
+- A staged file that `MPI_Init` has read and the job has changed is read in its version of the cut.
 - Every member is saved at every cut, although one that has not run could reuse its last image. The cost is not compared with that of 64bc346.
