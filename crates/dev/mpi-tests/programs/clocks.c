@@ -25,7 +25,7 @@ static void *read_clocks(void *argument) {
 static void run_reading_thread(void) {
     pthread_t thread;
     CHECK(!pthread_create(&thread, NULL, read_clocks, NULL));
-    FOR_EACH_STEP MPI_Barrier(MPI_COMM_WORLD);
+    FOR_EACH_STEP delay_rank(), MPI_Barrier(MPI_COMM_WORLD);
     must_stop = 1;
     CHECK(!pthread_join(thread, NULL));
 }
