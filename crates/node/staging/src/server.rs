@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use respare_output_client::open_files::parse_path;
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL};
@@ -32,6 +32,7 @@ use crate::client::{Client, list_written_names};
 use crate::code_files::{CodeFiles, is_code_report};
 use crate::file_locks::LockTable;
 use crate::identities::IdentifiedTarget;
+use crate::initialization::NameChange;
 use crate::listener::{Call, Listener};
 use crate::location::{Location, UnstagedDirectories};
 use crate::lost_mount::{
@@ -52,6 +53,16 @@ const MAX_UNSEALED_BYTES: usize = 8 << 30;
 /// waiter therefore tries again after an eighth of the time that it has waited, within these bounds.
 const MIN_LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_LOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A seal is deferred for this long while a wrapper script, such as a monitor, writes a file.
+const WRAPPER_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The arguments of a [`Command::Seal`].
+#[derive(Clone, Copy)]
+struct DeferredSeal {
+    epoch: Epoch,
+    is_final: bool,
+    requested_at: Instant,
+}
 
 pub enum Command {
     StartGeneration { plan: GenerationPlan, ranks: Range<u32> },
@@ -91,6 +102,7 @@ pub struct Server {
     calls: Vec<Call>,
     /// Set while a call waits for a lock.
     lock_retry_delay: Option<Duration>,
+    deferred_seal: Option<DeferredSeal>,
     has_failed: bool,
     /// Whether a round of `timeline` has failed.
     has_round_failed: bool,
@@ -124,6 +136,7 @@ impl Server {
             new_names: NewNames::default(),
             calls: Vec::new(),
             lock_retry_delay: None,
+            deferred_seal: None,
             has_failed: false,
             has_round_failed: false,
         })
@@ -150,6 +163,10 @@ impl Server {
                     return;
                 }
                 let result = self.execute_command(command);
+                self.report_failure(result);
+            }
+            if let Some(DeferredSeal { epoch, is_final, .. }) = self.deferred_seal {
+                let result = self.execute_command(Command::Seal { epoch, is_final });
                 self.report_failure(result);
             }
             let result = self.advance_timeline();
@@ -199,7 +216,8 @@ impl Server {
         let descriptors = descriptors.chain(self.listener.get_descriptors());
         let mut entries: Vec<_> =
             descriptors.map(|descriptor| PollFd::new(descriptor, PollFlags::IN)).collect();
-        let timeout = self.lock_retry_delay.and_then(|delay| Timespec::try_from(delay).ok());
+        let timeout = self.deferred_seal.map(|_| MIN_LOCK_RETRY_DELAY).or(self.lock_retry_delay);
+        let timeout = timeout.and_then(|delay| Timespec::try_from(delay).ok());
         let result =
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut entries, timeout.as_ref()));
         result.map_err(|error| OutputError::Other(format!("cannot wait for output: {error}")))?;
@@ -228,6 +246,10 @@ impl Server {
     }
 
     fn execute_command(&mut self, command: Command) -> Result<()> {
+        let deferred_seal = self.deferred_seal.take_if(|seal| match command {
+            Command::Discard { epoch } => seal.epoch <= epoch,
+            _ => matches!(command, Command::Seal { .. } | Command::StartGeneration { .. }),
+        });
         if matches!(command, Command::Seal { is_final: false, .. }) && self.check_mount().is_err() {
             return Ok(());
         }
@@ -301,6 +323,18 @@ impl Server {
             }
             (Command::FinishSealing(result), _) => (self.on_event)(result?),
             (Command::Seal { epoch, is_final }, Some(timeline)) => {
+                // The writer reports its close to this thread, which must therefore not sleep.
+                let seal = deferred_seal.filter(|seal| seal.epoch == epoch);
+                let requested_at = seal.map_or_else(Instant::now, |seal| seal.requested_at);
+                match timeline.check_wrappers(is_final, &mut self.clients) {
+                    Err(OutputError::Unprotected(_))
+                        if requested_at.elapsed() < WRAPPER_WRITE_TIMEOUT =>
+                    {
+                        self.deferred_seal = Some(DeferredSeal { epoch, is_final, requested_at });
+                        return Ok(());
+                    }
+                    result => result?,
+                }
                 if let Some(name) = self.new_names.find_collision(&timeline.workspace, is_final)? {
                     self.has_round_failed = true;
                     (self.on_event)(OutputEvent::RoundFailed {
@@ -313,6 +347,9 @@ impl Server {
                     return Ok(());
                 }
                 if !is_final {
+                    if !timeline.workspace.is_shared_file_system {
+                        timeline.saved_progress.add_code_files(self.code_files.iterate_recorded());
+                    }
                     self.code_files.save_list(&self.directory)?;
                 }
                 self.file_locks.final_epoch = is_final.then_some(epoch);
@@ -526,11 +563,11 @@ impl Server {
         paths.cut_epoch = Epoch(client.page.cut_epoch.load(Acquire));
         paths.published_epoch = self.background.get_published().map_or(Epoch(0), |it| it.0);
         let mut identified_target = None;
+        let mut name_change = None;
         let reply = match &call.request.operation {
             Operation::Attach => {
                 client.set_rank_process(call.process_id);
                 self.file_locks.add_rank(call.process_id, &client.iterate_process_ids().collect());
-                workspace.note_rank_arguments(call.process_id)?;
                 call.reply(&Reply::Done, &[&client.page_file, &client.pipe]);
                 return Ok(());
             }
@@ -575,7 +612,18 @@ impl Server {
             Operation::AnnounceRegions { can_roll_back_in_place } => {
                 let paths = &mut client.unstaged_files.temporary_paths;
                 paths.switch_to_regions(call.process_id, *can_roll_back_in_place)?;
+                client.command.set_rank_process(workspace, call.process_id);
+                timeline.saved_progress.add_new_process(call.process_id);
                 Reply::Done
+            }
+            Operation::FindLostCreation => {
+                let paths = &mut client.unstaged_files.temporary_paths;
+                let epoch = timeline.resumed_epoch.unwrap_or_default();
+                // Without such a path, the process enters the current generation.
+                let (directories, job_id) = (&self.unstaged_directories, self.directory.job_id);
+                let undo_log = UndoLog::new(directories, job_id, timeline.generation);
+                paths.undo_log.insert(undo_log).resumed_epoch = epoch;
+                paths.find_creation_since(epoch).cloned().map_or(Reply::Done, reply_with_path)
             }
             Operation::FindProtectedPath { paths } => {
                 let path = paths.iter().find(|path| workspace.is_protected_path(path));
@@ -730,6 +778,7 @@ impl Server {
                 }
                 workspace.record_unstaged_creation(path_call, &located)?;
                 identified_target = IdentifiedTarget::find(path_call, &located);
+                name_change = NameChange::find(path_call, &located);
                 let published = workspace.bypass_outdated_copy(path_call, &located)?;
                 let reply = published.map(|entry| reply_with_path(entry.path));
                 match reply.or(client.unstaged_files.serve_call(path_call, &located, label)?) {
@@ -747,14 +796,19 @@ impl Server {
             }
             Operation::GetOutputPath { name, mode, is_shared, call } => {
                 let writer = (!is_shared).then_some(client.rank);
-                let path =
-                    workspace.get_output_path(&OutputName::parse(name)?, *mode, writer, *call);
+                let name = OutputName::parse(name)?;
+                client.command.add_created_name(&name);
+                let path = workspace.get_output_path(&name, *mode, writer, *call);
                 reply_with_path(path.map_err(refuse_old_lock)?)
             }
         };
         if matches!(&reply, Reply::Path(path) | Reply::CopiedPath { path, .. } if self.directory.split_staging_path(OsStr::from_bytes(path).as_ref()).is_some())
         {
             client.note_file_use();
+        }
+        if let Some(change) = name_change.filter(|_| is_current && !client.uses_images()) {
+            let saved = timeline.saved_progress.get_command(client.rank);
+            client.command.add_change(change, call.process_id, is_reinitializing, saved)?;
         }
         if !client.unstaged_files.temporary_paths.is_empty() {
             client.page.uses_temporary_files.store(true, Release);
