@@ -1,5 +1,6 @@
 //! The supervisor, the data plane and the buffers of one incarnation.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
 
@@ -9,10 +10,10 @@ use respare_protocol::{Input, JobState};
 use respare_shard::{BufferPool, MAX_FILE_DESCRIPTORS_PER_RANK, Shard};
 use respare_supervisor::{Supervisor, SupervisorConfig};
 use respare_transfer::{JobClock, TransferConfig, TransferEngine};
-use respare_types::Epoch;
 use respare_types::event::Role;
 use respare_types::ranks::{RankCommand, RankEvent, RankFailureKind};
 use respare_types::transfer::TransferCommand;
+use respare_types::{Epoch, Incarnation};
 
 use crate::config::AgentConfig;
 use crate::diagnostics::queue_text;
@@ -39,7 +40,8 @@ pub(crate) struct Components<'a> {
     early_commands: Vec<RankCommand<Arc<Shard>>>,
     early_connections: Vec<Accepted>,
     reserved_for: Option<(Epoch, Role)>,
-    holds_code_files: bool,
+    /// The members at the last call of `respare_supervisor::hold_code_files`.
+    code_file_holders: BTreeSet<Incarnation>,
     is_cut_off: bool,
 }
 
@@ -81,7 +83,7 @@ impl<'a> Components<'a> {
             early_commands: Vec::new(),
             early_connections,
             reserved_for,
-            holds_code_files: false,
+            code_file_holders: BTreeSet::new(),
             is_cut_off: false,
         })
     }
@@ -154,11 +156,13 @@ impl<'a> Components<'a> {
         }
     }
 
-    /// Opens the files that the ranks run at the first saved epoch, before the user replaces any.
+    /// Opens the files that the ranks run at the first saved epoch, before the user replaces any, and
+    /// stores the replaced ones for new members whenever a node has joined or left.
     pub fn hold_code_files(&mut self, state: &JobState) {
         if state.saved.is_some_and(|saved| !saved.is_final)
-            && !std::mem::replace(&mut self.holds_code_files, true)
+            && state.members.keys().ne(&self.code_file_holders)
         {
+            self.code_file_holders = state.members.keys().copied().collect();
             let (directory, job) = (self.config.output_directory.clone(), state.job);
             run_with_niceness(compute_data_plane_niceness(&self.config.resources), move || {
                 respare_supervisor::hold_code_files(&directory, job);

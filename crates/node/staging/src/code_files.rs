@@ -5,6 +5,7 @@
 //! `code/generation-G/` of the staging directory, and once an epoch is saved every agent of the job
 //! holds them open. A process that cannot get a held file must not resume saved regions.
 
+mod copies;
 mod held;
 
 use std::collections::{BTreeMap, BTreeSet};

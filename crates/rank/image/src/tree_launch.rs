@@ -65,6 +65,8 @@ fn move_vdso(variables: &[CString]) -> io::Result<()> {
     if find_value(variables, MOVES_VDSO.as_bytes()).is_some() {
         // A constructor can have started threads.
         let _suspension = Suspension::begin();
+        // The filter that guards staging traps some of the calls.
+        replace_signal_mask(!(1 << (libc::SIGSYS - 1)));
         VdsoMappings::read()?.move_to_slot()?;
     }
     Ok(())

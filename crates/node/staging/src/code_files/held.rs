@@ -20,6 +20,8 @@ use respare_types::JobId;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
+use super::copies::{open_copy, store_copy};
+
 pub const LISTS_DIRECTORY: &str = "code";
 /// Limits the descriptors of an agent. A change of a further file is only detected.
 const MAX_HELD_FILE_COUNT: usize = 512;
@@ -76,7 +78,7 @@ impl CodeFile {
 pub struct HeldFile {
     pub description: CodeFile,
     /// `None` if this agent has not found that version.
-    pub file: Option<File>,
+    pub file: Option<Arc<File>>,
 }
 
 impl HeldFile {
@@ -121,7 +123,10 @@ pub fn get_held_files(directory: &OutputDirectory) -> Result<Arc<[HeldFile]>> {
     let generations = list_generations(&directory.staging.join(LISTS_DIRECTORY))?;
     let Some((_, path)) = generations.into_iter().max() else { return Ok(Arc::default()) };
     let entry = match held_files.entry(path) {
-        Entry::Occupied(entry) => return Ok(entry.get().clone()),
+        Entry::Occupied(mut entry) => {
+            add_copies(directory, entry.get_mut());
+            return Ok(entry.get().clone());
+        }
         Entry::Vacant(entry) => entry,
     };
     let mut descriptions = BTreeSet::<CodeFile>::new();
@@ -134,9 +139,27 @@ pub fn get_held_files(directory: &OutputDirectory) -> Result<Arc<[HeldFile]>> {
     descriptions.sort_by_key(CodeFile::is_python_module);
     let files = descriptions.into_iter().enumerate().map(|(index, description)| {
         let file = (index < MAX_HELD_FILE_COUNT).then(|| HeldFile::open(&description)).flatten();
-        HeldFile { description, file }
+        HeldFile { description, file: file.map(Arc::new) }
     });
-    Ok(entry.insert(files.collect()).clone())
+    let files = entry.insert(files.collect());
+    add_copies(directory, files);
+    Ok(files.clone())
+}
+
+/// Holds the copies that other agents have stored of the versions that this one has not found.
+fn add_copies(directory: &OutputDirectory, files: &mut Arc<[HeldFile]>) {
+    let open_missing = |(index, held): (usize, &HeldFile)| {
+        let is_missing = held.file.is_none() && index < MAX_HELD_FILE_COUNT;
+        is_missing.then(|| open_copy(directory, held.description.version))?
+    };
+    let copies = Vec::from_iter(files.iter().enumerate().map(open_missing));
+    if copies.iter().any(Option::is_some) {
+        let add_copy = |(held, copy): (&HeldFile, Option<File>)| HeldFile {
+            description: held.description.clone(),
+            file: held.file.clone().or(copy.map(Arc::new)),
+        };
+        *files = files.iter().zip(copies).map(add_copy).collect();
+    }
 }
 
 /// Returns whether a process that asks for `path` gets `version` from this agent.
@@ -152,9 +175,13 @@ pub fn is_version_held(
     }))
 }
 
-/// Every agent calls it once the job has a saved epoch, since any of them can get ranks later.
+/// Every agent calls it once the job has a saved epoch, since any of them can get ranks later, and again
+/// whenever the members change. A new one cannot find the files that were replaced before.
 pub fn hold_code_files(output_directory: &Path, job_id: JobId) {
-    if let Err(error) = get_held_files(&OutputDirectory::new(output_directory, job_id)) {
+    let directory = OutputDirectory::new(output_directory, job_id);
+    let store_copies =
+        |files: Arc<[HeldFile]>| files.iter().try_for_each(|it| store_copy(&directory, it));
+    if let Err(error) = get_held_files(&directory).and_then(store_copies) {
         tracing::debug!("cannot hold the program's files before a restore: {error}");
     }
 }

@@ -1,0 +1,52 @@
+//! Passes the first version of a replaced code file to a node that joins later, through the staging directory.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+use respare_coding::compute_checksum;
+use respare_publisher::directory::{
+    OutputDirectory, generate_unique_name, is_present, replace_shared_path, sync_path,
+};
+use respare_publisher::error::{IoContext, Result};
+
+use super::held::{FileVersion, HeldFile, open_version};
+
+const COPIES_DIRECTORY: &str = "code-copies";
+
+fn get_copy_path(directory: &OutputDirectory, version: FileVersion) -> PathBuf {
+    let bytes = postcard::to_stdvec(&version).expect("numbers can be encoded");
+    directory.staging.join(COPIES_DIRECTORY).join(format!("{:016x}", compute_checksum(&bytes)))
+}
+
+/// Returns `None` until an agent has stored `version`.
+pub fn open_copy(directory: &OutputDirectory, version: FileVersion) -> Option<File> {
+    let (file, actual_version) = open_version(&get_copy_path(directory, version))?;
+    (actual_version == version).then_some(file)
+}
+
+/// Does nothing unless this agent holds the file, and the user has replaced it. Other agents can do the same meanwhile.
+pub fn store_copy(directory: &OutputDirectory, held: &HeldFile) -> Result<()> {
+    let path = get_copy_path(directory, held.description.version);
+    let Some(source_path) =
+        held.get_descriptor_path().filter(|_| held.is_replaced() && !is_present(&path))
+    else {
+        return Ok(());
+    };
+    directory.create_staging_directory(&directory.staging.join(COPIES_DIRECTORY))?;
+    let temporary_path = path.with_file_name(generate_unique_name("copy"));
+    let copy_file = || {
+        let source = File::open(&source_path)?;
+        let metadata = source.metadata()?;
+        let mut copy =
+            File::options().write(true).create_new(true).mode(0o700).open(&temporary_path)?;
+        io::copy(&mut source.take(metadata.len()), &mut copy)?;
+        copy.set_modified(metadata.modified()?)
+    };
+    copy_file()
+        .inspect_err(|_| _ = fs::remove_file(&temporary_path))
+        .context("write", &temporary_path)?;
+    sync_path(&temporary_path)?;
+    replace_shared_path(&temporary_path, &path)
+}
