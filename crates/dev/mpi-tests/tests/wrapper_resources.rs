@@ -160,7 +160,7 @@ except OSError:
 }
 
 #[test]
-fn device_of_a_monitor_is_opened_again() -> Result<()> {
+fn privileged_device_of_a_monitor_is_opened_again() -> Result<()> {
     let commands = r#"
 exec 7> /dev/kmsg
 "$model" inheritance 7>&-
