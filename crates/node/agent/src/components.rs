@@ -1,5 +1,6 @@
 //! The supervisor, the data plane and the buffers of one incarnation.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
 
@@ -9,10 +10,10 @@ use respare_protocol::{Input, JobState};
 use respare_shard::{BufferPool, MAX_FILE_DESCRIPTORS_PER_RANK, Shard};
 use respare_supervisor::{Supervisor, SupervisorConfig};
 use respare_transfer::{JobClock, TransferConfig, TransferEngine};
-use respare_types::Epoch;
 use respare_types::event::Role;
 use respare_types::ranks::{RankCommand, RankEvent, RankFailureKind};
 use respare_types::transfer::TransferCommand;
+use respare_types::{Epoch, Incarnation};
 
 use crate::config::AgentConfig;
 use crate::diagnostics::queue_text;
@@ -23,6 +24,8 @@ use crate::priority::{compute_data_plane_niceness, get_background_niceness, run_
 
 /// Bounds the connections that wait for this node to learn that it is a worker.
 const MAX_EARLY_CONNECTION_COUNT: usize = 8192;
+/// A reservation has no buffer for a remainder below this fraction of the longest part.
+const MIN_REMAINDER_DIVISOR: u64 = 16;
 
 pub(crate) struct Components<'a> {
     pub transfer_engine: TransferEngine,
@@ -37,7 +40,8 @@ pub(crate) struct Components<'a> {
     early_commands: Vec<RankCommand<Arc<Shard>>>,
     early_connections: Vec<Accepted>,
     reserved_for: Option<(Epoch, Role)>,
-    holds_code_files: bool,
+    /// The members at the last call of `respare_supervisor::hold_code_files`.
+    code_file_holders: BTreeSet<Incarnation>,
     is_cut_off: bool,
 }
 
@@ -79,7 +83,7 @@ impl<'a> Components<'a> {
             early_commands: Vec::new(),
             early_connections,
             reserved_for,
-            holds_code_files: false,
+            code_file_holders: BTreeSet::new(),
             is_cut_off: false,
         })
     }
@@ -152,11 +156,13 @@ impl<'a> Components<'a> {
         }
     }
 
-    /// Opens the files that the ranks run at the first saved epoch, before the user replaces any.
+    /// Opens the files that the ranks run at the first saved epoch, before the user replaces any, and
+    /// stores the replaced ones for new members whenever a node has joined or left.
     pub fn hold_code_files(&mut self, state: &JobState) {
         if state.saved.is_some_and(|saved| !saved.is_final)
-            && !std::mem::replace(&mut self.holds_code_files, true)
+            && state.members.keys().ne(&self.code_file_holders)
         {
+            self.code_file_holders = state.members.keys().copied().collect();
             let (directory, job) = (self.config.output_directory.clone(), state.job);
             run_with_niceness(compute_data_plane_niceness(&self.config.resources), move || {
                 respare_supervisor::hold_code_files(&directory, job);
@@ -191,7 +197,9 @@ impl<'a> Components<'a> {
         // Each buffer takes a descriptor.
         let buffers_per_rank = if is_parity { 1 } else { MAX_FILE_DESCRIPTORS_PER_RANK as u64 };
         let max_buffer_count = buffers_per_rank * u64::from(self.config.job.layout.ranks_per_node);
-        let buffer_count = total_bytes.div_ceil(buffer_bytes).min(max_buffer_count);
+        // The total includes short parts, such as the region tables of ranks with restart files.
+        let long_part_bytes = total_bytes.saturating_sub(buffer_bytes / MIN_REMAINDER_DIVISOR);
+        let buffer_count = long_part_bytes.div_ceil(buffer_bytes).min(max_buffer_count);
         // Parity needs no buffer per part, and ranks of unequal sizes would inflate its reservation.
         let mean_bytes = total_bytes / buffer_count.max(1);
         let buffer_bytes = match is_parity {

@@ -5,12 +5,14 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use respare_image_abi::FileId;
 use rustix::fs::{OFlags, Stat};
 
 use super::content::Source;
 use super::{Content, InodeKey, Placement, ScratchFile, sharing};
 use crate::descriptors::file::{FileVersion, SavedPath, is_linked, is_path_linked};
 use crate::descriptors::locks::{self, Lock};
+use crate::descriptors::members::MappingHolder;
 use crate::descriptors::{OpenDescriptor, SharedMapping};
 use crate::error::{Context, Obstacle};
 use crate::locations::{Location, Locations};
@@ -52,6 +54,8 @@ impl ListedFile {
 pub struct ScratchTable<'a> {
     files: Vec<ListedFile>,
     indices: HashMap<InodeKey, usize>,
+    /// The FIFOs that have or had a name, and whose bytes the rank saves.
+    pipes: Vec<(FileId, PathBuf)>,
     locations: &'a Locations,
     /// Whether the rank can ask the others which files they hold.
     is_connected: bool,
@@ -60,11 +64,17 @@ pub struct ScratchTable<'a> {
 impl<'a> ScratchTable<'a> {
     pub fn new(locations: &'a Locations, ranks: RankGroup<'_>) -> Self {
         let is_connected = ranks.is_connected();
-        Self { files: Vec::new(), indices: HashMap::new(), locations, is_connected }
+        Self {
+            files: Vec::new(),
+            indices: HashMap::new(),
+            pipes: Vec::new(),
+            locations,
+            is_connected,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.files.is_empty()
+        self.files.is_empty() && self.pipes.is_empty()
     }
 
     pub fn is_connected(&self) -> bool {
@@ -179,12 +189,22 @@ impl<'a> ScratchTable<'a> {
         Ok(index)
     }
 
+    /// Makes [`Self::read_files`] refuse the cut if another rank adds the same FIFO.
+    pub(in crate::descriptors) fn add_pipe(&mut self, descriptor: &OpenDescriptor) {
+        self.pipes.push((descriptor.get_inode(), descriptor.path.clone()));
+    }
+
     /// Adds the regular file at `path`, whose content the caller has not opened.
     pub fn add_name(&mut self, path: &Path, status: &Stat) -> usize {
         self.add_file(path, status.st_ino, Some(status), true, Source::Path(SavedPath::new(path)))
     }
 
-    pub fn add_mapping(&mut self, mapping: &SharedMapping, is_shared: bool) -> usize {
+    pub fn add_mapping(
+        &mut self,
+        mapping: &SharedMapping,
+        is_shared: bool,
+        member: Option<MappingHolder>,
+    ) -> usize {
         let SharedMapping { ref range, protection, offset, inode, ref path } = *mapping;
         let status = rustix::fs::stat(path).ok().filter(|_| is_path_linked(path, inode));
         let index = match status {
@@ -194,7 +214,7 @@ impl<'a> ScratchTable<'a> {
                 inode,
                 None,
                 false,
-                Source::Mapping { start: range.start, offset },
+                Source::Mapping { start: range.start, offset, member },
             ),
             None => self.add_file(path, inode, None, false, Source::None),
         };
@@ -205,7 +225,7 @@ impl<'a> ScratchTable<'a> {
 
     /// Agrees with the other ranks on who saves each file, and reads the content of this rank's.
     pub fn read_files(mut self, ranks: RankGroup<'_>) -> Result<Vec<ScratchFile>, Obstacle> {
-        sharing::assign_owners(&mut self.files, ranks)?;
+        sharing::assign_owners(&mut self.files, &self.pipes, ranks)?;
         let read_file = |mut listed: ListedFile| {
             if matches!(listed.file.content, Content::Unneeded) {
                 listed.file.content = listed.read_content()?;
@@ -216,7 +236,11 @@ impl<'a> ScratchTable<'a> {
     }
 }
 
+/// A shared anonymous mapping has a file of the same kind as a memfd.
 pub fn parse_memory_file_name(path: &Path) -> Option<&Path> {
+    if path == "/dev/zero (deleted)" {
+        return Some("zero".as_ref());
+    }
     let name = path.as_os_str().as_bytes().strip_prefix(b"/memfd:")?.strip_suffix(b" (deleted)")?;
     Some(Path::new(OsStr::from_bytes(name)))
 }
