@@ -3,7 +3,7 @@
 //! The rank interrupts it with the suspension signal. The handler loads a lower half that sends the
 //! image, and unloads it afterwards. Between cuts a member is an ordinary process, which can fork.
 
-use std::ffi::c_void;
+use std::ffi::{CStr, c_void};
 use std::io::{self, Read, Write};
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, FromRawFd};
@@ -12,14 +12,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use respare_image_abi::system_call::{invoke, wait_for_kill};
 use respare_image_abi::{Task, WINDOW};
+use respare_output_client::open_files::STAGING_MARKER;
 use respare_rank_ipc::process_tree::{SuspensionReply, get_cut_address, send_message};
 
 use crate::loader::PreparedLowerHalf;
 use crate::lower::{find_lower_half, get_restoration};
 use crate::runtime_stack::{CUT_STACK_BYTES, run_on_runtime_stack};
-use crate::signal_frame::find_lost_component;
 use crate::signals::SignalActions;
-use crate::suspension::{Suspension, check_restored_registers, resume_process};
+use crate::suspension::{Suspension, adopt_signal_frame, resume_process};
 use crate::thread_state::ThreadState;
 use crate::thread_storage::get_thread_storage;
 use crate::{environment, interpose, staging, tile_registers};
@@ -41,7 +41,9 @@ pub(crate) fn serve_cut_request(information: &libc::siginfo_t, context: *mut c_v
             return;
         }
         let suspension = Suspension::begin();
-        let is_busy = staging::is_in_call()
+        // SAFETY: `context` is that of the handler.
+        let is_busy = staging::count_calls()
+            > unsafe { is_opening_named_pipe(context.cast()) }.into()
             || interpose::is_in_locale_call()
             || interpose::is_loader_locked();
         // An error means that the cut has ended.
@@ -50,6 +52,33 @@ pub(crate) fn serve_cut_request(information: &libc::siginfo_t, context: *mut c_v
         }
     });
     errno::set_errno(saved_errno);
+}
+
+/// Returns whether the signal has interrupted the opening of a FIFO whose path is valid in every generation.
+/// The kernel repeats that call, which can wait for the other end for the whole job.
+///
+/// # Safety
+/// `context` is that of the calling signal handler.
+unsafe fn is_opening_named_pipe(context: *const libc::ucontext_t) -> bool {
+    const SYSTEM_CALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
+    // SAFETY: the thread is about to execute that instruction, and then passes a string to the kernel.
+    unsafe {
+        let get_register = |index: i32| (*context).uc_mcontext.gregs[index as usize];
+        let (directory, path) = match get_register(libc::REG_RAX) {
+            libc::SYS_open => (libc::AT_FDCWD.into(), get_register(libc::REG_RDI)),
+            libc::SYS_openat => (get_register(libc::REG_RDI), get_register(libc::REG_RSI)),
+            _ => return false,
+        };
+        let mut status: libc::stat = std::mem::zeroed();
+        let arguments = [directory as usize, path as usize, &raw mut status as usize, 0];
+        // The instruction has stored the address of its successor in `rcx`.
+        get_register(libc::REG_RCX) == get_register(libc::REG_RIP) + 2
+            && *(get_register(libc::REG_RIP) as *const [u8; 2]) == SYSTEM_CALL_INSTRUCTION
+            && invoke(libc::SYS_newfstatat, arguments) == 0
+            && status.st_mode & libc::S_IFMT == libc::S_IFIFO
+            && !(CStr::from_ptr(path as _).to_bytes().windows(STAGING_MARKER.len()))
+                .any(|window| window == STAGING_MARKER.as_bytes())
+    }
 }
 
 fn connect_to_rank(rank_id: i32, token: u64) -> io::Result<UnixStream> {
@@ -110,7 +139,7 @@ fn adopt_new_process(context: *mut c_void) {
     let mut link = unsafe { UnixStream::from_raw_fd(restoration.link.expect("it is a member")) };
     environment::update_after_restore(&restoration.generation_variables);
     // SAFETY: `context` is that of the handler, which blocks all signals.
-    check_restored_registers(unsafe { find_lost_component(context.cast()) });
+    unsafe { adopt_signal_frame(context) };
     interpose::resume(true);
     if link.write_all(&[0]).and_then(|()| link.read_exact(&mut [0])).is_err() {
         wait_for_kill();
