@@ -230,10 +230,11 @@ impl EventLoop {
                 worker.request_rollback_after_pause();
                 worker.check_ranks();
             }
-            (Input::Tick, Some(worker)) => {
-                if self.stop_at.take_if(|time| Instant::now() >= *time).is_some() {
-                    worker.stop_ranks();
-                }
+            (Input::Tick, Some(worker))
+                if self.stop_at.is_some_and(|time| Instant::now() >= time) =>
+            {
+                self.stop_at = None;
+                worker.stop_ranks();
             }
             (Input::SetPaused(is_paused), worker) => {
                 self.is_paused = is_paused;
