@@ -38,7 +38,7 @@ bool redirect_input(struct message *message, text *path, enum call_kind kind, in
     bool is_open = kind == CALL_OPEN;
     int report_flag = is_open && !(flags & O_PATH) ? INPUT_READ_FLAG : INPUT_STATUS_FLAG;
     if (stopped_flags & report_flag || !*path || may_have_process_link(*path) || starts_with(*path, "/proc/") ||
-        (is_open && flags & (O_DIRECTORY | O_TRUNC)))
+        (is_open && flags & O_TRUNC))
         return false;
     int link_flag = flags & (is_open ? O_NOFOLLOW : AT_SYMLINK_NOFOLLOW) ? AT_SYMLINK_NOFOLLOW : 0;
     int saved_errno = errno;

@@ -314,7 +314,7 @@ fn is_mapped(file: &File, process_id: u32) -> bool {
 }
 
 /// Returns `path` below the directory that the program knows. It follows no link.
-fn get_absolute_path(
+pub fn get_absolute_path(
     workspace: &Workspace,
     ProgramPath { base, path, .. }: &ProgramPath,
 ) -> PathBuf {

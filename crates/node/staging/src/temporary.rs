@@ -611,10 +611,7 @@ impl TemporaryPaths {
         let Some(path) = target else { return Ok(()) };
         if is_absent(path) {
             let epoch = self.get_last_epoch();
-            if self.may_create_path(call, path)
-                && !is_append_open(call)
-                && undo_log.add_creation(path, epoch)?
-            {
+            if self.may_create_path(call, path) && undo_log.add_creation(path, epoch)? {
                 self.creation_epochs.insert(path.into(), epoch);
             }
         } else if !path.is_dir() || matches!(call, PathCall::RemoveDirectory { .. }) {

@@ -2,6 +2,7 @@
 //! This program is the test and, under `respare run`, also its rank.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -34,6 +35,8 @@ fn create_entries(process: &mut Process, state: &mut Vec<u64>) -> ProgramResult 
     process.checkpoint(RESTORED_STEP, state)?;
     if process.get_rank() == 0 {
         fs::create_dir(directory.join("lost"))?;
+        let mut log = File::options().append(true).create(true).open(directory.join("log"))?;
+        log.write_all(b"line\n")?;
         File::create_new(directory.join("lost/file"))?;
     } else if env::var("RESPARE_GENERATION")? == "1" {
         thread::sleep(Duration::MAX);
@@ -63,6 +66,7 @@ fn check_rollbacks() -> Result<()> {
     }
     job.signal_rank(Rank(1), Signal::KILL)?;
     job.wait(TIMEOUT)?.check_success()?;
+    ensure!(fs::read(directory.path().join("log"))? == b"line\n", "the log has a lost line");
     ensure!(["saved-0", "saved-1"].iter().all(|name| directory.path().join(name).is_dir()));
     Ok(())
 }

@@ -11,6 +11,7 @@
 //! | `record` | Stores them, and the originals that the job changes. |
 //! | `input_copies` | Keeps the files that it has read, in case the user changes them. |
 //! | `outside_inputs` | The same outside the launch directory. |
+//! | `outside_lookups` | The listings there, and the targets of links. |
 //! | `input_checksums` | Detects edits of the files that have no copy. |
 //! | `job_changes` | Finds the inputs that the job has changed. |
 //! | `divergence` | Stops the job if the repetition has other names. |
@@ -28,6 +29,7 @@ mod job_changes;
 mod lineage;
 mod outdated_copies;
 mod outside_inputs;
+mod outside_lookups;
 mod races;
 mod record;
 mod recording;

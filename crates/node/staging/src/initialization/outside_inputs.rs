@@ -20,8 +20,9 @@ use serde::{Deserialize, Serialize};
 
 use super::View;
 use super::input_copies::{MAX_SMALL_FILE_BYTES, read_range};
+use super::outside_lookups::OutsideLookups;
 use super::record::InitialRecord;
-use crate::code_files::{is_changed_since, locate_target};
+use crate::code_files::{get_absolute_path, is_changed_since, locate_target};
 use crate::location::{Location, Policy};
 use crate::path_calls::reply_with_path;
 use crate::workspace::{Entry, Layer, Workspace};
@@ -46,6 +47,14 @@ struct OutsideInput {
 struct InputList {
     boot_id: Option<String>,
     inputs: BTreeMap<OutputName, OutsideInput>,
+    lookups: OutsideLookups,
+}
+
+struct LocatedInput {
+    name: OutputName,
+    is_temporary: bool,
+    /// Whether one of the job's own links or directories is on its way.
+    is_redirected: bool,
 }
 
 struct ChangedInput {
@@ -59,6 +68,8 @@ struct ChangedInput {
 pub struct OutsideInputs {
     started_at: Option<SystemTime>,
     recorded: BTreeMap<OutputName, OutsideInput>,
+    /// Those that are being recorded, or those of the first initialization.
+    lookups: OutsideLookups,
     content_bytes: u64,
     is_shared_by_device: HashMap<u64, bool>,
     /// `None` until a repeated initialization needs them.
@@ -97,12 +108,13 @@ impl OutsideInputs {
         let mut inputs = std::mem::take(&mut self.recorded);
         // The initialization itself may have changed a temporary file.
         inputs.retain(|name, it| !it.is_temporary || read_revision(name) == Some(it.revision));
-        if inputs.is_empty() {
+        let lookups = std::mem::take(&mut self.lookups);
+        if inputs.is_empty() && lookups.is_empty() {
             return Ok(());
         }
         let boot_id = procfs::sys::kernel::random::boot_id().ok();
         record.create_directory()?;
-        record.write_value(&get_file_name(worker_index), &InputList { boot_id, inputs })
+        record.write_value(&get_file_name(worker_index), &InputList { boot_id, inputs, lookups })
     }
 }
 
@@ -118,7 +130,10 @@ impl OutsideInput {
 }
 
 impl InitialRecord {
-    fn list_changed_inputs(&self, worker_index: u32) -> Result<BTreeMap<OutputName, ChangedInput>> {
+    fn list_changed_inputs(
+        &self,
+        worker_index: u32,
+    ) -> Result<(BTreeMap<OutputName, ChangedInput>, OutsideLookups)> {
         let list: InputList = self.read_value(&get_file_name(worker_index))?.unwrap_or_default();
         let is_same_host = list.boot_id == procfs::sys::kernel::random::boot_id().ok();
         let mut changed = BTreeMap::new();
@@ -128,7 +143,7 @@ impl InitialRecord {
                 changed.insert(name, ChangedInput { first_version, revision, copy_path: None });
             }
         }
-        Ok(changed)
+        Ok((changed, list.lookups))
     }
 
     /// Returns the path of a copy of the first version of `name`, unless the current file can be used.
@@ -163,9 +178,12 @@ impl Workspace {
     pub fn serve_input_report(&mut self, call: &PathCall, may_use_files: bool) -> Result<Reply> {
         match (self.initialization.view, self.initialization.record.clone()) {
             (View::Recording(_), _) if has_flag(call, INPUT_READ_FLAG) => {
-                if let Some((name, is_temporary)) =
+                if let Some(LocatedInput { name, is_temporary, .. }) =
                     self.locate_outside_input(call, may_use_files)?
                 {
+                    if !is_temporary {
+                        self.record_outside_lookup(call, &name);
+                    }
                     self.record_outside_input(name, is_temporary);
                 }
                 Ok(Reply::Unchanged)
@@ -177,13 +195,12 @@ impl Workspace {
         }
     }
 
-    /// Returns the outside name to which `call` leads, and whether it is temporary, unless staging
-    /// has a version or a whiteout of it.
+    /// Returns the outside name to which `call` leads, unless staging has a version or a whiteout of it.
     fn locate_outside_input(
         &self,
         call: &PathCall,
         may_use_files: bool,
-    ) -> Result<Option<(OutputName, bool)>> {
+    ) -> Result<Option<LocatedInput>> {
         let Some(target) = locate_target(self, call, may_use_files)? else { return Ok(None) };
         let input = match target.location {
             Location::Unstaged(_, Policy::Unprotected) => None,
@@ -196,7 +213,9 @@ impl Workspace {
                 && self.read_whiteout(&name)?.is_none())
             .then_some((name, false)),
         };
-        Ok(input.filter(|(name, _)| name.is_outside()))
+        let (input, is_redirected) =
+            (input.filter(|(name, _)| name.is_outside()), target.is_redirected);
+        Ok(input.map(|(name, is_temporary)| LocatedInput { name, is_temporary, is_redirected }))
     }
 
     fn redirect_outside_input(
@@ -205,22 +224,37 @@ impl Workspace {
         record: &InitialRecord,
         may_use_files: bool,
     ) -> Result<Reply> {
-        let changed = match &mut self.initialization.outside_inputs.changed {
-            Some(changed) => changed,
-            changed => changed.insert(record.list_changed_inputs(self.worker_index)?),
-        };
-        if changed.is_empty() {
+        let inputs = &mut self.initialization.outside_inputs;
+        if inputs.changed.is_none() {
+            let (changed, lookups) = record.list_changed_inputs(self.worker_index)?;
+            (inputs.changed, inputs.lookups) = (Some(changed), lookups);
+        }
+        if inputs.changed.iter().all(BTreeMap::is_empty) && inputs.lookups.is_empty() {
             return Ok(Reply::Done);
         }
-        let Some((name, _)) = self.locate_outside_input(call, may_use_files)? else {
-            return Ok(Reply::Unchanged);
-        };
-        let changed = self.initialization.outside_inputs.changed.as_mut();
-        let Some(input) = changed.and_then(|it| it.get_mut(&name)) else {
+        let Some(located) = self.locate_outside_input(call, may_use_files)? else {
             return Ok(Reply::Unchanged);
         };
         // A rank that knows that it resumes sees the job's own changes.
         let is_resuming = self.initialization.view == View::Resuming;
+        let (program_path, follows_link) = call.get_path();
+        let path = get_absolute_path(self, program_path);
+        let lookups = &mut self.initialization.outside_inputs.lookups;
+        let first_target = lookups.find_first_target(&path, &located.name).cloned();
+        let first_target =
+            first_target.filter(|_| follows_link && !(is_resuming && located.is_redirected));
+        let default_reply = first_target
+            .as_ref()
+            .map_or(Reply::Unchanged, |it| reply_with_path(it.as_path().into()));
+        let name = first_target.unwrap_or(located.name);
+        if !is_resuming && let Some(listing) = lookups.take_changed_listing(&name) {
+            record.replace_outside_listing(&name, &listing)?;
+            self.set_outside_flag()?;
+        }
+        let changed = self.initialization.outside_inputs.changed.as_mut();
+        let Some(input) = changed.and_then(|it| it.get_mut(&name)) else {
+            return Ok(default_reply);
+        };
         let may_be_own_change = match input.first_version.is_temporary {
             true => is_resuming || read_revision(&name) != input.revision,
             false => is_resuming && record.is_changed(&name)?,
@@ -229,7 +263,7 @@ impl Workspace {
             return Ok(Reply::Unchanged);
         }
         let path = record.find_first_version(&name, input, has_flag(call, INPUT_READ_FLAG))?;
-        Ok(path.map_or(Reply::Unchanged, reply_with_path))
+        Ok(path.map_or(default_reply, reply_with_path))
     }
 
     fn is_shared_file(&mut self, Entry { path, metadata, .. }: &Entry) -> bool {
@@ -239,6 +273,18 @@ impl Workspace {
             root.metadata().is_ok_and(|root| root.dev() == metadata.dev())
                 || matches!(is_shareable(path), Ok(true))
         })
+    }
+
+    fn record_outside_lookup(&mut self, call: &PathCall, name: &OutputName) {
+        let Some(entry) = find_current_entry(name).filter(|it| self.is_shared_file(it)) else {
+            return;
+        };
+        let path = get_absolute_path(self, call.get_path().0);
+        let lookups = &mut self.initialization.outside_inputs.lookups;
+        match entry.metadata.is_dir() {
+            true => lookups.add_listing(name),
+            false => lookups.add_target(path, name),
+        }
     }
 
     fn record_outside_input(&mut self, name: OutputName, is_temporary: bool) {

@@ -191,6 +191,16 @@ impl InitialRecord {
         self.write_value(&(name.compute_key() + LISTING_SUFFIX), children)
     }
 
+    /// Makes the repeated initialization list the outside directory `name` through staging, as `children`.
+    pub fn replace_outside_listing(
+        &self,
+        name: &OutputName,
+        children: &BTreeSet<OutputName>,
+    ) -> Result<()> {
+        self.write_listing(name, children)?;
+        self.create_marker(name, CHANGED_SUFFIX, FLAG_VALUE).map(drop)
+    }
+
     pub fn read_listing(&self, name: &OutputName) -> Result<Option<BTreeSet<OutputName>>> {
         self.read_value(&(name.compute_key() + LISTING_SUFFIX))
     }
