@@ -5,7 +5,7 @@
 Regions run the rank's command again at a restore. The reset discards what that command changes before the rank's first
 checkpoint call, and keeps the rest. That is exact for a script that waits for its program. It was silently wrong for a script
 that acts beside its program, for a name that reaches the program through the environment, and for a handle whose name a step has
-changed. Of the ten variants of `repeated-wrapper-is-exact-or-ends-job`, four gave wrong files with status 0, and three ended
+changed. Of the first ten variants of `repeated-wrapper-is-exact-or-ends-job`, four gave wrong files with status 0, and three ended
 with the script's own error.
 
 ## Options
@@ -45,6 +45,9 @@ both come from the script while its rank runs, or a running background process h
 | A monitor's short command, such as `date >> log`, ended the job if a cut met it. | The seal waited only for processes older than the rank, and it slept on the thread to which they report their close. | The seal is deferred for up to 2 s, and the thread keeps serving. |
 | A wrapper's read-only directory was writable after a restore. | All workers need to write there during the reset, and none took the permission away again. | Each does after the reset's round. |
 | The Rust API kept the temporary entries of lost steps. | Only a new process made the agent apply the undo log. | Such a rank gets a new process. Removing the entries under a live process would break a lazily created directory. |
+| It also kept a file that a lost step had created by appending. | Such a file had no undo entry, since other processes can share it. | It has one, and the append log keeps their lines. |
+| A repeated script followed a changed outside link such as `latest`, and listed new outside files. | Only the files that it had read were recorded. | Each path's target and each listing are recorded too. |
+| The first build stopped a job whose steps run `system("command &")`. | An orphan counted as the wrapper's. | One that starts after the rank has joined is the rank's. |
 
 ## What remains a guess
 
@@ -55,6 +58,8 @@ both come from the script while its rank runs, or a running background process h
 - `is_rewritten_once` stays. Both of its outcomes meet the rule: the first version, or a stop. Always giving the first version would
   silently break a program that reads its own history after a restore, which 64bc346 permits. Always stopping would end one that rewrites
   its parameter file for its successor.
+- Existence tests, `readlink`, removed entries, and private or system files outside the launch directory are not compared. Credentials,
+  `/etc/passwd` and a module system's directories change during any long job, so a stop would end ordinary jobs, and a first version would be stale.
 
 ## Tests
 

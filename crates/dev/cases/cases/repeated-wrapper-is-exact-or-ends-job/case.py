@@ -14,6 +14,8 @@ VARIANTS = {
     "same-content": ('"$0" "touch started" & wait_for_start; echo running > status; wait', "status", "running\n", None),
     "monitor": ('(wait_for_start; while :; do sleep 0.05 >> samples; date +%N > heartbeat; echo 1 >> samples; done) & '
                 '"$0" "touch started"; kill $!', "samples", "1\n" * 10, None),
+    "orphan-of-step": ('"$0" "(sleep 0.1; echo 1 >> log) &" "(sleep 0.1; echo 2 >> log) &"; until grep -q 2 log; do sleep 0.02; done',
+                       "log", "1\n", None),
     "variable": ('export OUT=out.$$; "$0" \'echo 1 > $OUT\'; cp $OUT final', "out.*", "1\n", 'has given OUT a value without "out.'),
     "unused-variable": ('export RUN=run.$$; "$0" "echo 1 > out"; cp out final', "out", "1\n", None),
     "renamed-log": ('exec >> log; echo 1; "$0" "mv log old"; echo 2', "old", "1\n", 'has opened "log" in its wrapper script'),

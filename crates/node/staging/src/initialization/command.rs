@@ -116,7 +116,7 @@ impl CommandObserver {
             return Ok(());
         }
         let writer = &Lineage::read(process_id);
-        if rank.is_some_and(|rank| writer.descends_from(rank)) {
+        if rank.is_some_and(|rank| writer.is_started_by(rank)) {
             return Ok(());
         }
         let change = WrapperChange { writer, is_append, rank, is_discarded };
@@ -183,7 +183,13 @@ impl CommandObserver {
             )));
         }
         self.variables.check_words(&saved.used_words)?;
-        self.changes.check_discarded_changes(rank, &saved.changes)?;
+        for name in self.changes.iterate_unsaved_names(rank, &saved.changes) {
+            if !has_equal_content(workspace.find_entry(name)?, workspace.find_lower(name)?) {
+                return Err(report_repeated_wrapper(format!(
+                    "has changed \"{name}\" before the restore, but the first one not before the checkpoint"
+                )));
+            }
+        }
         match saved.displaced_names.difference(&self.list_displaced_names(workspace)?).next() {
             None => Ok(()),
             Some(name) => Err(report_divergence(format!(

@@ -1,8 +1,10 @@
 //! The position of a process among those that a rank's command has started.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use procfs::process::{Process, Stat};
+use rustix::time::{ClockId, clock_gettime};
 
 /// The start time tells a process from a later one with its id.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,7 +15,16 @@ pub struct ProcessIdentity {
 
 /// A process and its ancestors below the agent, innermost first. It is empty if the process has exited.
 #[derive(Clone, Default)]
-pub struct Lineage(Vec<ProcessIdentity>);
+pub struct Lineage {
+    processes: Vec<ProcessIdentity>,
+    /// In the unit of a start time.
+    read_at: u64,
+}
+
+fn read_clock_ticks() -> u64 {
+    let time = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+    time.as_millis() as u64 * procfs::ticks_per_second() / 1000
+}
 
 fn read_status(id: u32) -> Option<Stat> {
     Process::new(id as i32).and_then(|process| process.stat()).ok()
@@ -35,41 +46,42 @@ impl Lineage {
         });
         // An ancestor of the agent can adopt an orphan.
         let statuses = statuses.take_while(|it| it.pid > 1 && it.starttime >= *AGENT_START_TIME);
-        Self(
-            statuses
-                .map(|it| ProcessIdentity { id: it.pid as u32, start_time: it.starttime })
-                .collect(),
-        )
+        let processes =
+            statuses.map(|it| ProcessIdentity { id: it.pid as u32, start_time: it.starttime });
+        Self { processes: processes.collect(), read_at: read_clock_ticks() }
     }
 
     pub fn is_running(&self) -> bool {
-        self.0.first().is_some_and(|process| process.is_running())
+        self.processes.first().is_some_and(|process| process.is_running())
     }
 
     pub fn has_process_id(&self, id: u32) -> bool {
-        self.0.first().is_some_and(|process| process.id == id)
+        self.processes.first().is_some_and(|process| process.id == id)
     }
 
     pub fn contains(&self, process: ProcessIdentity) -> bool {
-        self.0.contains(&process)
+        self.processes.contains(&process)
     }
 
-    /// Returns whether this process is that of `other`, or its descendant.
-    pub fn descends_from(&self, other: &Self) -> bool {
-        other.0.first().is_some_and(|&process| self.contains(process))
+    /// Returns whether this process descends from that of `other`, or from an orphan that has started since
+    /// `other` was read, as after `system("command &")`.
+    pub fn is_started_by(&self, other: &Self) -> bool {
+        other.processes.first().is_some_and(|&process| self.contains(process))
+            || self.find_common_ancestor(other).is_none()
+                && self.processes.last().is_some_and(|orphan| orphan.start_time >= other.read_at)
     }
 
     pub fn list_ancestors(&self) -> &[ProcessIdentity] {
-        self.0.get(1..).unwrap_or_default()
+        self.processes.get(1..).unwrap_or_default()
     }
 
     /// Returns the innermost process that is in both.
     pub fn find_common_ancestor(&self, other: &Self) -> Option<ProcessIdentity> {
-        self.0.iter().copied().find(|&process| other.contains(process))
+        self.processes.iter().copied().find(|&process| other.contains(process))
     }
 
     /// Returns the outermost process that is not in `other`, such as the subshell of a background job.
     pub fn find_branch(&self, other: &Self) -> Option<ProcessIdentity> {
-        self.0.iter().copied().rfind(|&process| !other.contains(process))
+        self.processes.iter().copied().rfind(|&process| !other.contains(process))
     }
 }

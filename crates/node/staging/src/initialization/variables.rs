@@ -28,8 +28,16 @@ pub struct VariableWord {
 pub struct WrapperVariables {
     /// What the agent has added to its own environment, until the rank joins it.
     launch_values: BTreeMap<OsString, OsString>,
+    environment: Vec<u8>,
     /// Each with whether it occurs in a name that the rank's command has created.
     words: BTreeMap<VariableWord, bool>,
+}
+
+fn iterate_variables(environment: &[u8]) -> impl Iterator<Item = (&OsStr, &OsStr)> {
+    environment.split(|&byte| byte == 0).filter_map(|entry| {
+        let index = entry.iter().position(|&byte| byte == b'=')?;
+        Some((OsStr::from_bytes(&entry[..index]), OsStr::from_bytes(&entry[index + 1..])))
+    })
 }
 
 fn split_value(value: &[u8]) -> impl Iterator<Item = &OsStr> {
@@ -58,7 +66,7 @@ impl WrapperVariables {
     pub fn new(command: &Command) -> Self {
         let values =
             command.get_envs().filter_map(|(name, value)| Some((name.into(), value?.into())));
-        Self { launch_values: values.collect(), words: BTreeMap::new() }
+        Self { launch_values: values.collect(), ..Self::default() }
     }
 
     /// `environment` is the rank's, in the format of `/proc`. Values for which `may_differ` holds are omitted.
@@ -68,12 +76,11 @@ impl WrapperVariables {
         may_differ: impl Fn(&OsStr) -> bool,
     ) {
         let launch_values = std::mem::take(&mut self.launch_values);
-        for entry in environment.split(|&byte| byte == 0) {
-            let Some(index) = entry.iter().position(|&byte| byte == b'=') else { continue };
-            let [variable, value] = [&entry[..index], &entry[index + 1..]].map(OsStr::from_bytes);
+        self.environment = environment.into();
+        for (variable, value) in iterate_variables(environment) {
             let launch_value =
                 launch_values.get(variable).cloned().or_else(|| std::env::var_os(variable));
-            if entry.starts_with(b"RESPARE_") || may_differ(value) {
+            if variable.as_bytes().starts_with(b"RESPARE_") || may_differ(value) {
                 continue;
             }
             let launch_value = launch_value.unwrap_or_default();
@@ -97,7 +104,13 @@ impl WrapperVariables {
 
     /// Fails unless the environment has all of `saved_words` again.
     pub fn check_words(&self, saved_words: &BTreeSet<VariableWord>) -> Result<()> {
-        match saved_words.iter().find(|word| !self.words.contains_key(word)) {
+        // A spare can inherit a value that the script has set on the first node.
+        let has_word = |VariableWord { variable, word }: &VariableWord| {
+            iterate_variables(&self.environment).any(|(name, value)| {
+                name == variable && split_value(value.as_bytes()).any(|other| other == word)
+            })
+        };
+        match saved_words.iter().find(|word| !has_word(word)) {
             None => Ok(()),
             Some(VariableWord { variable, word }) => Err(report_divergence(format!(
                 "has given {} a value without {word:?}, after which the job has named a file",
@@ -137,6 +150,8 @@ mod tests {
             ("HOST=n01", "HOST=n02", "run01.nc", false),
             ("DEVICE=1", "DEVICE=2", "out.1", false),
             ("SCRATCH=/tmp/123", "SCRATCH=/tmp/456", "out.123", false),
+            ("LAUNCHER_ID=4712", "LAUNCHER_ID=4711", "out.4712", true),
+            ("RUN=123", "RUN=/tmp/123", "out.123", false),
             ("LAUNCHER_ID=4711", "LAUNCHER_ID=4712", "out.4711", false),
         ] {
             let mut variables = create_variables(first);

@@ -112,19 +112,19 @@ impl WrapperChanges {
         self.by_name.get(name).is_some_and(|changes| changes.has_running_writer(rank))
     }
 
-    /// Fails if the reset would discard a completed change that the resumed epoch lacks.
-    pub fn check_discarded_changes(&self, rank: &Lineage, saved: &SavedChangeMap) -> Result<()> {
-        let is_lost = |(name, changes): &(&OutputName, &NameChanges)| {
+    /// Iterates over the names with a completed change beside the program that `saved` lacks.
+    pub fn iterate_unsaved_names(
+        &self,
+        rank: &Lineage,
+        saved: &SavedChangeMap,
+    ) -> impl Iterator<Item = &OutputName> {
+        let is_unsaved = move |(name, changes): &(&OutputName, &NameChanges)| {
             changes.concurrent_count > 0
                 && changes.count > saved.get(&compute_key(name)).map_or(0, |saved| saved.count)
                 && !changes.is_periodic(rank)
                 && !changes.has_running_writer(rank)
         };
-        self.by_name.iter().find(is_lost).map_or(Ok(()), |(name, _)| {
-            Err(report_repeated_wrapper(format!(
-                "has changed \"{name}\" before the restore, but the first one not before the checkpoint"
-            )))
-        })
+        self.by_name.iter().filter(is_unsaved).map(|(name, _)| name)
     }
 
     /// Adds the changes that go beyond those in `saved`.
