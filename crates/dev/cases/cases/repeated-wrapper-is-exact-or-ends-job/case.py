@@ -32,7 +32,10 @@ for variant in case.select_variants(" ".join(VARIANTS)):
                          interval="100ms", gate_steps=[15])
 
     def read_texts(job=job, pattern=pattern):
-        return [path.read_text() for path in job.output_directory.glob(pattern)]
+        try:
+            return [path.read_text() for path in job.output_directory.glob(pattern)]
+        except FileNotFoundError:  # The publisher has just renamed it.
+            return []
 
     case.require_precondition(job.wait_until(lambda start=expected_text: "".join(read_texts()).startswith(start)), job.get_stderr_tail())
     if not case.is_control:
