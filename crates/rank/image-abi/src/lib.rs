@@ -11,6 +11,7 @@ pub mod context;
 mod cpu_set;
 mod interface;
 mod layout;
+pub mod layout_addresses;
 mod patch;
 pub mod placeholders;
 mod process_ids;
@@ -19,6 +20,7 @@ pub mod signal_action;
 pub mod system_call;
 pub mod thread_pointer;
 pub mod variables;
+pub mod vdso;
 
 pub use cpu_set::CpuSet;
 pub use interface::{
@@ -26,7 +28,9 @@ pub use interface::{
     Restoration, ResumeFunction, SuspendedProcess, Task, WatchedPath,
 };
 pub use layout::*;
-pub use patch::{find_jump_target, patch_function_entries};
+pub use patch::{
+    JUMP_BYTES, find_jump_target, map_code_near, patch_function_entries, protect_code,
+};
 pub use process_ids::{
     GENERATION_ID_STEP, ProcessIdChange, find_application_id, find_tree_kernel_id,
 };
