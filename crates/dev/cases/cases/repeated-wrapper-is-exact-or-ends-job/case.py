@@ -14,6 +14,8 @@ VARIANTS = {
     "same-content": ('"$0" "touch started" & wait_for_start; echo running > status; wait', "status", "running\n", None),
     "monitor": ('(wait_for_start; while :; do sleep 0.05 >> samples; date +%N > heartbeat; echo 1 >> samples; done) & '
                 '"$0" "touch started"; kill $!', "samples", "1\n" * 10, None),
+    "orphan-of-step": ('"$0" "(sleep 0.1; echo 1 >> log) &" "(sleep 0.1; echo 2 >> log) &"; until grep -q 2 log; do sleep 0.02; done',
+                       "log", "1\n", None),
     "variable": ('export OUT=out.$$; "$0" \'echo 1 > $OUT\'; cp $OUT final', "out.*", "1\n", 'has given OUT a value without "out.'),
     "unused-variable": ('export RUN=run.$$; "$0" "echo 1 > out"; cp out final', "out", "1\n", None),
     "renamed-log": ('exec >> log; echo 1; "$0" "mv log old"; echo 2', "old", "1\n", 'has opened "log" in its wrapper script'),
@@ -30,7 +32,10 @@ for variant in case.select_variants(" ".join(VARIANTS)):
                          interval="100ms", gate_steps=[15])
 
     def read_texts(job=job, pattern=pattern):
-        return [path.read_text() for path in job.output_directory.glob(pattern)]
+        try:
+            return [path.read_text() for path in job.output_directory.glob(pattern)]
+        except FileNotFoundError:  # The publisher has just renamed it.
+            return []
 
     case.require_precondition(job.wait_until(lambda start=expected_text: "".join(read_texts()).startswith(start)), job.get_stderr_tail())
     if not case.is_control:
