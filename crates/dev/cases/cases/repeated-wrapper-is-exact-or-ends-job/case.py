@@ -9,11 +9,11 @@ VARIANTS = {
                  "log", "new\n", 'has replaced or removed "log.1" a second time'),
     "replacement": ('"$0" "touch started" & wait_for_start; echo $RESPARE_GENERATION > copy; wait',
                     "copy", "0\n", 'has replaced or removed "copy" a second time'),
-    "finished-writer": ('(wait_for_start; echo 1 >> log; echo 2 >> log) & writer=$!; (tail -s 0.02 --pid $writer -f /dev/null; '
-                        'echo done > done) & "$0" "touch started"; wait', "done", "done\n", 'appends to "log" a second time'),
+    "finished-writer": (('(wait_for_start; echo 1 >> log; echo 2 >> log) & writer=$!; (tail -s 0.02 --pid $writer -f /dev/null; '
+                        'echo done > done) & "$0" "touch started"; wait'), "done", "done\n", 'appends to "log" a second time'),
     "same-content": ('"$0" "touch started" & wait_for_start; echo running > status; wait', "status", "running\n", None),
-    "monitor": ('(wait_for_start; while :; do sleep 0.05 >> samples; date +%N > heartbeat; echo 1 >> samples; done) & '
-                '"$0" "touch started"; kill $!', "samples", "1\n" * 10, None),
+    "monitor": (('(wait_for_start; while :; do sleep 0.05 >> samples; date +%N > heartbeat; echo 1 >> samples; done) & '
+                '"$0" "touch started"; kill $!'), "samples", "1\n" * 10, None),
     "orphan-of-step": ('"$0" "(sleep 0.1; echo 1 >> log) &" "(sleep 0.1; echo 2 >> log) &"; until grep -q 2 log; do sleep 0.02; done',
                        "log", "1\n", None),
     "variable": ('export OUT=out.$$; "$0" \'echo 1 > $OUT\'; cp $OUT final', "out.*", "1\n", 'has given OUT a value without "out.'),
