@@ -125,6 +125,16 @@ fn a_voter_may_crash_as_the_drained_leader_leaves() {
 }
 
 #[test]
+fn a_take_over_survives_faults_on_both_sides_and_its_cancellation() {
+    let summary = run_schedules(1..300, Focus::TakeOver);
+    for mark in
+        [Mark::JobTakenOver, Mark::TakenOverWithoutParityNode, Mark::LaunchWithVotesCancelled]
+    {
+        check_scenario(summary.clone(), mark);
+    }
+}
+
+#[test]
 fn a_job_without_spares_stays_protected_and_waits_for_requested_nodes() {
     check_scenario(run_schedules(1..300, Focus::NoSpares), Mark::ParityNodeChangedStripe);
     check_scenario(run_schedules(300..600, Focus::NoSpares), Mark::AwaitedReplacementJoined);
@@ -137,13 +147,4 @@ fn a_faulty_host_is_replaced_and_an_outage_is_outlasted() {
     let counts =
         summary.coverage.get_counts().skip_while(|&(mark, _)| mark != Mark::WaitedForNetwork);
     assert_eq!(Vec::from_iter(counts.filter(|&(_, count)| count == 0)), []);
-}
-
-/// An open bug; see journal/bug-crash-during-drain-stops-job.md.
-#[test]
-#[should_panic(expected = "P2: the job stopped within the tolerance")]
-fn a_job_survives_a_second_crash_before_the_draining_node_votes_again() {
-    for seed in [124_009_511, 124_012_655, 124_018_837] {
-        assert_eq!(run_schedules(seed..seed + 1, Focus::Drain).violations, []);
-    }
 }

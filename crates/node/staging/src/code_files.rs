@@ -5,6 +5,7 @@
 //! `code/generation-G/` of the staging directory, and once an epoch is saved every agent of the job
 //! holds them open. A process that cannot get a held file must not resume saved regions.
 
+mod copies;
 mod held;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -314,7 +315,7 @@ fn is_mapped(file: &File, process_id: u32) -> bool {
 }
 
 /// Returns `path` below the directory that the program knows. It follows no link.
-fn get_absolute_path(
+pub fn get_absolute_path(
     workspace: &Workspace,
     ProgramPath { base, path, .. }: &ProgramPath,
 ) -> PathBuf {

@@ -1,7 +1,7 @@
 //! Forwards an MPI call, and records its messages in the ledger.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, CString, c_int, c_void};
 use std::mem::transmute;
 use std::ptr::NonNull;
 use std::sync::OnceLock;
@@ -15,6 +15,8 @@ use super::ledger::{Transfer, WindowAccess, hash_pair, lock_ledger};
 use super::scope::{Scope, pin_object};
 use crate::world::MPICH_COMM_WORLD;
 
+/// A function without a hook, which an MPI library defines and a profiling library does not.
+pub(super) const IDENTIFYING_NAME: &str = "PMPI_Request_get_status";
 /// The parameter count of `MPI_Rget_accumulate`.
 const MAX_ARGUMENT_COUNT: usize = 13;
 
@@ -134,45 +136,71 @@ pub(crate) fn is_standard_library(function_address: usize) -> bool {
 type Query = unsafe extern "C" fn(usize, &mut c_int) -> c_int;
 type StatusQuery = unsafe extern "C" fn(usize, &mut c_int, usize) -> c_int;
 
+/// An executable contains only the functions of a static MPI that it calls.
 pub(super) struct Library {
     abi: Abi,
     get_rank: Query,
     test_cancelled: Query,
-    get_request_status: StatusQuery,
-    groups: GroupFunctions,
+    get_request_status: Option<StatusQuery>,
+    groups: Option<GroupFunctions>,
 }
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
 
+/// `MPI_Test_cancelled` for the status of MPICH's ABI.
+unsafe extern "C" fn test_mpich_cancelled(status: usize, flag: &mut c_int) -> c_int {
+    // SAFETY: the lowest bit of the second integer of a status has that flag.
+    *flag = unsafe { (status as *const c_int).add(1).read() } & 1;
+    0
+}
+
 impl Library {
-    /// Returns whether `scope` has an MPI of a known ABI, and not a serial stub or a second library.
-    pub fn identify(scope: &Scope) -> bool {
-        let find_query = |name| {
-            // SAFETY: both functions take a handle or a pointer, and a pointer to the result.
-            scope.find_symbol(name).map(|address| unsafe { transmute::<usize, Query>(address) })
-        };
-        let find_library = || {
-            let address = scope.find_symbol("PMPI_Request_get_status")?;
-            let (abi, world) = match scope.find_symbol("ompi_mpi_comm_world") {
-                _ if is_standard_library(address) => (STANDARD_ABI, STANDARD_COMM_WORLD),
-                Some(world) => (OPEN_MPI_ABI, world),
-                None => scope.find_symbol("MPIR_Dup_fn").map(|_| (MPICH_ABI, MPICH_COMM_WORLD))?,
-            };
-            let get_rank = find_query("PMPI_Comm_rank")?;
+    fn find(abi: Abi, world: usize, find_function: impl Fn(&str) -> Option<usize>) -> Option<Self> {
+        // SAFETY: both functions take a handle or a pointer, and a pointer to the result.
+        let find_query =
+            |name| find_function(name).map(|it| unsafe { transmute::<usize, Query>(it) });
+        let default_test = (!abi.has_pointer_handles).then_some(test_mpich_cancelled as Query);
+        Some(Self {
+            abi,
+            get_rank: find_query("PMPI_Comm_rank")?,
+            test_cancelled: find_query("PMPI_Test_cancelled").or(default_test)?,
             // SAFETY: the function takes a handle, and pointers to a flag and a status.
-            let get_request_status = unsafe { transmute::<usize, StatusQuery>(address) };
-            Some(Self {
-                abi,
-                get_rank,
-                get_request_status,
-                groups: GroupFunctions::find(scope, world)?,
-                test_cancelled: find_query("PMPI_Test_cancelled")?,
-            })
-        };
-        find_library().is_some_and(|library| {
-            let address = library.get_request_status as usize;
-            LIBRARY.get_or_init(|| library).get_request_status as usize == address
+            get_request_status: find_function(IDENTIFYING_NAME)
+                .map(|address| unsafe { transmute::<usize, StatusQuery>(address) }),
+            groups: GroupFunctions::find(&find_function, world),
         })
+    }
+
+    /// Returns an address in its code.
+    fn get_address(&self) -> usize {
+        self.get_request_status.map_or(self.get_rank as usize, |function| function as usize)
+    }
+
+    /// Returns the path of the MPI library in `scope`, unless that has an unknown ABI, is a serial stub,
+    /// or is a second library.
+    pub fn identify(scope: &Scope) -> Option<CString> {
+        let address = scope.find_symbol(IDENTIFYING_NAME)?;
+        let (abi, world) = match scope.find_symbol("ompi_mpi_comm_world") {
+            _ if is_standard_library(address) => (STANDARD_ABI, STANDARD_COMM_WORLD),
+            Some(world) => (OPEN_MPI_ABI, world),
+            None => scope.find_symbol("MPIR_Dup_fn").map(|_| (MPICH_ABI, MPICH_COMM_WORLD))?,
+        };
+        let library = Self::find(abi, world, |name| scope.find_symbol(name))?;
+        let first_address = LIBRARY.get_or_init(|| library).get_address();
+        find_object_path(address)
+            .filter(|path| find_object_path(first_address).as_ref() == Some(path))
+    }
+
+    /// Returns whether `find_function` leads to the first library that is identified.
+    #[cfg(target_arch = "x86_64")]
+    pub fn identify_static_mpich(find_function: impl Fn(&str) -> Option<usize>) -> bool {
+        Self::find(MPICH_ABI, MPICH_COMM_WORLD, find_function)
+            .is_some_and(|library| LIBRARY.set(library).is_ok())
+    }
+
+    /// A program that uses only MPI's sessions has no world, which the lists of members need.
+    fn find_groups(&self) -> Option<&GroupFunctions> {
+        self.groups.as_ref().filter(|groups| groups.has_world())
     }
 }
 
@@ -180,7 +208,7 @@ impl Library {
 pub(crate) fn find_mpi_symbol(name: &CStr) -> Option<NonNull<c_void>> {
     static HANDLE: OnceLock<Option<usize>> = OnceLock::new();
     find_symbol(name).or_else(|| {
-        let address = LIBRARY.get()?.get_request_status as usize;
+        let address = LIBRARY.get()?.get_address();
         let open_library = || pin_object(address).map(|handle| handle.as_ptr() as usize);
         let handle = (*HANDLE.get_or_init(open_library))?;
         // SAFETY: `name` is a C string, and `handle` is never closed.
@@ -198,6 +226,8 @@ struct Call {
     last: usize,
     /// Replaces `MPI_STATUS_IGNORE`.
     statuses: Vec<Status>,
+    /// Whether it comes from a callback of another call.
+    is_nested: bool,
 }
 
 /// # Safety
@@ -208,32 +238,28 @@ pub(super) unsafe fn intercept_call(
     arguments: &[usize],
 ) -> c_int {
     thread_local! {
-        /// A profiling library passes a call on to `PMPI_`, which must not count it again.
         static IS_IN_CALL: Cell<bool> = const { Cell::new(false) };
     }
     let library = LIBRARY.get().expect("hooks are installed after `identify`");
     let (last, statuses) = (arguments.len() - 1, Vec::new());
-    let mut call = Call { library, target, arguments: [0; MAX_ARGUMENT_COUNT], last, statuses };
+    let is_nested = IS_IN_CALL.get();
+    let mut call =
+        Call { library, target, arguments: [0; MAX_ARGUMENT_COUNT], last, statuses, is_nested };
     call.arguments[..=last].copy_from_slice(arguments);
-    if matches!(
-        operation,
-        Operation::GetAttribute
-            | Operation::GetFortranAttribute { .. }
-            | Operation::Abort
-            | Operation::Finalize
-    ) {
+    if is_nested
+        || matches!(
+            operation,
+            Operation::GetAttribute
+                | Operation::GetFortranAttribute { .. }
+                | Operation::Abort
+                | Operation::Finalize
+        )
+    {
         return call.record(operation).err().unwrap_or(0);
     }
-    let result = match IS_IN_CALL.replace(true) {
-        // An attribute's callback can free a communicator, and recording that twice is harmless.
-        true if matches!(operation, Operation::FreeCommunicator) => {
-            return call.record(operation).err().unwrap_or(0);
-        }
-        true => return call.forward().err().unwrap_or(0),
-        false => rank_library::raw::report_mpi_call(library.abi.has_pointer_handles, || {
-            call.record(operation)
-        }),
-    };
+    IS_IN_CALL.set(true);
+    let has_pointer_handles = library.abi.has_pointer_handles;
+    let result = rank_library::raw::report_mpi_call(has_pointer_handles, || call.record(operation));
     IS_IN_CALL.set(false);
     result.err().unwrap_or(0)
 }
@@ -259,7 +285,7 @@ impl Call {
     fn forward_with_statuses(&mut self, count: usize) -> Result<(), c_int> {
         let address = self.arguments[self.last];
         // Open MPI ends a rank with the error class of the failed request.
-        if self.library.abi.has_pointer_handles || address == 0 {
+        if self.library.abi.has_pointer_handles || address == 0 || self.is_nested {
             return self.forward();
         }
         // SAFETY: see `Call`.
@@ -413,10 +439,11 @@ impl Call {
     fn release_request(&self, handle: usize) {
         let request = lock_ledger().requests.remove(&handle);
         let Some(request) = request.filter(|request| request.is_active) else { return };
+        let Some(get_request_status) = self.library.get_request_status else { return };
         let (mut is_complete, mut status) = (0, Status::default());
         let status = status.as_mut_ptr() as usize;
         // SAFETY: the request is not freed yet, and `status` is large enough for all ABIs.
-        let result = unsafe { (self.library.get_request_status)(handle, &mut is_complete, status) };
+        let result = unsafe { get_request_status(handle, &mut is_complete, status) };
         if result == 0 && is_complete != 0 {
             self.count_completion(request.transfer, status);
         }
@@ -454,7 +481,7 @@ impl Call {
             }
             Abort => rank_library::raw::report_mpi_abort(self.arguments[1] as c_int),
             Finalize if !self.library.abi.has_pointer_handles => {
-                prepare_finalization(self.library.get_request_status as usize);
+                prepare_finalization(self.library.get_address());
             }
             FreeRequest => self.release_request(self.read_handle(0, 0)),
             FreeCommunicator => drop(lock_ledger().communicators.remove(&self.read_handle(0, 0))),
@@ -491,17 +518,16 @@ impl Call {
             CreateCommunicator => {
                 lock_ledger().add_communicator(self.get_handle(0), self.read_handle(self.last, 0))
             }
-            CreateFromMembers { .. } | OpenEpoch { .. } if !self.library.groups.has_world() => {}
             // Open MPI and MPICH set the handle before the request completes.
             StartDuplication => lock_ledger()
                 .add_communicator(self.get_handle(0), self.read_handle(self.last - 1, 0)),
-            CreateFromMembers { is_inter } => {
+            CreateFromMembers { is_inter } if let Some(groups) = self.library.find_groups() => {
                 let handle = self.read_handle(self.last, 0);
                 let hash_members = |is_remote| {
                     // `MPI_Comm_create_group` gives a rank outside the group `MPI_COMM_NULL`.
                     let members = match is_inter {
-                        true => self.library.groups.list_members(handle, is_remote),
-                        false => self.library.groups.list_world_ranks(self.get_handle(1)),
+                        true => groups.list_members(handle, is_remote),
+                        false => groups.list_world_ranks(self.get_handle(1)),
                     };
                     members.into_iter().map(u64::from).fold(0, hash_pair)
                 };
@@ -511,12 +537,12 @@ impl Call {
                 let key = hash_members(false).wrapping_add(other);
                 lock_ledger().add_communicator_of_members(key, handle);
             }
-            OpenEpoch { is_exposure } => {
-                let peers = self.library.groups.list_world_ranks(self.get_handle(0));
+            OpenEpoch { is_exposure } if let Some(groups) = self.library.find_groups() => {
+                let peers = groups.list_world_ranks(self.get_handle(0));
                 lock_ledger().window_epochs.insert((self.get_handle(2), is_exposure), peers);
             }
             CloseEpoch { is_exposure, flag } if self.is_flag_set(flag) => {
-                let rank = self.library.groups.get_world_rank();
+                let rank = self.library.find_groups().map_or(0, GroupFunctions::get_world_rank);
                 lock_ledger().close_window_epoch(self.get_handle(0), is_exposure, rank);
             }
             AccessWindow { target, window, is_fetch } => {
