@@ -26,12 +26,11 @@ old drain reached it. It is now recorded at a worker that applies both entries i
 
 From its promotion on, the spare is no longer idle, so its failure counts.
 
-Left: a drain counts as a failure if the handover's transfer fails, and for the moment in which a voter without a shard
-is replaced.
+[take-over.md](take-over.md) has since replaced the speculation by a direct copy, whose failure costs nothing.
 
-Also left: with M = 1, two crashes stop the job if one is the spare's and both fall in the few log entries in which the
-draining node has no vote. That occurred in 3 of 88,000 schedules of `--focus drain`, whose seeds are a test that is
-expected to fail. 250,000 general schedules had no violation. In the two of them that were traced, a second voter crashed before the
+With M = 1, two crashes stop the job if one is the spare's and both fall in the few log entries in which the
+draining node has no vote. That occurred in 3 of 88,000 schedules of `--focus drain`, so the spare's failure now counts
+until its vote is restored. 250,000 general schedules had no violation. In the two of them that were traced, a second voter crashed before the
 first was replaced. No order of the entries avoids that: neither 3 nor 4 voters keep a majority after two crashes.
 
 ## Cost

@@ -18,11 +18,7 @@ leader fenced the draining node at once, so the dead node was the second loss.
 The leader waits one failure timeout after the error. A dead or silent participant is a suspect within half of that, which
 cancels the handover.
 
-Left: a drain still counts as a failure if its transfer fails or misses its deadline while all participants answer.
-
-## Cost
-
-After such an error the draining node leaves one failure timeout later.
+Since [take-over.md](take-over.md), a failed transfer only cancels the handover, which is tried again.
 
 ## Test
 

@@ -11,8 +11,8 @@ A drain aborts the open epoch, and no epoch opens during its handover, because a
 delay for a repair, but not for a handover. A failure meanwhile loses that much more work.
 
 ## Fix
-Open; none was attempted. Either the open epoch must finish before the handover, or the checker must treat a handover as a repair.
-The checker is unchanged.
+A handover starts only when no epoch is open and no retry is due; see [take-over.md](take-over.md). A program that has refused three
+epochs in a row no longer delays it.
 
 ## Test
-None. Seed 810000208 shows it on 8b4422d1, but later messages have changed every schedule. 3,000 schedules of drains and pauses did not reproduce it.
+The simulator checks that in every state, and `planted_bugs` removes each of the two conditions.

@@ -22,7 +22,7 @@ Only the chosen option was built; the counts of transfers are derived, not measu
 | Copy early, then send the changes | At least 2 | An ocean model changes all of its state in every step. |
 
 The program repeats the work that it does during the copy. The nodes of a waiting launch fill vacancies only as a last
-resort, and at most m per stripe, so that its cancellation is a tolerated failure.
+resort. No handover starts while an epoch is open or its retry is due, or while workers hold parity.
 
 The old launcher passes the state of its stdout merger on in a file, so the outputs of the commands concatenate to that of one
 command. If it is lost, the new one starts after the last gap in the spool.
@@ -34,24 +34,48 @@ command. If it is lost, the new one starts after the last gap in the spool.
 - A new leader has no reports, and took that for unfit successors. It cancelled the handover that had just elected it, so only
   43 of 1,154 simulated handovers were completed take-overs; afterwards 825 of 1,089. The checker now requires a complete launch to get the job.
 - A refused `--take-over` removed the running job's directory, as a refused start removes its own. The case `take-over` found it.
+- The first design gave a waiting launch at most m roles per stripe, so that its cancellation was a tolerated failure. The workers
+  could then hold parity at the switch, and the rebuild of those rows expected the digest of the pieces, which whole shards do not
+  have: 2 of 1,500 schedules of `--focus take-over`. The 299 schedules of the test had missed it. An epoch without pieces would have
+  left such a stripe unprotected during the copy, so the waiting launch now fills every vacancy first. 2,000 schedules then passed.
+- The event log gave a successor its ranks before it fenced the departing node, which the harness refused.
+- The crash of a successor with a vote did not mark the first stripe as degraded. With m = 1, the crash of another voter 11 ms later
+  stopped the job, apparently within the tolerance: 1 of 2,500 schedules. Three or four voters cannot survive two crashes, so the first one now
+  counts until `redundancy_restored`, in the product and in the checker.
+
+## Measurements
+
+All ran on 4 cores of a host with a load average of 60 or more.
+
+**Pause.** docs/performance.md has the times. The ranks stand still for 0.35 to 0.60 times a recovery, against a target of 1.5. With
+the repeated work, a take-over costs 2.7 to 3.6 times a recovery: it has two transfers, and a recovery has one. The recovery's own
+repeated work is not counted.
+
+**Campaign.** The script of docs/getting-started.md ran FESOM2 (the pi mesh, 9 days, 2 ranks) with one XIOS server on Slurm 22.05, with 20 nodes in
+namespaces, 6 nodes per job, a time limit of 1 minute, and each successor after 25 s. Two calls in FESOM2 were changed, so that XIOS splits
+`MPI_COMM_WORLD` without OASIS. The run took 604 s and 24 jobs.
+
+- Killed during a take-over: two new nodes, an old parity node, an old worker, and the old batch host, which was a worker too. One more
+  kill came after the switch.
+- `--on-finish` ran once, the last job was `COMPLETED`, and no job or job directory remained.
+- One `srun` wrote 261 files, and 256 are identical, among them all 237 netCDF files. Four have timings. One binary restart differs in 2
+  bytes of an uninitialized array: `MALLOC_PERTURB_` fills those bytes under `mpiexec`.
+- The concatenated stdout has the same 16,467 lines, apart from their numbers, which include timings.
+
+**Cancellation.** On one host, 17 take-overs got SIGTERM, SIGINT or SIGKILL at random moments, and 7 lost two random nodes. All but one
+gave the reference's output; that one was a SIGKILL while the votes moved. Under Slurm, `scancel` within 40 ms of the epoch's start or commit left the first
+job running 12 times, 4 of them after votes had moved. Twice it came after the switch, and cancelled the program.
 
 ## Limits
 
 - If all new nodes are killed at once while they have most of the votes, and before the last entry, the job is lost. After SIGTERM
   they return their votes first.
-- A take-over from a stripe whose workers hold parity pieces drops those, and rebuilds the rows on the new nodes.
+- A signal that reaches the new launcher between the last entry and its report can end the agents before the ranks get it.
 - `--mpi-launcher srun` is refused.
 
 ## Open
 
-- The pause has not been measured against a recovery (target: at most 1.5 times).
-- docs/getting-started.md has no campaign script yet, and none has run through five time limits. The plan: the script submits
-  `sbatch --begin=now+10hours job.sbatch --take-over`, runs `respare run "$@"`, and then cancels that job, a line which only the last job reaches.
-- The drain of a joined node at its own stop margin has no test.
+- The drain of a joined node at its own stop margin, and that of a launch which has not got the job by then, have no test.
 - An earlier form of `--focus take-over` with steps of up to 20 failure timeouts violated the liveness check of launches or P5 in at
   least 25 of 600 schedules. Four traces suggest that the checkers' fixed limits ignore such steps, which is not proven. The focus now
   has 60 to 120 ordinary steps. Repeat the long steps with limits that include the step time.
-- The new cases have not had 20 runs under load.
-- The expected failure `a_job_survives_a_second_crash_before_the_draining_node_votes_again` no longer reproduces with its three
-  seeds, so that test fails. Votes move as before, so the bug is presumably still there, and the test needs new seeds.
-- The planted bugs, the harness, the tests of the command and of the other crates, and the linters have not run on this change.

@@ -62,7 +62,11 @@ impl Cluster {
             Event::CoordinatorElected { node } => self.leader = Some(*node),
             Event::VotersChanged { nodes } => self.voters.clone_from(nodes),
             Event::EpochSaved { epoch, step, .. } => self.saved = Some((*epoch, *step)),
-            Event::RecoveryStarted { generation, .. } => self.generation = *generation,
+            // The log of a command that has taken the job over lacks the earlier `epoch_saved` events.
+            &Event::RecoveryStarted { generation, epoch, step } => {
+                self.generation = generation;
+                self.saved = self.saved.or(epoch.zip(step));
+            }
             _ => {}
         }
     }
