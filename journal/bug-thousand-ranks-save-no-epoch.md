@@ -42,3 +42,11 @@ The rollback showed again in 1 of 6 jobs on an idle virtual machine, the one who
 (145 s in all). The event log had a second election of the same coordinator, and the rollback at the same instant. A deposed
 leader paused its ranks at once, although nobody could have fenced it yet; [fault-policy.md](fault-policy.md) has the fix. The
 fence did not recur in those jobs, and its cause is still unknown. A lead: a new leader loses the history of the overload monitor.
+
+Beside a load of 150 from other work, a run had three rollbacks, no fence and no epoch. Two changes followed, from reading the code; neither cause was
+observed directly.
+
+- A worker that hears no coordinator now only ends [its ranks' lease](rank-lease.md) at first, which needs no rollback.
+- The overload monitor needs three returns, so it misses one starved agent. A control thread can wait for a lock, such as that of the memory map, which a thread
+  at niceness 15 holds. Beside 31 ranks and four other busy processes, that thread gets under 1% of its CPU. Where ranks have a lower priority, the leader therefore reads the state
+  of a suspect's process, and gives one that is not stopped 15 timeouts. A longer default timeout was rejected, since most other timers are multiples of it.

@@ -87,6 +87,24 @@ All factors are choices, not measurements.
 - **`ignored-write-error-is-published`.** Only a full disk in `write` was reported. If a program ignored `EIO`, or an error that came in `fsync` or `close`, its incomplete
   file was published with status 0.
 
+## Neighbors
+
+Replacements put more than m members of a stripe on neighboring hosts (`spares-concentrate-stripe-on-neighbors`).
+
+| Option | Finding |
+|---|---|
+| Spread the spares over the addresses | With two alternating stripes and m = 2, any 4 neighbors that include a spare already have 2 members of one stripe. |
+| **Choose the spare that adds the fewest fatal groups** | A fatal group is m + 1 members of a stripe within m times the stripe count of hosts. It costs nothing, but the last spare is no choice. |
+| **Hand one role to a spare whenever that lowers the count** | The old node rejoins as a spare. A parity node moves first, since a worker costs an epoch and a restart. |
+| Lower the count to 0 | Stripes of unequal widths start above it, and would move at the start of a healthy job. The count at the start is the target. |
+
+A host that has joined three times gets no role in this way. The node that has yet to rejoin must not cause a request for a spare, nor the stop of `--min-extra-nodes`.
+
+## A long start or recovery
+
+All ranks wait in `MPI_Init` for the last one, so "not computing" names every host. Each worker therefore also reports when all its ranks have reached
+respare, and the coordinator names the nodes of the earliest incomplete stage. Test: `long-start-names-no-host`.
+
 ## Real outages
 
 A guest's NFS 4.1 server was stopped for 600 s under a job with the default timeouts. The job fenced no node, saved its next epoch 1.7 s after the outage had
@@ -97,5 +115,3 @@ ended, and gave the stdout and the file of `mpiexec`.
 - A rank stays in a cut if the file system starts to block between the probe and the end of its capture.
 - No epoch is saved while the file system is out, even if the program uses no file. A call on a path outside the launch directory also blocks, since it opens
   a flag in the staging directory.
-- Replacements can put more than m members of a stripe on neighboring hosts. Spreading the spares cannot prevent that: with two alternating stripes and m = 2, any
-  4 neighbors that include a spare already have 2 members of one stripe. A member has to move back, by a handover, once a host has returned.

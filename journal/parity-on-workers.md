@@ -62,6 +62,3 @@ They leave out the cost between checkpoints, which was about 1.5% for ROMS.
 - While the job waits, the shards of the missing workers exist only as parity. Each of them counts as one of the stripe's m failures.
 - A live worker that reports a fault of its own, when no node is left, ends the job instead of waiting.
 - No transfer with pieces was measured on separate machines.
-- Replacements can still put more than m members of a stripe on neighboring hosts. The design: order all hosts by address, count each
-  stripe's groups of m + 1 holders within m times the stripe count of hosts, and hand one role to a spare whenever that lowers the count.
-  A parity node moves first, and its former host rejoins as a spare.

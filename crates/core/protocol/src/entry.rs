@@ -163,6 +163,8 @@ pub enum FenceReason {
     /// The node is alive, but cannot reach these nodes.
     BrokenLinks(Vec<NodeId>),
     Drained,
+    /// A spare farther from its stripe's other members has taken its role. It rejoins as a spare.
+    Relocated,
     /// The node has reported this fault of its own.
     Faulty(String),
     /// The ranks of this node keep failing, most recently in this way.
@@ -175,7 +177,7 @@ impl FenceReason {
             Self::Exited => "its agent exited".to_owned(),
             Self::Silent => "silent for the failure timeout".to_owned(),
             Self::BrokenLinks(nodes) => format!("broken link to node {}", join_nodes(nodes)),
-            Self::Drained => "drained".to_owned(),
+            Self::Drained | Self::Relocated => "drained".to_owned(),
             Self::Faulty(fault) => fault.clone(),
             Self::FailingRanks(_) => "its ranks have failed repeatedly".to_owned(),
         }

@@ -200,6 +200,7 @@ pub struct RanksReport {
     pub generation: Generation,
     /// Whether the ranks wait in their first checkpoint call until an epoch has been opened.
     pub is_first_call_held: bool,
+    pub is_connected: bool,
     pub is_computing: bool,
     pub is_finalizing: bool,
     pub has_exited: bool,

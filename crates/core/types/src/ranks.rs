@@ -147,6 +147,10 @@ pub enum RankEvent<S> {
         rank: Rank,
         pid: u32,
     },
+    /// Every local rank has started `generation`, and may wait for other ranks in its initialization.
+    Connected {
+        generation: Generation,
+    },
     /// Every local rank has reached its first checkpoint call of `generation`, or has finalized.
     Computing {
         generation: Generation,

@@ -93,6 +93,7 @@ pub enum Mark {
     JobTakenOver,
     TakenOverWithoutParityNode,
     LaunchWithVotesCancelled,
+    MemberRelocated,
     // Those of `Focus::Outages`.
     WaitedForNetwork,
     WaitedForFileSystemErrors,

@@ -331,7 +331,8 @@ impl Simulation<'_> {
         self.context.schedule_event(ends_at, Event::ResumeHost(host));
     }
 
-    pub fn crash_host(&mut self, host: HostIndex, is_powered: bool) -> bool {
+    /// Returns false if the profile forbids it.
+    pub fn kill_agent(&mut self, host: HostIndex, is_powered: bool) -> bool {
         let incarnation = self.get_agent(host).peer.incarnation;
         if !self.try_impair(Impairment::Crash(incarnation), self.context.now) {
             return false;
@@ -339,6 +340,13 @@ impl Simulation<'_> {
         self.hosts[host].is_powered = is_powered;
         self.hosts[host].lost_senders.push(incarnation);
         self.stop_agent(host);
+        true
+    }
+
+    pub fn crash_host(&mut self, host: HostIndex, is_powered: bool) -> bool {
+        if !self.kill_agent(host, is_powered) {
+            return false;
+        }
         if !self.checker.is_job_established() || self.context.random.bool() {
             let time = self.choose_end_time(false);
             self.schedule_start(time, host);

@@ -16,7 +16,7 @@ mod scenario;
 mod simulation;
 
 pub use coverage::{Coverage, Mark};
-pub use load::{Load, measure_loads};
+pub use load::{Load, measure_loads, replace_workers};
 pub use runner::{Summary, Violation, run_schedule, run_schedules};
 pub use scenario::{Focus, Scenario};
 

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use respare_protocol::CheckpointInterval;
+use respare_protocol::{CheckpointInterval, JobState};
 use respare_types::Layout;
 
+use crate::model::agent::get_host_index;
 use crate::model::program::Program;
 use crate::scenario::Profile;
 use crate::simulation::Simulation;
 use crate::{Focus, Scenario, TIMEOUT};
 
 const RANKS_PER_NODE: u32 = 32;
+const EVENT_BATCH_SIZE: usize = 256;
 
 /// Messages and bytes count when they are sent and when they are received.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,7 +36,7 @@ impl Load {
 /// Returns the highest loads of any node until the first epoch is saved, and from then until the
 /// second one is. The agents start one by one over two failure timeouts, and none fails.
 pub fn measure_loads(worker_count: u32) -> [Load; 2] {
-    let scenario = create_scenario(worker_count);
+    let scenario = create_scenario(worker_count, RANKS_PER_NODE);
     let mut simulation = Simulation::new(&scenario, 1, false);
     for host in 0..scenario.host_count {
         simulation.schedule_start(2 * TIMEOUT * host as u64 / scenario.host_count as u64, host);
@@ -55,11 +57,50 @@ pub fn measure_loads(worker_count: u32) -> [Load; 2] {
         .map(|loads| loads.into_iter().fold(Load::default(), |a, b| a.combine_with(b, u64::max)))
 }
 
-fn create_scenario(worker_count: u32) -> Scenario {
-    let rank_count = worker_count * RANKS_PER_NODE;
+/// Kills `replacement_count` workers, one of each stripe at a time, and starts a new host for each.
+/// Returns the serialized size of the job state after the next saved epoch.
+pub fn replace_workers(worker_count: u32, ranks_per_node: u32, replacement_count: usize) -> usize {
+    let mut scenario = create_scenario(worker_count, ranks_per_node);
+    let mut next_host = scenario.host_count;
+    scenario.host_count += replacement_count;
+    // The checker keeps a value for each rank and step.
+    let round_count = replacement_count as u64 / u64::from(scenario.job.layout.get_stripe_count());
+    (scenario.program.step_count, scenario.program.step_time) = (40 + 10 * round_count, TIMEOUT);
+    let mut simulation = Simulation::new(&scenario, 1, false);
+    (0..next_host).for_each(|host| simulation.schedule_start(0, host));
+    let mut previous_epoch = None;
+    loop {
+        assert!(simulation.agent_count + simulation.pending_start_count > 0, "the job has ended");
+        let is_protected = |state: &&JobState| {
+            state.get_saved_epoch() > previous_epoch
+                && state.get_available_spares().count() >= state.stripes.len()
+                && state.stripes.iter().all(|stripe| !stripe.is_degraded)
+                && state.fenced.len() >= next_host - state.config.expected_node_count as usize
+        };
+        let Some(state) = simulation.checker.get_committed_state().filter(is_protected).cloned()
+        else {
+            (0..EVENT_BATCH_SIZE).for_each(|_| simulation.handle_next_event());
+            continue;
+        };
+        if next_host == scenario.host_count {
+            return postcard::to_stdvec(&state).expect("the state is serializable").len();
+        }
+        previous_epoch = Some(state.counters.last_epoch);
+        for stripe in state.stripes.iter().take(scenario.host_count - next_host) {
+            let slot = simulation.context.random.choice(stripe.get_worker_slots());
+            let victim = slot.and_then(|slot| slot.holder).expect("a stripe has its workers");
+            assert!(simulation.kill_agent(get_host_index(victim), true));
+            simulation.schedule_start(simulation.context.now, next_host);
+            next_host += 1;
+        }
+    }
+}
+
+fn create_scenario(worker_count: u32, ranks_per_node: u32) -> Scenario {
+    let rank_count = worker_count * ranks_per_node;
     let layout = Layout {
         rank_count,
-        ranks_per_node: RANKS_PER_NODE,
+        ranks_per_node,
         rank_groups: Default::default(),
         stripe_width: 64,
         parity_count: 2,

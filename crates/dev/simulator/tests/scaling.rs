@@ -1,6 +1,6 @@
 //! The load of the busiest node is at most linear in the job's size. `--nocapture` prints it.
 
-use respare_simulator::{Load, measure_loads};
+use respare_simulator::{Load, measure_loads, replace_workers};
 
 #[test]
 fn the_busiest_node_is_at_most_linear_up_to_1024_workers_and_32768_ranks() {
@@ -16,4 +16,20 @@ fn the_busiest_node_is_at_most_linear_up_to_1024_workers_and_32768_ranks() {
     let get_maximum = |index: usize| smaller.iter().map(|loads| loads[index]).fold(0.0, f64::max);
     let ratios = Vec::from_iter((0..).zip(largest).map(|(index, load)| load / get_maximum(index)));
     assert!(ratios.iter().all(|&ratio| ratio <= 1.2), "{ratios:.2?}");
+}
+
+/// A frame holds 64 MiB.
+const MAX_STATE_BYTES: usize = 1 << 20;
+
+#[test]
+fn a_job_continues_on_new_hosts_after_many_replacements() {
+    assert!(replace_workers(128, 128, 10) < MAX_STATE_BYTES);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn a_job_of_65536_ranks_continues_after_2000_replacements() {
+    let state_bytes = replace_workers(512, 128, 2000);
+    println!("state_bytes={state_bytes}");
+    assert!(state_bytes < MAX_STATE_BYTES);
 }

@@ -141,6 +141,11 @@ fn a_job_without_spares_stays_protected_and_waits_for_requested_nodes() {
 }
 
 #[test]
+fn a_member_moves_away_from_the_neighbors_that_replacements_have_added() {
+    search_scenario(1, Focus::Everything, Mark::MemberRelocated);
+}
+
+#[test]
 fn a_faulty_host_is_replaced_and_an_outage_is_outlasted() {
     let summary = run_schedules(1..800, Focus::Outages);
     assert_eq!(summary.violations, []);

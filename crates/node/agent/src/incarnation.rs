@@ -36,6 +36,7 @@ use crate::event_queue::EventQueue;
 use crate::inbox::{Inbox, Received};
 use crate::inspection::serve_inspection;
 use crate::link_probe::serve_link_probe;
+use crate::local_peers::LocalPeers;
 use crate::loss_probe::serve_loss_probe;
 use crate::mount_probe::find_hung_mount;
 use crate::outcome_notice::OutcomeNotices;
@@ -125,6 +126,8 @@ struct EventLoop<'a> {
     components: Components<'a>,
     events: EventQueue,
     scrubber: Scrubber,
+    /// Present if the ranks of this host have a lower priority.
+    local_peers: Option<LocalPeers>,
     speed_prober: SpeedProber,
     /// Why this leader has left the end of the output to the other voters.
     mount_fault: Option<String>,
@@ -189,6 +192,10 @@ pub(crate) async fn run_incarnation(
     });
     let (clock_reference, reference) = watch::channel(None);
     tokio::spawn(follow_job_time(dialer.clone(), reference));
+    let own = dialer.get_local_peer().incarnation;
+    let local_peers = (config.resources.rank_niceness > 0)
+        .then(|| LocalPeers::bind(own, config.job.failure_timeout / 8))
+        .transpose()?;
     let mut event_loop = EventLoop {
         config,
         history,
@@ -198,6 +205,7 @@ pub(crate) async fn run_incarnation(
         components: Components::spawn(config, dialer.clone(), inbox.clone())?,
         events: EventQueue::spawn(Arc::clone(&config.reporter), config.job.failure_timeout)?,
         scrubber: Scrubber::new(config.scrub_interval),
+        local_peers,
         speed_prober: SpeedProber::default(),
         mount_fault: None,
         observed_index: 0,
@@ -476,9 +484,17 @@ impl EventLoop<'_> {
         }
     }
 
+    fn report_running_suspects(&mut self) {
+        let Some(peers) = &mut self.local_peers else { return };
+        for suspect in peers.list_running(self.node.list_suspects()) {
+            self.node.handle_input(self.started_at.elapsed(), Input::PeerRunning(suspect));
+        }
+    }
+
     fn execute_actions(&mut self) -> io::Result<Option<Termination>> {
         self.relay_signals();
         self.report_direct_termination();
+        self.report_running_suspects();
         let actions = self.node.poll_actions(self.started_at.elapsed());
         self.observe_state();
         self.components.set_cut_off(self.node.is_cut_off());

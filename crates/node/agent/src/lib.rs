@@ -17,6 +17,7 @@ mod incarnation;
 pub mod inspection;
 mod link_events;
 mod link_probe;
+mod local_peers;
 mod loss_probe;
 mod memory_kills;
 mod mount_probe;

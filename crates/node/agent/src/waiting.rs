@@ -14,6 +14,8 @@ use crate::config::AgentConfig;
 /// A shorter wait is normal, and so is one of this many failure timeouts.
 const MIN_NOTICE_DELAY: Duration = Duration::from_secs(5);
 const NOTICE_DELAY_FACTOR: u32 = 3;
+const MIN_STAGE_NOTICE_DELAY: Duration = Duration::from_secs(10);
+const STAGE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// In failure timeouts: the least time for which the protocol looks for a job.
 const MIN_SEARCH_FACTOR: u32 = 12;
 
@@ -28,6 +30,36 @@ pub(crate) struct WaitMonitor {
     has_started: bool,
     /// The `start_index` of the current outage, and when this agent has learned of it.
     outage: Option<(u64, Instant)>,
+    stage_monitor: StageMonitor,
+}
+
+/// On the leader, reports a long start or recovery at doubling intervals.
+#[derive(Default)]
+struct StageMonitor {
+    /// Like `WaitMonitor::waiting_time`, as are the next two.
+    time_since_check: Duration,
+    pending_time: Duration,
+    notice_time: Duration,
+}
+
+impl StageMonitor {
+    fn poll_stage(&mut self, node: &Node<Arc<Shard>>, elapsed: Duration) {
+        self.time_since_check += elapsed;
+        if self.time_since_check < STAGE_CHECK_INTERVAL {
+            return;
+        }
+        self.pending_time += std::mem::take(&mut self.time_since_check);
+        let Some((stage, state)) = node.describe_pending_stage().zip(node.get_state()) else {
+            return *self = Self::default();
+        };
+        if self.pending_time >= MIN_STAGE_NOTICE_DELAY.max(2 * self.notice_time) {
+            self.notice_time = self.pending_time;
+            let activity = if state.recovery.is_some() { "recovery" } else { "start" };
+            let seconds = self.pending_time.as_secs();
+            let notice = format!("respare: after {seconds} s, the {activity} waits for {stage}\n");
+            crate::diagnostics::queue_text(notice.into_bytes());
+        }
+    }
 }
 
 /// Completes "waiting for ...".
@@ -64,6 +96,7 @@ impl WaitMonitor {
             max_member_count: 0,
             has_started: false,
             outage: None,
+            stage_monitor: StageMonitor::default(),
         }
     }
 
@@ -90,6 +123,7 @@ impl WaitMonitor {
     pub fn poll_wait(&mut self, config: &AgentConfig, node: &Node<Arc<Shard>>) -> Option<Outcome> {
         let failure_timeout = config.job.failure_timeout;
         let elapsed = std::mem::replace(&mut self.polled_at, Instant::now()).elapsed();
+        self.stage_monitor.poll_stage(node, elapsed.min(failure_timeout));
         let state = node.get_state();
         let is_established = state.is_some_and(|state| state.is_established());
         self.has_started |= is_established;

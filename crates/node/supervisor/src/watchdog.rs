@@ -36,6 +36,7 @@ pub(crate) struct Watchdog {
     pub is_stalled: bool,
     /// The number of workers that the latest `Stalled` has listed.
     reported_peer_count: usize,
+    has_reported_connection: bool,
     has_warned_about_connection: bool,
     pub has_checked_interception: bool,
     pub contact_check_count: usize,
@@ -50,6 +51,7 @@ impl Watchdog {
             is_job_computing: false,
             is_stalled: false,
             reported_peer_count: 0,
+            has_reported_connection: false,
             has_warned_about_connection: false,
             has_checked_interception: false,
             contact_check_count: 0,
@@ -129,6 +131,7 @@ impl Worker {
         self.observe_waiting(elapsed);
         self.observe_late_cut(elapsed);
         self.warn_about_late_cut();
+        self.report_connection();
         self.warn_about_late_connection();
         self.check_interception();
         while self.tasks.try_join_next().is_some() || self.stderr_tasks.try_join_next().is_some() {}
@@ -208,6 +211,16 @@ impl Worker {
             let description =
                 format!("made no checkpoint call for the step timeout of {timeout:?}");
             self.fail_rank(index, RankFailureKind::Crashed, description);
+        }
+    }
+
+    fn report_connection(&mut self) {
+        let mut stages = self.ranks.iter().map(|rank| rank.stage);
+        if !self.has_reported_computing
+            && !stages.any(|stage| matches!(stage, Stage::Launching | Stage::RollingBack))
+            && !std::mem::replace(&mut self.watchdog.has_reported_connection, true)
+        {
+            self.context.emit_event(RankEvent::Connected { generation: self.plan.generation });
         }
     }
 

@@ -12,11 +12,16 @@ use super::{ReceivedReport, View};
 use crate::entry::{Entry, FenceReason, Removal};
 use crate::{JobConfig, JobState};
 
+/// In timeouts: the silence that counts as a failure of an agent whose process is known to run.
+const STARVATION_FACTOR: u32 = 15;
+
 #[derive(Default)]
 struct Liveness {
     heard_at: Duration,
     /// When the member was last silent for the suspicion timeout.
     suspected_at: Option<Duration>,
+    /// When its process was last seen running during that silence.
+    running_at: Option<Duration>,
     /// For each voter that cannot reach the member either, the time of its last confirmation.
     confirmations: BTreeMap<Incarnation, Duration>,
 }
@@ -46,7 +51,19 @@ impl Detector {
             self.overload.record_return(incarnation, time, time - liveness.heard_at);
         }
         liveness.heard_at = time;
+        liveness.running_at = None;
         liveness.confirmations.clear();
+    }
+
+    pub fn record_running(&mut self, suspect: Incarnation, now: Duration) {
+        self.members.entry(suspect).and_modify(|liveness| liveness.running_at = Some(now));
+    }
+
+    /// Returns whether `suspect` has been silent for its timeout.
+    fn has_timed_out(&self, view: View, suspect: Incarnation) -> bool {
+        let Liveness { heard_at, running_at, .. } = self.members[&suspect];
+        let is_running = running_at.is_some_and(|time| view.now - time < self.timeout);
+        view.now - heard_at >= self.timeout * if is_running { STARVATION_FACTOR } else { 1 }
     }
 
     pub fn record_confirmation(&mut self, suspect: Incarnation, voter: Incarnation, now: Duration) {
@@ -79,7 +96,7 @@ impl Detector {
         suspects
     }
 
-    pub(super) fn get_suspects(&self) -> &BTreeSet<Incarnation> {
+    pub fn get_suspects(&self) -> &BTreeSet<Incarnation> {
         &self.suspects
     }
 
@@ -186,8 +203,7 @@ impl Detector {
         let is_recent = |&&time: &&Duration| view.now - time < config.get_suspicion_timeout();
         let confirmation_count = 1 + liveness.confirmations.values().filter(is_recent).count();
         let is_confirmed = 2 * confirmation_count > view.state.voters.len();
-        (is_confirmed && view.now - liveness.heard_at >= self.timeout)
-            .then_some(FenceReason::Silent)
+        (is_confirmed && self.has_timed_out(view, suspect)).then_some(FenceReason::Silent)
     }
 
     /// Returns the links between members that are both alive, but cannot reach each other.
@@ -210,8 +226,7 @@ impl Detector {
             reported.filter(|(reporter, target)| is_steady(reporter) && is_steady(target));
         // The voters still reach such a suspect, so only its link to the leader is broken.
         let unconfirmed = suspects.iter().filter(|&&suspect| {
-            view.now - self.members[&suspect].heard_at >= timeout
-                && self.confirm_failure(view, suspect).is_none()
+            self.has_timed_out(view, suspect) && self.confirm_failure(view, suspect).is_none()
         });
         let links = reported.chain(unconfirmed.map(|&suspect| (view.leader, suspect)));
         links.map(|(first, second)| (first.min(second), first.max(second))).collect()

@@ -27,6 +27,8 @@ pub(super) struct HandoverTimers {
     draining_count: ChangeTimer<usize>,
     /// The last epoch that was saved for a handover, with the time of its commit.
     pub commit: Option<(Epoch, Duration)>,
+    /// `JobState::find_relocation` at this log index.
+    relocation: Option<(u64, Option<(Incarnation, Incarnation)>)>,
     failure_count: u32,
     retry_at: Duration,
 }
@@ -107,6 +109,31 @@ impl Coordinator {
         })
     }
 
+    /// Returns a move that separates a stripe's members, if nothing else needs the spares.
+    fn find_due_relocation<'a>(&mut self, state: &'a JobState) -> Option<DueHandover<'a>> {
+        let is_idle = state.saved.is_some()
+            && state.recovery.is_none()
+            && state.outage.is_none()
+            && !state.stop_requested
+            && !state.has_signal_number(SIGTERM)
+            && state.stripes.iter().all(|stripe| !stripe.is_degraded && stripe.pieces.is_none());
+        if !is_idle {
+            return None;
+        }
+        let relocation = &mut self.handover_timers.relocation;
+        relocation.take_if(|(index, _)| *index != state.index);
+        let (node, spare) =
+            relocation.get_or_insert_with(|| (state.index, state.find_relocation())).1?;
+        let is_due = state.members.values().all(|it| !it.is_draining && it.launch == state.launch)
+            // The departing node is absent until it has rejoined.
+            && state.count_extra_nodes() > state.config.min_extra_node_count as usize
+            && state.can_drain(node)
+            && self.is_fit_successor(spare)
+            && self.get_report(spare).is_some_and(|report| report.lost_ports.is_empty());
+        let [departing, spares] = [node, spare].map(|node| vec![&state.members[&node]]);
+        is_due.then_some(DueHandover { launch: state.launch, departing, spares })
+    }
+
     pub(super) fn find_due_handover<'a>(&mut self, view: View<'a>) -> Option<DueHandover<'a>> {
         let View { state, now, .. } = view;
         // The requests of one command arrive one by one.
@@ -118,7 +145,8 @@ impl Coordinator {
                 member.is_draining && state.can_drain(member.peer.incarnation)
             });
             (is_complete && !due.departing.is_empty() && !due.spares.is_empty()).then_some(due)
-        })?;
+        });
+        let due = due.or_else(|| self.find_due_relocation(state))?;
         let is_ready = now >= self.handover_timers.retry_at
             && state.can_hand_over()
             && !state.stripes.iter().any(Stripe::keeps_pieces)

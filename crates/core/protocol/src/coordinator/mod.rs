@@ -12,6 +12,7 @@ mod mounts;
 mod outages;
 mod overload;
 mod ports;
+mod progress;
 mod recovery;
 mod signals;
 mod slow_nodes;

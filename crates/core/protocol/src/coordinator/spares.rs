@@ -15,12 +15,16 @@ use crate::state::Phase;
 
 /// Each failed request doubles the delay before the next one, up to this many times.
 const MAX_DOUBLING_COUNT: u32 = 10;
+/// In failure timeouts: how long a relocated node counts as a spare before it has rejoined.
+const REJOIN_FACTOR: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct RequestTimers {
     /// When this leader first saw each open request.
     opened_at: BTreeMap<u32, Duration>,
     last_failure: ChangeTimer<u32>,
+    /// Until then, a relocated node is expected to rejoin.
+    rejoin_deadline: Duration,
 }
 
 impl Coordinator {
@@ -64,6 +68,9 @@ impl Coordinator {
         }
         let (requester, timeout) = self.choose_requester()?;
         let timers = &mut self.request_timers;
+        if state.has_handover() && state.members.values().any(|it| state.is_relocating(it)) {
+            timers.rejoin_deadline = now + state.config.failure_timeout * REJOIN_FACTOR;
+        }
         timers.opened_at.retain(|request, _| state.spare_requests.contains_key(request));
         for (&request, previous) in &state.spare_requests {
             let report = self.reports.get(previous).map(|received| &received.report);
@@ -85,7 +92,7 @@ impl Coordinator {
             state.config.failure_timeout * ((1 << failure_count.min(MAX_DOUBLING_COUNT)) - 1);
         let is_due = timers.last_failure.get_elapsed(failure_count, now) >= delay;
         let request = state.counters.last_spare_request + 1;
-        (is_due && state.count_missing_spares() > 0)
+        (is_due && state.count_missing_spares() > usize::from(now < timers.rejoin_deadline))
             .then_some(Entry::RequestSpare { request, requester })
     }
 

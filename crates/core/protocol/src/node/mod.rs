@@ -36,6 +36,8 @@ pub enum Input<S> {
     },
     /// The peer's host answered a connection attempt, and the incarnation is not there.
     PeerGone(Incarnation),
+    /// The process of this one of `Node::list_suspects` is on this host, and is not stopped.
+    PeerRunning(Incarnation),
     /// A connection attempt for `Action::SendToAddress` failed.
     AddressFailed {
         address: SocketAddr,
@@ -317,6 +319,17 @@ impl<S: Clone> Node<S> {
     pub fn is_cut_off(&self) -> bool {
         let Context { config, clock, .. } = &self.context;
         self.get_membership().is_some_and(|member| member.is_cut_off(config.peer, clock.now))
+    }
+
+    /// On the leader, returns what the current start or recovery waits for. It reads all reports.
+    pub fn describe_pending_stage(&self) -> Option<String> {
+        self.get_membership()?.get_coordinator()?.describe_pending_stage(self.get_state()?)
+    }
+
+    /// On the leader, returns the members that are silent.
+    pub fn list_suspects(&self) -> impl Iterator<Item = Incarnation> {
+        let coordinator = self.get_membership().and_then(Membership::get_coordinator);
+        coordinator.into_iter().flat_map(|it| it.detector.get_suspects()).copied()
     }
 
     pub fn has_stalled_ranks(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod deposed_leader;
 mod group;
+mod starved_peer;
 
 use respare_types::event::Outcome;
 use respare_types::{Layout, NodeId};

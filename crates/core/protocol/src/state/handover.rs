@@ -111,7 +111,10 @@ impl JobState {
         let departing = self.members.values().filter(|member| self.is_departing(member));
         let removals = Vec::from_iter(departing.map(|member| Removal {
             incarnation: member.peer.incarnation,
-            reason: FenceReason::Drained,
+            reason: match self.is_relocating(member) {
+                true => FenceReason::Relocated,
+                false => FenceReason::Drained,
+            },
         }));
         let Some(Handover { launch, successors, .. }) = self.handover.take() else { return };
         let has_worker = self.get_workers().any(|worker| successors.contains_key(&worker));

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use respare_types::event::{Event, Role};
 use respare_types::{Incarnation, Layout, NodeId, Rank};
 
+use super::neighbors::StripeHosts;
 use super::{JobState, Member, Phase, Slot, Stripe};
 use crate::entry::{Candidate, FenceReason, Removal};
 use crate::placement::Placement;
@@ -36,6 +37,7 @@ impl JobState {
             launch,
         };
         self.members.insert(peer.incarnation, member);
+        self.hosts.record_join(peer.address.ip());
         self.announce_role(peer.incarnation, events);
     }
 
@@ -71,6 +73,7 @@ impl JobState {
             self.extra_voters.push(Some(voter));
             self.assign_role(voter, Role::Voter, 0, &mut Vec::new());
         }
+        self.record_initial_groups();
     }
 
     /// Returns to `Phase::Forming`. No node holds anything yet, so any number of them can be lost.
@@ -240,8 +243,8 @@ impl JobState {
         true
     }
 
-    /// Returns the spare of the stripe's speculation, or else one that shares a failure domain with
-    /// the fewest members of the stripe. Spares that work for other stripes come after those, and
+    /// Returns the spare of the stripe's speculation, or else one that shares a failure domain, or
+    /// neighboring hosts, with the fewest members of the stripe. Spares that work for other stripes come after those, and
     /// then those that were faulty. A launch that waits to take over can be cancelled, so its spares are last.
     pub(crate) fn choose_spare(
         &self,
@@ -249,6 +252,7 @@ impl JobState {
         silent_spares: &[Incarnation],
     ) -> Option<Incarnation> {
         let domain_sizes = self.count_domain_members(stripe_index);
+        let hosts = StripeHosts::new(self, stripe_index);
         let spare = self.get_spares().min_by_key(|spare| {
             let domain_size = spare.domain.as_deref().and_then(|domain| domain_sizes.get(domain));
             let working_stripe = self.get_working_stripe_index(spare.peer.incarnation);
@@ -259,6 +263,7 @@ impl JobState {
                 self.faulty_nodes.contains(&spare.node),
                 working_stripe.is_some(),
                 domain_size.copied(),
+                hosts.as_ref().map(|it| it.count_fatal_groups(None, Some(spare.peer.incarnation))),
                 spare.node,
             )
         });
@@ -332,6 +337,8 @@ impl JobState {
         self.announce_missing_parity(stripe_index, events);
         let missing_count = self.stripes[stripe_index].count_missing_rows() as u32;
         let parity_count = self.config.layout.parity_count - missing_count;
+        let warning = self.describe_neighbors(stripe_index);
+        events.extend(warning.map(|reason| Event::ProtectionReduced { stripe, reason }));
         let domain_sizes = self.count_domain_members(stripe_index);
         let largest =
             domain_sizes.iter().max_by_key(|&(_, size)| size).filter(|&(_, &size)| size > 1);

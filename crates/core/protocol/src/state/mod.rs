@@ -4,6 +4,7 @@ mod apply;
 mod epochs;
 mod handover;
 mod membership;
+mod neighbors;
 mod outage;
 mod pieces;
 mod rank_failures;
@@ -29,6 +30,7 @@ use crate::entry::Candidate;
 pub use crate::entry::{EpochPurpose, EpochStatistics};
 use crate::{CheckpointInterval, JobConfig};
 pub use handover::Handover;
+pub use neighbors::HostHistory;
 pub use outage::Outage;
 pub use rank_failures::RankFailureHistory;
 pub use speculation::Speculation;
@@ -51,6 +53,7 @@ pub struct JobState {
     pub broken_links: BTreeMap<NodeId, Vec<NodeId>>,
     /// The nodes that were fenced for a fault while they were alive. As spares they are assigned last.
     pub faulty_nodes: BTreeSet<NodeId>,
+    pub hosts: HostHistory,
     pub voters: BTreeSet<Incarnation>,
     pub learners: BTreeSet<Incarnation>,
     pub stripes: Vec<Stripe>,
@@ -200,6 +203,7 @@ impl JobState {
             fenced: BTreeMap::new(),
             broken_links: BTreeMap::new(),
             faulty_nodes: BTreeSet::new(),
+            hosts: HostHistory::default(),
             voters: BTreeSet::from([incarnation]),
             learners: BTreeSet::new(),
             stripes: Vec::new(),

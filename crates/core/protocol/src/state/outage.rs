@@ -53,15 +53,23 @@ impl JobState {
         members
     }
 
-    /// Completes "waiting for ...".
-    pub fn describe_outage(&self) -> Option<String> {
-        let members = self.list_outage_members();
+    /// Names the first few members of `nodes` with their hosts.
+    pub(crate) fn describe_nodes(&self, nodes: impl IntoIterator<Item = Incarnation>) -> String {
+        let mut members =
+            Vec::from_iter(nodes.into_iter().flat_map(|node| self.members.get(&node)));
+        members.sort_by_key(|member| member.node);
         let named = members.iter().take(MAX_NAMED_NODE_COUNT);
         let named = named.map(|it| format!("node {} on {}", it.node, it.host_name.escape_debug()));
         let mut nodes = Vec::from_iter(named).join(", ");
         if members.len() > MAX_NAMED_NODE_COUNT {
             nodes += &format!(" and {} more", members.len() - MAX_NAMED_NODE_COUNT);
         }
+        nodes
+    }
+
+    /// Completes "waiting for ...".
+    pub fn describe_outage(&self) -> Option<String> {
+        let nodes = self.describe_nodes(self.outage.as_ref()?.nodes.iter().copied());
         Some(match self.get_outage_cause()? {
             OutageCause::UnreachableNodes if self.is_awaiting_replacement() => {
                 format!("a requested node, for up to --spare-timeout, to replace {nodes}")

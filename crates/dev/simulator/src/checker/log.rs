@@ -8,6 +8,7 @@ use respare_types::event::{Event, OutageCause, Role};
 
 use super::Checker;
 use super::launches::{check_take_over, has_waiting_launch};
+use super::neighbors::{check_relocation, was_relocated};
 use crate::model::agent::{Host, get_host_index};
 use crate::model::program::Defect;
 use crate::simulation::Context;
@@ -39,6 +40,7 @@ impl Checker<'_> {
                 self.check_fencing(hosts, previous, state);
                 self.check_program_failure(state);
                 check_take_over(previous, state);
+                check_relocation(previous, state);
                 self.check_outage(context, host, previous, state);
                 if previous.saved != state.saved && self.lead.is_beyond_deadline(context.scenario) {
                     context.record_mark(Mark::SavedAfterLongCatchUp, host);
@@ -82,6 +84,7 @@ impl Checker<'_> {
             let host = get_host_index(incarnation);
             let is_justified = previous.fenced.contains_key(&incarnation)
                 || is_drained
+                || was_relocated(previous, state, incarnation)
                 || !previous.is_established()
                 || hosts[host].find_agent(incarnation).is_none()
                 || self.tolerance.is_exceeded
@@ -335,6 +338,7 @@ fn find_marks(old: &JobState, new: &JobState) -> impl Iterator<Item = Mark> {
             is_saved && new.open.is_some() && !new.signals.is_empty(),
         ),
         (Mark::HandoverStarted, !old.has_handover() && new.has_handover()),
+        (Mark::MemberRelocated, old.members.keys().any(|&node| was_relocated(old, new, node))),
         (Mark::JobTakenOver, old.launch != new.launch),
         (
             Mark::TakenOverWithoutParityNode,

@@ -4,6 +4,7 @@
 mod launches;
 mod lead;
 mod log;
+mod neighbors;
 mod outages;
 mod result;
 mod seeds;

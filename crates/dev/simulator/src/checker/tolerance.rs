@@ -7,6 +7,7 @@ use respare_protocol::JobState;
 use respare_types::event::Role;
 use respare_types::{Epoch, Incarnation};
 
+use super::neighbors::was_relocated;
 use super::shards::ShardChecker;
 use crate::model::agent::{Host, get_host_index};
 use crate::{HostIndex, NEVER, TIMEOUT, Time};
@@ -98,10 +99,10 @@ impl Tolerance {
             self.handover_voters.extend(successors.filter(|node| state.voters.contains(node)));
         }
         let has_drained = previous.is_some_and(|previous| {
-            state
-                .fenced
-                .iter()
-                .any(|(node, &is_drained)| is_drained && !previous.fenced.contains_key(node))
+            state.fenced.iter().any(|(&node, &is_drained)| {
+                is_drained && !previous.fenced.contains_key(&node)
+                    || was_relocated(previous, state, node)
+            })
         });
         self.handover_voters.retain(|voter| {
             let is_degraded = || state.stripes[0].is_degraded;
@@ -138,7 +139,10 @@ impl Tolerance {
                     stripe.slots.get(position).is_some_and(|slot| slot.intact_since.is_none());
                 // A drained node that has handed over its shard is no failure.
                 let is_handed_over = position < stripe.slots.len()
-                    && old_holder.is_some_and(|old| state.fenced.get(&old) == Some(&true));
+                    && old_holder.is_some_and(|old| {
+                        state.fenced.get(&old) == Some(&true)
+                            || previous.is_some_and(|it| was_relocated(it, state, old))
+                    });
                 if is_lost || holder.is_none() || holder != old_holder && !is_handed_over {
                     self.unrestored.insert((index, position));
                 }

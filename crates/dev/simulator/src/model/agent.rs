@@ -76,7 +76,7 @@ pub fn get_host_index(incarnation: Incarnation) -> HostIndex {
 }
 
 pub fn get_address(host: HostIndex) -> SocketAddr {
-    (Ipv4Addr::LOCALHOST, host as u16).into()
+    (Ipv4Addr::from_bits(0x0a00_0000 + host as u32), host as u16).into()
 }
 
 impl Simulation<'_> {

@@ -19,7 +19,7 @@ use super::voter::Voter;
 use super::{Action, Context, Input, PeriodicTimer, Request, Termination};
 use crate::JobState;
 use crate::consensus::Consensus;
-use crate::coordinator::ReceivedReport;
+use crate::coordinator::{Coordinator, ReceivedReport};
 use crate::message::{Announcement, Leader, MemberMessage, Message, Queries, Report, Update};
 use crate::prober::Prober;
 use crate::state::Phase;
@@ -85,6 +85,10 @@ impl<S: Clone> Membership<S> {
         self.voter.as_ref().is_some_and(|voter| voter.leadership.is_some())
     }
 
+    pub fn get_coordinator(&self) -> Option<&Coordinator> {
+        Some(&self.voter.as_ref()?.leadership.as_ref()?.coordinator)
+    }
+
     pub fn get_saved_shards(&self) -> impl Iterator<Item = (Epoch, u32, &S)> {
         let saved = self.replica.state.get_saved_epoch();
         self.participant.get_shards().filter(move |&(epoch, ..)| Some(epoch) == saved)
@@ -118,6 +122,11 @@ impl<S: Clone> Membership<S> {
             Input::PeerGone(incarnation) => {
                 self.prober.record_gone(incarnation, now);
                 self.voter.iter_mut().for_each(Voter::request_decision);
+            }
+            Input::PeerRunning(suspect) => {
+                if let Some(Leadership { coordinator, .. }) = self.get_leadership() {
+                    coordinator.detector.record_running(suspect, now);
+                }
             }
             Input::AddressFailed { .. } | Input::PortsLost(_) | Input::MountProbed(_) => {}
             Input::OutputClaimed(result) => self.handle_claim(context, result),

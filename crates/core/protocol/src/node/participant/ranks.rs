@@ -184,6 +184,9 @@ impl<S: Clone> Participant<S> {
                     context.push_action(Action::Emit { event, sequence: None });
                 }
             }
+            (RankEvent::Connected { generation }, Some(ranks), _) => {
+                ranks.is_connected |= current_generation == Some(generation)
+            }
             (RankEvent::Computing { generation }, Some(ranks), _) => {
                 ranks.is_computing |= current_generation == Some(generation)
             }

@@ -6,7 +6,7 @@ const STEP: Duration = Duration::from_millis(10);
 
 pub struct Group {
     pub nodes: Vec<Node<()>>,
-    now: Duration,
+    pub now: Duration,
 }
 
 impl Group {
