@@ -54,7 +54,7 @@ impl StageMonitor {
         };
         if self.pending_time >= MIN_STAGE_NOTICE_DELAY.max(2 * self.notice_time) {
             self.notice_time = self.pending_time;
-            let activity = if state.recovery.is_some() { "recovery" } else { "start" };
+            let activity = if state.generation.0 > 0 { "recovery" } else { "start" };
             let seconds = self.pending_time.as_secs();
             let notice = format!("respare: after {seconds} s, the {activity} waits for {stage}\n");
             crate::diagnostics::queue_text(notice.into_bytes());
