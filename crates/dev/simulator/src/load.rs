@@ -63,6 +63,7 @@ pub fn replace_workers(worker_count: u32, ranks_per_node: u32, replacement_count
     let mut scenario = create_scenario(worker_count, ranks_per_node);
     let mut next_host = scenario.host_count;
     scenario.host_count += replacement_count;
+    scenario.has_host_addresses = true;
     // The checker keeps a value for each rank and step.
     let round_count = replacement_count as u64 / u64::from(scenario.job.layout.get_stripe_count());
     (scenario.program.step_count, scenario.program.step_time) = (40 + 10 * round_count, TIMEOUT);

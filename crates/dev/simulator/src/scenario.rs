@@ -42,6 +42,8 @@ pub enum Focus {
     Drain,
     /// Faults while later launches take the job over, and cancellations of those.
     TakeOver,
+    /// Hosts with their own addresses, whose replacements bring a stripe's members together.
+    Neighbors,
     /// Starts without a shared directory, with enough late agents for a second group.
     SecondGroup,
     /// Signals and changes of the leader, while each commit opens the next epoch.
@@ -90,6 +92,8 @@ pub struct Scenario {
     pub(crate) has_constant_partitions: bool,
     /// Whether the agents probe their ports and the file system.
     pub(crate) has_host_faults: bool,
+    /// Whether each host has its own IP address.
+    pub(crate) has_host_addresses: bool,
     /// No fault starts after this time.
     pub(crate) fault_deadline: Time,
     pub(crate) mean_fault_interval: Time,
@@ -165,6 +169,7 @@ impl Scenario {
             has_constant_partitions: focus == Focus::PartitionedStart,
             launches: Vec::new(),
             has_host_faults: focus == Focus::Outages,
+            has_host_addresses: focus == Focus::Neighbors,
             mean_fault_interval: TIMEOUT / 4
                 + choose_time(random, (2 * run_time).min(24 * TIMEOUT)),
             triggers,
@@ -293,6 +298,13 @@ impl Scenario {
                 self.triggers = vec![HandoverStarted, LearnerAdded, VoterPromoted, VoterRemoved];
                 return self;
             }
+            Focus::Neighbors => {
+                self.fault_kinds.extend([Crash, PowerLoss]);
+                (self.profile, self.fault_count) = (Profile::WithinTolerance, 8);
+                (self.domain_count, self.program.step_count) = (None, random.u64(40..80));
+                self.triggers = vec![HandoverStarted, VoterPromoted, MemberRelocated];
+                return self;
+            }
             Focus::TakeOver => return self.add_launches(random),
             Focus::End => vec![RanksFinished, JobEnded],
         };
@@ -327,7 +339,7 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
     }
     let worker_count = match random.u32(..1000) {
         _ if focus == Focus::LargeStart => random.u32(17..=80),
-        _ if focus == Focus::NoSpares => random.u32(3..=12),
+        _ if matches!(focus, Focus::NoSpares | Focus::Neighbors) => random.u32(3..=12),
         0 => random.u32(33..=128),
         1..=30 => random.u32(9..=32),
         _ => random.u32(1..=8),
@@ -341,6 +353,10 @@ fn generate_layout(random: &mut Rng, seed: u64, focus: Focus) -> Layout {
         parity_count: choose_value(random, &[0, 1, 1, 1, 1, 2, 2, 2, 2, 3]),
         spare_count: choose_value(random, &[0, 1, 1, 2, 2, 4]),
     };
+    if focus == Focus::Neighbors {
+        layout.stripe_width = worker_count.div_ceil(random.u32(2..=3));
+        layout.spare_count += 1;
+    }
     if focus == Focus::NoSpares {
         layout.stripe_width = layout.stripe_width.max(worker_count.div_ceil(random.u32(1..=3)));
         layout.spare_count /= 4;

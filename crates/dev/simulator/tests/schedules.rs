@@ -142,7 +142,7 @@ fn a_job_without_spares_stays_protected_and_waits_for_requested_nodes() {
 
 #[test]
 fn a_member_moves_away_from_the_neighbors_that_replacements_have_added() {
-    search_scenario(1, Focus::Everything, Mark::MemberRelocated);
+    check_scenario(run_schedules(1..100, Focus::Neighbors), Mark::MemberRelocated);
 }
 
 #[test]

@@ -75,8 +75,9 @@ pub fn get_host_index(incarnation: Incarnation) -> HostIndex {
     (incarnation.0 & 0xffff) as HostIndex
 }
 
-pub fn get_address(host: HostIndex) -> SocketAddr {
-    (Ipv4Addr::from_bits(0x0a00_0000 + host as u32), host as u16).into()
+pub fn get_address(scenario: &Scenario, host: HostIndex) -> SocketAddr {
+    let offset = if scenario.has_host_addresses { host as u32 } else { 0 };
+    (Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + offset), host as u16).into()
 }
 
 impl Simulation<'_> {
@@ -89,7 +90,7 @@ impl Simulation<'_> {
     pub fn start_agent(&mut self, host: HostIndex, previous: Option<NodeConfig>) {
         let (scenario, now) = (self.context.scenario, self.context.now);
         let incarnation = Incarnation(self.context.random.u64(1..1 << 32) << 16 | host as u64);
-        let peer = Peer { incarnation, address: get_address(host) };
+        let peer = Peer { incarnation, address: get_address(scenario, host) };
         let owner = self.hosts[self.get_directory_index(host)].directory_owner;
         let launch = self.find_launch(host);
         let joined = self.checker.get_committed_state().filter(|_| launch.is_some());
@@ -101,7 +102,7 @@ impl Simulation<'_> {
             node: scenario.has_node_numbers.then_some(NodeId(host as u32)),
             host_name: format!("host{host}"),
             domain: scenario.domain_count.map(|count| format!("domain-{}", host % count)),
-            seeds: (0..scenario.seed_count).map(get_address).collect(),
+            seeds: (0..scenario.seed_count).map(|seed| get_address(scenario, seed)).collect(),
             known_addresses: voters.map(|voter| voter.address).collect(),
             previous_job: joined.map(|state| state.job),
             launch,

@@ -131,7 +131,8 @@ impl Simulation<'_> {
     }
 
     fn refuse_packet(&mut self, packet: &Packet) {
-        let (address, failure) = (get_address(packet.host), AddressFailure::Refused);
+        let (address, failure) =
+            (get_address(self.context.scenario, packet.host), AddressFailure::Refused);
         let input =
             packet.incarnation.map_or(Input::AddressFailed { address, failure }, Input::PeerGone);
         let time = self.context.choose_arrival_time();
