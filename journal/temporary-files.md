@@ -52,6 +52,9 @@ callback, is killed at an inline write, and the job ends with a message.
 Cost, not measured: one system call at the start of a process, one `faccessat` per open with `O_APPEND`, and in a process with the filters their
 run at each write.
 
+A restore reopens a descriptor without a call on its path, so its overwrites counted as unlogged, and a second rollback restored the whole file. The
+first rollback now notes in the new history that the logs were complete.
+
 ## Files that the job has created
 
 A rollback undid another process's change of such a file, as of a control file, although the job had not touched it since the cut. That rule served

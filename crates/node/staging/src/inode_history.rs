@@ -8,6 +8,7 @@
 //!     versions/EPOCH                 a copy from before the job's first change after that cut, or a
 //!                                    dangling link if the file was too large
 //!     links/EPOCH-NAME               whether NAME led to the inode before its first change after that cut
+//!     logged-holders                 exists if the descriptors that the restore reopens record their writes
 //! ```
 
 use std::collections::BTreeMap;
@@ -35,6 +36,7 @@ const HISTORIES_NAME: &str = "inodes";
 const AVAILABLE_SPACE_DIVISOR: u64 = 8;
 /// The limit for a file with one name, which a restore by name also gives the right content.
 const MAX_UNLINKED_VERSION_BYTES: u64 = 16 << 20;
+const LOGGED_HOLDERS_NAME: &str = "logged-holders";
 const LINKED_VALUE: &str = "linked";
 
 pub struct InodeHistory {
@@ -98,6 +100,14 @@ impl InodeHistory {
 
     pub fn add_name(&self, path: &Path) -> io::Result<()> {
         create_marker(&self.directory.join("names").join(format_name_key(path)), path)
+    }
+
+    pub fn mark_logged_holders(&self) -> io::Result<()> {
+        create_marker(&self.directory.join(LOGGED_HOLDERS_NAME), LOGGED_HOLDERS_NAME)
+    }
+
+    pub fn has_logged_holders(&self) -> bool {
+        self.directory.join(LOGGED_HOLDERS_NAME).is_symlink()
     }
 
     /// Runs before a call after the cut of `epoch` adds or removes the name `path`.

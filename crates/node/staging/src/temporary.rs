@@ -92,6 +92,8 @@ pub struct TemporaryPaths {
     is_logged_call: bool,
     /// The processes that have opened a file with a history, and so record all their overwrites.
     overwriter_ids: BTreeSet<u32>,
+    /// Until then, a restored rank holds only the descriptors of its image.
+    has_finished_cut: bool,
     changes: BTreeMap<PathBuf, Change>,
     /// The paths outside caches that the rank has changed since its last cut.
     recent_paths: BTreeSet<PathBuf>,
@@ -449,6 +451,7 @@ impl TemporaryPaths {
             let opener = (!is_recorded).then_some(Opener::Holder(process_id));
             self.start_append_log(&path, opener, None).context("log the writes to", &path)?;
         }
+        self.has_finished_cut = true;
         self.overwriter_ids.retain(|process_id| process_ids.contains(process_id));
         self.append_logs.remove_expired_logs(self.published_epoch);
         Ok(())
@@ -470,6 +473,18 @@ impl TemporaryPaths {
         Ok(())
     }
 
+    /// A restored holder of `path` still records its overwrites if it has done so before the rollback.
+    fn resume_overwrite_log(&mut self, path: &Path, process_id: u32) {
+        if !self.has_finished_cut
+            && let Some((undo_log, change)) = self.undo_log.as_ref().zip(self.changes.get_mut(path))
+            && let Ok(file) = path.symlink_metadata()
+            && undo_log.find_history(&file).is_some_and(|history| history.has_logged_holders())
+        {
+            change.logs_overwrites = true;
+            self.overwriter_ids.insert(process_id);
+        }
+    }
+
     /// A file that a process holds open or maps can change without a call on its path.
     fn record_held_files(&mut self, process_ids: &[u32]) -> Result<Vec<HeldFile>> {
         let mut files = Vec::new();
@@ -481,6 +496,7 @@ impl TemporaryPaths {
                 iterate_entries(&maps).filter(|it| it.is_shared).map(|it| it.get_path());
             let writers = writers.map(|descriptor| (&*descriptor.path, Some(descriptor.number)));
             for (path, descriptor) in writers.chain(mapped_paths.map(|path| (path, None))) {
+                self.resume_overwrite_log(path, process_id);
                 let Some(change) = self.changes.get(path) else { continue };
                 let access = match descriptor.map(|number| read_append_offset(process_id, number)) {
                     Some(Some(offset)) => HeldAccess::Append { offset },

@@ -1,9 +1,11 @@
-/* While $TMPDIR has the file "start" and lacks "stop", rank 0 increments a counter in the file of each method, and appends
- * to "append". It prints how often. argv[1] is a library. As a child, the program increments the counter in its stdin. */
+/* Once per byte of $TMPDIR/requests, rank 0 increments a counter in the file of each method, and then appends to "append".
+ * It prints how often when the file "stop" exists.
+ * argv[1] is a library. As a child, the program increments the counter in its stdin. */
 #include "inline_call.h"
 #include "unmodified.h"
 #include <dlfcn.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 typedef long call_function(long number, long descriptor, const void *bytes, long size, long offset);
@@ -38,7 +40,8 @@ int main(int argc, char **argv) {
     snprintf(command, sizeof command, "exec '%s' '%s' child <> child", argv[0], argv[1]);
     int write_count = 0;
     for (int must_stop = 0; !must_stop;) {
-        if (rank == 0 && !access("start", F_OK)) {
+        struct stat requests;
+        if (rank == 0 && !stat("requests", &requests) && write_count < requests.st_size) {
             increment_counter(held, make_inline_call, SYS_pwrite64);
             update_file("reopened", make_inline_call, SYS_pwrite64);
             update_file("sequential", make_inline_call, SYS_write);

@@ -56,6 +56,14 @@ fn wait_for_lost_writers(path: &Path, deadline: Instant) -> bool {
     }
 }
 
+enum Reversion {
+    /// `is_logged` tells whether each process that held the file at the resumed cut has recorded its writes.
+    InPlace {
+        is_logged: bool,
+    },
+    NeedsNewInode,
+}
+
 /// Applies the histories in one directory of an undo log.
 pub(super) struct InPlaceUndo<'a> {
     log: &'a UndoLog,
@@ -128,22 +136,24 @@ impl<'a> InPlaceUndo<'a> {
         };
         let entries = Vec::from_iter(names.keys().flat_map(|name| old_log.find_entry_path(name)));
         let has_one_name = saved_names == [&path] && path.metadata()?.nlink() == 1;
-        let is_restored = match version {
+        let reversion = match version {
             Some(version) => {
                 self.revert_content(&version, &path, has_one_name, &entries, deadline)?
             }
-            None => true,
+            None => Reversion::InPlace { is_logged: false },
         };
         // In a generation between the two, the rank can have changed another host's file.
-        if is_restored && history.generation.0 + 1 == self.log.generation.0 {
+        if let Reversion::InPlace { is_logged } = reversion
+            && history.generation.0 + 1 == self.log.generation.0
+        {
             for name in saved_names {
-                self.keep_name(&old_log, history, &path, name)?;
+                self.keep_name(&old_log, history, &path, name, is_logged)?;
             }
         }
         Ok(())
     }
 
-    /// `entries` are those of the names of the file at `path`. Returns `false` if it should get a new inode.
+    /// `entries` are those of the names of the file at `path`.
     fn revert_content(
         &mut self,
         version: &Path,
@@ -151,7 +161,7 @@ impl<'a> InPlaceUndo<'a> {
         has_one_name: bool,
         entries: &[PathBuf],
         deadline: Instant,
-    ) -> io::Result<bool> {
+    ) -> io::Result<Reversion> {
         let epoch = self.log.resumed_epoch;
         let mut logs = Vec::new();
         for entry in entries {
@@ -161,18 +171,19 @@ impl<'a> InPlaceUndo<'a> {
         // Only a logged write can be fenced, so the image restores a file that nobody else needs.
         if !is_logged && has_one_name && has_writer(path) == Some(false) {
             self.inexact_paths.push(path.into());
-            return Ok(false);
+            return Ok(Reversion::NeedsNewInode);
         }
         logs.iter().try_for_each(|log| fence_log(&self.link.get_path(log)))?;
         wait_for_lost_writers(path, deadline);
         let logs = read_logs(&logs).filter(|_| is_logged);
         let writes = logs.as_deref().and_then(parse_records);
+        let is_logged = writes.is_some();
         let foreign_writes =
             InodeHistory::revert_content(version, &self.link.get_path(path), writes)?;
         if foreign_writes == ForeignWrites::PossiblyUndone {
             self.inexact_paths.push(path.into());
         }
-        Ok(true)
+        Ok(Reversion::InPlace { is_logged })
     }
 
     /// Makes `name` a link to the file at `path`, and carries it over to the new generation.
@@ -182,6 +193,7 @@ impl<'a> InPlaceUndo<'a> {
         history: &InodeHistory,
         path: &Path,
         name: &Path,
+        is_logged: bool,
     ) -> io::Result<()> {
         let entries = old_log.find_entry_path(name).zip(self.log.find_entry_path(name));
         let Some((old_entry, new_entry)) = entries.filter(|(old, _)| old.exists()) else {
@@ -212,7 +224,11 @@ impl<'a> InPlaceUndo<'a> {
         }
         // Another rollback can come before the restored rank uses the file.
         let directory = self.link.get_path(self.directory);
-        InodeHistory::new(&directory, self.log.generation, &name.metadata()?).add_name(name)?;
+        let new_history = InodeHistory::new(&directory, self.log.generation, &name.metadata()?);
+        new_history.add_name(name)?;
+        if is_logged {
+            new_history.mark_logged_holders()?;
+        }
         write_entry(&self.link.get_path(&new_entry), name, true)?;
         cache_entries::keep_path(&self.link.get_path(&old_entry), name, self.log.generation)?;
         self.log.remove_applied_entry(&old_entry, self.link).tolerate(ErrorKind::NotFound).map(drop)
