@@ -260,7 +260,9 @@ impl OutputDirectory {
 
     /// Call it before the job changes `name`, which has `input`. It changes nothing that the job sees.
     pub fn record_input(&self, name: &OutputName, input: Input) -> Result<()> {
-        self.request_fingerprint(name)?;
+        if !input.metadata.is_dir() {
+            self.request_fingerprint(name)?;
+        }
         let mut published = self.find_published_metadata(name)?;
         let launch_directory_id = input.identify_launch_directory()?;
         let status_id = input.identify_status();

@@ -1,4 +1,10 @@
-from compare_file_operations import IS_CONTROL, compare_launchers, exit_with_result, run_job, work_directory
+from compare_file_operations import (
+    IS_CONTROL,
+    compare_launchers,
+    exit_with_result,
+    run_job,
+    work_directory,
+)
 from verdict import compare_values
 
 SETUP = "echo old > restart; ln restart latest"
