@@ -58,9 +58,9 @@ namespaces, 6 nodes per job, a time limit of 1 minute, and each successor after 
 - Killed during a take-over: two new nodes, an old parity node, an old worker, and the old batch host, which was a worker too. One more
   kill came after the switch.
 - `--on-finish` ran once, the last job was `COMPLETED`, and no job or job directory remained.
-- One `srun` wrote 261 files, and 256 are identical, among them all 237 netCDF files. Four have timings. One binary restart differs in 2
+- One `srun` wrote 259 files, and 254 are identical, among them all 237 netCDF files. Four have timings. One binary restart differs in 2
   bytes of an uninitialized array: `MALLOC_PERTURB_` fills those bytes under `mpiexec`.
-- The concatenated stdout has the same 16,467 lines, apart from their numbers, which include timings.
+- The concatenated stdout has the same 16,467 lines, when sorted and without their numbers, which include timings.
 
 **Cancellation.** On one host, 17 take-overs got SIGTERM, SIGINT or SIGKILL at random moments, and 7 lost two random nodes. All but one
 gave the reference's output; that one was a SIGKILL while the votes moved. Under Slurm, `scancel` within 40 ms of the epoch's start or commit left the first
