@@ -42,6 +42,8 @@ command. If it is lost, the new one starts after the last gap in the spool.
 - The crash of a successor with a vote did not mark the first stripe as degraded. With m = 1, the crash of another voter 11 ms later
   stopped the job, apparently within the tolerance: 1 of 2,500 schedules. Three or four voters cannot survive two crashes, so the first one now
   counts until `redundancy_restored`, in the product and in the checker.
+- The `--stop-signal` of a time limit was the same log entry for every launch, and the same as that of `--min-extra-nodes`. A model
+  that writes a restart and continues thus got no signal before a later time limit. Each launch now has its own.
 
 ## Measurements
 

@@ -44,12 +44,13 @@ impl TimeLimitWatcher {
         wait_for_margin(self.slurm_job_id, self.margin);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let mut request = AdminRequest::Status;
-        let stop_request = create_stop_request(self.signal, self.is_spare_job);
-        // A program that the main job has asked to stop must not be interrupted by a second signal.
-        let main_request = create_stop_request(self.signal, false);
         loop {
             let response = runtime.block_on(send_request(&self.secret, self.address, request));
             let state = response.ok().and_then(|response| response.state);
+            let launch_index = state.as_ref().map_or(0, |state| state.retired_launches.len());
+            let stop_request = create_stop_request(self.signal, launch_index, self.is_spare_job);
+            // A program that the main job has asked to stop must not be interrupted by a second signal.
+            let main_request = create_stop_request(self.signal, launch_index, false);
             let members = state.iter().flat_map(|state| state.members.values());
             let member = members.into_iter().find(|member| member.peer.address == self.address);
             let next_request = match member {
@@ -86,11 +87,15 @@ fn has_replacement(state: &JobState) -> bool {
     state.config.layout.parity_count > 0 && state.get_available_spares().next().is_some()
 }
 
-/// Returns the request that is made at the margin. The ranks get `signal` once for the Slurm job that
-/// has started them, and once for all jobs of spares, whose limits can come much earlier.
-pub fn create_stop_request(signal: Option<i32>, is_spare_job: bool) -> AdminRequest {
-    // The time of a request only tells it from other requests.
-    let received_at = Duration::from_secs(is_spare_job.into());
+/// Returns the request that is made at the margin. The ranks get `signal` once for each launch's Slurm
+/// job, and once for all of its jobs of spares, whose limits can come much earlier.
+pub fn create_stop_request(
+    signal: Option<i32>,
+    launch_index: usize,
+    is_spare_job: bool,
+) -> AdminRequest {
+    // The time of a request only tells it from other requests. Those of the coordinator have time 0.
+    let received_at = Duration::from_secs(1 + 2 * launch_index as u64 + u64::from(is_spare_job));
     let signal =
         signal.map(|number| JobSignal { received_at, ..JobSignal::create_shared(number, true) });
     signal.map_or(AdminRequest::Stop, AdminRequest::Signal)
@@ -206,12 +211,15 @@ mod tests {
     }
 
     #[test]
-    fn stop_signal_of_a_spare_job_does_not_replace_that_of_the_main_job() {
-        let requests =
-            [false, true].map(|is_spare_job| create_stop_request(Some(10), is_spare_job));
-        let [AdminRequest::Signal(main), AdminRequest::Signal(spare)] = requests else {
-            panic!("{requests:?}")
-        };
-        assert!(main.is_logged_in([&main]) && !main.is_logged_in([&spare]));
+    fn no_earlier_stop_signal_replaces_that_of_a_time_limit() {
+        // This is the signal for a shortage of nodes or memory.
+        let mut log = vec![JobSignal::create_shared(10, true)];
+        for (launch_index, is_spare_job) in [(0, true), (0, false), (1, true), (1, false)] {
+            let request = create_stop_request(Some(10), launch_index, is_spare_job);
+            let AdminRequest::Signal(signal) = request else { panic!("{request:?}") };
+            assert!(!signal.is_logged_in(&log), "{signal:?}");
+            log.push(signal);
+            assert!(signal.is_logged_in(&log));
+        }
     }
 }

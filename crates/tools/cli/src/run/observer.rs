@@ -242,10 +242,16 @@ impl<'a> JobObserver<'a> {
 
     /// Signals reach the job only from the launch that has it.
     fn update_contact(&self) {
-        if self.launch_index.is_some() && !self.cluster.voters.is_empty() {
+        if let Some(launch_index) = self.launch_index
+            && !self.cluster.voters.is_empty()
+        {
             let voters = self.cluster.voters.iter().filter_map(|node| self.cluster.nodes.get(node));
             let addresses = voters.filter_map(|voter| voter.address).collect();
-            self.signal_relay.set_contact(JobContact { secret: self.secret.clone(), addresses });
+            self.signal_relay.set_contact(JobContact {
+                secret: self.secret.clone(),
+                addresses,
+                launch_index,
+            });
         }
     }
 

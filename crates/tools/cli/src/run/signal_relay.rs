@@ -27,6 +27,8 @@ const TERMINATION_TIMEOUT_FACTOR: u32 = 3;
 pub struct JobContact {
     pub secret: Secret,
     pub addresses: Vec<SocketAddr>,
+    /// The number of earlier launches that have had the job.
+    pub launch_index: usize,
 }
 
 pub struct SignalRelay {
@@ -93,14 +95,18 @@ impl SignalRelay {
         self.contact.send_replace(Some(contact));
     }
 
-    /// Returns the task that waits for the job to start, and then until its log has `request`.
-    fn create_relay(&self, request: AdminRequest) -> impl Future<Output = Option<()>> + use<> {
+    /// Returns the task that waits for the job to start, and then until its log has the result of `create_request`.
+    fn create_relay<F: FnOnce(&JobContact) -> AdminRequest>(
+        &self,
+        create_request: F,
+    ) -> impl Future<Output = Option<()>> + use<F> {
         let mut contact = self.contact.subscribe();
         async move {
-            let secret = contact.wait_for(Option::is_some).await.ok()?.clone()?.secret;
+            let job = contact.wait_for(Option::is_some).await.ok()?.clone()?;
+            let request = create_request(&job);
             let list_addresses =
                 move || contact.borrow().iter().flat_map(|job| job.addresses.clone()).collect();
-            relay_request(secret, list_addresses, request).await;
+            relay_request(job.secret, list_addresses, request).await;
             Some(())
         }
     }
@@ -112,7 +118,9 @@ impl SignalRelay {
         margin: Option<Duration>,
         signal: Option<i32>,
     ) {
-        let relay = self.create_relay(lifetime::create_stop_request(signal, false));
+        let relay = self.create_relay(move |job| {
+            lifetime::create_stop_request(signal, job.launch_index, false)
+        });
         let runtime = tokio::runtime::Handle::current();
         std::thread::spawn(move || {
             lifetime::wait_for_margin(slurm_job_id, margin);
@@ -142,7 +150,7 @@ impl SignalRelay {
                     _ => continue,
                 },
             };
-            let relay = self.create_relay(AdminRequest::Signal(signal));
+            let relay = self.create_relay(move |_| AdminRequest::Signal(signal));
             if signal.number != SIGTERM {
                 tokio::spawn(relay);
             } else if self.is_detached || self.contact.borrow().is_none() {
