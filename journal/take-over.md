@@ -44,6 +44,8 @@ command. If it is lost, the new one starts after the last gap in the spool.
   counts until `redundancy_restored`, in the product and in the checker.
 - The `--stop-signal` of a time limit was the same log entry for every launch, and the same as that of `--min-extra-nodes`. A model
   that writes a restart and continues thus got no signal before a later time limit. Each launch now has its own.
+- On one host, the new agents used the first command's copy of stdin, which that removed at its exit, so the next restart of rank 0
+  ended the job. The new command now has its own copy, and refuses a pipe that has data and has not ended. The case `take-over` reads stdin.
 
 ## Measurements
 

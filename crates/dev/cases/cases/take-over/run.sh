@@ -8,7 +8,7 @@ logs=$work_directory
 start_job() {
     "$respare" run --ranks 3 --spares 2 --checkpoint-interval 1h --failure-timeout 5s --events "$logs/$1.jsonl" \
         --on-finish "echo $1 \$RESPARE_EXIT_STATUS \$(wc -l < sums.txt) >> finished" "${@:2}" -- "$model" 7 \
-        > "$logs/$1.out" 2> "$logs/$1.err" < /dev/null &
+        > "$logs/$1.out" 2> "$logs/$1.err" < "${input:-/dev/null}" &
 }
 wait_for_events() {
     local deadline=$((SECONDS + 60))
@@ -33,7 +33,8 @@ PYTHON
 
 mkdir "$work_directory"/{reference,campaign}
 cd "$work_directory/reference"
-start_job reference
+seq 10000 > "$logs/input"
+input=$logs/input start_job reference
 check_status reference $! 7
 cd ../campaign
 start_job early --take-over
@@ -41,7 +42,7 @@ check_status "a take-over without a job" $! 69
 check_equal "its files" "$(ls -A)" ""
 
 for step in 20 40 50; do export "GATE_FILE_$step=$logs/gate-$step"; touch "$logs/gate-$step"; done
-start_job first
+input=$logs/input start_job first
 first_pid=$!
 wait_for_events first epoch_saved
 start_job refused --take-over --parity 1

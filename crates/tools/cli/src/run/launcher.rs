@@ -76,7 +76,7 @@ impl<'a> Launcher<'a> {
         let ram_directory = temporary_directory.path().to_owned();
         let cleanup = Cleanup::spawn(temporary_directory)?;
         let stdin = match take_over {
-            Some(_) => Spool::from_running_job(&ram_directory, &arguments.job.output_directory),
+            Some(_) => Spool::take_over(&ram_directory, &arguments.job.output_directory),
             None => Spool::from_stdin(&ram_directory, Scope::Job),
         };
         let settings = NodeSettings {
@@ -300,10 +300,10 @@ impl<'a> Launcher<'a> {
             launch_index,
             self.observer.links.address,
         )?;
+        self.settings.stdin.save_for_joining_agents(&self.arguments.job.output_directory)?;
         if launch_index > 0 {
             return Ok(());
         }
-        self.settings.stdin.save_for_joining_agents(&self.arguments.job.output_directory)?;
         let path = crate::secret::get_secret_path(&self.arguments.job.output_directory);
         crate::secret::write_private_file(&path, &self.settings.secret)
     }

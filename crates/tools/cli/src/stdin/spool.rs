@@ -68,12 +68,35 @@ impl Spool {
         match saved {
             SavedStdin::Shared(spool) => Ok(spool),
             SavedStdin::Bytes(bytes) => Self::from_bytes(&bytes, ram_directory),
-            SavedStdin::Unfinished => Ok(Self {
-                description: UNFINISHED_DESCRIPTION.into(),
-                is_equal_on_all_nodes: false,
-                ..Self::from_bytes(&[], ram_directory)?
-            }),
+            SavedStdin::Unfinished => Self::create_unfinished(ram_directory),
         }
+    }
+
+    /// Like [`Self::from_running_job`], but the result outlives the job's current `respare run`.
+    pub fn take_over(ram_directory: &Path, output_directory: &Path) -> io::Result<Self> {
+        let spool = Self::from_running_job(ram_directory, output_directory)?;
+        if spool.scope == Scope::Node {
+            return Ok(spool);
+        }
+        if spool.is_complete() {
+            let copy = Self::create(File::open(spool.get_data_path())?, ram_directory, Scope::Job)?;
+            return Ok(Self { description: spool.description, ..copy });
+        }
+        match spool.get_length()? {
+            0 => Self::create_unfinished(ram_directory),
+            _ => Err(io::Error::other(
+                "the running job's stdin has data and has not ended, so --take-over would lose its rest",
+            )),
+        }
+    }
+
+    /// Returns a stdin that ends the job if rank 0 reads it.
+    fn create_unfinished(ram_directory: &Path) -> io::Result<Self> {
+        Ok(Self {
+            description: UNFINISHED_DESCRIPTION.into(),
+            is_equal_on_all_nodes: false,
+            ..Self::from_bytes(&[], ram_directory)?
+        })
     }
 
     fn from_bytes(bytes: &[u8], ram_directory: &Path) -> io::Result<Self> {
