@@ -228,6 +228,12 @@ void invalidate_append_log(int descriptor) { start_append(descriptor, NULL, 0); 
 
 __thread int logged_descriptor = -1;
 
+/* Returns `result`, that of a write to `descriptor`. Any other error of a copy can be its source's. */
+static ssize_t report_full_disk(int descriptor, ssize_t result) {
+    if (result < 0 && (errno == ENOSPC || errno == EDQUOT)) check_failed_change(descriptor);
+    return result;
+}
+
 bool is_write_call(long number) {
     return number == SYS_write || number == SYS_writev || number == SYS_pwrite64 || number == SYS_pwritev;
 }
@@ -251,7 +257,7 @@ long call_with_append_record(long number, const long arguments[6], long (*call)(
                         !(call_unstaged(SYS_fcntl, descriptor, F_GETFL) & O_APPEND);
     finish_append(append, descriptor, (uint64_t)result == byte_count && !is_displaced);
     errno = saved_errno;
-    return result;
+    return report_full_disk(descriptor, result);
 }
 
 /* No record would follow once O_APPEND is cleared, and a cut starts a log once it is set. */
@@ -314,7 +320,7 @@ DEFINE(int, __dprintf_chk, (int descriptor, int flag, text format, ...)) {
 }
 
 #define WRAP_COPY(name, parameters, arguments)                                                     \
-    DEFINE(ssize_t, name, parameters) { return invalidate_append_log(target), NEXT(name) arguments; }
+    DEFINE(ssize_t, name, parameters) { return invalidate_append_log(target), report_full_disk(target, NEXT(name) arguments); }
 /* clang-format off */
 WRAP_COPY(sendfile, (int target, int source, void *offset, size_t size), (target, source, offset, size))
 WRAP_COPY(sendfile64, (int target, int source, void *offset, size_t size), (target, source, offset, size))
@@ -339,7 +345,7 @@ WRAP_COPY(copy_file_range, (int source, void *from, int target, void *to, size_t
     }                                                                                              \
     DEFINE(ssize_t, vector_function, (int descriptor, void *parts, int count, off_t offset, int flags)) { \
         invalidate_append_log(descriptor);                                                         \
-        return NEXT(pwritev2)(descriptor, parts, count, offset, flags);                            \
+        return report_full_disk(descriptor, NEXT(pwritev2)(descriptor, parts, count, offset, flags)); \
     }
 WRAP_UNRECORDED_WRITES(, pwritev2)
 WRAP_UNRECORDED_WRITES(64, pwritev64v2)
