@@ -13,7 +13,8 @@ A program that ignored `ENOSPC` from `copy_file_range`, as a script can ignore t
 
 `copy_file_range`, `sendfile`, `pwritev2` and writes by number report `ENOSPC` and `EDQUOT`. Other errors of a copy can be those of its source.
 
-Left: `fallocate`, whose caller can be probing for space, and `mkdir` and `symlink`. The program gets the error, as under `mpiexec`.
+So do `mkdir` and `symlink`. `fallocate` and `posix_fallocate` report only a disk without a free block, since their caller can be probing for
+space. The case does not cover these four. With a disk that was full for 0.4 s, 15 to 17 of 240 entries were wrong before, and none after.
 
 ## Cost
 

@@ -341,7 +341,9 @@ WRAP_COPY(copy_file_range, (int source, void *from, int target, void *to, size_t
     }                                                                                              \
     DEFINE(int, posix_fallocate##suffix, (int descriptor, off_t offset, off_t length)) {           \
         invalidate_append_log(descriptor);                                                         \
-        return NEXT(posix_fallocate##suffix)(descriptor, offset, length);                          \
+        int error = NEXT(posix_fallocate##suffix)(descriptor, offset, length);                     \
+        if (error == ENOSPC) check_short_write(descriptor);                                        \
+        return error;                                                                              \
     }                                                                                              \
     DEFINE(ssize_t, vector_function, (int descriptor, void *parts, int count, off_t offset, int flags)) { \
         invalidate_append_log(descriptor);                                                         \

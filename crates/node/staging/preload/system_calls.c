@@ -97,6 +97,7 @@ __attribute__((noinline)) static long stage_path(struct call call, int path_inde
     if (status == FORWARD_DONE) return 0;
     call.arguments[path_index] = (long)path;
     long result = call_next(call);
+    if (kind == CALL_MAKE_DIRECTORY || kind == CALL_MAKE_SYMBOLIC_LINK) check_change_result(path, result);
     if (returns_descriptor(call.number)) {
         keep_identity(result, path != original_path, message.staged_id);
         if (message.is_input) protect_input(result, path);

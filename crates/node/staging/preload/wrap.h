@@ -43,6 +43,8 @@ typedef const char *text;
 #pragma GCC visibility push(hidden)
 int stat_target(text path, void *result);
 int stat_link(text path, void *result);
+/* Returns `result`, that of a call that changes `path`, and reports a full disk. */
+long check_change_result(text path, long result);
 /* `fstatat` without staging. */
 int stat_unstaged(int at, text path, void *result, int flags);
 #pragma GCC visibility pop

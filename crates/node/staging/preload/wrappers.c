@@ -54,6 +54,17 @@
         return status == FORWARD_PROCEED ? CALL_AS_STAGED(NEXT(name) arguments) : status;          \
     }
 
+#define WRAP_CREATION(name, parameters, arguments, ...)                                            \
+    DEFINE(int, name, parameters) {                                                                \
+        FORWARD(int, __VA_ARGS__);                                                                 \
+        return check_change_result(path, NEXT(name) arguments);                                    \
+    }
+
+long check_change_result(text path, long result) {
+    if (result < 0 && (errno == ENOSPC || errno == EDQUOT)) check_failed_close((char *)path);
+    return result;
+}
+
 static int parse_stream_mode(text mode) {
     int flags = mode[0] == 'r' ? 0 : O_CREAT | (mode[0] == 'a' ? O_APPEND : O_TRUNC);
     size_t length = strcspn(mode, ",");
@@ -103,15 +114,15 @@ WRAP(ssize_t, llistxattr, (text path, char *result, size_t size), (path, result,
 WRAP(long, pathconf, (text path, int key), (path, key), INSPECT)
 
 WRAP(int, chdir, (text path), (path), CALL_CHANGE_DIRECTORY, AT_FDCWD, 0)
-WRAP(int, mkdir, (text path, mode_t mode), (path, mode), CALL_MAKE_DIRECTORY, AT_FDCWD, 0)
-WRAP(int, mkdirat, (int at, text path, mode_t mode), (at, path, mode), CALL_MAKE_DIRECTORY, at, 0)
+WRAP_CREATION(mkdir, (text path, mode_t mode), (path, mode), CALL_MAKE_DIRECTORY, AT_FDCWD, 0)
+WRAP_CREATION(mkdirat, (int at, text path, mode_t mode), (at, path, mode), CALL_MAKE_DIRECTORY, at, 0)
 WRAP(int, rmdir, (text path), (path), CALL_REMOVE_DIRECTORY, AT_FDCWD, 0)
 WRAP(int, unlink, (text path), (path), CALL_REMOVE_FILE, AT_FDCWD, 0)
 WRAP(int, unlinkat, (int at, text path, int flags), (at, path, flags),
      flags & AT_REMOVEDIR ? CALL_REMOVE_DIRECTORY : CALL_REMOVE_FILE, at, 0)
-WRAP(int, symlink, (text value, text path), (value, path), CALL_MAKE_SYMBOLIC_LINK, AT_FDCWD, 0)
-WRAP(int, symlinkat, (text value, int at, text path), (value, at, path),
-     CALL_MAKE_SYMBOLIC_LINK, at, 0)
+WRAP_CREATION(symlink, (text value, text path), (value, path), CALL_MAKE_SYMBOLIC_LINK, AT_FDCWD, 0)
+WRAP_CREATION(symlinkat, (text value, int at, text path), (value, at, path),
+              CALL_MAKE_SYMBOLIC_LINK, at, 0)
 
 WRAP_PAIR(rename, (text source, text target), (source, target), CALL_RENAME, AT_FDCWD, AT_FDCWD, 0)
 WRAP_PAIR(renameat, (int source_at, text source, int target_at, text target),

@@ -148,6 +148,8 @@ static uint64_t count_bytes(const struct iovec *parts, int count) {
         invalidate_append_log(file);                                                               \
         type result = NEXT(name) arguments;                                                        \
         if (result < 0 && (is_change)) check_failed_change(file);                                  \
+        /* A preallocation can ask for more than a disk that is not full has. */                   \
+        else if (result < 0 && errno == ENOSPC) check_short_write(file);                           \
         return result;                                                                             \
     }
 
