@@ -90,12 +90,15 @@ while the program writes the next, which was not built.
 
 docs/data-plane.md has the table. Its jobs had two workers of two ranks and two parity nodes.
 
-- A promoted parity node peaked at 1.57 to 1.61 S with LAMMPS, and an original worker at 1.62 S. The 28 MiB above did not recur. The ranks of
+- A promoted parity node peaked at 1.57 to 1.61 S with LAMMPS, and an original worker at 1.62 S. The excess of 28 MiB in the earlier run did not recur, and its cause is unknown. The ranks of
   either hold up to 4 MiB more for some time after a restore, and parity pieces add to every worker alike: 29 MiB in a job of 8 workers
   with S = 201 MiB.
 - A node was fenced because its shortage omitted the memory of MPI and of the agent, and so looked like another process's doing. It now includes it.
 - The first epoch after a growth copied one rank's image before the others had reported their sizes: 115 MiB beside S = 232 MiB. It now waits for them.
 - ROMS peaks at its start, with the forecast buffers of background mode. Afterwards it needs 1.11 S without pieces.
+- LAMMPS filled 59.8% of cgroups of 1,000 MiB in an emulated guest, with c = 0.36 in its first steps. It lost two workers, one during an
+  epoch, without an OOM kill, a refusal for memory or another fenced node. Workers peaked at 842 MiB, and promoted parity nodes at 855.
+  The run was ended after 25 minutes and 5 of 8 steps, whose output equalled `mpiexec`'s.
 - A cgroup of 400 MiB leaves 351 MiB to the state and its copy, so 60% of it needs c below 0.46. Most of the rest is a fixed cost.
 
 ## Open
