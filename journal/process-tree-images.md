@@ -50,6 +50,8 @@ These were rejected by reasoning. None was built.
 
 ## What failed first
 
+- A rank noticed that its wrapper had been killed, and called `MPI_Abort`. Under load the supervisor handled the abort before the exit, and ended
+  the job. It now looks for the wrapper's exit first.
 - ksh makes its pipelines from socket pairs that are shut down in one direction. Those, and a closed peer, are now saved.
 - Python closes the launcher's socket before it starts the rank, so the rank could not recognize it in the parent. The
   supervisor now names its descriptors.

@@ -230,6 +230,7 @@ impl Worker {
             TaskResult::NodeFaulty(reason) => self.context.emit_node_fault(reason),
             TaskResult::Failed(failure)
                 if failure.ending.is_some() && self.kill_deadline.is_some() => {}
+            TaskResult::Failed(failure) if self.is_caused_by_killed_wrapper(&failure) => {}
             TaskResult::Failed(failure) if self.defer_library_abort(&failure) => {}
             TaskResult::Failed(failure) => {
                 let is_error = failure.kind == RankFailureKind::Errored;

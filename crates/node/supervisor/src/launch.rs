@@ -6,8 +6,8 @@ use std::process::Command;
 
 use respare_rank_ipc::process_tree::LaunchSettings;
 use respare_rank_ipc::{RankIdentity, environment};
-use respare_types::ranks::RankEvent;
-use rustix::process::{Resource, Rlimit, getrlimit};
+use respare_types::ranks::{RankEvent, RankFailure, RankFailureKind};
+use rustix::process::{Pid, Resource, Rlimit, WaitId, WaitIdOptions, getrlimit, waitid};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::net::unix::pipe;
 use tokio::sync::oneshot;
@@ -34,6 +34,22 @@ impl Worker {
             self.context.emit_node_fault(format!("cannot start a rank: {error}"));
             self.can_launch = false;
         }
+    }
+
+    /// Returns whether `failure` is the abort of a rank whose wrapper has been killed, while the report of that
+    /// exit is still on its way. That report rolls the job back, whereas the abort would end it.
+    pub(crate) fn is_caused_by_killed_wrapper(&self, failure: &RankFailure) -> bool {
+        let process = self.find_index(failure.rank).and_then(|it| self.ranks[it].process.as_ref());
+        let wrapper = process.filter(|it| it.get_rank_pid() != it.pid && it.exit_status.is_none());
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let is_killed = |pid| match waitid(WaitId::Pid(pid), options) {
+            Ok(status) => status.and_then(|it| it.terminating_signal()) == Some(libc::SIGKILL),
+            // It is reaped, and its status decides.
+            Err(_) => true,
+        };
+        failure.kind == RankFailureKind::Errored
+            && failure.ending.is_some()
+            && wrapper.and_then(|it| Pid::from_raw(it.pid as i32)).is_some_and(is_killed)
     }
 
     fn try_launch_missing_processes(&mut self) -> io::Result<()> {
