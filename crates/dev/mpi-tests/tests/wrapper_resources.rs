@@ -236,3 +236,22 @@ cp "$(ldd "$model" | awk '/libmpi.so/ { print $3 }')" "$LD_LIBRARY_PATH"
 "$model" inheritance 2> >(read -r line; rm -r "$LD_LIBRARY_PATH"; echo "$line" >&2; exec cat >&2)"#;
     create_bash_script(commands)?.check_restores()
 }
+
+/// The script renames the host after `MPI_Init`. Open MPI prints the parameters that it has read from variables.
+#[test]
+fn privileged_mpi_init_gets_the_name_of_the_new_host() -> Result<()> {
+    let commands = r#"
+export OMPI_MCA_mpi_show_mca_params=enviro OMPI_MCA_coll_tuned_dynamic_rules_filename=$(hostname)
+"$model" inheritance 2> >(
+    while read -r line; do
+        [ "$line" != "program started" ] || hostname renamed
+        echo "$line" >&2
+    done)
+[ "$OMPI_MCA_coll_tuned_dynamic_rules_filename" != renamed ]"#;
+    let mut program = create_bash_script(commands)?;
+    program.launcher = vec!["unshare".into(), "--uts".into()];
+    let stderr = program.run_under_kills()?.stderr;
+    let count = stderr.matches("rules_filename=renamed").count();
+    ensure!(count >= 2, "expected the new name in 2 generations:\n{stderr}");
+    Ok(())
+}
