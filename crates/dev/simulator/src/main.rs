@@ -5,7 +5,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use respare_simulator::{Focus, Scenario, run_schedule, run_schedules};
+use respare_simulator::{Focus, Scenario, replace_workers, run_schedule, run_schedules};
 
 /// Checks the protocol of respare under simulated faults. RAYON_NUM_THREADS limits the threads.
 #[derive(Parser)]
@@ -22,10 +22,18 @@ struct Options {
     /// The part of the job on which the faults concentrate.
     #[arg(long, default_value = "everything")]
     focus: Focus,
+    /// Runs no schedule, but replaces this many workers of a job with 65,536 ranks on 512 workers.
+    #[arg(long, conflicts_with_all = ["seed", "first_seed", "count", "focus"], value_parser = clap::value_parser!(u16).range(..=4000))]
+    replacements: Option<u16>,
 }
 
 fn main() -> ExitCode {
-    let Options { seed, first_seed, count, focus } = Options::parse();
+    let Options { seed, first_seed, count, focus, replacements } = Options::parse();
+    if let Some(count) = replacements {
+        let state_bytes = replace_workers(512, 128, count.into());
+        println!("{count} replacements, after which the job state has {state_bytes} bytes");
+        return ExitCode::SUCCESS;
+    }
     let summary = match seed {
         Some(seed) => {
             println!("{:?}", Scenario::generate(seed, focus));

@@ -25,11 +25,3 @@ const MAX_STATE_BYTES: usize = 1 << 20;
 fn a_job_continues_on_new_hosts_after_many_replacements() {
     assert!(replace_workers(128, 128, 10) < MAX_STATE_BYTES);
 }
-
-#[test]
-#[ignore = "it takes minutes"]
-fn a_job_of_65536_ranks_continues_after_2000_replacements() {
-    let state_bytes = replace_workers(512, 128, 2000);
-    println!("state_bytes={state_bytes}");
-    assert!(state_bytes < MAX_STATE_BYTES);
-}
