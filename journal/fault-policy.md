@@ -112,6 +112,8 @@ ended, and gave the stdout and the file of `mpiexec`.
 
 ## Not built
 
+- A drain uses a spare with a lost port if too few have all of theirs, since MPI may not need it. Just after an outage of that network, this costs a further
+  recovery and that node's fence. The simulator reports that fence as unjustified in about 1 of 20,000 schedules of `--focus outages`.
 - A rank stays in a cut if the file system starts to block between the probe and the end of its capture.
 - No epoch is saved while the file system is out, even if the program uses no file. A call on a path outside the launch directory also blocks, since it opens
   a flag in the staging directory.

@@ -40,8 +40,11 @@ impl Checker<'_> {
         previous: &JobState,
         state: &JobState,
     ) {
-        let Some(outage) = &previous.outage else { return };
-        if let Phase::Ended(outcome) = &state.phase {
+        // A single voter can record an outage and end the job in one transition.
+        let has_skipped_entry = state.index > previous.index + 1;
+        if let Phase::Ended(outcome) = &state.phase
+            && (previous.outage.is_some() || has_skipped_entry)
+        {
             if let Outcome::Failed(message) | Outcome::Unrecoverable(message) = outcome
                 && message.starts_with("SIGTERM")
                 && state.has_signal_number(SIGTERM)
@@ -66,6 +69,7 @@ impl Checker<'_> {
             }
             return;
         }
+        let Some(outage) = &previous.outage else { return };
         let is_rolled_back = state.generation > previous.generation;
         let is_ongoing =
             state.outage.as_ref().is_some_and(|it| it.start_index == outage.start_index);
