@@ -61,6 +61,16 @@ both come from the script while its rank runs, or a running background process h
 - Existence tests, `readlink`, removed entries, and private or system files outside the launch directory are not compared. Credentials,
   `/etc/passwd` and a module system's directories change during any long job, so a stop would end ordinary jobs, and a first version would be stale.
 
+## An independent tester's findings
+
+A model that had not written the code ran 49 wrappers with two node kills each. Three findings are open:
+
+| Symptom | Cause |
+|---|---|
+| `(sleep 2; echo note) & ./model; wait` prints its line again after each restore, with status 0. | The agent cannot tell who has written to the stdout pipe. |
+| An archiver waits forever for a file that it has moved before the epoch. | It starts again, and makes no change that could be compared. |
+| `cksum out > sum` beside the program can end the job without a failure. | Probably its open of `out` waits for the seal, which waits for it to close `sum`. |
+
 ## Tests
 
 Cases `repeated-wrapper-is-exact-or-ends-job`, `diverging-initialization-ends-job` and
