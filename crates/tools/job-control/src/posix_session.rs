@@ -72,7 +72,10 @@ impl PosixSession {
     /// Returns whether `pid` is a live process of this session.
     pub fn contains_process(&self, pid: u32) -> bool {
         let stat = procfs::process::Process::new(pid as i32).and_then(|process| process.stat());
-        stat.is_ok_and(|stat| stat.session as u32 == self.get_pid() && stat.state != 'Z')
+        // The state is that of the main thread, and `waitid` reports an exit only after the last thread's.
+        stat.is_ok_and(|stat| {
+            stat.session as u32 == self.get_pid() && (stat.state != 'Z' || stat.num_threads > 1)
+        })
     }
 
     /// Returns the pids of the live processes of this session.
@@ -130,5 +133,18 @@ mod tests {
         drop(session);
         let stat = procfs::process::Process::new(orphan as i32).and_then(|process| process.stat());
         assert!(stat.is_err() || stat.unwrap().state == 'Z');
+    }
+
+    #[test]
+    fn process_is_live_until_its_last_thread_has_exited() {
+        let script = "import ctypes, signal, threading
+threading.Thread(target=signal.pause).start()
+ctypes.CDLL(None).pthread_exit(0)";
+        let session = PosixSession::start(Command::new("python3").args(["-c", script])).unwrap();
+        let process = procfs::process::Process::new(session.get_pid() as i32).unwrap();
+        let check_state = || Ok((process.stat()?.state == 'Z').then_some(()));
+        assert!(poll_until(Duration::from_secs(60), check_state).unwrap().is_some());
+        assert_eq!(session.get_exit_status().unwrap(), None);
+        assert_eq!(session.list_processes(), [session.get_pid()]);
     }
 }

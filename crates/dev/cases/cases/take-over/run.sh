@@ -64,7 +64,8 @@ check_status first $first_pid 75
 wait_for_events second recovery_completed
 check_equal generations "$(cat "$logs"/{first,second}.jsonl | grep -c recovery_started)" 1
 
-kill -KILL $(list_agents second worker | head -n 2)
+mapfile -t agent_pids < <(list_agents second worker)
+kill -KILL "${agent_pids[@]:0:2}"
 wait_for_events second recovery_completed 2
 rm "$logs/gate-20"
 start_job third --take-over
@@ -74,12 +75,13 @@ wait_for_events third recovery_completed
 kill -USR2 $third_pid
 wait_for_events third signal_forwarded
 # The epoch of the drain follows the signal.
-"$respare" drain $(grep '"role":"worker"' "$logs/third.jsonl" | grep -oP '"node":\K\d+' | head -n 2) > /dev/null
+mapfile -t worker_nodes < <(grep '"role":"worker"' "$logs/third.jsonl" | grep -oP '"node":\K\d+')
+"$respare" drain "${worker_nodes[@]:0:2}" > /dev/null
 rm "$logs"/gate-*
 check_status third $third_pid 7
 
 check_equal --on-finish "$(cat finished)" "third 7 60"
 check_equal signals "$(cat signals.txt)" 1
-check_equal files "$(ls -A | xargs)" "finished signals.txt sums.txt"
+check_equal files "$(ls -A)" $'finished\nsignals.txt\nsums.txt'
 cmp sums.txt ../reference/sums.txt
 cat "$logs"/{first,refused,cancelled,second,third}.out | diff - "$logs/reference.out"

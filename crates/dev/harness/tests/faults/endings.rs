@@ -47,7 +47,8 @@ fn signals_that_end_the_launcher_finish_the_job() -> Result<()> {
         signal_launcher(&mut scenario, signal)?;
         scenario.wait_for_cleanup()?;
         let status = scenario.get_job().get_session().get_exit_status()?;
-        assert_eq!(status.and_then(|status| status.code()), Some(128 + signal.as_raw()));
+        let exit_code = status.and_then(|status| status.code());
+        assert_eq!(exit_code, Some(128 + signal.as_raw()), "{status:?}");
         let is_failure = is_event!(JobFinished { status } if *status == JobStatus::Failed);
         assert_eq!(scenario.count_events(is_failure)?, 1, "{signal:?}");
     }
