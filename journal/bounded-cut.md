@@ -151,3 +151,8 @@ The rule is that **no rank enters a blocking call before all ranks that it waits
 The id of a communicator from `MPI_Comm_create_group` now includes its parent. Two threads may use one group and tag on different parents, and timing then decided their ids.
 
 A cut of that program still takes up to four steps, since its ranks make no MPI call for most of a step. The test is `cuts rank_in_group_constructor`.
+
+## A guard on an intercommunicator
+An independent tester found that any stall ended a correct job that had an intercommunicator with the same members. The restore agreed on the guard's first count
+by `MPI_Iallreduce` in place, which an intercommunicator forbids, and which would give only the other group's maximum. It now takes two rounds there.
+The test is `stalls rank_in_intercommunicator`.

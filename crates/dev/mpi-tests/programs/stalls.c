@@ -49,6 +49,21 @@ static void run_rank_in_allreduce(void) {
     }
 }
 
+/* The last rank is one group, like an output server. */
+static void run_rank_in_intercommunicator(void) {
+    int is_last = rank == rank_count - 1;
+    double value = rank, result;
+    MPI_Comm group, intercommunicator;
+    MPI_Comm_split(MPI_COMM_WORLD, is_last, rank, &group);
+    MPI_Intercomm_create(group, 0, MPI_COMM_WORLD, is_last ? 0 : rank_count - 1, 0, &intercommunicator);
+    for (int index = 0; index <= EARLIER_CALL_COUNT; index++) {
+        if (index == EARLIER_CALL_COUNT) work_without_last_rank();
+        MPI_Allreduce(&value, &result, 1, MPI_DOUBLE, MPI_MAX, intercommunicator);
+        RECORD(result);
+        value += result / 1000;
+    }
+}
+
 static void run_rank_in_file_write(void) {
     MPI_File file;
     MPI_File_open(MPI_COMM_WORLD, "result", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
@@ -143,6 +158,6 @@ static void run_child_process(void) {
     CHECK(waitpid(child, NULL, 0) == child);
 }
 
-MAIN(VARIANT(rank_in_allreduce), VARIANT(rank_in_file_write), VARIANT(sender_in_receive),
+MAIN(VARIANT(rank_in_allreduce), VARIANT(rank_in_intercommunicator), VARIANT(rank_in_file_write), VARIANT(sender_in_receive),
      VARIANT(root_that_needs_early_sender), VARIANT(pending_duplication), VARIANT(pending_collectives),
      VARIANT(computing_rank, MPI_THREAD_FUNNELED), VARIANT(blocked_rank, MPI_THREAD_FUNNELED), VARIANT(child_process))

@@ -79,6 +79,7 @@ macro_rules! test_stalls {
 
 test_stalls! {
     rank_in_allreduce: OpenMpi4, 1;
+    rank_in_intercommunicator: OpenMpi4, 1;
     rank_in_file_write: Mpich4, 1;
     sender_in_receive: Intel, 1;
     root_that_needs_early_sender: Mpich4, 1;

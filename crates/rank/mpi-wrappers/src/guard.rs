@@ -36,13 +36,20 @@ impl GuardLimits {
     }
 }
 
-/// Replaces `values` by their maxima over `real`. A nonblocking collective causes no lazy setup.
+/// Replaces `values` by their maxima over all members of `real`. A nonblocking collective causes no
+/// lazy setup.
 pub(crate) fn reduce_to_maxima(values: &mut [u64], real: RealHandle) {
     let (word, maximum) = (Predefined::Unsigned64.get_real(), Predefined::Maximum.get_real());
-    let (buffer, count, mut request) = (values.as_mut_ptr(), values.len(), 0_usize);
-    let in_place = abi::get_in_place();
-    require_real!(Iallreduce, in_place, buffer, count, word, maximum, real, &mut request);
-    require_real!(Wait, &mut request, abi::get_status_ignore());
+    let (count, mut is_inter, mut request) = (values.len(), 0_i32, 0_usize);
+    require_real!(Comm_test_inter, real, &mut is_inter);
+    // An intercommunicator gives each group the result of the other, which a second round returns.
+    for _ in 0..if is_inter == 0 { 1 } else { 2 } {
+        let mut results = vec![0_u64; count];
+        let (source, target) = (values.as_ptr(), results.as_mut_ptr());
+        require_real!(Iallreduce, source, target, count, word, maximum, real, &mut request);
+        require_real!(Wait, &mut request, abi::get_status_ignore());
+        values.iter_mut().zip(results).for_each(|(value, result)| *value = result.max(*value));
+    }
 }
 
 /// Adopts the limits of all supervisors. It runs on all ranks, for each new lower half.
