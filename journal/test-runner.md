@@ -88,3 +88,12 @@ and a sixth save exceeds its timeout of 100 s. Its passes took 91 s; it fails be
 `MPI_Finalize`, so an ordinary epoch could publish some of them, and a kill then rightly caused a rollback. The bounded cut made that
 likely, since it also saves a rank that makes no MPI call. With a sleep of 4 s after the files, both variants failed; with the files and
 the sleep after `MPI_Finalize`, both passed. The assertions are unchanged.
+
+| Run | Commit | Host | Result |
+|---|---|---|---|
+| 16 | 6d8978c6 | Load of 200 | Cancelled after 40 tests for a newer commit. `thousand-ranks-save-no-epoch` had failed with two fenced nodes and five rollbacks. |
+| 17 | 5d86652b | Load of 80 to 170 | 2 of 2,035 tests and the linters failed, in 1,487 s: a regression of `chmod .`, and `signals_that_end_the_launcher_finish_the_job`. |
+
+In run 17, the launcher had no exit code although no process remained. The driver took a process for gone once its main thread was a
+zombie, but `waitid` reports the exit only after the last thread's. The failed run did not print whether it had a status at all, so that cause
+is inferred; a unit test shows the disagreement, and the assertion now prints the status.
