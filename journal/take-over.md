@@ -37,7 +37,7 @@ command. If it is lost, the new one starts after the last gap in the spool.
 - The first design gave a waiting launch at most m roles per stripe, so that its cancellation was a tolerated failure. The workers
   could then hold parity at the switch, and the rebuild of those rows expected the digest of the pieces, which whole shards do not
   have: 2 of 1,500 schedules of `--focus take-over`. The 299 schedules of the test had missed it. An epoch without pieces would have
-  left such a stripe unprotected during the copy, so the waiting launch now fills every vacancy first. 2,000 schedules then passed.
+  left such a stripe unprotected during the copy, so the waiting launch now fills every vacancy first. 6,000 schedules then passed, and 12,000 of `--focus drain`.
 - The event log gave a successor its ranks before it fenced the departing node, which the harness refused.
 - The crash of a successor with a vote did not mark the first stripe as degraded. With m = 1, the crash of another voter 11 ms later
   stopped the job, apparently within the tolerance: 1 of 2,500 schedules. Three or four voters cannot survive two crashes, so the first one now
@@ -75,7 +75,9 @@ job running 12 times, 4 of them after votes had moved. Twice it came after the s
 - If all new nodes are killed at once while they have most of the votes, and before the last entry, the job is lost. After SIGTERM
   they return their votes first.
 - A signal that reaches the new launcher between the last entry and its report can end the agents before the ranks get it.
-- `--mpi-launcher srun` is refused.
+- On one host, only the new launcher records the switch. If it stays paused from then until the program's end, the old command exits
+  with 1, and gives that status to `--on-finish`. Under Slurm the agents write that record, as the local ones should.
+- `--mpi-launcher srun` is refused, and so is a program that was rebuilt or removed since its start.
 
 ## Open
 
