@@ -118,7 +118,7 @@ fn suspend_process(
                 Obstacle { description: obstacle, is_transient }
             }
             Err(_) if started_at.elapsed() > SUSPENSION_TIMEOUT => Obstacle::transient(format!(
-                "did not stop within {SUSPENSION_TIMEOUT:?}: it is static, or waits in a call on a file name"
+                "did not stop within {SUSPENSION_TIMEOUT:?}: it is static or stopped, or waits in a call on a file name"
             )),
             Err(_) => {
                 delay = MAX_REQUEST_DELAY.min(2 * delay);

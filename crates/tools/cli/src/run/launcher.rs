@@ -5,6 +5,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
+use std::sync::LazyLock;
 
 use anyhow::Context;
 use respare_net::frame::{read_frame, write_frame};
@@ -347,19 +348,17 @@ impl<'a> Launcher<'a> {
         Ok(())
     }
 
-    /// Kills and reaps every descendant but the cleanup process.
+    /// Kills and reaps every descendant but the cleanup process and [`INHERITED_CHILDREN`].
     fn kill_processes(&mut self) -> io::Result<()> {
         for (pid, _) in self.agents.drain() {
             process::kill_process_group(pid, Signal::KILL)?;
             self.cleanup.record_group(pid, false);
         }
         loop {
-            let thread =
-                procfs::process::Process::myself().and_then(|process| process.task_main_thread());
-            let children = thread.and_then(|thread| thread.children()).map_err(io::Error::other)?;
-            let children = children.into_iter().filter_map(|pid| Pid::from_raw(pid as i32));
-            let children: Vec<Pid> =
-                children.filter(|&child| child != self.cleanup.get_pid()).collect();
+            let mut children = list_children()?;
+            children.retain(|child| {
+                *child != self.cleanup.get_pid() && !INHERITED_CHILDREN.contains(child)
+            });
             if children.is_empty() {
                 return Ok(());
             }
@@ -369,4 +368,15 @@ impl<'a> Launcher<'a> {
             })?;
         }
     }
+}
+
+/// The children from before the `exec` of this program, such as the reader in `exec > >(tee log)`. They
+/// are no part of the job. Force it before any child is started.
+pub static INHERITED_CHILDREN: LazyLock<Vec<Pid>> =
+    LazyLock::new(|| list_children().unwrap_or_default());
+
+fn list_children() -> io::Result<Vec<Pid>> {
+    let thread = procfs::process::Process::myself().and_then(|process| process.task_main_thread());
+    let children = thread.and_then(|thread| thread.children()).map_err(io::Error::other)?;
+    Ok(children.into_iter().filter_map(|pid| Pid::from_raw(pid as i32)).collect())
 }

@@ -44,6 +44,7 @@ pub fn run_job(
     mut arguments: RunArguments,
     matches: &clap::ArgMatches,
 ) -> anyhow::Result<ExitCode> {
+    std::sync::LazyLock::force(&launcher::INHERITED_CHILDREN);
     let has_ranks_per_node = arguments::is_option_given(matches, "ranks_per_node");
     if arguments.join {
         return slurm_launcher::run_spares(has_ranks_per_node);
