@@ -69,3 +69,9 @@ still leaving its cut had all signals blocked, which was taken for a handler. Th
 counted as a crash, and each generation saved one more epoch. With a full mask no longer trusted, the same 64 seeds passed.
 
 A rename is still two steps. One `rename` between published names could not be fenced, and POSIX allows a moment with both names.
+
+## A directory that its consumer removed at once appeared again
+
+The step that creates a directory sets its attributes after the rename. If a consumer had removed it by then, that failed with `ENOENT`, and
+the publisher repeated the step: a consumer took 14 to 23 markers from a program that made 12. A missing directory now ends the step
+(`directory_that_a_consumer_takes_at_once_does_not_reappear`).

@@ -123,15 +123,18 @@ impl PublishingLock {
         if path == self.directory.state_root {
             return self.write_attributes_marker(name, attributes);
         }
-        let mut merged =
-            attributes.merge_changes(base, &path.metadata().context("inspect", &path)?);
+        // A consumer can have taken the directory. An error would repeat this step, and create it again.
+        let metadata = path.metadata().tolerate(ErrorKind::NotFound).context("inspect", &path)?;
+        let Some(metadata) = metadata else { return Ok(()) };
+        let mut merged = attributes.merge_changes(base, &metadata);
         merged.mode = merged.mode & !OWNER_PERMISSIONS | attributes.mode & OWNER_PERMISSIONS;
         self.make_directory_writable(name)?;
         // This fails if the lock is lost.
         self.write_attributes_marker(name, &merged)?;
         // The directory can be another user's.
         let result = apply_open_attributes(&path, &merged, extended_attributes)
-            .tolerate(ErrorKind::PermissionDenied);
+            .tolerate(ErrorKind::PermissionDenied)
+            .tolerate(ErrorKind::NotFound);
         result.map(drop).context("set the attributes of", &path)
     }
 }

@@ -92,6 +92,30 @@ fn exclusive_file_that_another_process_creates_after_the_seal_ends_the_publicati
 }
 
 #[test]
+fn directory_that_a_consumer_takes_at_once_does_not_reappear() {
+    let mut removal_count = 0;
+    for point_index in 0.. {
+        let mut scenario = Scenario::create();
+        scenario.create_directory("ready");
+        scenario.seal_edits(&[]);
+        let (path, (sender, receiver)) = (scenario.directory.root.join("ready"), mpsc::channel());
+        let consumed_path = path.clone();
+        let take_directory = move || {
+            sender.send(fs::remove_dir(consumed_path).is_ok()).unwrap();
+            Ok(())
+        };
+        let Some(result) = run_with_fault(point_index, take_directory, || scenario.publish_last())
+        else {
+            return assert!(removal_count > 0);
+        };
+        result.unwrap();
+        let is_removed = receiver.recv().unwrap();
+        assert_eq!(path.exists(), !is_removed, "at {point_index}");
+        removal_count += u32::from(is_removed);
+    }
+}
+
+#[test]
 fn appender_stays_attached_after_the_publisher_dies() {
     for point_index in 0.. {
         let scenario = seal_append();

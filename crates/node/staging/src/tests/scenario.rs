@@ -15,6 +15,7 @@ use respare_output_client::protocol::{PathCall, ProgramPath, Reply};
 use respare_publisher::directory::{HIDDEN_DIRECTORY, OutputDirectory, list_directory};
 use respare_publisher::merger::{StdoutChunk, StdoutPosition};
 use respare_publisher::name::OutputName;
+use respare_publisher::order::NameEvent;
 use respare_publisher::publisher::Publisher;
 use respare_publisher::record::{BLOCK_BYTES, Batch, OutputRecord, RankState};
 use respare_publisher::{claim_output_directory, error};
@@ -268,6 +269,13 @@ impl Scenario {
         let Ok(Reply::Path(path)) = reply else { panic!("expected a path, found {reply:?}") };
         fs::File::create_new(OsString::from_vec(path)).unwrap();
         self.model.insert(name.into(), Vec::new());
+    }
+
+    /// Creates the directory `name`, which the model omits.
+    pub fn create_directory(&mut self, name: &str) {
+        let name = OutputName::parse(name).unwrap();
+        fs::create_dir(self.workspace.create_entry(&name, true, NameEvent::Update).unwrap())
+            .unwrap();
     }
 
     pub fn create_publisher(&self) -> Publisher {
