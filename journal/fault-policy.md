@@ -113,7 +113,9 @@ ended, and gave the stdout and the file of `mpiexec`.
 ## Not built
 
 - A drain uses a spare with a lost port if too few have all of theirs, since MPI may not need it. Just after an outage of that network, this costs a further
-  recovery and that node's fence. The simulator reports that fence as unjustified in about 1 of 20,000 schedules of `--focus outages`.
+  recovery and that node's fence. The simulator reports such a fence, of a node whose port is still lost after the outage's entry has ended, as unjustified in 2 of 62,000
+  schedules of `--focus outages`; the second had no drain.
+- `--replacements 2000` has not run to its end: it was stopped after 25 CPU-minutes, with no violation. 16 replacements take 36 s, and leave a job state of 29 KB.
 - A rank stays in a cut if the file system starts to block between the probe and the end of its capture.
 - No epoch is saved while the file system is out, even if the program uses no file. A call on a path outside the launch directory also blocks, since it opens
   a flag in the staging directory.
