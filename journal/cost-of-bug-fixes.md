@@ -55,3 +55,15 @@ The same for 9ccc6123, which adds process trees, the bounded cut, the rank lease
 | Save | 1.33, 1.41, 1.43 | 1.50, 1.32, 1.25 |
 
 The ranges overlap. The state is random, so packing gains nothing here, and costs nothing that three runs can show.
+
+The same for 670b1053, which adds the take-over and further fixes. Other tenants disturbed this host: its CPUs waited 50 to 80 s per run.
+
+| Seconds | 64bc346 | 670b1053 |
+|---|---|---|
+| Run time lost per epoch | 0.68, 1.70, 0.85 | 0.65, 0.82, 0.77 |
+| Median recovery, `--kills 3` | 1.00, 1.06, 1.10 | 1.27, 1.28, 1.50 |
+| Worst recovery | 1.05, 1.09, 1.12 | 1.69, 1.46, 1.84 |
+| 10 steps of the README's example, 96 ranks on one node | 3.19, 3.87, 3.89 | 3.46, 3.63, 4.54 |
+| The same under Open MPI's `mpiexec` | 2.14, 2.01, 2.19 | 2.27, 2.19, 2.62 |
+
+The recovery is slower in every pair, by 0.2 to 0.4 s.
