@@ -66,4 +66,12 @@ The same for 670b1053, which adds the take-over and further fixes. Other tenants
 | 10 steps of the README's example, 96 ranks on one node | 3.19, 3.87, 3.89 | 3.46, 3.63, 4.54 |
 | The same under Open MPI's `mpiexec` | 2.14, 2.01, 2.19 | 2.27, 2.19, 2.62 |
 
-The recovery is slower in every pair, by 0.2 to 0.4 s.
+The recovery is slower in every pair. On an undisturbed host, its parts are:
+
+| Median of three kills, seconds | 64bc346 | 4b632ae1 |
+|---|---|---|
+| Recovery | 0.99, 0.96, 0.97 | 1.21, 1.25, 1.20 |
+| Rebuild | 0.90, 0.88, 0.89 | 0.85, 0.88, 0.85 |
+| Initialization and restore after the rebuild | 0.07, 0.07, 0.07 | 0.34, 0.36, 0.34 |
+
+So 0.27 s is added after the rebuild. The untested guess is that `MPI_Init` no longer overlaps it. The regression is not bisected or fixed.
