@@ -53,6 +53,9 @@ last, they cost one useless rollback. A guard that delays their *completion* and
 | **A signal handler on the rank's own thread** | A cut already assumes that other threads are suspended anywhere, so it takes none of the program's locks. It costs nothing until it is used. |
 
 A forced cut can meet obstacles that no MPI call would, so its refusals never end the job.
+At first such a refusal also restarted the count of the others. `removed_file_refuses_cuts` then once ran to its end with warnings and no
+useful epoch, where it must stop with status 2: one forced cut in every 10 s is enough for that. The cause is inferred from the code, since no
+event says that a cut was forced. A forced cut now leaves the count alone.
 
 A forced cut would save a hang for good; hang-detection.md has the rule for a rank that the job waits for. While the others
 communicate, a rank is a suspect only if its thread has not run at all. After one rollback for such a suspect the job suspects no other.

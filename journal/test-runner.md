@@ -94,6 +94,8 @@ the sleep after `MPI_Finalize`, both passed. The assertions are unchanged.
 | 16 | 6d8978c6 | Load of 200 | Cancelled after 40 tests for a newer commit. `thousand-ranks-save-no-epoch` had failed with two fenced nodes and five rollbacks. |
 | 17 | 5d86652b | Load of 80 to 170 | 2 of 2,035 tests and the linters failed, in 1,487 s: a regression of `chmod .`, and `signals_that_end_the_launcher_finish_the_job`. |
 | 18 | 29fc321d | A warm build; other tests beside its first half | All 2,046 passed, in 1,111 s. |
+| 19 | 0cefd000 | A warm build; two short model runs beside the build | All 2,048 passed, in 989 s. |
+| 20 | 0cefd000 | A warm build; idle | `removed_file_refuses_cuts` failed ([bounded-cut.md](bounded-cut.md)). |
 
 In run 17, the launcher had no exit code although no process remained. The driver took a process for gone once its main thread was a
 zombie, but `waitid` reports the exit only after the last thread's. The failed run did not print whether it had a status at all, so that cause

@@ -21,7 +21,7 @@ pub(super) struct Refusals {
     /// In run time.
     first_at: Duration,
     count: u32,
-    /// The same two values for those since the last forced cut. Only they can end the job.
+    /// The same two values for the cuts that were not forced. Only they can end the job.
     unforced: Option<(Duration, u32)>,
     /// The age of `first_at` at the last warning.
     warned_age: Duration,
@@ -96,9 +96,7 @@ impl Worker {
             warned_age: Duration::ZERO,
         });
         refusals.count += 1;
-        if is_forced {
-            refusals.unforced = None;
-        } else {
+        if !is_forced {
             refusals.unforced.get_or_insert((now, 0)).1 += 1;
         }
         let age = now - refusals.first_at;
@@ -106,7 +104,8 @@ impl Worker {
             if is_transient { TRANSIENT_OBSTACLE_TIMEOUT } else { LASTING_OBSTACLE_TIMEOUT };
         let is_lasting =
             |(first_at, count)| count >= MIN_REFUSAL_COUNT && now >= first_at + timeout;
-        if !self.checkpoints.has_useful_epoch && refusals.unforced.is_some_and(is_lasting) {
+        let is_fatal = !is_forced && refusals.unforced.is_some_and(is_lasting);
+        if is_fatal && !self.checkpoints.has_useful_epoch {
             return self.context.emit_misconfiguration(format!("no image can be saved: {reason}"));
         }
         if refusals.count >= MIN_REFUSAL_COUNT && age >= timeout.max(2 * refusals.warned_age) {
