@@ -54,8 +54,9 @@ last, they cost one useless rollback. A guard that delays their *completion* and
 
 A forced cut can meet obstacles that no MPI call would, so its refusals never end the job.
 At first such a refusal also restarted the count of the others. `removed_file_refuses_cuts` then once ran to its end with warnings and no
-useful epoch, where it must stop with status 2: one forced cut in every 10 s is enough for that. The cause is inferred from the code, since no
-event says that a cut was forced. A forced cut now leaves the count alone.
+useful epoch, where it must stop with status 2: one forced cut within the first 10 s is enough for that. The cause is inferred from the code, since no
+event says that a cut was forced. Leaving the count alone is not enough, because after one forced cut all cuts of long steps are forced.
+So a forced cut also ends the job if it meets the same obstacle as the unforced ones.
 
 A forced cut would save a hang for good; hang-detection.md has the rule for a rank that the job waits for. While the others
 communicate, a rank is a suspect only if its thread has not run at all. After one rollback for such a suspect the job suspects no other.

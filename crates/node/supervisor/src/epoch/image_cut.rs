@@ -23,6 +23,8 @@ pub(super) struct Refusals {
     count: u32,
     /// The same two values for the cuts that were not forced. Only they can end the job.
     unforced: Option<(Duration, u32)>,
+    /// Of the latest of those.
+    unforced_obstacle: String,
     /// The age of `first_at` at the last warning.
     warned_age: Duration,
 }
@@ -93,18 +95,22 @@ impl Worker {
             first_at: now,
             count: 0,
             unforced: None,
+            unforced_obstacle: String::new(),
             warned_age: Duration::ZERO,
         });
         refusals.count += 1;
         if !is_forced {
             refusals.unforced.get_or_insert((now, 0)).1 += 1;
+            obstacle.clone_into(&mut refusals.unforced_obstacle);
         }
         let age = now - refusals.first_at;
         let timeout =
             if is_transient { TRANSIENT_OBSTACLE_TIMEOUT } else { LASTING_OBSTACLE_TIMEOUT };
         let is_lasting =
             |(first_at, count)| count >= MIN_REFUSAL_COUNT && now >= first_at + timeout;
-        let is_fatal = !is_forced && refusals.unforced.is_some_and(is_lasting);
+        // A forced cut can confirm that the obstacle of the others has stayed.
+        let is_fatal =
+            refusals.unforced_obstacle == obstacle && refusals.unforced.is_some_and(is_lasting);
         if is_fatal && !self.checkpoints.has_useful_epoch {
             return self.context.emit_misconfiguration(format!("no image can be saved: {reason}"));
         }
