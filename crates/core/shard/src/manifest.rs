@@ -26,6 +26,8 @@ pub enum PartLabel {
     SignalCounts(Vec<(Rank, i32, u32)>),
     /// A part of a `respare_types::pieces::Slice`.
     Slice,
+    /// The wrapper and background processes of a rank with regions.
+    ProcessTree(Rank),
 }
 
 impl fmt::Display for PartLabel {
@@ -38,6 +40,7 @@ impl fmt::Display for PartLabel {
             Self::Output => formatter.write_str("the output record"),
             Self::Parity => formatter.write_str("the parity"),
             Self::SignalCounts(_) => formatter.write_str("the signal counts"),
+            Self::ProcessTree(rank) => write!(formatter, "the wrapper of rank {rank}"),
             Self::Slice => formatter.write_str("a slice of the shard"),
         }
     }

@@ -7,8 +7,8 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::process::Command;
 
 use respare_preload::PreloadLibrary;
-use respare_rank_ipc::process_tree::RestoreRole;
-use respare_rank_ipc::{LaunchRecord, RUST_API_MARKER, environment};
+use respare_rank_ipc::process_tree::{RestoreRole, TreeLaunch};
+use respare_rank_ipc::{RUST_API_MARKER, environment};
 
 pub use crate::host::describe_host;
 
@@ -27,13 +27,11 @@ pub fn uses_rust_api(program: &[u8]) -> bool {
 pub struct ImageRuntime {
     upper_half: PreloadLibrary,
     lower_half: PreloadLibrary,
-    /// Whether a rank must use images even if it could use regions.
-    is_required: bool,
 }
 
 impl ImageRuntime {
     /// Also turns address space randomization off for the calling thread's future children.
-    pub fn create(is_required: bool) -> io::Result<Self> {
+    pub fn create() -> io::Result<Self> {
         // Without randomization, the default layout starts its mappings 128 MiB below the stack, too
         // close for a program that raises its own stack limit. This one maps upwards from 42 TiB.
         let flags = libc::ADDR_NO_RANDOMIZE | libc::ADDR_COMPAT_LAYOUT;
@@ -46,20 +44,22 @@ impl ImageRuntime {
             )));
         }
         let upper_half = PreloadLibrary::create(UPPER_HALF)?;
-        Ok(Self { upper_half, lower_half: PreloadLibrary::create(LOWER_HALF)?, is_required })
+        Ok(Self { upper_half, lower_half: PreloadLibrary::create(LOWER_HALF)? })
     }
 
-    /// `launch` is the record of a rank that resumes from an image. Its process must inherit the result.
+    /// `snapshot` is the value of [`environment::SNAPSHOT`]; without one, only wrappers become images. `launch` is
+    /// that of a tree that resumes from images. Its process must inherit the result.
     pub fn configure_rank(
         &self,
         command: &mut Command,
-        launch: Option<&LaunchRecord>,
+        snapshot: Option<&str>,
+        launch: Option<&TreeLaunch>,
     ) -> io::Result<Option<OwnedFd>> {
         self.upper_half.add_to_command(command);
         command.env(environment::LOWER_HALF, self.lower_half.get_path());
-        command.env(environment::SNAPSHOT, if self.is_required { "image" } else { "auto" });
+        command.envs(snapshot.map(|value| (environment::SNAPSHOT, value)));
         command.env_remove(environment::PROCESS_IDS);
-        let file = launch.map(|launch| launch.tree.create_file()).transpose()?;
+        let file = launch.map(TreeLaunch::create_file).transpose()?;
         match file.as_ref().map(|file| RestoreRole::Outermost(file.as_raw_fd())) {
             Some(role) => command.env(environment::RESTORE_ROLE, role.encode()),
             None => command.env_remove(environment::RESTORE_ROLE),

@@ -18,6 +18,7 @@ use respare_publisher::name::OutputName;
 use respare_publisher::recent_stdout::RecentStdout;
 use respare_publisher::record::RankState;
 use respare_publisher::stdout_publisher::MAX_CHUNK_BYTES;
+use respare_rank_ipc::process_tree::regions::is_program_process;
 use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
@@ -181,12 +182,16 @@ impl Client {
             .then_some(name)
     }
 
-    /// Fails if [`Self::find_background_file`] finds any, since no restore of regions resumes its process.
-    pub fn check_background_files(&self) -> Result<()> {
+    /// Fails if [`Self::find_background_file`] finds any, and the cut has no image of its process.
+    pub fn check_background_files(&mut self) -> Result<()> {
         if self.uses_images() {
             return Ok(());
         }
-        match self.processes.iterate_ids().find_map(|id| self.find_background_file(id)) {
+        let find_file = |id| Some((id, self.find_background_file(id)?));
+        let mut files = Vec::from_iter(self.processes.iterate_ids().filter_map(find_file));
+        self.command.needs_image = !files.is_empty();
+        files.retain(|&(id, _)| !self.command.has_images || is_program_process(id as i32));
+        match files.pop().map(|(_, name)| name) {
             None => Ok(()),
             Some(name) => Err(OutputError::Unprotected(format!(
                 "a background process of rank {} is writing {name:?} at a checkpoint, so a restore \
@@ -238,6 +243,10 @@ impl Client {
 
     pub fn add_process(&mut self, process_id: u32) {
         self.processes.add_process(process_id);
+    }
+
+    pub fn remove_process(&mut self, process_id: u32) {
+        self.processes.remove_process(process_id);
     }
 
     /// Fails if a restore of the rank's current cut would give wrong output.

@@ -629,6 +629,13 @@ impl Server {
                 timeline.saved_progress.add_new_process(call.process_id);
                 Reply::Done
             }
+            Operation::ReportTreeCut { has_image } => {
+                // It holds the members' files only until the seal.
+                client.remove_process(call.process_id);
+                let rank_id = client.rank_process_id;
+                let obstacle = client.command.record_tree_cut(workspace, *has_image, rank_id);
+                obstacle.map_or(Reply::Done, |text| Reply::Path(text.into()))
+            }
             Operation::FindLostCreation => {
                 let paths = &mut client.unstaged_files.temporary_paths;
                 let epoch = timeline.resumed_epoch.unwrap_or_default();
@@ -735,6 +742,7 @@ impl Server {
                 if workspace.prepare_initial_call(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
                 }
+                workspace.observe_wrapper_call(client, call.process_id, path_call, &located)?;
                 let is_repeatable =
                     is_reinitializing && workspace.is_creation_repeatable(&located)?;
                 if let (PathCall::Open { flags, .. }, Location::Staged { name, .. }) =
@@ -810,7 +818,7 @@ impl Server {
             Operation::GetOutputPath { name, mode, is_shared, call } => {
                 let writer = (!is_shared).then_some(client.rank);
                 let name = OutputName::parse(name)?;
-                client.command.add_created_name(&name);
+                workspace.observe_output_name(client, &name)?;
                 let path = workspace.get_output_path(&name, *mode, writer, *call);
                 reply_with_path(path.map_err(refuse_old_lock)?)
             }

@@ -6,7 +6,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::SocketAddr;
 use std::time::Duration;
 
-use respare_rank_ipc::{FrameReader, FrameWriter, RankIdentity, SupervisorMessage};
+use respare_rank_ipc::{FrameReader, FrameWriter, RankIdentity};
 use rustix::io::Errno;
 use rustix::net::RecvFlags;
 use serde::de::DeserializeOwned;
@@ -56,11 +56,23 @@ pub(crate) struct NewConnection {
 impl NewConnection {
     /// Passes the rank's messages to the loop, followed by `Disconnected`.
     pub fn serve(self, identity: RankIdentity, inputs: InputSender) -> MessageSender {
+        self.serve_as(identity, inputs, |it| {
+            it.map_or(ProcessInput::Disconnected, ProcessInput::Message)
+        })
+    }
+
+    /// `create_input` gets each message, and then `None`.
+    pub fn serve_as<M: DeserializeOwned + 'static>(
+        self,
+        identity: RankIdentity,
+        inputs: InputSender,
+        create_input: fn(Option<M>) -> ProcessInput,
+    ) -> MessageSender {
         let (sender, frames) = mpsc::unbounded_channel();
         tokio::spawn(async move {
             let read_messages = async {
                 while let Ok(message) = read_message(&self.socket).await {
-                    inputs.send(Input::Process(identity, ProcessInput::Message(message)));
+                    inputs.send(Input::Process(identity, create_input(Some(message))));
                 }
             };
             tokio::select! {
@@ -68,7 +80,7 @@ impl NewConnection {
                 () = write_messages(&self.socket, frames) => {}
                 () = read_messages => {}
             }
-            inputs.send(Input::Process(identity, ProcessInput::Disconnected));
+            inputs.send(Input::Process(identity, create_input(None)));
         });
         MessageSender(sender)
     }
@@ -78,7 +90,7 @@ impl NewConnection {
 pub(crate) struct MessageSender(UnboundedSender<FrameWriter>);
 
 impl MessageSender {
-    pub fn send(&self, message: &SupervisorMessage, descriptors: Vec<OwnedFd>) {
+    pub fn send(&self, message: &impl serde::Serialize, descriptors: Vec<OwnedFd>) {
         let _ = self.0.send(FrameWriter::new(message, descriptors));
     }
 }

@@ -59,6 +59,8 @@ pub(crate) enum ProcessInput {
     Message(RankMessage),
     Disconnected,
     Exited(ExitStatus),
+    /// From the rank's tree manager. `None` is the end of its connection.
+    Tree(Option<respare_rank_ipc::process_tree::regions::TreeReply>),
 }
 
 /// The result of a task of one generation.
@@ -86,6 +88,9 @@ pub(crate) enum TaskResult {
         vote: CutVote,
     },
     SnapshotsDescribed(Epoch),
+    /// Whether all workers can restore their ranks' trees.
+    TreesVoted(bool),
+    TreesRestored,
     /// The task has no result.
     Finished,
 }

@@ -123,7 +123,7 @@ impl Worker {
         self.fail_program(index, kind, get_job_exit_status(Some(status)), description);
     }
 
-    fn report_signal_behind_wrapper(&mut self, index: usize) {
+    pub(crate) fn report_signal_behind_wrapper(&mut self, index: usize) {
         if let Some(signal) = self.ranks[index].signals.fatal_signal {
             return self.fail_program(
                 index,

@@ -27,6 +27,7 @@ use crate::images::{JobLaunches, LaunchRuns};
 use crate::late_cut::LateCuts;
 use crate::rank::{LocalRank, RankProcess, Stage};
 use crate::signals::WorkerSignals;
+use crate::trees::Trees;
 use crate::watchdog::Watchdog;
 
 /// The state of this node in one generation.
@@ -56,6 +57,7 @@ pub(crate) struct Worker {
     pub hang: HangDetector,
     pub late_cuts: LateCuts,
     pub job_launches: JobLaunches,
+    pub trees: Trees,
     pub has_reported_computing: bool,
     /// Whether the output service has met an outage, which explains the later errors of ranks.
     pub has_output_failed: bool,
@@ -90,6 +92,7 @@ impl Worker {
             hang: HangDetector::default(),
             late_cuts: LateCuts::default(),
             job_launches: JobLaunches::default(),
+            trees: Trees::default(),
             has_reported_computing: false,
             has_output_failed: false,
             has_reported_finalizing: false,
@@ -103,6 +106,8 @@ impl Worker {
         }
         if worker.resumes_images() {
             worker.exchange_launches();
+        } else if worker.plan.resume.is_some() {
+            worker.start_tree_restore();
         }
         if !worker.can_launch {
             worker.start_process_manager();
@@ -120,6 +125,7 @@ impl Worker {
         self.hang = previous.hang.create_successor();
         self.late_cuts = previous.late_cuts.create_successor();
         self.job_launches = previous.job_launches;
+        self.trees = previous.trees.create_successor(previous.plan.workers == self.plan.workers);
         self.replaced_processes = previous.replaced_processes;
         self.watchdog.is_stalled = previous.watchdog.is_stalled;
         // A start from the beginning repeats the initialization, which can write output.
@@ -135,7 +141,8 @@ impl Worker {
             let session = process.session.as_ref();
             // A wrapper would keep its descriptors and working directory in the lost generation.
             let is_capable = session.is_some_and(|session| session.can_roll_back_in_place)
-                && process.get_rank_pid() == process.pid;
+                && process.get_rank_pid() == process.pid
+                && process.tree_manager.as_ref().is_none_or(|it| it.can_enter_generation());
             let manager = process.process_manager.as_ref();
             let is_without_mpi = manager.is_none_or(|manager| manager.borrow().is_unused());
             if can_keep_processes && is_running && is_capable && is_without_mpi {
@@ -263,6 +270,8 @@ impl Worker {
                 self.store_restart_files(epoch, rank, result);
             }
             TaskResult::CutAgreed { epoch, vote } => self.finish_agreement(epoch, vote),
+            TaskResult::TreesVoted(is_restorable) => self.finish_tree_vote(is_restorable),
+            TaskResult::TreesRestored => self.finish_tree_restore(),
             TaskResult::Finished => {}
         }
     }
@@ -287,8 +296,13 @@ impl Worker {
                     .context
                     .emit_misconfiguration(format!("rank {} {cause}", identity.rank));
             }
-            Greeting::Crashed { cause, .. } => {
+            Greeting::Crashed { cause, .. } if !self.trees.is_restoring() => {
                 return self.fail_rank(index, RankFailureKind::Crashed, cause);
+            }
+            Greeting::ManageTree { .. } => return self.add_tree_manager(index, connection),
+            Greeting::Crashed { cause, .. } => cause,
+            Greeting::CannotRestore { cause, .. } if self.trees.is_restoring() => {
+                format!("cannot restore its wrapper: {cause}")
             }
             Greeting::CannotRestore { cause, .. } => {
                 self.ranks[index].stage = Stage::Failed;
@@ -343,11 +357,12 @@ impl Worker {
         let Some(index) = self.find_process_index(identity) else { return };
         match input {
             ProcessInput::Message(message) => self.handle_message(index, message),
+            ProcessInput::Tree(reply) => self.handle_tree_reply(index, reply),
             end => self.handle_process_end(index, &end),
         }
     }
 
-    fn handle_message(&mut self, index: usize, message: RankMessage) {
+    pub(crate) fn handle_message(&mut self, index: usize, message: RankMessage) {
         let rank = &mut self.ranks[index];
         let process = rank.process.as_mut().expect("the sender is the rank's process");
         match (rank.stage, message) {
@@ -378,6 +393,9 @@ impl Worker {
             (_, RankMessage::RequestChannel { peer }) => self.open_channel(index, peer),
             (_, RankMessage::ChannelBroken { description }) => {
                 rank.activity.record_broken_channel(description);
+            }
+            (_, RankMessage::ArrivedAtLimit(arrival)) if self.trees.defers_ranks() => {
+                rank.tree.first_arrival = Some(arrival);
             }
             (_, RankMessage::ArrivedAtLimit(arrival)) => {
                 tracing::debug!(rank = rank.rank.0, "arrived at call {}", arrival.call);
@@ -429,6 +447,7 @@ impl Worker {
         if self.resumes_images() {
             self.read_missing_launches();
         }
+        self.advance_tree_restore();
         self.launch_missing_processes();
         self.offer_saved_snapshots();
         if !self.has_reported_computing && self.ranks.iter().all(LocalRank::is_initialized) {
@@ -437,6 +456,7 @@ impl Worker {
         self.report_launcher_aborts();
         self.send_waiting_signals();
         self.advance_epoch();
+        self.continue_trees();
         self.kill_remaining_ranks();
         if !self.has_reported_exit && self.have_ranks_exited() {
             self.has_reported_exit = true;
@@ -502,6 +522,7 @@ impl Worker {
     }
 
     pub fn emit_failure(&self, failure: RankFailure) {
+        let failure = self.trees.convert_failure(failure);
         self.context
             .emit_event(RankEvent::RankFailed { generation: self.plan.generation, failure });
     }

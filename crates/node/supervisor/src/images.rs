@@ -8,6 +8,7 @@ use std::process::Command;
 
 use respare_image_launcher::{IS_SUPPORTED, ImageRuntime};
 use respare_publisher::error::{is_disk_full, is_outage_error};
+use respare_rank_ipc::process_tree::TreeLaunch;
 use respare_rank_ipc::{ImageTrailer, LaunchRecord};
 use respare_shard::PartLabel;
 use respare_types::Peer;
@@ -35,24 +36,34 @@ fn append_run(runs: &mut LaunchRuns, ranks: std::ops::Range<u32>, record: &Launc
 }
 
 impl Context {
-    /// Adds the image runtime to `command`, unless the job uses regions. Returns a descriptor that
-    /// the process must inherit.
+    /// Adds the image runtime to `command`, unless the job uses regions and `has_wrappers` is `false`. Returns a
+    /// descriptor that the process must inherit.
     pub(crate) fn configure_images(
         &self,
         command: &mut Command,
         resumed_kind: Option<SnapshotKind>,
-        launch: Option<&LaunchRecord>,
+        launch: Option<&TreeLaunch>,
+        has_wrappers: impl FnOnce() -> bool,
     ) -> io::Result<Option<std::os::fd::OwnedFd>> {
         let kind = self.config.snapshot.or(resumed_kind);
-        if kind == Some(SnapshotKind::Regions) || !IS_SUPPORTED {
+        let snapshot = match (kind, self.config.snapshot) {
+            (Some(SnapshotKind::Regions), _) => None,
+            (_, Some(_)) => Some("image"),
+            (_, None) => Some("auto"),
+        };
+        if !IS_SUPPORTED || snapshot.is_none() && !has_wrappers() {
             return Ok(None);
         }
         let mut runtime = self.image_runtime.borrow_mut();
         if runtime.is_none() {
-            *runtime = Some(ImageRuntime::create(self.config.snapshot.is_some())?);
+            match ImageRuntime::create() {
+                // Regions need no images: a restore then repeats the wrappers.
+                Err(_) if snapshot.is_none() && launch.is_none() => return Ok(None),
+                result => *runtime = Some(result?),
+            }
         }
         let runtime = runtime.as_ref().expect("the runtime was just created");
-        runtime.configure_rank(command, launch.filter(|_| resumed_kind.is_some()))
+        runtime.configure_rank(command, snapshot, launch.filter(|_| resumed_kind.is_some()))
     }
 }
 

@@ -25,6 +25,9 @@ const MAX_LINE_BYTES: u64 = 16 << 10;
 
 impl Worker {
     pub(crate) fn launch_missing_processes(&mut self) {
+        if self.trees.is_undecided() {
+            return;
+        }
         if self.can_launch && self.ranks.iter().any(LocalRank::needs_process) {
             self.count_direct_signals();
         }
@@ -60,6 +63,7 @@ impl Worker {
             if rank.needs_process() {
                 let identity = RankIdentity { rank: rank.rank, launch_generation: generation };
                 let mut child = build_command(context, identity)?;
+                let needs_launch = needs_launch || rank.tree.image.is_some();
                 // An image has its own copy of a replaced program.
                 child.executable.take_if(|_| needs_launch && !child.is_program_removed);
                 let command = &mut child.command;
@@ -67,8 +71,11 @@ impl Worker {
                 if needs_launch && command.get_current_dir().is_some_and(|path| !path.is_dir()) {
                     command.current_dir(".");
                 }
+                let launch = rank.launch.as_ref().map(|record| &*record.tree);
+                let launch = rank.tree.image.as_ref().map(|image| &image.launch).or(launch);
+                let has_wrappers = || self.trees.has_wrappers(&context.config);
                 let launch_file =
-                    context.configure_images(command, resumed_kind, rank.launch.as_ref())?;
+                    context.configure_images(command, resumed_kind, launch, has_wrappers)?;
                 if let Some(manager) = &self.process_manager {
                     child.inherited_descriptors =
                         manager.borrow_mut().configure_rank(rank.rank, command);

@@ -33,6 +33,7 @@ mod restore;
 mod signals;
 mod spawn;
 mod termination_sender;
+mod trees;
 mod watchdog;
 
 pub use direct_signals::FORWARDED_SIGNALS;

@@ -70,6 +70,7 @@ pub(crate) struct LocalRank {
     pub signals: RankSignals,
     /// The reported crash that lacks the exit status of the rank's wrapper.
     pub pending_failure: Option<RankFailure>,
+    pub tree: crate::trees::RankTree,
 }
 
 impl LocalRank {
@@ -93,6 +94,7 @@ impl LocalRank {
             activity: Activity::default(),
             signals: RankSignals::default(),
             pending_failure: None,
+            tree: Default::default(),
         }
     }
 
@@ -164,6 +166,7 @@ pub(crate) struct RankProcess {
     pub generation: SharedGeneration,
     pub exit_status: Option<ExitStatus>,
     pub session: Option<RankConnection>,
+    pub tree_manager: Option<crate::trees::TreeManager>,
     /// The slots that the rank may be writing. They must not be reused before the rank
     /// answers or is gone.
     pub lent_buffer: Option<SlotLoan>,
@@ -196,6 +199,7 @@ impl RankProcess {
             generation: SharedGeneration(Arc::new(identity.launch_generation.0.into())),
             exit_status: None,
             session: None,
+            tree_manager: None,
             lent_buffer: None,
             lent_snapshot: None,
             restart_directory: None,

@@ -30,7 +30,7 @@ impl CpuSet {
         self.0[cpu / 64] >> (cpu % 64) & 1 == 1
     }
 
-    fn iterate_cpus(&self) -> impl Iterator<Item = usize> + Clone {
+    pub fn iterate_cpus(&self) -> impl Iterator<Item = usize> + Clone {
         (0..64 * self.0.len()).filter(|&cpu| self.contains(cpu))
     }
 

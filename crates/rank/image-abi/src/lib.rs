@@ -9,6 +9,7 @@
 
 pub mod context;
 mod cpu_set;
+pub mod host_variables;
 mod interface;
 mod layout;
 pub mod layout_addresses;

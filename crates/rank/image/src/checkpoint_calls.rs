@@ -56,10 +56,13 @@ pub(crate) fn record_restore() {
 }
 
 extern "C" fn record_library() {
-    IS_LIBRARY_LOADED.store(true, Relaxed);
+    if !IS_LIBRARY_LOADED.swap(true, Relaxed) {
+        crate::program_start::record_start();
+    }
 }
 
 extern "C" fn disable_images() -> bool {
+    crate::tree_manager::start_first_manager();
     process::disable_images()
 }
 
@@ -67,6 +70,9 @@ extern "C" fn initialize() -> bool {
     record_library();
     let is_enabled = process::is_enabled();
     IS_INITIALIZED.store(is_enabled, Relaxed);
+    if !is_enabled {
+        crate::tree_manager::start_first_manager();
+    }
     respare_rank_ipc::ignore_unhandled_stop_signal();
     // MPI may still start, with variables that the program has yet to set.
     if is_enabled && find_lower_half().is_none() {

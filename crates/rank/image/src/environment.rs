@@ -89,7 +89,7 @@ pub(crate) fn is_agent_library(path: &[u8]) -> bool {
 }
 
 /// Returns `LD_PRELOAD` with the user's libraries in `initial_list`, and the agent's in `current_list`.
-fn merge_preload_lists(initial_list: &CStr, current_list: &CStr) -> Option<CString> {
+pub(crate) fn merge_preload_lists(initial_list: &CStr, current_list: &CStr) -> Option<CString> {
     let mut agent_paths = split_preload_list(current_list).filter(|path| is_agent_library(path));
     let paths = split_preload_list(initial_list)
         .filter_map(|path| if is_agent_library(path) { agent_paths.next() } else { Some(path) });

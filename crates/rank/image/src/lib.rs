@@ -18,6 +18,7 @@ mod lower;
 mod member;
 mod output_paths;
 mod process;
+mod program_start;
 mod register_area;
 mod runtime_stack;
 mod scheduling;
@@ -30,6 +31,7 @@ mod thread_state;
 mod thread_storage;
 mod tile_registers;
 mod tree_launch;
+mod tree_manager;
 mod unmapping;
 mod wait_state;
 

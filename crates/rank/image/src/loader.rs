@@ -108,7 +108,7 @@ impl<'a> PreparedLowerHalf<'a> {
 }
 
 /// Returns the path and the base address of the loaded object that contains `address`.
-fn find_object(address: usize) -> io::Result<(&'static CStr, usize)> {
+pub(crate) fn find_object(address: usize) -> io::Result<(&'static CStr, usize)> {
     let mut information = MaybeUninit::<libc::Dl_info>::uninit();
     // SAFETY: `dladdr` fills `information` if it succeeds, and the callers' objects stay loaded.
     unsafe {

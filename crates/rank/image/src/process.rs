@@ -51,6 +51,13 @@ pub fn initialize_process() {
     if environment::find_initial_value(LOWER_HALF).is_none() {
         return;
     }
+    crate::program_start::count_initial_objects();
+    // A program that is launched for regions is never an image.
+    if checkpoint_calls::is_library_loaded()
+        && [SNAPSHOT, RESTORE_ROLE].iter().all(|it| environment::find_initial_value(it).is_none())
+    {
+        return;
+    }
     let saved_errno = errno::errno();
     prepare_for_cuts();
     if let Some(text) = environment::find_initial_value(RESTORE_ROLE) {

@@ -54,6 +54,36 @@ impl SchedulingState {
         }
     }
 
+    /// Returns all but the affinity.
+    pub fn encode(&self) -> Vec<u64> {
+        let values = [
+            self.policy,
+            self.real_time_priority as isize,
+            self.nice_value,
+            self.io_priority,
+            self.timer_slack_nanoseconds,
+            self.memory_policy as isize,
+        ];
+        values.into_iter().map(|value| value as u64).chain(self.numa_nodes).collect()
+    }
+
+    /// `words` are a result of [`Self::encode`].
+    pub fn decode(words: &[u64], affinity: CpuSet) -> Option<Self> {
+        let (values, numa_nodes) = words.split_first_chunk()?;
+        let [policy, priority, nice_value, io_priority, timer_slack_nanoseconds, memory_policy] =
+            values.map(|word| word as isize);
+        Some(Self {
+            affinity,
+            policy,
+            real_time_priority: priority as i32,
+            nice_value,
+            io_priority,
+            timer_slack_nanoseconds,
+            memory_policy: memory_policy as i32,
+            numa_nodes: numa_nodes.try_into().ok()?,
+        })
+    }
+
     /// Gives the calling thread the state, as far as this host allows it.
     pub fn restore(&self) {
         // SAFETY: no write is concurrent.

@@ -88,15 +88,16 @@ fn create_lineage(launch: &TreeLaunch, mut variables: Vec<CString>) -> io::Resul
         }
         links.push(rank_end);
     }
+    if launch.program.is_some() {
+        crate::tree_manager::start_restoring_manager(
+            launch,
+            std::mem::take(&mut links),
+            &variables,
+        )?;
+    }
     restore_leadership(&launch.rank)?;
-    if launch.has_members {
-        // The rank itself cannot fork once it has started MPI. This child sends it no signal.
-        let (own_end, rank_end) = UnixStream::pair()?;
-        if clone_process(0)? == 0 {
-            drop((links, rank_end));
-            exit_process(serve_creation_requests(own_end, &variables).is_err().into());
-        }
-        links.push(rank_end);
+    if launch.has_members && launch.program.is_none() {
+        links = add_creator(links, &variables)?;
     }
     for &(resource, limits) in &launch.limits {
         write_limit(resource, limits)?;
@@ -106,9 +107,27 @@ fn create_lineage(launch: &TreeLaunch, mut variables: Vec<CString>) -> io::Resul
     for value in changes.iter_mut().flat_map(|(_, value)| value) {
         update_derived_value(value, &launch.source_variables, &variables);
     }
+    if let Some(program) = &launch.program {
+        return crate::program_start::execute_again(program, launch, variables, &changes);
+    }
     apply_changes(&mut variables, &changes);
     let links = links.into_iter().map(|link| pass_descriptor(link.into()));
     continue_as(&launch.rank, RestoreRole::Rank(links.collect::<io::Result<_>>()?), variables)
+}
+
+/// Adds the link to a child that creates the orphans. A rank cannot fork once it has started MPI. The child sends
+/// its parent no signal.
+pub(crate) fn add_creator(
+    mut links: Vec<UnixStream>,
+    variables: &[CString],
+) -> io::Result<Vec<UnixStream>> {
+    let (own_end, rank_end) = UnixStream::pair()?;
+    if clone_process(0)? == 0 {
+        drop((links, rank_end));
+        exit_process(serve_creation_requests(own_end, variables).is_err().into());
+    }
+    links.push(rank_end);
+    Ok(links)
 }
 
 /// Assumes `role` with the executable of `launch` if possible, and else with the present one.
@@ -242,17 +261,21 @@ fn restore_leadership(launch: &ProcessLaunch) -> io::Result<()> {
 }
 
 /// Returns the number of `descriptor`, which now survives `exec`.
-fn pass_descriptor(descriptor: OwnedFd) -> io::Result<RawFd> {
+pub(crate) fn pass_descriptor(descriptor: OwnedFd) -> io::Result<RawFd> {
     fcntl_setfd(&descriptor, FdFlags::empty())?;
     Ok(descriptor.into_raw_fd())
+}
+
+/// Returns an array for `execve`.
+pub(crate) fn list_pointers(strings: &[CString]) -> Vec<*const std::ffi::c_char> {
+    strings.iter().map(|string| string.as_ptr()).chain([std::ptr::null()]).collect()
 }
 
 /// It bypasses staging, whose files are not restored yet.
 fn execute_program(path: &CStr, role: &RestoreRole, mut variables: Vec<CString>) -> io::Error {
     let convert = |text: &str| CString::new(text).expect("the text has no zero byte");
     apply_changes(&mut variables, &[(convert(RESTORE_ROLE), Some(convert(&role.encode())))]);
-    let pointers = variables.iter().map(|variable| variable.as_ptr());
-    let pointers = Vec::from_iter(pointers.chain([std::ptr::null()]));
+    let pointers = list_pointers(&variables);
     let words = [path.as_ptr(), std::ptr::null()];
     let arguments = [path.as_ptr() as usize, words.as_ptr() as usize, pointers.as_ptr() as usize];
     // SAFETY: both arrays hold strings, and end with a null pointer.
@@ -268,13 +291,13 @@ fn fork_process() -> io::Result<i32> {
 }
 
 /// Forks without libc, so the child must end with `exec` or [`exit_process`].
-fn clone_process(flags: c_int) -> io::Result<i32> {
+pub(crate) fn clone_process(flags: c_int) -> io::Result<i32> {
     // SAFETY: without `CLONE_VM`, the child has a copy of this stack.
     check_result(unsafe { invoke(libc::SYS_clone, [flags as usize, 0, 0, 0, 0]) })
         .map(|id| id as i32)
 }
 
-fn wait_for_exit(child_id: i32, options: c_int) -> io::Result<libc::siginfo_t> {
+pub(crate) fn wait_for_exit(child_id: i32, options: c_int) -> io::Result<libc::siginfo_t> {
     // SAFETY: zeros are a valid value, and the call writes only to it.
     unsafe {
         let mut information: libc::siginfo_t = std::mem::zeroed();
@@ -285,7 +308,7 @@ fn wait_for_exit(child_id: i32, options: c_int) -> io::Result<libc::siginfo_t> {
     }
 }
 
-fn exit_process(status: c_int) -> ! {
+pub(crate) fn exit_process(status: c_int) -> ! {
     // SAFETY: the call has no precondition.
     unsafe { libc::_exit(status) }
 }

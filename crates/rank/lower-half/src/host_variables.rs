@@ -1,110 +1,23 @@
-//! The variables in which a wrapper script or the program has told MPI the name or an address of its host.
-//!
-//! A restored process keeps all its values, since they are its memory. MPI starts anew, and gets those of
-//! the new host: with the first one's it would advertise an address at which no rank listens.
+//! Applies [`respare_image_abi::host_variables`] to the environment of the lower half.
 
 use std::env;
-use std::ffi::{CStr, CString};
-use std::net::{IpAddr, Ipv4Addr};
+use std::ffi::CString;
 
-use respare_image_abi::variables::find_value;
-use respare_rank_ipc::{HostProperty, HostVariable};
+use respare_image_abi::host_variables;
+use respare_rank_ipc::HostVariable;
 
-type HostValues = Vec<(HostProperty, String)>;
-
-fn list_addresses() -> Vec<(String, IpAddr)> {
-    let (mut first, mut addresses) = (std::ptr::null_mut(), Vec::new());
-    // SAFETY: the list is valid until it is freed, and each address has the type of its family.
-    unsafe {
-        if libc::getifaddrs(&mut first) != 0 {
-            return addresses;
-        }
-        for entry in std::iter::successors(first.as_ref(), |entry| entry.ifa_next.as_ref()) {
-            let address = match entry.ifa_addr.as_ref().map(|it| it.sa_family.into()) {
-                Some(libc::AF_INET) => {
-                    let bits = (*entry.ifa_addr.cast::<libc::sockaddr_in>()).sin_addr.s_addr;
-                    Ipv4Addr::from(bits.to_ne_bytes()).into()
-                }
-                Some(libc::AF_INET6) => {
-                    (*entry.ifa_addr.cast::<libc::sockaddr_in6>()).sin6_addr.s6_addr.into()
-                }
-                _ => continue,
-            };
-            addresses.push((CStr::from_ptr(entry.ifa_name).to_string_lossy().into(), address));
-        }
-        libc::freeifaddrs(first);
-    }
-    addresses
-}
-
-fn list_host_values() -> HostValues {
-    let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let short_name = name.split('.').next().unwrap_or_default().into();
-    let addresses = list_addresses().into_iter().filter(|(_, address)| !address.is_loopback());
-    let addresses = addresses.map(|(interface, address)| {
-        (HostProperty::Address { interface, is_ipv6: address.is_ipv6() }, address.to_string())
-    });
-    [(HostProperty::Name, name), (HostProperty::ShortName, short_name)]
-        .into_iter()
-        .chain(addresses)
-        .collect()
-}
-
-/// Replaces each element of the list `value` that is `old`, alone or with a domain, a port or a prefix length.
-fn replace_elements(value: &str, old: &str, new: &str) -> String {
-    let replace_element = |element: &str| match element.strip_prefix(old) {
-        Some(rest) if rest.is_empty() || rest.starts_with(['.', ':', '/']) => [new, rest].concat(),
-        _ => element.into(),
-    };
-    Vec::from_iter(value.split(',').map(replace_element)).join(",")
-}
-
-/// Examines the variables whose values differ from those in `launch_variables`.
 pub(crate) fn find_host_variables(launch_variables: &[CString]) -> Vec<HostVariable> {
-    let variables = env::vars_os()
-        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-    let changed_variables = variables.filter(|(name, value)| {
-        find_value(launch_variables, name.as_bytes())
-            .is_none_or(|it| it.to_bytes() != value.as_bytes())
-    });
-    let host_values = std::cell::LazyCell::new(list_host_values);
-    let mut results = Vec::new();
-    for (name, mut value) in changed_variables {
-        for (property, first_value) in host_values.iter() {
-            let rest = replace_elements(&value, first_value, "");
-            if std::mem::replace(&mut value, rest) != value {
-                let (name, property, first_value) =
-                    (name.clone(), property.clone(), first_value.clone());
-                results.push(HostVariable { name, property, first_value });
-            }
-        }
-    }
-    results
+    host_variables::find_host_variables(&crate::runtime::list_variables(), launch_variables)
 }
 
 /// No other thread of the lower half may use the environment.
 pub(crate) fn update_host_variables(variables: &[HostVariable]) {
-    let host_values = std::cell::LazyCell::new(list_host_values);
-    for HostVariable { name, property, first_value } in variables {
-        let mut candidates = host_values.iter().filter(|(other, _)| other == property);
-        // An interface can have several addresses.
-        if candidates.clone().all(|(_, value)| value != first_value)
-            && let Some(((_, new_value), value)) = candidates.next().zip(env::var(name).ok())
+    for variable in variables {
+        if let Ok(value) = env::var(&variable.name)
+            && let Some(value) = host_variables::find_current_value(variable, &value)
         {
             // SAFETY: the caller excludes other threads.
-            unsafe { env::set_var(name, replace_elements(&value, first_value, new_value)) };
+            unsafe { env::set_var(&variable.name, value) };
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_whole_elements_are_replaced() {
-        let value = "10.0.0.1/32,10.0.0.12,ib0,10.0.0.1:80,10.0.0.1";
-        assert_eq!(replace_elements(value, "10.0.0.1", "new"), "new/32,10.0.0.12,ib0,new:80,new");
-        assert_eq!(replace_elements("n1.site,n10,/tmp/n1", "n1", "n2"), "n2.site,n10,/tmp/n1");
     }
 }

@@ -19,3 +19,4 @@ mod xpmem;
 
 pub use confinement::redirect_heap;
 pub use runtime::start_runtime;
+pub use tree::run_tree_manager;

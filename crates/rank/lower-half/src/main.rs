@@ -16,6 +16,8 @@ extern "C" fn main() -> std::ffi::c_int {
         // SAFETY: only the upper half runs this program with an argument.
         unsafe { respare_lower_half::start_runtime(address) }
     }
+    #[cfg(target_arch = "x86_64")]
+    respare_lower_half::run_tree_manager();
     eprintln!("this program is a part of respare, which starts it");
     2
 }

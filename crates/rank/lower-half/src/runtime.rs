@@ -124,7 +124,7 @@ fn require_audit<T>(result: Result<T, respare_kernel_state::Error>) -> T {
     result.unwrap_or_else(|error| fail_unsupported(&error.to_string()))
 }
 
-fn list_variables() -> Vec<CString> {
+pub(crate) fn list_variables() -> Vec<CString> {
     let variables = std::env::vars_os();
     variables
         .flat_map(|(name, value)| CString::new([name.as_bytes(), value.as_bytes()].join(&b'=')))

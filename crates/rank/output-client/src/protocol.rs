@@ -109,6 +109,9 @@ pub enum Operation {
     /// Answered with a temporary path that the rank has created after the cut which the job resumes, or else
     /// with [`Reply::Done`].
     FindLostCreation,
+    /// The tree manager of a rank with regions has answered a cut. Answered with a text that completes
+    /// "rank N ..." if its files forbid the image, or else with [`Reply::Done`].
+    ReportTreeCut { has_image: bool },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

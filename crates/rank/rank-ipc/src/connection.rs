@@ -42,7 +42,7 @@ impl AgentAddress {
         Ok(Some(Self { socket_name, identity }))
     }
 
-    fn connect(&self, greeting: &Greeting) -> io::Result<UnixStream> {
+    pub fn connect(&self, greeting: &Greeting) -> io::Result<UnixStream> {
         let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&self.socket_name)?)?;
         FrameWriter::new(greeting, Vec::new()).write_message(&socket)?;
         Ok(socket)

@@ -62,6 +62,10 @@ pub enum Greeting {
         identity: RankIdentity,
         cause: String,
     },
+    /// The connection is that of the rank's tree manager, and carries `TreeRequest` and `TreeReply`.
+    ManageTree {
+        identity: RankIdentity,
+    },
 }
 
 impl Greeting {
@@ -71,6 +75,7 @@ impl Greeting {
         | Self::JoinWithImage { identity, .. }
         | Self::Unsupported { identity, .. }
         | Self::Crashed { identity, .. }
+        | Self::ManageTree { identity }
         | Self::CannotRestore { identity, .. }) = self;
         *identity
     }

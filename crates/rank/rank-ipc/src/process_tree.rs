@@ -3,6 +3,8 @@
 //! A *member* is any process of that tree other than the rank: a wrapper script, another stage of its
 //! pipeline, or a background process. See journal/process-tree-images.md.
 
+pub mod regions;
+
 use std::ffi::CString;
 use std::fs::File;
 use std::io::{self, Write};
@@ -63,6 +65,8 @@ pub struct TreeLaunch {
     pub source_variables: Vec<CString>,
     /// The soft and the hard limit of the resources that `exec` and `MPI_Init` depend on.
     pub limits: Vec<(u32, [u64; 2])>,
+    /// Set for a rank with regions, whose `limits` are complete.
+    pub program: Option<Box<regions::ProgramStart>>,
 }
 
 impl TreeLaunch {

@@ -31,3 +31,13 @@ pub use process::{Process, ProgramResult, RankInfo, run};
 pub use respare_communicator as communicator;
 pub use respare_output_client::regions::AppendFile;
 pub use state::{Regions, State};
+
+/// It precedes `main`, so that the image runtime learns what the program has inherited from its wrapper.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = {
+    extern "C" fn announce_library() {
+        raw::announce_library();
+    }
+    announce_library
+};

@@ -8,6 +8,8 @@ use std::process::Command;
 use respare_output_client::protocol::PathCall;
 use respare_publisher::error::Result;
 use respare_publisher::name::OutputName;
+use respare_rank_ipc::environment::{LOWER_HALF, RESTORE_ROLE};
+use respare_rank_ipc::process_tree::regions::is_program_process;
 use respare_types::Rank;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,7 @@ use super::divergence::{report_divergence, report_repeated_wrapper};
 use super::lineage::Lineage;
 use super::variables::{VariableWord, WrapperVariables};
 use super::wrapper_changes::{SavedChangeMap, WrapperChange, WrapperChanges};
+use super::wrapper_files::WrapperFiles;
 use super::wrapper_handles::WrapperHandles;
 use crate::append_log::is_append_open;
 use crate::location::LocatedCall;
@@ -29,6 +32,8 @@ pub struct SavedCommand {
     used_words: BTreeSet<VariableWord>,
     changes: SavedChangeMap,
     displaced_names: BTreeSet<OutputName>,
+    /// Whether a background process has held an output open, which only its image can continue.
+    needs_image: bool,
 }
 
 /// The staged names of a call that changes a file or creates a directory.
@@ -47,6 +52,13 @@ pub struct CommandObserver {
     variables: WrapperVariables,
     changes: WrapperChanges,
     handles: WrapperHandles,
+    pub(super) files: WrapperFiles,
+    /// Whether the wrapper continues from its images.
+    pub(super) is_restored: bool,
+    /// Whether the latest cut has these images.
+    pub has_images: bool,
+    /// Whether a background process has held an output open at that cut.
+    pub needs_image: bool,
 }
 
 impl NameChange {
@@ -82,7 +94,29 @@ fn has_equal_content(left: Option<Entry>, right: Option<Entry>) -> bool {
 
 impl CommandObserver {
     pub fn new(command: &Command) -> Self {
-        Self { variables: WrapperVariables::new(command), ..Self::default() }
+        let has_variable = |name: &str| command.get_envs().any(|it| it.0 == name && it.1.is_some());
+        let mut observer = Self { variables: WrapperVariables::new(command), ..Self::default() };
+        observer.files.is_observed = has_variable(LOWER_HALF);
+        observer.is_restored = has_variable(RESTORE_ROLE);
+        observer
+    }
+
+    /// Answers `Operation::ReportTreeCut`.
+    pub fn record_tree_cut(
+        &mut self,
+        workspace: &Workspace,
+        has_image: bool,
+        rank_id: Option<u32>,
+    ) -> Option<String> {
+        // The restored ancestors had no files when the rank joined.
+        if let Some(rank) =
+            self.rank.as_ref().filter(|_| self.is_restored && self.handles.is_empty())
+        {
+            self.handles = WrapperHandles::read(workspace, rank);
+        }
+        let obstacle = self.files.find_obstacle(rank_id);
+        self.has_images = has_image && obstacle.is_none();
+        obstacle
     }
 
     /// Runs when `process_id` becomes the rank.
@@ -116,10 +150,14 @@ impl CommandObserver {
             return Ok(());
         }
         let writer = &Lineage::read(process_id);
-        if rank.is_some_and(|rank| writer.is_started_by(rank)) {
+        // That includes the tree manager, which opens the files of the members.
+        if rank.is_some_and(|rank| writer.is_started_by(rank))
+            || self.is_restored && is_program_process(process_id as i32)
+        {
             return Ok(());
         }
-        let change = WrapperChange { writer, is_append, rank, is_discarded };
+        let change =
+            WrapperChange { writer, is_append, rank, is_discarded, is_restored: self.is_restored };
         file_names
             .iter()
             .try_for_each(|name| self.changes.add_change(name, &change, &saved.changes))
@@ -157,6 +195,7 @@ impl CommandObserver {
     ) -> Result<()> {
         let Some(rank) = &self.rank else { return Ok(()) };
         saved.arguments.clone_from(&self.arguments);
+        saved.needs_image = self.needs_image;
         saved.used_words.extend(self.variables.iterate_used_words().cloned());
         self.changes.update_saved_changes(rank, &mut saved.changes);
         saved.displaced_names.extend(self.list_displaced_names(workspace)?);
@@ -170,7 +209,12 @@ impl CommandObserver {
         rank_number: Rank,
         saved: &SavedCommand,
     ) -> Result<()> {
-        let Some(rank) = &self.rank else { return Ok(()) };
+        let Some(rank) = self.rank.as_ref().filter(|_| !self.is_restored) else { return Ok(()) };
+        if saved.needs_image {
+            return Err(report_repeated_wrapper(format!(
+                "of rank {rank_number} would write the open output of its background process again"
+            )));
+        }
         let is_equivalent = |(first, new): (&OsString, &OsString)| {
             first == new || workspace.is_generation_path(first) && workspace.is_generation_path(new)
         };

@@ -70,6 +70,9 @@ impl InitialRecord {
 
     /// Fails unless `entry`, from [`Self::find_entry`], has the content that `name` had at first.
     pub fn check_content(&self, name: &OutputName, entry: Option<&Entry>) -> Result<()> {
+        if let Some(state) = self.find_wrapped_state(name)? {
+            return self.check_wrapped_content(name, state, entry);
+        }
         let Some(state @ InitialState::Present { revision: Some(revision), .. }) =
             self.read_state(name)?
         else {

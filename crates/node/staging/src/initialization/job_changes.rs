@@ -65,6 +65,9 @@ impl InitialRecord {
 
     /// Returns whether a rank that resumes must read the first version of `name`, and not `current`.
     pub fn is_input(&self, name: &OutputName, current: Option<&Entry>) -> Result<bool> {
+        if self.find_wrapped_state(name)?.is_some() {
+            return self.is_wrapped_input(name);
+        }
         Ok(self.has_file(name, READ_SUFFIX)?
             && (!self.has_file(name, ORIGINAL_SUFFIX)?
                 || self.has_file(name, INPUT_SUFFIX)?

@@ -17,6 +17,7 @@
 //! | `divergence` | Stops the job if the repetition has other names. |
 //! | `saved_progress` | Saves with each epoch what a repetition must reproduce, and compares it. |
 //! | `command` | Its part for one rank: the arguments, `variables`, `wrapper_changes` and `wrapper_handles`. |
+//! | `wrapper_files` | Adds the wrappers' changes, for a restore that has their images. |
 //! | `outdated_copies` | Shows the published files once a rank learns that it resumes. |
 //! | `races` | Gives a race between ranks to create a name the same winner. |
 //! | `reset` | Returns the directories to their state at the resumed epoch. |
@@ -37,6 +38,7 @@ mod reset;
 mod saved_progress;
 mod variables;
 mod wrapper_changes;
+mod wrapper_files;
 mod wrapper_handles;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,6 +102,9 @@ pub struct Initialization {
     unobserved_input: Option<OutputName>,
     /// The outside names that this worker has last sealed as removed, with that epoch.
     removed_names: BTreeMap<OutputName, Epoch>,
+    wrapper_names: wrapper_files::WrapperNames,
+    /// Whether a local rank may be restored without its wrapper running again.
+    has_wrapper_images: bool,
 }
 
 impl Initialization {
@@ -110,6 +115,11 @@ impl Initialization {
             let is_imaged = client.unstaged_files.temporary_paths.is_imaged;
             (!is_imaged || client.rank_process_id != Some(process_id)).then_some(client)
         });
+        if let Some(record) = &mut self.record {
+            record.shows_wrapper_files =
+                self.is_repeating && client.is_some_and(|it| it.command.is_restored);
+        }
+        self.has_wrapper_images |= client.is_some_and(|it| it.command.files.is_observed);
         self.has_queried_resume = client.is_some_and(|it| it.page.has_queried_resume.load(Acquire));
         self.view = match client {
             Some(Client { rank, page, .. })
@@ -284,6 +294,7 @@ impl Workspace {
         if uses_images {
             self.initialization = Initialization::default();
         }
+        self.save_wrapper_names()?;
         let is_recording = std::mem::take(&mut self.initialization.is_recording);
         self.initialization.is_first_seal = is_recording;
         let recording = std::mem::take(&mut *self.initialization.lock_recording());
@@ -319,6 +330,9 @@ impl Workspace {
         for change @ Change { name, .. } in changes {
             has_preserved |= record.add_change(change, self.initialization.is_first_seal)?;
             has_preserved |= record.preserve_entry(name, || self.find_lower(name))?;
+            if self.initialization.has_wrapper_images {
+                has_preserved |= record.preserve_wrapped_entry(name, || self.find_lower(name))?;
+            }
         }
         if has_preserved { record.sync() } else { Ok(()) }
     }

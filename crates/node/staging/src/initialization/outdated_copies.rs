@@ -17,7 +17,7 @@ use crate::workspace::{Entry, Layer, Workspace};
 const OUTDATED_SUFFIX: &str = "outdated";
 
 /// Returns whether the content of the target after `call` is the same whatever it was before.
-fn discards_content(call: &PathCall, target_exists: bool) -> bool {
+pub(super) fn discards_content(call: &PathCall, target_exists: bool) -> bool {
     match call {
         PathCall::Open { flags, .. } if *flags as i32 & libc::O_EXCL != 0 => !target_exists,
         PathCall::Open { flags, .. } => *flags as i32 & libc::O_TRUNC != 0,

@@ -235,6 +235,9 @@ impl Workspace {
         let Some(located) = self.locate_outside_input(call, may_use_files)? else {
             return Ok(Reply::Unchanged);
         };
+        if record.find_wrapped_state(&located.name)?.is_some() {
+            return Ok(Reply::Unchanged);
+        }
         // A rank that knows that it resumes sees the job's own changes.
         let is_resuming = self.initialization.view == View::Resuming;
         let (program_path, follows_link) = call.get_path();

@@ -79,7 +79,7 @@ impl InitialState {
         }
     }
 
-    fn format(&self) -> String {
+    pub fn format(&self) -> String {
         match self {
             Self::Absent => "absent".into(),
             Self::Unobserved => "unobserved".into(),
@@ -90,7 +90,7 @@ impl InitialState {
         }
     }
 
-    fn parse(text: &str) -> Option<Self> {
+    pub fn parse(text: &str) -> Option<Self> {
         let (kind, revision) = text.split_once(',').unwrap_or((text, ""));
         let revision = Revision::parse(revision);
         match kind {
@@ -112,13 +112,15 @@ fn is_code_file(entry: &Entry) -> bool {
 pub struct InitialRecord {
     directory: OutputDirectory,
     pub root: PathBuf,
+    /// Whether the current call is that of a program whose wrapper does not run again.
+    pub shows_wrapper_files: bool,
 }
 
 impl InitialRecord {
     pub fn new(directory: &OutputDirectory, generation: Generation) -> Self {
         let records = directory.staging.join(RECORDS_DIRECTORY);
         let root = records.join(format!("{GENERATION_PREFIX}{generation}"));
-        Self { directory: directory.clone(), root }
+        Self { directory: directory.clone(), root, shows_wrapper_files: false }
     }
 
     pub fn find_latest(directory: &OutputDirectory) -> Result<Self> {
@@ -157,6 +159,9 @@ impl InitialRecord {
 
     /// Returns `None` if the first initialization has not looked up `name`.
     pub fn read_state(&self, name: &OutputName) -> Result<Option<InitialState>> {
+        if let state @ Some(_) = self.find_wrapped_state(name)? {
+            return Ok(state);
+        }
         let path = self.get_path(name, "");
         let Some(value) = read_marker(&path)? else { return Ok(None) };
         let state = value.to_str().and_then(InitialState::parse);
@@ -304,7 +309,7 @@ impl InitialRecord {
         self.has_file(name, CHANGED_SUFFIX)
     }
 
-    fn copy_entry(&self, name: &OutputName, entry: &Entry, target: &Path) -> Result<()> {
+    pub fn copy_entry(&self, name: &OutputName, entry: &Entry, target: &Path) -> Result<()> {
         let attributes = Attributes::from_metadata(&entry.metadata);
         let result = if entry.metadata.is_dir() {
             fs::create_dir(target).and_then(|()| attributes.apply(&File::open(target)?))
@@ -340,6 +345,9 @@ impl InitialRecord {
 
     /// Returns the entry that the first initialization has found at `name`, where `current` is now.
     pub fn find_entry(&self, name: &OutputName, current: Option<Entry>) -> Result<Option<Entry>> {
+        if let Some(state) = self.find_wrapped_state(name)? {
+            return self.find_wrapped_entry(name, state, current);
+        }
         let (state, layer) = match self.read_state(name)? {
             None => return Ok(current),
             Some(InitialState::Unobserved) => return self.find_placeholder(name, current),

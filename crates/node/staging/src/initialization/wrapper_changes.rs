@@ -43,6 +43,8 @@ pub struct WrapperChange<'a> {
     pub rank: Option<&'a Lineage>,
     /// Whether the reset will discard it.
     pub is_discarded: bool,
+    /// Whether the writer continues from an image, and so after the saved changes.
+    pub is_restored: bool,
 }
 
 #[derive(Default)]
@@ -79,13 +81,13 @@ impl WrapperChanges {
         change: &WrapperChange<'_>,
         saved: &SavedChangeMap,
     ) -> Result<()> {
+        let saved = saved.get(&compute_key(name)).copied().unwrap_or_default();
         let changes = self.by_name.entry(name.clone()).or_default();
-        changes.count += 1;
+        changes.count = changes.count.max(if change.is_restored { saved.count } else { 0 }) + 1;
         changes.concurrent_count += u64::from(change.rank.is_some());
         changes.is_last_append = change.is_append;
         changes.common_ancestor = changes.last_writer.find_common_ancestor(change.writer);
         changes.last_writer = change.writer.clone();
-        let saved = saved.get(&compute_key(name)).copied().unwrap_or_default();
         // After the program, a lower count means that another rank has won a race before it.
         let is_repeated = !change.is_discarded
             && changes.count <= saved.count

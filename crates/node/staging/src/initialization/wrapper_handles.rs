@@ -48,6 +48,10 @@ impl WrapperHandles {
         handles
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.directories.is_empty()
+    }
+
     /// Lists the names that no longer lead to their handles. A removed file for which `is_removed_again`
     /// holds is omitted.
     pub fn list_displaced_names(

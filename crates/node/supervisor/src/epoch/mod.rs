@@ -6,6 +6,7 @@ mod image_cut;
 mod live_barrier;
 mod slowdown;
 mod snapshot;
+mod tree_cut;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -170,6 +171,8 @@ enum Phase {
 struct RankCut {
     progress: CutProgress,
     snapshot: Option<Part>,
+    /// The wrapper of a rank with regions.
+    tree: Option<Part>,
     /// `None` while they are checksummed.
     restart_files: Option<Vec<Part>>,
     /// The stall so far, without the time since `held_since`.

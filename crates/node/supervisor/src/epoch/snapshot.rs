@@ -68,6 +68,9 @@ impl Worker {
         if self.ranks[index].is_finalized() {
             return self.refuse_snapshot(format!("rank {number} finalized before the cut"));
         }
+        if !self.save_tree(index) {
+            return;
+        }
         let Some(arrival) = self.ranks[index].arrival.take() else { return };
         let limit = self.get_limit_after_cut();
         self.ranks[index].set_limit(limit);
@@ -388,7 +391,10 @@ impl OpenEpoch {
     /// Returns the snapshots, then the restart files.
     fn iterate_state_parts(&self) -> impl Iterator<Item = &Part> {
         let snapshots = self.ranks.iter().flat_map(|cut| &cut.snapshot);
-        snapshots.chain(self.ranks.iter().flat_map(|cut| cut.restart_files.iter().flatten()))
+        let trees = self.ranks.iter().flat_map(|cut| &cut.tree);
+        snapshots
+            .chain(trees)
+            .chain(self.ranks.iter().flat_map(|cut| cut.restart_files.iter().flatten()))
     }
 
     /// Returns the shard of the ranks' state and the output `record`.

@@ -50,6 +50,16 @@ impl KernelState {
         self.files.objects.iter().filter_map(|(object, _)| object.describe_loss())
     }
 
+    /// Returns whether the members hold a socket, a FIFO, a device or a shared mapping. Another process can
+    /// reach them through it.
+    pub fn has_channels(&self) -> bool {
+        use Object::{MemberDevice, MemberSocket, NamedPipe, Terminal};
+        !self.files.mappings.is_empty()
+            || self.files.objects.iter().any(|(object, _)| {
+                matches!(object, MemberSocket(_) | MemberDevice(_) | NamedPipe(_) | Terminal(_))
+            })
+    }
+
     /// Returns the open files whose version a restore checks.
     pub fn list_inputs(&self) -> impl Iterator<Item = ReferencedFile> {
         self.files.objects.iter().filter_map(|(object, _)| match object {

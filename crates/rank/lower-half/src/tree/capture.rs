@@ -4,7 +4,6 @@ use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
 
 use respare_image_abi::find_application_id;
-use respare_image_abi::system_call::get_process_id;
 use respare_kernel_state::{MemberFiles, Obstacle, ProcessStatus, add_host_name, read_identity};
 use respare_rank_ipc::process_tree::{LaunchSettings, receive_message, send_message};
 
@@ -26,7 +25,7 @@ pub(crate) struct SuspendedTree {
 impl ProcessTree {
     /// Call it before any file is listed.
     pub fn capture(&mut self) -> Result<(SuspendedTree, SavedTree), Obstacle> {
-        read_identity(get_process_id(), self.settings.agent_id)?;
+        read_identity(self.rank_id, self.settings.agent_id)?;
         let mut suspended = SuspendedTree::default();
         let mut saved = SavedTree { launch_cpus: self.settings.cpus.clone(), ..Default::default() };
         if self.has_members {
@@ -42,7 +41,7 @@ impl ProcessTree {
     ) -> Result<(), Obstacle> {
         let zombies;
         (suspended.members, zombies) =
-            suspend_members(self.settings.process_id, &self.placeholder_ids)?;
+            suspend_members(self.settings.process_id, &self.placeholder_ids, self.is_managed())?;
         let SuspendedTree { files, members } = suspended;
         for id in &mut self.ancestor_ids {
             if members.iter().all(|member| member.status.id != *id) {
@@ -67,7 +66,7 @@ impl ProcessTree {
                 group_id: convert_id(status.group_id),
                 parent: match find_index(status.parent_id) {
                     Some(index) => Parent::Member(index),
-                    None if status.parent_id == get_process_id() => Parent::Rank,
+                    None if status.parent_id == self.rank_id => Parent::Rank,
                     None => Parent::Outside,
                 },
                 launch: status.describe_launch(),
@@ -82,9 +81,9 @@ impl ProcessTree {
                 wait_status: status.wait_status?,
             })
         }));
-        saved.rank_id = convert_id(get_process_id());
+        saved.rank_id = convert_id(self.rank_id);
         saved.rank_group_id =
-            ProcessStatus::read(get_process_id()).map_or(0, |it| convert_id(it.group_id));
+            ProcessStatus::read(self.rank_id).map_or(0, |it| convert_id(it.group_id));
         saved.agent_id = convert_id(self.settings.agent_id);
         Ok(())
     }

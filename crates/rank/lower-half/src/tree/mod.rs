@@ -5,8 +5,10 @@
 //! | `suspension` | the rank | Finds and suspends all members. |
 //! | `capture`, `restore` | the rank | Collect and distribute their images and descriptors. |
 //! | `member` | each member | Answers those two. |
+//! | `manager` | a process of its own | Takes the part of a rank with regions. |
 
 mod capture;
+mod manager;
 mod member;
 mod restore;
 mod suspension;
@@ -28,6 +30,7 @@ use respare_rank_ipc::process_tree::{LaunchSettings, ProcessLaunch, TreeLaunch};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::capture::SuspendedTree;
+pub use self::manager::run_tree_manager;
 pub(crate) use self::member::{restore_member, save_member};
 
 /// A wrapper script can change these limits, and `exec` or `MPI_Init` depends on them.
@@ -42,6 +45,8 @@ const EXITED_ID: i32 = 0;
 /// What a rank knows of its tree between cuts.
 pub(crate) struct ProcessTree {
     settings: LaunchSettings,
+    /// It differs from the caller's only in a tree manager.
+    rank_id: i32,
     /// The kernel's ids of the processes in [`TreeLaunch::ancestors`], or [`EXITED_ID`].
     ancestor_ids: Vec<i32>,
     has_members: bool,
@@ -152,9 +157,9 @@ fn join_group(group_id: Option<i32>) -> Result<(), String> {
     }
 }
 
-/// Lists the caller's ancestors from `launched_id` on. One [`EXITED_ID`] stands for those that an orphan has lost.
-fn list_ancestor_ids(launched_id: i32) -> Vec<i32> {
-    let mut ids = vec![get_process_id()];
+/// Lists the ancestors of `rank_id` from `launched_id` on. One [`EXITED_ID`] stands for those that an orphan has lost.
+fn list_ancestor_ids(rank_id: i32, launched_id: i32) -> Vec<i32> {
+    let mut ids = vec![rank_id];
     while let Some(&id) = ids.last().filter(|&&id| id != launched_id) {
         let parent_id = ProcessStatus::read(id).map(|status| status.parent_id);
         match parent_id.filter(|&id| id != EXITED_ID && has_own_tag(id)) {
@@ -167,9 +172,18 @@ fn list_ancestor_ids(launched_id: i32) -> Vec<i32> {
 
 impl ProcessTree {
     pub fn new(settings: LaunchSettings, links: Vec<UnixStream>) -> Self {
+        Self::for_rank(get_process_id(), settings, links)
+    }
+
+    fn is_managed(&self) -> bool {
+        self.rank_id != get_process_id()
+    }
+
+    fn for_rank(rank_id: i32, settings: LaunchSettings, links: Vec<UnixStream>) -> Self {
         Self {
-            ancestor_ids: list_ancestor_ids(settings.process_id),
+            ancestor_ids: list_ancestor_ids(rank_id, settings.process_id),
             settings,
+            rank_id,
             has_members: false,
             placeholder_ids: Vec::new(),
             id_changes: Vec::new(),
@@ -186,20 +200,22 @@ impl ProcessTree {
         let mut source_variables = self.settings.variables.clone();
         source_variables.retain(|variable| is_source_variable(variable, &environment_changes));
         let read_limits = |resource| Some((resource, read_limit(0, resource).ok()?));
-        self.has_members = get_process_id() != self.settings.process_id || has_started_processes();
+        self.has_members = self.rank_id != self.settings.process_id
+            || if self.is_managed() { manager::has_members() } else { has_started_processes() };
         // Each cut reports an obstacle.
         let mut rank_identity =
-            read_identity(get_process_id(), self.settings.agent_id).unwrap_or_default();
+            read_identity(self.rank_id, self.settings.agent_id).unwrap_or_default();
         add_host_name(&mut rank_identity, &read_host_name(), &self.settings.host_name);
         TreeLaunch {
             rank_identity,
             vdso_checksum: VdsoMappings::read().ok().map(|vdso| vdso.compute_checksum()),
             ancestors: self.ancestor_ids.iter().map(describe_process).collect(),
-            rank: describe_process(&get_process_id()),
+            rank: describe_process(&self.rank_id),
             has_members: self.has_members,
             environment_changes,
             source_variables,
             limits: LAUNCH_RESOURCES.into_iter().filter_map(read_limits).collect(),
+            program: None,
         }
     }
 

@@ -4,7 +4,6 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 
-use respare_image_abi::system_call::get_process_id;
 use respare_image_abi::{IdChanges, ProcessIdChange, find_tree_kernel_id};
 use respare_kernel_state::{MappingTarget, MemberFiles, reap_silent_child, set_inherited_children};
 use respare_rank_ipc::process_tree::{CreationRequest, receive_message, send_message};
@@ -85,8 +84,7 @@ impl ProcessTree {
     fn create_processes(&mut self, saved: &SavedTree, creator: &UnixStream) -> io::Result<()> {
         self.remove_exited_ancestors(saved)?;
         let mut ancestor_links = Vec::from_iter(self.links.drain(..).map(Some));
-        let mut ids =
-            vec![(saved.rank_id, get_process_id()), (saved.agent_id, self.settings.agent_id)];
+        let mut ids = vec![(saved.rank_id, self.rank_id), (saved.agent_id, self.settings.agent_id)];
         let mut child_ids = Vec::new();
         for member in &saved.members {
             let (id, link) = match (member.ancestor_index, member.parent) {
@@ -156,7 +154,8 @@ impl ProcessTree {
             }
         }
         self.links.iter().try_for_each(|mut link| link.read_exact(&mut [0]))?;
-        join_group(find_group(saved.rank_group_id)).map_err(io::Error::other)
+        join_group(find_group(saved.rank_group_id).filter(|_| !self.is_managed()))
+            .map_err(io::Error::other)
     }
 
     /// Lets the members continue. All ranks must have restored their files.

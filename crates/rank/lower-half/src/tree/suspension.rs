@@ -13,12 +13,13 @@ use respare_image_abi::system_call::{get_process_id, invoke};
 use respare_kernel_state::{
     Obstacle, ProcessStatus, find_tagged_processes, has_signal_handler, is_tracer, list_child_ids,
 };
+use respare_rank_ipc::process_tree::regions::is_program_process;
 use respare_rank_ipc::process_tree::{
     CUT_REQUEST_CODE, SuspensionReply, get_cut_address, receive_message,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 
-const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A member ignores a request that interrupts the runtime. The delay of the next doubles within these bounds.
 const MIN_REQUEST_DELAY: Duration = Duration::from_millis(2);
 const MAX_REQUEST_DELAY: Duration = Duration::from_millis(32);
@@ -58,10 +59,12 @@ pub(super) fn create_obstacle(error: io::Error) -> Obstacle {
 }
 
 /// Returns the members, each after its parent, and their children that have exited. `placeholder_ids` are
-/// the processes that have received `CreationRequest::ReplaceTracer`.
+/// the processes that have received `CreationRequest::ReplaceTracer`. With `is_managed`, the program and its
+/// descendants are no members.
 pub(super) fn suspend_members(
     launched_id: i32,
     placeholder_ids: &[i32],
+    is_managed: bool,
 ) -> Result<(Vec<SuspendedMember>, Vec<ProcessStatus>), Obstacle> {
     let (own_id, token) = (get_process_id(), RandomState::new().hash_one(Instant::now()));
     let listener = get_cut_address(token).and_then(|address| UnixListener::bind_addr(&address));
@@ -75,6 +78,9 @@ pub(super) fn suspend_members(
                 continue;
             }
             examined_ids.insert(id);
+            if is_managed && is_program_process(id) {
+                continue;
+            }
             if id != own_id
                 && (placeholder_ids.contains(&id) || is_tracer(id))
                 && let Some(status) = ProcessStatus::read(id).filter(|it| it.wait_status.is_none())

@@ -61,6 +61,7 @@ impl Observation {
                 PartLabel::Output
                 | PartLabel::Parity
                 | PartLabel::Slice
+                | PartLabel::ProcessTree(_)
                 | PartLabel::SignalCounts(_) => {}
             }
         }
