@@ -292,6 +292,9 @@ impl Server {
                 undo_log.resumed_epoch =
                     self.timeline.as_ref().and_then(|it| it.resumed_epoch).unwrap_or_default();
                 undo_log.undo_earlier_generations()?;
+                if let Some(timeline) = &mut self.timeline {
+                    timeline.workspace.restore_wrapper_paths(&mut client, &undo_log);
+                }
                 client
                     .page
                     .uses_temporary_files
@@ -632,8 +635,8 @@ impl Server {
             Operation::ReportTreeCut { has_image } => {
                 // It holds the members' files only until the seal.
                 client.remove_process(call.process_id);
-                let rank_id = client.rank_process_id;
-                let obstacle = client.command.record_tree_cut(workspace, *has_image, rank_id);
+                let saved = timeline.saved_progress.get_command(client.rank);
+                let obstacle = client.command.record_tree_cut(workspace, *has_image, saved);
                 obstacle.map_or(Reply::Done, |text| Reply::Path(text.into()))
             }
             Operation::FindLostCreation => {

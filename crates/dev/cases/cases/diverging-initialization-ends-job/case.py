@@ -4,14 +4,16 @@ import subprocess
 import compile_and_compare as case
 
 LIBRARY_PATH = pathlib.Path("/usr/share/doc/libsite.so")
+# No image of a wrapper can give the program its pipe again, so a restore repeats the script.
+REPEAT = 'exec 9<<< ""; '
 # Each script, and the text of its error.
 VARIANTS = {
-    "name": ('mktemp -d run.XXXXXX > /dev/null; "$1" done', 'has created "run.'),
-    "link": ('ln -s "$(mktemp -u)" work; "$1" done', 'has linked "work"'),
-    "argument": ('"$1" done $$', "has given rank 0 the arguments"),
+    "name": (REPEAT + 'mktemp -d run.XXXXXX > /dev/null; "$1" done', 'has created "run.'),
+    "link": (REPEAT + 'ln -s "$(mktemp -u)" work; "$1" done', 'has linked "work"'),
+    "argument": (REPEAT + '"$1" done $$', "has given rank 0 the arguments"),
     "library": (f'LD_PRELOAD="$LD_PRELOAD {LIBRARY_PATH}" "$1" done', f'another build of "{LIBRARY_PATH}"'),
     "late-library": (f'LATE_LIBRARY={LIBRARY_PATH} "$1" done', f'another build of "{LIBRARY_PATH}"'),
-    "temporary": ('mv "$(mktemp input.XXXXXX)" input; "$1" done "--scratch=$(mktemp -u)"', None),
+    "temporary": (REPEAT + 'mv "$(mktemp input.XXXXXX)" input; "$1" done "--scratch=$(mktemp -u)"', None),
 }
 
 

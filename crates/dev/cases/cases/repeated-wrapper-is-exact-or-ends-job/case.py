@@ -2,7 +2,8 @@ import compile_and_compare as case
 
 # While it exists, a repeated script waits, so that its changes follow the reset.
 GATE_PATH = case.work_directory / "wrapper-gate"
-PROLOGUE = f'wait_for_start() {{ until [ -e started ] && [ ! -e "{GATE_PATH}" ]; do sleep 0.02; done; }}; '
+# No image of a wrapper can give the program its pipe again, so a restore repeats the script.
+PROLOGUE = f'exec 9<<< ""; wait_for_start() {{ until [ -e started ] && [ ! -e "{GATE_PATH}" ]; do sleep 0.02; done; }}; '
 # Each script, a pattern of the file that the resumed epoch has and the start of its text, and the job's error.
 VARIANTS = {
     "rotation": ('echo 1 > log; "$0" "touch started" & wait_for_start; mv log log.1; echo new > log; wait',

@@ -34,6 +34,8 @@ pub struct SavedCommand {
     displaced_names: BTreeSet<OutputName>,
     /// Whether a background process has held an output open, which only its image can continue.
     needs_image: bool,
+    /// Why the initial record cannot replace the wrapper. It completes "a wrapper that ...".
+    obstacle: Option<String>,
 }
 
 /// The staged names of a call that changes a file or creates a directory.
@@ -106,7 +108,7 @@ impl CommandObserver {
         &mut self,
         workspace: &Workspace,
         has_image: bool,
-        rank_id: Option<u32>,
+        saved: &SavedCommand,
     ) -> Option<String> {
         // The restored ancestors had no files when the rank joined.
         if let Some(rank) =
@@ -114,9 +116,15 @@ impl CommandObserver {
         {
             self.handles = WrapperHandles::read(workspace, rank);
         }
-        let obstacle = self.files.find_obstacle(rank_id);
+        let obstacle = self.find_lasting_obstacle(workspace, saved);
+        let obstacle = obstacle.or_else(|| workspace.find_path_obstacle());
         self.has_images = has_image && obstacle.is_none();
-        obstacle
+        obstacle.map(|action| format!("has a wrapper that {action}"))
+    }
+
+    fn find_lasting_obstacle(&self, workspace: &Workspace, saved: &SavedCommand) -> Option<String> {
+        let rank_id = self.rank.as_ref().and_then(Lineage::get_process_id);
+        saved.obstacle.clone().or_else(|| self.files.find_lasting_obstacle(workspace, rank_id))
     }
 
     /// Runs when `process_id` becomes the rank.
@@ -196,6 +204,7 @@ impl CommandObserver {
         let Some(rank) = &self.rank else { return Ok(()) };
         saved.arguments.clone_from(&self.arguments);
         saved.needs_image = self.needs_image;
+        saved.obstacle = self.find_lasting_obstacle(workspace, saved);
         saved.used_words.extend(self.variables.iterate_used_words().cloned());
         self.changes.update_saved_changes(rank, &mut saved.changes);
         saved.displaced_names.extend(self.list_displaced_names(workspace)?);

@@ -55,6 +55,10 @@ impl Lineage {
         self.processes.first().is_some_and(|process| process.is_running())
     }
 
+    pub fn get_process_id(&self) -> Option<u32> {
+        self.processes.first().map(|process| process.id)
+    }
+
     pub fn has_process_id(&self, id: u32) -> bool {
         self.processes.first().is_some_and(|process| process.id == id)
     }

@@ -17,7 +17,7 @@
 //! | `divergence` | Stops the job if the repetition has other names. |
 //! | `saved_progress` | Saves with each epoch what a repetition must reproduce, and compares it. |
 //! | `command` | Its part for one rank: the arguments, `variables`, `wrapper_changes` and `wrapper_handles`. |
-//! | `wrapper_files` | Adds the wrappers' changes, for a restore that has their images. |
+//! | `wrapper_files`, `wrapper_paths` | Add the wrappers' changes, for a restore that has their images. |
 //! | `outdated_copies` | Shows the published files once a rank learns that it resumes. |
 //! | `races` | Gives a race between ranks to create a name the same winner. |
 //! | `reset` | Returns the directories to their state at the resumed epoch. |
@@ -40,6 +40,7 @@ mod variables;
 mod wrapper_changes;
 mod wrapper_files;
 mod wrapper_handles;
+mod wrapper_paths;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Acquire;
@@ -103,6 +104,7 @@ pub struct Initialization {
     /// The outside names that this worker has last sealed as removed, with that epoch.
     removed_names: BTreeMap<OutputName, Epoch>,
     wrapper_names: wrapper_files::WrapperNames,
+    wrapper_paths: wrapper_paths::WrapperPaths,
     /// Whether a local rank may be restored without its wrapper running again.
     has_wrapper_images: bool,
 }
@@ -294,7 +296,10 @@ impl Workspace {
         if uses_images {
             self.initialization = Initialization::default();
         }
-        self.save_wrapper_names()?;
+        if self.initialization.is_recording {
+            self.save_wrapper_names()?;
+            self.save_wrapper_paths()?;
+        }
         let is_recording = std::mem::take(&mut self.initialization.is_recording);
         self.initialization.is_first_seal = is_recording;
         let recording = std::mem::take(&mut *self.initialization.lock_recording());

@@ -12,7 +12,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Acquire;
 
 use respare_output_client::page::INITIALIZATION_LABEL;
@@ -20,7 +19,7 @@ use respare_output_client::protocol::PathCall;
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, read_marker, remove_file_if_present,
 };
-use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
+use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
 use respare_rank_ipc::process_tree::regions::is_program_process;
 
@@ -30,7 +29,6 @@ use crate::append_log::is_append_open;
 use crate::client::{Client, read_status_field};
 use crate::location::{LocatedCall, Location, Policy, ResolvedPath};
 use crate::path_calls::is_change;
-use crate::path_status::is_absent;
 use crate::workspace::{Entry, Layer, Workspace};
 
 const STATE_SUFFIX: &str = ".wrapped";
@@ -48,49 +46,29 @@ pub struct WrapperFiles {
     program_names: BTreeSet<OutputName>,
     /// The outermost program processes that have changed a file before the rank joined its agent.
     changing_program_ids: BTreeSet<u32>,
-    /// The unstaged paths that the wrapper has created.
-    created_paths: BTreeSet<PathBuf>,
-    /// It completes "rank N ...".
+    /// Whether this host lacks entries that the wrapper has made. Every call then fails, and so does the restore.
+    pub lacks_paths: bool,
+    /// It completes "a wrapper that ...".
     obstacle: Option<String>,
 }
 
 impl WrapperFiles {
-    /// Returns why a restore must repeat the wrapper of the rank `rank_id`. It completes "rank N ...".
-    pub fn find_obstacle(&mut self, rank_id: Option<u32>) -> Option<String> {
-        self.created_paths.retain(|path| !is_absent(path));
-        if self.changing_program_ids.iter().any(|&id| Some(id) != rank_id) {
-            self.add_obstacle("runs another program that links respare".into());
+    /// Returns why no cut of this job can have images of the wrapper of `rank_id`. It completes "a wrapper that ...".
+    pub fn find_lasting_obstacle(
+        &self,
+        workspace: &Workspace,
+        rank_id: Option<u32>,
+    ) -> Option<String> {
+        if !self.is_observed {
+            return Some("has started without the image runtime".into());
+        } else if self.changing_program_ids.iter().any(|&id| Some(id) != rank_id) {
+            return Some("runs another program that links respare".into());
         }
-        let path = self.created_paths.first();
-        let action = self.obstacle.clone().or(path.map(|path| format!("creates {path:?}")));
-        action.map(|action| format!("has a wrapper that {action}"))
+        self.obstacle.clone().or(workspace.initialization.wrapper_paths.obstacle.clone())
     }
 
     fn add_obstacle(&mut self, action: String) {
         self.obstacle.get_or_insert(action);
-    }
-
-    /// A successor's host has none of these changes.
-    fn add_unstaged_call(&mut self, call: &PathCall, path: &Path, workspace: &Workspace) {
-        use std::os::unix::fs::FileTypeExt;
-        let is_directory_call = matches!(call, PathCall::MakeDirectory { .. });
-        match path.metadata().map(|entry| entry.file_type()) {
-            Ok(kind) if kind.is_char_device() || path.starts_with("/proc") => {}
-            _ if self.created_paths.contains(path) => {}
-            // `mkdir -p` tries every ancestor.
-            Ok(_)
-                if is_directory_call
-                    && (path.iter().count() <= 2
-                        || workspace.get_launch_directory().starts_with(path)
-                        || workspace.directory.root.starts_with(path)) => {}
-            Ok(_) => self.add_obstacle(format!("changes {path:?}")),
-            Err(_)
-                if matches!(
-                    call,
-                    PathCall::RemoveFile { .. } | PathCall::RemoveDirectory { .. }
-                ) => {}
-            Err(_) => _ = self.created_paths.insert(path.into()),
-        }
     }
 }
 
@@ -202,6 +180,8 @@ impl Workspace {
     ) -> Result<()> {
         if !client.command.files.is_observed || client.uses_images() {
             return Ok(());
+        } else if client.command.files.lacks_paths {
+            return Err(refuse(libc::EIO));
         }
         let is_initializing = client.page.label.load(Acquire) == INITIALIZATION_LABEL;
         let is_program =
@@ -215,10 +195,14 @@ impl Workspace {
         for ResolvedPath { location, entry, .. } in source.into_iter().chain([target]) {
             let name = match location {
                 Location::Staged { name, .. } => name,
-                Location::Unstaged(path, Policy::Temporary | Policy::Unprotected)
-                    if is_change && !is_program =>
+                Location::Unstaged(path, Policy::Temporary) if is_change && is_program => {
+                    self.initialization.wrapper_paths.add_program_call(call, path);
+                    continue;
+                }
+                Location::Unstaged(path, policy)
+                    if is_change && !is_program && *policy != Policy::ReadOnly =>
                 {
-                    files.add_unstaged_call(call, path, self);
+                    self.add_wrapper_path(call, path, *policy == Policy::Temporary);
                     continue;
                 }
                 Location::Unstaged(..) => continue,
