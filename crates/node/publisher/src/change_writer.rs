@@ -179,6 +179,15 @@ impl<'a> ChangeWriter<'a> {
         let path = self.directory.get_published_path(name);
         let parent = name.get_parent().unwrap_or_default();
         let old_entry = self.directory.find_published_metadata(name)?;
+        // A consumer has removed what a predecessor has published in this step.
+        if old_entry.is_none() && self.lock.has_step_published_name()? {
+            return match kind {
+                ChangeKind::MakeDirectory { .. } | ChangeKind::LinkSpecialFile { .. } => {
+                    self.lock.remove_entry(&self.directory.get_tombstone_path(name))
+                }
+                _ => Ok(()),
+            };
+        }
         let has_directory = old_entry.as_ref().is_some_and(Metadata::is_dir);
         let old_file = old_entry.filter(Metadata::is_file);
         let is_interrupted = self.lock.is_interrupted(name)?;
@@ -376,6 +385,7 @@ impl<'a> ChangeWriter<'a> {
             Err(Errno::INVAL | Errno::NOSYS) => fs::hard_link(temporary, path),
             result => Ok(result?),
         };
+        self.lock.record_rename(temporary, path)?;
         let result = nfs::use_current_entry(path, create);
         if result.tolerate(ErrorKind::AlreadyExists).context("create", path)?.is_some() {
             return Ok(());
@@ -542,6 +552,7 @@ impl<'a> ChangeWriter<'a> {
                     None => extended.apply(temporary),
                 });
             result.context("create", &path)?;
+            self.lock.record_rename(temporary, &path)?;
             reach_fault_point()?;
             // Another job may have created and filled the directory meanwhile.
             fs::rename(temporary, &path)

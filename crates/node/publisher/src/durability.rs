@@ -47,16 +47,24 @@ impl Durability {
         self.is_remote
     }
 
-    /// Call it before a step changes the entry at `path`.
-    pub fn begin_step(&mut self, path: &Path, is_intermediate: bool) -> Result<()> {
+    /// Call it before a step changes an entry on `mount`. `prepare_unsynced_step` is called if that is
+    /// another mount and the budget is used up, and returns whether the step may omit its syncs.
+    pub fn begin_step(
+        &mut self,
+        mount: MountId,
+        is_intermediate: bool,
+        prepare_unsynced_step: impl FnOnce() -> Result<bool>,
+    ) -> Result<()> {
         // Such a step has several syncs, so all of its time counts.
         if self.is_remote && self.is_intermediate {
             self.remaining_budget
                 .set(self.remaining_budget.get().saturating_sub(self.step_start_time.elapsed()));
         }
         self.step_start_time = Instant::now();
-        self.is_remote = !(is_intermediate && self.remaining_budget.get().is_zero())
-            && find_mount(path.parent().unwrap_or(path))? != self.staging_mount;
+        self.is_remote = mount != self.staging_mount
+            && !(is_intermediate
+                && self.remaining_budget.get().is_zero()
+                && prepare_unsynced_step()?);
         self.is_intermediate = is_intermediate;
         self.sync_if_remote()
     }

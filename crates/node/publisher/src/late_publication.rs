@@ -20,6 +20,7 @@ use crate::error::{OutputError, Result};
 use crate::journal::Journal;
 use crate::name::OutputName;
 use crate::order::{self, order_changes};
+use crate::progress::{Progress, find_step_mount};
 use crate::record::{Change, ChangeKind};
 use crate::replay::Replay;
 use crate::revision::Revision;
@@ -89,11 +90,23 @@ impl<'a> ChangeWriter<'a> {
     ) -> Result<bool> {
         let has_lost_times =
             self.directory.find_time_reset()?.is_some_and(|reset| reset.next_claim_time.is_none());
-        let steps = list_steps(changes, replay);
-        let (applied, pending) = steps.split_at(self.read_start_index(epoch)?.min(steps.len()));
+        let progress = Progress::read(self.directory, epoch)?;
+        let (mut applied, mut pending, mut lagging_mounts) =
+            (Vec::new(), Vec::new(), HashSet::new());
+        for (index, step) in list_steps(changes, replay).into_iter().enumerate() {
+            let path = self.directory.get_published_path(&step.0.name);
+            if progress.is_applied(index, &path)? {
+                applied.push(step);
+            } else {
+                let may_be_applied = index == progress.start_index
+                    || index < progress.start_index
+                        && lagging_mounts.insert(find_step_mount(&path)?);
+                pending.push((step, may_be_applied));
+            }
+        }
         // After a power loss, another file system can be several steps behind the marker.
         let mut applied_files = HashMap::<_, Vec<_>>::new();
-        for (change, file) in applied {
+        for (change, file) in &applied {
             applied_files.entry(&change.name).or_default().extend(*file);
         }
         let mut applied =
@@ -101,7 +114,7 @@ impl<'a> ChangeWriter<'a> {
         let (mut visited_names, mut present_names, mut has_conflict) =
             (HashSet::new(), Vec::new(), false);
         let mut has_applied_file = false;
-        for (index, &(change @ Change { name, history, .. }, file)) in pending.iter().enumerate() {
+        for &((change @ Change { name, history, .. }, file), may_be_applied) in &pending {
             if !visited_names.insert(name) {
                 continue;
             }
@@ -109,11 +122,11 @@ impl<'a> ChangeWriter<'a> {
             let Some(metadata) = self.directory.find_published_metadata(name)? else {
                 let has_predecessor = history.predecessors.iter().any(Option::is_some)
                     && replay.is_none_or(|replay| !replay.absent_names.contains(name));
-                // The first pending step may have been applied, and any after release 0.3.0.
-                let may_be_removed = index == 0 && file.is_none()
+                // After release 0.3.0, any step may have been applied.
+                let may_be_removed = may_be_applied && file.is_none()
                     || self.is_legacy
                     || self.has_replaced_ancestor(name)
-                    || index == 0 && self.directory.has_retained_file(name)?;
+                    || may_be_applied && self.directory.has_retained_file(name)?;
                 if applied_file.map_or(has_predecessor, |file| file.is_some()) && !may_be_removed {
                     return self.abandon_epoch(epoch, name, REMOVAL_CAUSE);
                 }

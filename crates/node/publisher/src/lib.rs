@@ -4,7 +4,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `liveness`, `voter_addresses`, `completion`, `file_system`, `group_access`, `last_message` |
-//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `directory_attributes`, `identity`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
+//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `progress`, `rename_records`, `directory_attributes`, `identity`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `late_publication` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `spool`, `blocking_writer` |
@@ -52,11 +52,13 @@ mod output_fingerprints;
 pub mod parallel;
 mod patch_writer;
 mod plans;
+mod progress;
 pub mod publisher;
 pub mod publishing_lock;
 pub mod recent_stdout;
 pub mod record;
 pub mod remote;
+mod rename_records;
 mod replacement;
 mod replay;
 mod replay_writer;

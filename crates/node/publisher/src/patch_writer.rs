@@ -146,6 +146,9 @@ impl ChangeWriter<'_> {
             let metadata =
                 result.and_then(|()| nfs::flush_writes(&file)).and_then(|()| file.metadata());
             let metadata = metadata.context("write", path)?;
+            if is_truncated {
+                self.lock.record_rewrite(path)?;
+            }
             let attributes = attributes.merge_changes(self.get_base_attributes(change), &metadata);
             // Only its owner can set the attributes of a file that others may write.
             if attributes

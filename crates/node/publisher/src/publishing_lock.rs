@@ -33,14 +33,17 @@ use crate::directory::{
     remove_tree_if_present, rename_path, sync_path,
 };
 use crate::displaced_files::{cancel_displacements, relink_displaced_files, watch_displaced_file};
+use crate::durability::sync_path_if_present;
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::file_system::read_boot_id;
 use crate::name::OutputName;
 use crate::nfs;
 use crate::open_paths::OpenPaths;
 use crate::order::FileTime;
+use crate::progress::find_step_mount;
 use crate::publisher::reach_fault_point;
 use crate::remote::{MountId, find_mount, find_real_directory};
+use crate::rename_records::CurrentStep;
 
 pub(crate) const LOCK_DIRECTORY: &str = "publisher";
 const PROGRESS_NAME: &str = "published";
@@ -58,6 +61,7 @@ pub struct PublishingLock {
     pub(crate) work: PathBuf,
     work_directories: Mutex<HashMap<WorkScope, PathBuf>>,
     pub(crate) open_paths: Mutex<OpenPaths>,
+    pub(crate) current_step: Mutex<Option<CurrentStep>>,
     _liveness_lock: Option<File>,
     /// Whether an earlier holder may have applied a part of the next epoch.
     pub may_repeat_changes: bool,
@@ -119,6 +123,7 @@ impl PublishingLock {
             work,
             work_directories,
             open_paths: Mutex::default(),
+            current_step: Mutex::default(),
             may_repeat_changes,
         })
     }
@@ -131,38 +136,42 @@ impl PublishingLock {
                 continue;
             }
             let has_ended = lock_liveness_file(&work, false).is_some();
-            let (mut entries, liveness_path) = (list_directory(&work)?, get_liveness_path(&work));
-            entries.sort_by_key(|entry| Some(entry) == liveness_path.as_ref());
-            for entry in entries {
-                let name = entry.file_name().unwrap_or_default().to_string_lossy();
-                if name.starts_with(INTENT_PREFIX)
-                    && let Some(name) =
-                        read_marker(&entry)?.as_deref().and_then(OutputName::from_path)
-                {
-                    self.directory.create_staging_directory(&self.get_interruption_path(&name)?)?;
-                    if has_ended {
-                        cancel_displacements(self, &name)?;
-                    } else {
-                        self.detach_file(&name, &work)?;
-                    }
-                    relink_displaced_files(self, &name)?;
-                    reach_fault_point()?;
-                } else if name.starts_with(REMOTE_PREFIX)
-                    && let Some(remote_work) = read_marker(&entry)?
-                {
-                    self.remove_remote_work(&remote_work)?;
-                }
-                self.remove_work_entry(&entry)?;
-            }
+            self.empty_work_directory(&work, &work, has_ended)?;
             remove_work_directory(&work).context("remove", &work)?;
         }
         Ok(())
     }
 
-    fn remove_remote_work(&self, work: &Path) -> Result<()> {
-        list_directory(work)?.iter().try_for_each(|entry| self.remove_work_entry(entry))?;
-        let result = nfs::use_current_entry(work, || remove_work_directory(work));
-        result.tolerate(ErrorKind::NotFound).map(drop).context("remove", work)
+    /// Empties `path`, a work directory of the predecessor whose main one is `work`.
+    fn empty_work_directory(&self, path: &Path, work: &Path, has_ended: bool) -> Result<()> {
+        self.resolve_renames(path, &list_directory(path)?)?;
+        let (mut entries, liveness_path) = (list_directory(path)?, get_liveness_path(work));
+        entries.sort_by_key(|entry| Some(entry) == liveness_path.as_ref());
+        for entry in entries {
+            let name = entry.file_name().unwrap_or_default().to_string_lossy();
+            if name.starts_with(INTENT_PREFIX)
+                && let Some(name) = read_marker(&entry)?.as_deref().and_then(OutputName::from_path)
+            {
+                self.directory.create_staging_directory(&self.get_interruption_path(&name)?)?;
+                if has_ended {
+                    cancel_displacements(self, &name)?;
+                } else {
+                    self.detach_file(&name, work)?;
+                }
+                relink_displaced_files(self, &name)?;
+                reach_fault_point()?;
+            } else if name.starts_with(REMOTE_PREFIX)
+                && let Some(remote_work) = read_marker(&entry)?
+            {
+                self.empty_work_directory(&remote_work, work, has_ended)?;
+                let result =
+                    nfs::use_current_entry(&remote_work, || remove_work_directory(&remote_work));
+                result.tolerate(ErrorKind::NotFound).context("remove", &remote_work)?;
+                sync_path_if_present(remote_work.parent().unwrap_or(&remote_work))?;
+            }
+            self.remove_work_entry(&entry)?;
+        }
+        Ok(())
     }
 
     fn remove_work_entry(&self, entry: &Path) -> Result<()> {
@@ -209,6 +218,11 @@ impl PublishingLock {
             return Ok(());
         }
         *last_check_time = Instant::now();
+        self.check_holder()
+    }
+
+    /// Fails if the lock is lost.
+    pub(crate) fn check_holder(&self) -> Result<()> {
         match find_metadata(&self.holder)? {
             Some(_) => Ok(()),
             None => Err(ErrorKind::NotFound.into()).context("inspect", &self.holder),
@@ -357,13 +371,17 @@ impl PublishingLock {
     /// Runs `write`, which changes the published file `name` through a descriptor that was opened
     /// before this call. If `write` fails, the intent stays for the next holder. `is_remote` says that
     /// the file is on another mount, which could commit the write before this one commits the intent.
+    /// Otherwise the intent is on the mount of the file, if that has a work directory.
     pub fn write_in_place(
         &self,
         name: &OutputName,
         is_remote: bool,
         write: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        let intent = self.work.join(generate_unique_name(INTENT_PREFIX));
+        let scope = WorkScope::Mount(find_step_mount(&self.directory.get_published_path(name))?);
+        let work = self.work_directories.lock().expect("no publisher panics").get(&scope).cloned();
+        let work = work.filter(|_| !is_remote).unwrap_or_else(|| self.work.clone());
+        let intent = work.join(generate_unique_name(INTENT_PREFIX));
         reach_fault_point()?;
         self.directory.create_marker(name.as_path(), &intent)?;
         if is_remote {

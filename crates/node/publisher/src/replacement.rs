@@ -19,6 +19,7 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::nfs;
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
+use crate::rename_records::remove_rename_record;
 
 const MOVED_DIRECTORY: &str = "moved";
 const MOVED_EXTENSION: &str = "old";
@@ -26,6 +27,7 @@ const MOVED_EXTENSION: &str = "old";
 impl PublishingLock {
     /// Renames `temporary`, in a work directory, over the published `path`, unless the lock is lost.
     pub(crate) fn replace_entry(&self, temporary: &Path, path: &Path) -> Result<()> {
+        self.record_rename(temporary, path)?;
         let rename =
             || nfs::rename_from_live_directory(temporary, path).context("move a file to", path);
         let is_open = nfs::is_used()
@@ -65,7 +67,8 @@ impl PublishingLock {
         if entry.extension() != Some(MOVED_EXTENSION.as_ref()) {
             return Ok(());
         }
-        remove_file_if_present(&entry.with_extension(""))?;
+        let temporary = entry.with_extension("");
+        remove_rename_record(&temporary).and_then(|()| remove_file_if_present(&temporary))?;
         let Some(origin) = read_marker(&self.get_moved_marker_path(entry))? else { return Ok(()) };
         let path = self.directory.root.join(origin);
         if find_metadata(&path)?.is_none() {

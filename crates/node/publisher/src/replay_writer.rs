@@ -1,7 +1,4 @@
-//! Applies the steps of a replay, so that a successor can continue it without going back.
-//!
-//! After each step, the marker `replayed` in the staging directory gets the epoch and the index of the
-//! next one. A successor thus repeats one step at most, and recreates no file that a consumer has taken.
+//! Applies the steps of an epoch. A successor repeats one step at most, and those that a power loss has undone.
 
 use std::collections::{HashMap, HashSet};
 use std::os::unix::ffi::OsStrExt;
@@ -14,46 +11,56 @@ use crate::directory::read_marker;
 use crate::error::Result;
 use crate::name::OutputName;
 use crate::order::{self, FileTime, History, order_changes};
+use crate::progress::{Progress, find_step_mount};
 use crate::record::{Change, ChangeKind};
+use crate::remote::MountId;
 use crate::replay::{Replay, Step};
 use crate::revision::{Revision, is_same_time};
 use crate::version_content::VersionContent;
 
-const MARKER_NAME: &str = "replayed";
-
 impl<'a> ChangeWriter<'a> {
-    /// Returns the index of the first step of `epoch` that may not have been applied.
-    pub(crate) fn read_start_index(&self, epoch: Epoch) -> Result<usize> {
-        let value = read_marker(&self.directory.staging.join(MARKER_NAME))?.unwrap_or_default();
-        let index = value.strip_prefix(epoch.to_string()).ok().and_then(Path::to_str);
-        Ok(index.and_then(|index| index.parse().ok()).unwrap_or(0))
+    /// Returns the mount of `path`, which the step with `index` is about to change.
+    fn begin_step(
+        &mut self,
+        progress: &mut Progress,
+        index: usize,
+        path: &Path,
+        is_intermediate: bool,
+    ) -> Result<MountId> {
+        let mount = find_step_mount(path)?;
+        let prepare_unsynced_step = || progress.prepare_unsynced_step(self.lock, mount, index);
+        self.durability.begin_step(mount, is_intermediate, prepare_unsynced_step)?;
+        self.lock.begin_step(progress.epoch, index, path.into());
+        Ok(mount)
     }
 
-    fn finish_step(&mut self, epoch: Epoch, index: usize) -> Result<()> {
+    fn finish_step(&mut self, progress: &Progress, mount: MountId, index: usize) -> Result<()> {
         self.durability.sync_if_remote()?;
         self.durability.add_directory(self.directory.staging.clone());
-        let value = format!("{epoch}/{}", index + 1);
-        self.lock.write_marker(value.as_ref(), &self.directory.staging.join(MARKER_NAME))
+        progress.finish_step(self.lock, mount, index)?;
+        self.lock.finish_step()
     }
 
     /// Publishes an epoch that has no replay.
     pub(crate) fn apply_last_versions(&mut self, epoch: Epoch, changes: &[Change]) -> Result<()> {
         tracing::info!("publishing only the last version of each file in epoch {epoch}");
         let steps = order_changes(changes).into_iter().enumerate();
-        for (index, step) in steps.skip(self.read_start_index(epoch)?) {
+        let mut progress = Progress::read(self.directory, epoch)?;
+        for (index, step) in steps.skip(progress.start_index) {
             let (order::Step::Apply(change) | order::Step::RemoveOldFile(change)) = step;
-            self.durability.begin_step(&self.directory.get_published_path(&change.name), false)?;
+            let path = self.directory.get_published_path(&change.name);
+            let mount = self.begin_step(&mut progress, index, &path, false)?;
             match step {
                 order::Step::Apply(_) => self.apply_change(change)?,
                 order::Step::RemoveOldFile(_) => self.remove_old_file(change)?,
             }
-            self.finish_step(epoch, index)?;
+            self.finish_step(&progress, mount, index)?;
         }
         Ok(())
     }
 
     pub(crate) fn apply_replay(&mut self, epoch: Epoch, replay: &Replay<'a>) -> Result<()> {
-        let start_index = self.read_start_index(epoch)?;
+        let mut progress = Progress::read(self.directory, epoch)?;
         let mut prepared_paths = std::mem::take(&mut self.prepared_paths);
         let mut previous_steps = HashMap::new();
         let mut applied_steps = HashMap::<_, Vec<_>>::new();
@@ -62,19 +69,19 @@ impl<'a> ChangeWriter<'a> {
         for (index, step) in replay.steps.iter().enumerate() {
             let name = step.version.name;
             let previous = previous_steps.insert(name, step);
-            if index < start_index {
+            let path = self.directory.get_published_path(name);
+            if progress.is_applied(index, &path)? {
                 applied_steps.entry(name).or_default().push(step);
                 continue;
             }
             self.previous_step = previous.copied();
             let is_first_visit = visited_names.insert(name);
             self.may_be_repeated &= is_first_visit;
-            let path = self.directory.get_published_path(name);
             let is_patch = matches!(step.end, Some(ChangeKind::Patch { .. }));
             let mut base = previous.filter(|previous| step.extends(previous));
             let is_only_step = previous.is_none() && step.version.is_final;
             self.is_own_entry = false;
-            self.durability.begin_step(&path, !step.version.is_final)?;
+            let mount = self.begin_step(&mut progress, index, &path, !step.version.is_final)?;
             if is_first_visit && !is_only_step {
                 if let Some(base) = base {
                     self.repair_version(replay, base, base.get_length().min(step.get_length()))?;
@@ -128,7 +135,7 @@ impl<'a> ChangeWriter<'a> {
             if is_first_visit && base.is_some() {
                 self.repair_version(replay, step, u64::MAX)?;
             }
-            self.finish_step(epoch, index)?;
+            self.finish_step(&progress, mount, index)?;
         }
         self.prepared_paths.extend(prepared_paths);
         Ok(())

@@ -54,7 +54,8 @@ fn stdout_of_dead_workers_is_published_only_if_its_epoch_is_saved() {
             if let Some(path) =
                 get_prepared_stdout_path(&directory, worker_index, Epoch(1), &record)
             {
-                prepare_stdout(&directory, &path, &record.ranks, &record.batches).unwrap();
+                prepare_stdout(&directory, &path, Generation(0), &record.ranks, &record.batches)
+                    .unwrap();
             }
         }
         commit_plans(&directory, saved_epoch).unwrap();
@@ -65,6 +66,29 @@ fn stdout_of_dead_workers_is_published_only_if_its_epoch_is_saved() {
         assert_eq!(printed, expected.as_bytes());
         let log = fs::read_to_string(get_log_path(&directory, Rank(1))).unwrap_or_default();
         assert_eq!(log, expected);
+    }
+}
+
+#[test]
+fn next_command_logs_the_stdout_of_an_epoch_without_file_changes() {
+    for (plan_count, is_rolled_back, expected) in
+        [(0, false, "line\n"), (0, true, ""), (1, false, "")]
+    {
+        let (_root, directory) = claim_directory();
+        directory.create_staging_directory(&directory.staging.join("generation-0")).unwrap();
+        let mut record = create_record(Rank(0), "line\n");
+        // With a `plan_count` of 1, another worker's plan is missing.
+        Arc::get_mut(&mut record.batches[0]).unwrap().plan_count = plan_count;
+        let path = get_prepared_stdout_path(&directory, 0, Epoch(1), &record).unwrap();
+        prepare_stdout(&directory, &path, Generation(0), &record.ranks, &record.batches).unwrap();
+        if is_rolled_back {
+            discard_unsaved_epochs(&directory, Generation(1), Epoch(0)).unwrap();
+        }
+        complete_last_publication(&directory.root).unwrap();
+        let log = fs::read_to_string(get_log_path(&directory, Rank(0))).unwrap_or_default();
+        assert_eq!(log, expected);
+        let may_roll_back = discard_unsaved_epochs(&directory, Generation(1), Epoch(0)).is_ok();
+        assert_eq!(may_roll_back, expected.is_empty());
     }
 }
 

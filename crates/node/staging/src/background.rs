@@ -204,7 +204,7 @@ impl Background {
             });
             // The record has the text too, so a failing file system does not cost the epoch.
             if let Some(path) = stdout_path
-                && let Err(error) = prepare_stdout(&directory, &path, &ranks, &batches)
+                && let Err(error) = prepare_stdout(&directory, &path, generation, &ranks, &batches)
             {
                 tracing::debug!("{error}");
             }

@@ -3,7 +3,8 @@
 //!
 //! `plans/stdout-EPOCH-WORKER` has the stdout that the worker had not forwarded at a seal. EPOCH is the last
 //! one with plans in that record, whose publication proves that the stdout is saved. Without plans it is the
-//! sealed epoch, and the proof is the marker `plans/saved-EPOCH`.
+//! sealed epoch, and the proof is the marker `plans/saved-EPOCH`. Such a file ends with its generation, so that
+//! `unconfirmed` can create that marker.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
@@ -11,12 +12,12 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use respare_types::Epoch;
+use respare_types::{Epoch, Generation};
 
 use super::{FORMAT_PREFIX, PLANS_DIRECTORY, parse_plan_name, write_synced_file};
 use crate::attributes::open_for_reading;
 use crate::directory::{
-    OWNER_PERMISSIONS, OutputDirectory, is_absent, is_present, list_directory,
+    OWNER_PERMISSIONS, OutputDirectory, find_metadata, is_absent, is_present, list_directory,
     remove_file_if_present, remove_tree_if_present, report_damage,
 };
 use crate::error::{IoContext, IoTolerance, Result};
@@ -59,10 +60,13 @@ fn get_unprinted_path(directory: &OutputDirectory) -> PathBuf {
 pub fn prepare_stdout(
     directory: &OutputDirectory,
     path: &Path,
+    generation: Generation,
     ranks: &[RankState],
     batches: &[Arc<Batch>],
 ) -> Result<()> {
-    let bytes = encode(&(ranks, Vec::from_iter(batches.iter().map(|batch| &batch.chunks))));
+    let generation = batches.iter().all(|batch| batch.plan_count == 0).then_some(generation);
+    let chunk_lists = Vec::from_iter(batches.iter().map(|batch| &batch.chunks));
+    let bytes = encode(&(ranks, chunk_lists, generation));
     retry_transient(|| write_synced_file(directory, path, &bytes))
 }
 
@@ -79,6 +83,22 @@ pub fn commit_stdout(directory: &OutputDirectory, epoch: Epoch, paths: &[PathBuf
         File::create(&marker).tolerate(ErrorKind::NotFound).context("create", &marker)?;
     }
     Ok(())
+}
+
+/// Returns the epoch and the generation of `path` if it has stdout that needs no plan, and that a log lacks.
+pub(super) fn find_unlogged_stdout(
+    directory: &OutputDirectory,
+    path: &Path,
+) -> Result<Option<(Epoch, Generation)>> {
+    let Some((epoch, _)) = parse_name(path) else { return Ok(None) };
+    let Some((record, Some(generation))) = read_record(path)? else { return Ok(None) };
+    for state in record.ranks.iter().filter(|state| state.stdout_length > 0) {
+        let log = find_metadata(&get_log_path(directory, state.rank))?;
+        if log.map_or(0, |log| log.len()) < state.log_start + state.stdout_length {
+            return Ok(Some((epoch, generation)));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns whether the files with `epoch` in their names have saved stdout, whose files are published.
@@ -110,7 +130,7 @@ pub fn take_unprinted_stdout(
 ) -> Result<()> {
     let parent = get_unprinted_path(directory);
     for path in list_directory(&parent)? {
-        let Some(((epoch, worker_index), record)) = parse_name(&path).zip(read_record(&path)?)
+        let Some(((epoch, worker_index), (record, _))) = parse_name(&path).zip(read_record(&path)?)
         else {
             continue;
         };
@@ -129,7 +149,7 @@ pub fn take_unprinted_stdout(
 
 /// Writes the stdout in `path` to the logs that the user has not changed, and leaves it to the launcher.
 fn publish_prepared_stdout(directory: &OutputDirectory, path: &Path) -> Result<()> {
-    let Some(mut record) = read_record(path)? else { return Ok(()) };
+    let Some((mut record, _)) = read_record(path)? else { return Ok(()) };
     let mut shared_logs = OutputRecord::default();
     for state in std::mem::take(&mut record.ranks) {
         let log_path = get_log_path(directory, state.rank);
@@ -199,17 +219,21 @@ fn parse_name(path: &Path) -> Option<(Epoch, u32)> {
     parse_plan_name(path.file_name()?.to_str()?.strip_prefix(NAME_PREFIX)?)
 }
 
-/// Returns `None` if the worker has removed `path`.
-fn read_record(path: &Path) -> Result<Option<OutputRecord>> {
+/// Returns `None` if the worker has removed `path`. Earlier releases omit the generation.
+fn read_record(path: &Path) -> Result<Option<(OutputRecord, Option<Generation>)>> {
     let mut bytes = Vec::new();
     let result = open_for_reading(path).and_then(|mut file| file.read_to_end(&mut bytes));
     if result.tolerate(ErrorKind::NotFound).context("read", path)?.is_none() {
         return Ok(None);
     }
-    let (ranks, chunk_lists): (_, Vec<Vec<StdoutChunk>>) =
-        postcard::from_bytes(bytes.strip_prefix(FORMAT_PREFIX).unwrap_or_default())
-            .map_err(|error| report_damage(path, format!("expected stdout: {error}")))?;
+    let report = |error| report_damage(path, format!("expected stdout: {error}"));
+    let ((ranks, chunk_lists), rest): ((_, Vec<Vec<StdoutChunk>>), _) =
+        postcard::take_from_bytes(bytes.strip_prefix(FORMAT_PREFIX).unwrap_or_default())
+            .map_err(report)?;
+    let generation =
+        if rest.is_empty() { None } else { postcard::from_bytes(rest).map_err(report)? };
     let batches =
         chunk_lists.into_iter().map(|chunks| Arc::new(Batch { chunks, ..Batch::default() }));
-    Ok(Some(OutputRecord { ranks, batches: batches.collect(), ..OutputRecord::default() }))
+    let record = OutputRecord { ranks, batches: batches.collect(), ..OutputRecord::default() };
+    Ok(Some((record, generation)))
 }

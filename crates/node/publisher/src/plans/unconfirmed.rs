@@ -10,6 +10,7 @@ use std::path::PathBuf;
 
 use respare_types::{Epoch, Generation};
 
+use super::stdout::find_unlogged_stdout;
 use super::{PLANS_DIRECTORY, PREPARED_PREFIX, PlanFile, commit_plans, parse_plan_name};
 use crate::directory::{OutputDirectory, list_directory, list_generations, read_number_marker};
 use crate::error::{OutputError, Result};
@@ -55,34 +56,37 @@ pub fn discard_unsaved_epochs(
     Ok(())
 }
 
-/// Lists the unpublished epochs whose plans are all prepared, and that no rollback has discarded.
+/// Returns `None` if the job is alive, and has committed or removed the file that `result` is from.
+fn tolerate_commit<T>(result: Result<T>) -> Result<Option<T>> {
+    match result.as_ref().err().and_then(OutputError::get_io_kind) {
+        Some(ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => Ok(None),
+        _ => result.map(Some),
+    }
+}
+
+/// Lists the unpublished epochs that no rollback has discarded, and whose plans are all prepared. An epoch
+/// without plans counts if any worker has stored its stdout.
 pub(crate) fn list_unconfirmed_epochs(
     directory: &OutputDirectory,
 ) -> Result<Vec<(Epoch, Generation)>> {
-    let mut plans = BTreeMap::<_, Vec<_>>::new();
+    let (mut plans, mut complete_epochs) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
     for path in list_directory(&directory.staging.join(PLANS_DIRECTORY))? {
         let name = path.file_name().and_then(|name| name.to_str()?.strip_prefix(PREPARED_PREFIX));
         if let Some((epoch, _)) = name.and_then(parse_plan_name) {
             plans.entry(epoch).or_default().push(PlanFile { path, is_verified: false });
+        } else {
+            complete_epochs
+                .extend(tolerate_commit(find_unlogged_stdout(directory, &path))?.flatten());
         }
     }
-    let mut epochs = Vec::new();
     for (epoch, files) in plans {
-        let plan = match files[0].read() {
-            // The job is alive, and has committed it.
-            Err(error)
-                if matches!(
-                    error.get_io_kind(),
-                    Some(ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
-                ) =>
-            {
-                continue;
-            }
-            result => result?,
-        };
-        if let Some(generation) = plan.generation
-            && files.len() == plan.plan_count as usize
-            && PublishingLock::peek_progress(directory)? < epoch
+        let plan = tolerate_commit(files[0].read())?;
+        let plan = plan.filter(|plan| files.len() == plan.plan_count as usize);
+        complete_epochs.extend(plan.and_then(|plan| Some((epoch, plan.generation?))));
+    }
+    let mut epochs = Vec::new();
+    for (epoch, generation) in complete_epochs {
+        if PublishingLock::peek_progress(directory)? < epoch
             && read_last_epoch(directory, generation)?.is_none_or(|last_epoch| epoch <= last_epoch)
         {
             epochs.push((epoch, generation));

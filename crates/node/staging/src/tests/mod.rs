@@ -5,3 +5,4 @@ mod other_writers;
 mod publishing;
 mod rounds;
 mod scenario;
+mod unfinished_steps;

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, OpenOptions};
+use std::io::Write;
 use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use proptest::prelude::*;
 use respare_output_client::OutputMode;
@@ -269,6 +271,24 @@ impl Scenario {
         let Ok(Reply::Path(path)) = reply else { panic!("expected a path, found {reply:?}") };
         fs::File::create_new(OsString::from_vec(path)).unwrap();
         self.model.insert(name.into(), Vec::new());
+    }
+
+    /// Appends `bytes` to the file `name`, which can be an absolute path, and which the model omits.
+    pub fn append_bytes(&mut self, name: &str, bytes: &[u8]) {
+        self.workspace.histories.current_stamp = None;
+        let base = self.root.path().as_os_str().as_bytes().into();
+        let path = ProgramPath { base_descriptor: None, base, path: name.into() };
+        let flags = (libc::O_WRONLY | libc::O_CREAT | libc::O_APPEND) as u32;
+        let reply = serve_call(&mut self.workspace, &PathCall::Open { path, flags });
+        let Ok(Reply::Path(path)) = reply else { panic!("expected a path, found {reply:?}") };
+        let path = PathBuf::from(OsString::from_vec(path));
+        let mut file = OpenOptions::new().append(true).create(true).open(&path).unwrap();
+        // Each version gets its own time, although the file system's clock advances in ticks.
+        self.call += 1;
+        let modified = UNIX_EPOCH + Duration::from_secs(self.call);
+        file.write_all(bytes).and_then(|()| file.set_modified(modified)).unwrap();
+        self.workspace.histories.current_stamp = None;
+        self.workspace.record_close(&path).unwrap();
     }
 
     /// Creates the directory `name`, which the model omits.
