@@ -30,7 +30,8 @@ use crate::directory::{
     remove_file_if_present, rename_path, report_damage,
 };
 use crate::error::{IoContext, IoTolerance, Result};
-use crate::link_search::{find_published_links, search_links};
+use crate::fenced_publisher::end_fenced_publisher;
+use crate::link_search::{count_staged_links, find_published_links};
 use crate::name::OutputName;
 use crate::nfs;
 use crate::other_writers::{has_holder, has_writer, keep_displaced_file};
@@ -186,6 +187,12 @@ pub(crate) fn check_displaced_files(
     let files = list_displaced_files(directory)?;
     for file in &files {
         let DisplacedFile { entry, link, length, published } = file;
+        if is_final
+            && lock_liveness_file(entry, false).is_none()
+            && let Some(metadata) = file.find_displaced_metadata()?
+        {
+            end_fenced_publisher(entry, &metadata, file.has_user_link(directory, &metadata)?);
+        }
         // Only a length that is read after the fenced publisher has ended includes all of its bytes.
         let has_publisher_ended = lock_liveness_file(entry, false).is_some();
         reach_fault_point()?;
@@ -273,9 +280,7 @@ impl DisplacedFile {
         if file.nlink() == 1 {
             return Ok(false);
         }
-        let roots =
-            directory.list_remote_stagings()?.into_iter().chain([directory.staging.clone()]);
-        let own_count = search_links(roots, file, Duration::MAX).len() as u64;
+        let own_count = count_staged_links(directory, file, Duration::MAX)?;
         // The job can remove one of its links during the search.
         Ok(find_metadata(&self.link)?.is_some_and(|file| file.nlink() > own_count))
     }
@@ -330,7 +335,7 @@ impl DisplacedFile {
         self.write_content(lock, copy, own_length, has_publisher_ended)?;
         if !can_reattach {
             tracing::warn!(
-                "a node failed while it was updating {}; its hard links outside the launch directory \
+                "a node failed while it was updating {}; the hard links that were not found then \
                  have the same content, but are now a separate file",
                 published.display()
             );

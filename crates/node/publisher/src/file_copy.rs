@@ -1,7 +1,7 @@
 //! Copies files, with their holes and attributes.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -17,33 +17,9 @@ use crate::nfs;
 
 /// The unit of `st_blocks`.
 const SECTOR_BYTES: u64 = 512;
-/// The smallest hole on common file systems.
-const HOLE_BYTES: usize = 4096;
 
 pub fn is_sparse(metadata: &Metadata) -> bool {
     metadata.blocks() * SECTOR_BYTES < metadata.len()
-}
-
-/// Fills an empty file, and leaves a hole for each `HOLE_BYTES` of zeros. Its length is right only
-/// after a flush.
-pub struct SparseWriter<'a>(pub &'a File);
-
-impl Write for SparseWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let is_zero = |chunk: &[u8]| chunk == &[0; HOLE_BYTES][..chunk.len()];
-        let is_hole = bytes.chunks(HOLE_BYTES).next().is_some_and(is_zero);
-        let chunks = bytes.chunks(HOLE_BYTES).take_while(|chunk| is_zero(chunk) == is_hole);
-        let length: usize = chunks.map(<[u8]>::len).sum();
-        match is_hole {
-            true => self.0.seek_relative(length as i64).map(|()| length),
-            false => self.0.write(&bytes[..length]),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        let length = self.0.stream_position()?;
-        self.0.set_len(length)
-    }
 }
 
 /// Gives the empty file `writer` the content of `reader`, without filling its holes.

@@ -5,10 +5,10 @@
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `liveness`, `voter_addresses`, `completion`, `file_system`, `group_access`, `last_message` |
 //! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `progress`, `rename_records`, `directory_attributes`, `identity`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
-//! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `late_publication` |
+//! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
-//! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `spool`, `blocking_writer` |
-//! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `file_layout`, `nfs`, `change_time`, `shared_log` |
+//! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `log_replacement`, `spool`, `blocking_writer` |
+//! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `holes`, `file_layout`, `nfs`, `change_time`, `shared_log` |
 
 pub mod appends;
 pub mod attributes;
@@ -26,11 +26,13 @@ pub mod error;
 pub mod extended_attributes;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
+mod fenced_publisher;
 pub mod file_copy;
 pub mod file_layout;
 pub mod file_system;
 mod group_access;
 mod hidden_inputs;
+pub mod holes;
 pub mod identity;
 mod input_directories;
 pub mod input_fingerprint;
@@ -41,6 +43,7 @@ mod late_publication;
 pub mod launch_record;
 pub mod link_search;
 pub mod liveness;
+pub mod log_replacement;
 mod long_markers;
 pub mod merger;
 pub mod name;

@@ -13,24 +13,31 @@ use crate::directory::{
 };
 use crate::error::{IoContext, Result};
 use crate::name::OutputName;
+use crate::progress::find_step_mount;
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
+use crate::remote::find_mount;
 
 /// The directory of the markers with the paths of private links; see `linked_writes` of `respare-staging`.
 pub const LINKS_DIRECTORY: &str = "links";
-/// A recovery waits for the search, which visits the whole launch directory if a link is outside it.
+/// A recovery waits for the search, which visits the whole mount if it misses a link.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the links to `file` that a breadth-first search of `roots` finds within `timeout`. It enters
-/// no hidden directory of respare below a root.
-pub(crate) fn search_links(
+/// no hidden directory of respare below a root. `find_next_root` gets the links so far, and can add a root.
+fn search_links(
     roots: impl IntoIterator<Item = PathBuf>,
     file: &Metadata,
     timeout: Duration,
+    mut find_next_root: impl FnMut(&BTreeSet<PathBuf>) -> Option<PathBuf>,
 ) -> BTreeSet<PathBuf> {
     let (mut queue, mut links) = (VecDeque::from_iter(roots), BTreeSet::new());
     let (mut visited_inodes, start_time) = (BTreeSet::new(), Instant::now());
-    while let Some(path) = queue.pop_front().filter(|_| start_time.elapsed() < timeout) {
+    while let Some(path) = queue
+        .pop_front()
+        .or_else(|| find_next_root(&links))
+        .filter(|_| start_time.elapsed() < timeout)
+    {
         // The user may lack the permission for a part of the tree.
         let Ok(metadata) = path.symlink_metadata() else { continue };
         if is_same_file(&metadata, file) {
@@ -48,8 +55,18 @@ pub(crate) fn search_links(
     links
 }
 
-/// Returns the names of `file`, which was published at `path`: its private links, and those below the
-/// parent of `path` or the launch directory.
+/// Counts the links to `file` in the job's staging directories, as far as it finds them within `timeout`.
+pub(crate) fn count_staged_links(
+    directory: &OutputDirectory,
+    file: &Metadata,
+    timeout: Duration,
+) -> Result<u64> {
+    let roots = directory.list_remote_stagings()?.into_iter().chain([directory.staging.clone()]);
+    Ok(search_links(roots, file, timeout, |_| None).len() as u64)
+}
+
+/// Returns the names of `file`, which was published at `path`: its private links, those below the parent of
+/// `path` or the launch directory, and then those below each ancestor on its mount, until it has all.
 pub(crate) fn find_published_links(
     directory: &OutputDirectory,
     path: &Path,
@@ -63,7 +80,22 @@ pub(crate) fn find_published_links(
     let mut ancestors = path.ancestors().skip(1);
     let parent = ancestors.find(|path| !path.to_string_lossy().contains(HIDDEN_DIRECTORY));
     roots.extend(parent.map(Path::to_owned).into_iter().chain([directory.root.clone()]));
-    Ok(search_links(roots, file, SEARCH_TIMEOUT))
+    let parent = parent.and_then(|parent| parent.canonicalize().ok()).unwrap_or_default();
+    let mount = find_step_mount(path)?;
+    let is_on_mount = |path: &Path| find_mount(path).is_ok_and(|other| other == mount);
+    let mut ancestors = parent.ancestors().skip(1).take_while(|path| is_on_mount(path));
+    let user_link_count =
+        file.nlink().saturating_sub(count_staged_links(directory, file, SEARCH_TIMEOUT)?);
+    let find_next_root = |links: &BTreeSet<PathBuf>| {
+        let user_links = links.iter().filter(|link| directory.split_staging_path(link).is_none());
+        let user_links =
+            BTreeSet::from_iter(user_links.filter_map(|link| link.canonicalize().ok()));
+        ancestors.next().filter(|_| (user_links.len() as u64) < user_link_count).map(Path::to_owned)
+    };
+    let mut links = search_links(roots, file, SEARCH_TIMEOUT, find_next_root);
+    // No link can be made across mounts.
+    links.retain(|link| is_on_mount(link));
+    Ok(links)
 }
 
 impl PublishingLock {

@@ -24,7 +24,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use respare_types::Epoch;
-use rustix::fs::{AtFlags, CWD, FlockOperation, flock, utimensat};
+use rustix::fs::{Access, AtFlags, CWD, FlockOperation, access, flock, utimensat};
 
 use crate::attributes::{copy_file, create_timestamps};
 use crate::directory::{
@@ -320,10 +320,13 @@ impl PublishingLock {
         })
     }
 
-    /// Removes the directory `path`, unless the lock is lost. Returns `false` if it has entries. A rename
-    /// would take along one that another process has just created.
+    /// Removes the directory `path`, unless the lock is lost. Returns `false` if it has entries.
     pub fn remove_empty_directory(&self, path: &Path) -> Result<bool> {
-        nfs::refresh_entry(path).context("inspect", path)?;
+        let entry = find_metadata(path)?;
+        // Moving a directory needs the permission to write it.
+        if entry.is_some() && nfs::is_on_nfs(path) && access(path, Access::WRITE_OK).is_ok() {
+            return self.remove_directory_aside(path);
+        }
         self.use_fenced_path(path, |fenced_path| {
             let result = nfs::use_current_entry(fenced_path, || {
                 nfs::expire_permissions(&self.work).and_then(|()| fs::remove_dir(fenced_path))

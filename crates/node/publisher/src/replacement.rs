@@ -3,7 +3,7 @@
 //! If its host holds the target of a rename open, an NFS client first gives that file a hidden name. That
 //! request names no work directory, so the server executes it for a fenced publisher too. The publisher
 //! therefore moves such a file aside itself, into its work directory. If it stops there, the next holder
-//! of the lock moves the file back.
+//! of the lock moves the file back. The request that removes a directory names no work directory either.
 //!
 //! ```text
 //! WORK/temporary-X          the new entry
@@ -11,11 +11,15 @@
 //! moved/temporary-X.old     a link to its published path
 //! ```
 
+use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use crate::directory::{find_metadata, read_marker, remove_file_if_present, rename_path};
-use crate::error::{IoContext, IoTolerance, Result};
+use crate::directory::{
+    find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
+    rename_path,
+};
+use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::nfs;
 use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
@@ -23,6 +27,11 @@ use crate::rename_records::remove_rename_record;
 
 const MOVED_DIRECTORY: &str = "moved";
 const MOVED_EXTENSION: &str = "old";
+
+fn move_entry_back(entry: &Path, path: &Path) -> Result<()> {
+    let result = nfs::rename_entry(entry, path).tolerate(ErrorKind::NotFound);
+    result.map(drop).context("move a file back to", path)
+}
 
 impl PublishingLock {
     /// Renames `temporary`, in a work directory, over the published `path`, unless the lock is lost.
@@ -34,6 +43,25 @@ impl PublishingLock {
             && self.open_paths.lock().expect("no publisher panics").contains_path(path)
             && nfs::is_on_nfs(temporary);
         if is_open { self.move_aside(path, temporary, |_| rename()) } else { rename() }
+    }
+
+    /// Like [`Self::remove_empty_directory`]. If another process has just created an entry, `path` is absent
+    /// for a moment.
+    pub(crate) fn remove_directory_aside(&self, path: &Path) -> Result<bool> {
+        let result = self.use_temporary_path(path, None, |temporary| {
+            let remove = |moved: &Path| {
+                let result = nfs::use_current_entry(moved, || fs::remove_dir(moved));
+                result.tolerate(ErrorKind::NotFound).map(drop).context("remove", path)
+            };
+            // An entry that stayed in the work directory would be removed with that.
+            self.move_aside(path, temporary, remove).or_else(|error| {
+                self.restore_moved_file(&temporary.with_extension(MOVED_EXTENSION)).and(Err(error))
+            })
+        });
+        match result.as_ref().err().and_then(OutputError::get_io_kind) {
+            Some(ErrorKind::DirectoryNotEmpty) if self.is_held() => Ok(false),
+            _ => result.map(|()| true),
+        }
     }
 
     /// Moves the published file `path` beside `temporary`, calls `operation` with its new path, and removes it.
@@ -72,8 +100,23 @@ impl PublishingLock {
         let Some(origin) = read_marker(&self.get_moved_marker_path(entry))? else { return Ok(()) };
         let path = self.directory.root.join(origin);
         if find_metadata(&path)?.is_none() {
-            let result = nfs::rename_entry(entry, &path).tolerate(ErrorKind::NotFound);
-            result.context("move a file back to", &path)?;
+            return move_entry_back(entry, &path);
+        }
+        // Another process has made the directory again.
+        if find_metadata(entry)?.is_some_and(|entry| entry.is_dir()) {
+            for child in list_directory(entry)? {
+                let mut target = path.join(child.file_name().unwrap_or_default());
+                if find_metadata(&target)?.is_some() {
+                    let kept = path.join(generate_unique_name("displaced"));
+                    tracing::warn!(
+                        "another process has created {} twice while the job was removing its directory; the first is {}",
+                        target.display(),
+                        kept.display()
+                    );
+                    target = kept;
+                }
+                move_entry_back(&child, &target)?;
+            }
         }
         Ok(())
     }
@@ -85,12 +128,9 @@ impl PublishingLock {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use respare_types::JobId;
 
     use super::*;
-    use crate::OutputError;
     use crate::directory::OutputDirectory;
 
     fn fence_holder(directory: &OutputDirectory) {
@@ -128,6 +168,41 @@ mod tests {
     #[test]
     fn successor_keeps_a_complete_replacement() {
         check_content("new", |directory, rename| rename().map(|()| fence_holder(directory)));
+    }
+
+    #[test]
+    fn directory_is_removed_only_if_it_is_empty_and_the_lock_is_held() {
+        for (has_entry, is_fenced) in [(false, false), (true, false), (false, true)] {
+            let root = tempfile::tempdir().unwrap();
+            crate::claim_output_directory(root.path(), JobId(1), false).unwrap();
+            let (directory, path) =
+                (OutputDirectory::new(root.path(), JobId(1)), root.path().join("restart"));
+            let kept = if has_entry { path.join("entry") } else { path.clone() };
+            fs::create_dir_all(&kept).unwrap();
+            let lock = PublishingLock::acquire(&directory).unwrap();
+            if is_fenced {
+                fence_holder(&directory);
+            }
+            assert_eq!(lock.remove_directory_aside(&path).ok(), (!is_fenced).then_some(!has_entry));
+            assert_eq!(kept.exists(), has_entry || is_fenced);
+        }
+    }
+
+    #[test]
+    fn entries_of_a_moved_directory_join_its_successor() {
+        let root = tempfile::tempdir().unwrap();
+        crate::claim_output_directory(root.path(), JobId(1), false).unwrap();
+        let (directory, path) =
+            (OutputDirectory::new(root.path(), JobId(1)), root.path().join("restart"));
+        ["first", "second"].iter().for_each(|name| fs::create_dir_all(path.join(name)).unwrap());
+        let lock = PublishingLock::acquire(&directory).unwrap();
+        let result = lock.move_aside(&path, &lock.generate_temporary_path(&path).unwrap(), |_| {
+            fs::create_dir_all(path.join("second")).unwrap();
+            fence_holder(&directory);
+            Err(OutputError::Other("the lock is lost".into()))
+        });
+        assert!(result.is_err() && path.join("first").exists());
+        assert_eq!(list_directory(&path).unwrap().len(), 3);
     }
 
     #[test]

@@ -51,7 +51,9 @@ impl<'a> ChangeWriter<'a> {
             let path = self.directory.get_published_path(&change.name);
             let mount = self.begin_step(&mut progress, index, &path, false)?;
             match step {
-                order::Step::Apply(_) => self.apply_change(change)?,
+                order::Step::Apply(_) => {
+                    self.apply_change(change).and_then(|()| self.publish_holes(change))?
+                }
                 order::Step::RemoveOldFile(_) => self.remove_old_file(change)?,
             }
             self.finish_step(&progress, mount, index)?;
@@ -134,6 +136,9 @@ impl<'a> ChangeWriter<'a> {
             }
             if is_first_visit && base.is_some() {
                 self.repair_version(replay, step, u64::MAX)?;
+            }
+            if step.version.is_final {
+                self.publish_holes(step.change)?;
             }
             self.finish_step(&progress, mount, index)?;
         }

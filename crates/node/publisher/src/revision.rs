@@ -90,7 +90,7 @@ impl Revision {
             || self.is_own && is_foreign(metadata) && metadata.len() == self.length
     }
 
-    fn matches_exactly(&self, metadata: &Metadata) -> bool {
+    pub(crate) fn matches_exactly(&self, metadata: &Metadata) -> bool {
         let actual = Self::from_metadata(metadata);
         actual.length == self.length && is_same_time(actual.modified, self.modified)
     }

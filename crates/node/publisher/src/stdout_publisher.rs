@@ -20,6 +20,7 @@ use crate::directory::{
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::last_stdout::EpochStage;
+use crate::log_replacement::{LOGS_DIRECTORY, replace_log};
 use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
 use crate::nfs;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
@@ -66,7 +67,7 @@ pub fn get_log_path(directory: &OutputDirectory, rank: Rank) -> PathBuf {
 
 /// Returns the path of the link to the copy that [`detach_logs`] makes.
 pub(crate) fn get_own_log_path(directory: &OutputDirectory, rank: Rank) -> PathBuf {
-    directory.staging.join("logs").join(get_log_name(rank))
+    directory.staging.join(LOGS_DIRECTORY).join(get_log_name(rank))
 }
 
 /// Writes the stdout in `batches` to the logs. At the job's end, a silent rank gets an empty log.
@@ -110,10 +111,13 @@ fn detach_log(directory: &OutputDirectory, state: &RankState) -> Result<()> {
         create().context("copy", &path)?;
         remove_file_if_present(&temporary)?;
     }
+    if nfs::is_on_nfs(&own_log) {
+        return replace_log(directory, &own_log, &path);
+    }
     nfs::use_current_entry(&own_log, || fs::hard_link(&own_log, &temporary))
         .context("link", &own_log)?;
     // A rename between two links to one file does nothing.
-    nfs::rename_from_live_directory(&temporary, &path).context("move a file to", &path)?;
+    fs::rename(&temporary, &path).context("move a file to", &path)?;
     remove_file_if_present(&temporary)
 }
 

@@ -14,6 +14,7 @@ use respare_publisher::directory::{
     find_metadata, read_marker, remove_file_if_present, rename_path,
 };
 use respare_publisher::error::{OutputError, Result, refuse};
+use respare_publisher::file_system::is_shareable;
 use respare_publisher::other_writers::has_writer;
 
 use crate::hard_links::LINKED_NAME;
@@ -33,7 +34,7 @@ fn is_open_for_writing(path: &Path, process_ids: &[u32]) -> Result<bool> {
 
 impl Workspace {
     fn get_held_marker_path(&self, inode: u64) -> PathBuf {
-        self.get_orphan_path(inode).with_extension("held")
+        self.get_holder_path(inode).with_extension("held")
     }
 
     pub fn is_orphan_held(&self, inode: u64) -> Result<bool> {
@@ -45,16 +46,17 @@ impl Workspace {
         self.create_marker(&self.get_held_marker_path(inode), "held")
     }
 
-    /// Returns whether a process can write the working copy `copy`, and a rename can make that an orphan.
+    /// Returns whether a process may be able to write the working copy `copy`. A network file system reveals
+    /// none, so the next round decides: it sees all local ranks, and refuses a holder on another node.
     pub fn can_hold_orphan(&self, copy: &Entry) -> Result<bool> {
-        Ok(find_metadata(&self.root)?.is_some_and(|root| root.dev() == copy.metadata.dev())
-            && is_open_for_writing(&copy.path, &[self.journal_writer.process_id])?)
+        Ok(is_shareable(&copy.path)?
+            || is_open_for_writing(&copy.path, &[self.journal_writer.process_id])?)
     }
 
     /// Makes `copy` the orphan of the file `inode`. The current call then removes `duplicate` instead.
     pub fn hold_orphan(&mut self, inode: u64, copy: &Entry, duplicate: &Path) -> Result<()> {
         self.record_held_orphan(inode)?;
-        rename_path(&copy.path, &self.get_orphan_path(inode))?;
+        rename_path(&copy.path, &self.find_orphan_path(inode)?)?;
         rename_path(duplicate, &copy.path)
     }
 
@@ -62,7 +64,7 @@ impl Workspace {
     /// `process_ids` are those of the local ranks.
     pub fn mark_held_orphans(&mut self, process_ids: &[u32]) -> Result<()> {
         for inode in std::mem::take(&mut self.held_orphans) {
-            let path = self.get_orphan_path(inode);
+            let path = self.find_orphan_path(inode)?;
             if find_metadata(&path)?.is_some()
                 && let Some(holder) = self.read_last_holder(inode)?
             {
@@ -102,12 +104,13 @@ impl Workspace {
             return Err(refuse(libc::ESTALE));
         };
         let inode = file.metadata.ino();
-        let mut path = self.get_orphan_path(inode);
+        let mut path = self.find_orphan_path(inode)?;
         self.record_held_orphan(inode)?;
-        self.run_with_lock(&path.with_extension("lock"), || {
+        self.run_with_lock(&self.get_holder_path(inode).with_extension("lock"), || {
             if let Some(holder) = self.find_holder(&file)? {
                 path = self.get_staged_path(&holder);
             } else if find_metadata(&path)?.is_none() {
+                self.directory.create_staging_parents(&path)?;
                 self.replace_origin(&name, &file, &file.metadata)?;
                 self.swap_marker(&self.get_holder_path(inode), name.as_path())?;
                 rename_path(&self.create_temporary_copy(&path, &file, true)?, &path)?;

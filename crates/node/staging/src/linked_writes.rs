@@ -13,7 +13,7 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use respare_output_client::open_files::ORPHAN_SUFFIX;
 use respare_publisher::attributes::overwrite_file;
@@ -27,6 +27,7 @@ use respare_publisher::link_search::LINKS_DIRECTORY;
 use respare_publisher::name::OutputName;
 use respare_publisher::order::{History, NameEvent, Stamp};
 use respare_publisher::record::{Change, ChangeKind, Content};
+use respare_publisher::remote::find_mount;
 use respare_publisher::revision::Revision;
 use respare_types::Epoch;
 
@@ -54,8 +55,12 @@ impl Workspace {
         self.get_pending_directory().join(inode.to_string())
     }
 
-    pub fn get_orphan_path(&self, inode: u64) -> PathBuf {
-        self.root.join(LINKED_NAME).join(format!("{inode}{ORPHAN_SUFFIX}"))
+    /// Returns the path of the orphan of the file `inode`, on the file system of its private link.
+    pub fn find_orphan_path(&self, inode: u64) -> Result<PathBuf> {
+        let link = read_marker(&self.get_private_marker_path(inode))?;
+        let staging = link.as_deref().and_then(Path::parent).unwrap_or(&self.directory.staging);
+        let generation = staging.join(self.root.file_name().unwrap_or_default());
+        Ok(generation.join(LINKED_NAME).join(format!("{inode}{ORPHAN_SUFFIX}")))
     }
 
     fn get_private_marker_path(&self, inode: u64) -> PathBuf {
@@ -120,7 +125,7 @@ impl Workspace {
     /// Returns the unpublished content of `file` if the program has removed its holder.
     pub fn find_orphan_copy(&self, file: &Entry) -> Result<Option<Entry>> {
         let (inode, layer) = (file.metadata.ino(), Layer::Staged);
-        let path = self.get_orphan_path(inode);
+        let path = self.find_orphan_path(inode)?;
         let Some(metadata) = find_metadata(&path)? else { return Ok(None) };
         let is_current = (self.is_orphan_held(inode)? || self.has_unpublished_write(inode)?)
             && self.find_private_link(inode)?.is_some_and(|link| link.is_same_file(file));
@@ -196,9 +201,10 @@ impl Workspace {
             self.copy_origin(name, &private_name)?;
         }
         if !stays_staged {
-            let path = self.get_orphan_path(inode);
+            let path = self.find_orphan_path(inode)?;
+            self.directory.create_staging_parents(&path)?;
             let duplicate = self.create_temporary_copy(&path, copy, true)?;
-            match is_held {
+            match is_held && find_mount(&path)? == find_mount(&copy.path)? {
                 true => self.hold_orphan(inode, copy, &duplicate)?,
                 false => rename_path(&duplicate, &path)?,
             }
@@ -242,7 +248,7 @@ impl Workspace {
         self.record_change(name, Access::Write, NameEvent::Replace)?;
         self.add_event(name, EventKind::Create { is_open: false, is_absent: false })?;
         self.attach_hard_link(name, LinkedSource { inode, is_holder: true })?;
-        remove_file_if_present(&self.get_orphan_path(inode))
+        remove_file_if_present(&self.find_orphan_path(inode)?)
     }
 
     /// Removes the pending markers whose last holder is in `usages`. Returns inode numbers and tickets.
@@ -298,7 +304,7 @@ impl Workspace {
         };
         let path = match self.find_holder(&file)? {
             Some(holder) => self.get_staged_path(&holder),
-            None => self.get_orphan_path(inode),
+            None => self.find_orphan_path(inode)?,
         };
         let Some(metadata) = find_metadata(&path)? else { return Ok(None) };
         let copy = Entry { layer: Layer::Staged, path, metadata };
@@ -339,7 +345,7 @@ impl Workspace {
             return Ok(());
         }
         for (inode, _) in self.take_pending_writes(usages)? {
-            remove_file_if_present(&self.get_orphan_path(inode))?;
+            remove_file_if_present(&self.find_orphan_path(inode)?)?;
         }
         for (name, usage) in usages {
             self.remove_relinked_marker(name)?;

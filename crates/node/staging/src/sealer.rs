@@ -14,11 +14,14 @@ use std::time::{Duration, Instant};
 use respare_coding::compute_checksum;
 use respare_publisher::appends::report_growth;
 use respare_publisher::attributes::{Attributes, open_for_reading, open_handle, reopen_handle};
-use respare_publisher::directory::{generate_unique_name, read_marker, remove_file_if_present};
+use respare_publisher::directory::{
+    find_metadata, generate_unique_name, read_marker, remove_file_if_present,
+};
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::extended_attributes::{ExtendedAttributes, copy_extended_attributes};
-use respare_publisher::file_copy::{SparseWriter, is_sparse};
+use respare_publisher::file_copy::is_sparse;
 use respare_publisher::file_layout::create_file_like;
+use respare_publisher::holes::{list_zeroed_holes, write_around_holes};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::History;
@@ -483,28 +486,32 @@ fn copy_ranges(
     let byte_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
     let (file_name, path) = generate_sealed_name(workspace, source.path)?;
     let mut extents = Vec::with_capacity(ranges.len());
-    let mut copy_to = |writer: &mut dyn Write| {
+    let mut copy_to = |write: &mut dyn FnMut(u64, &[u8]) -> std::io::Result<()>| {
         source.read_ranges(&ranges, |offset, bytes| {
             let (length, checksum) = (bytes.len() as u64, compute_checksum(bytes));
             extents.push(Extent { offset, length, checksum });
-            writer.write_all(bytes).context("write", &path)
-        })?;
-        writer.flush().context("write", &path)
+            write(offset, bytes).context("write", &path)
+        })
     };
-    let is_inline =
-        byte_count <= MAX_INLINE_BYTES && *inline_bytes + byte_count <= MAX_INLINE_BYTES_PER_SEAL;
+    let is_inline = byte_count <= MAX_INLINE_BYTES
+        && *inline_bytes + byte_count <= MAX_INLINE_BYTES_PER_SEAL
+        && !source.has_holes(&ranges)?;
     let storage = if is_inline {
         *inline_bytes += byte_count;
-        let mut bytes = Vec::new();
-        copy_to(&mut bytes)?;
-        Storage::Inline(bytes)
+        let mut content = Vec::new();
+        copy_to(&mut |_, bytes| content.write_all(bytes))?;
+        Storage::Inline(content)
     } else {
         workspace.directory.create_staging_parents(&path)?;
-        let mut file = create_file_like(source.path, &path).context("create", &path)?;
-        let keeps_holes =
-            attributes.is_some() && source.file.metadata().is_ok_and(|it| is_sparse(&it));
-        let result =
-            if keeps_holes { copy_to(&mut SparseWriter(&file)) } else { copy_to(&mut file) };
+        let file = create_file_like(source.path, &path).context("create", &path)?;
+        let mut position = 0;
+        let result = copy_to(&mut |offset, bytes| {
+            write_around_holes(&file, position, bytes, &source.list_holes(offset, bytes)?)?;
+            position += bytes.len() as u64;
+            Ok(())
+        });
+        let set_length = || if source.is_sparse { file.set_len(byte_count) } else { Ok(()) };
+        let result = result.and_then(|()| set_length().context("write", &path));
         result.inspect_err(|_| drop(remove_file_if_present(&path)))?;
         nfs::flush_writes(&file).context("write", &path)?;
         attributes
@@ -676,8 +683,22 @@ fn find_changed_ranges(
         }
     }
     let ranges = Vec::from_iter(candidates.iter().map(|&index| get_range(source.length, index)));
-    let changed = candidates.into_iter().zip(source.compute_checksums(&ranges)?);
-    let changed = changed.filter(|&(index, sum)| previous.checksums[index as usize] != Some(sum));
+    // Zeros that fill a hole, or that become one, change no checksum.
+    let is_written = attributes.modified != previous.attributes.modified
+        && !ranges.is_empty()
+        && find_metadata(published)?
+            .is_some_and(|it| it.is_file() && (source.is_sparse || is_sparse(&it)));
+    let old_file = is_written.then(|| BlockReader::open(published).ok()).flatten();
+    let is_changed = source.map_ranges(&ranges, |offset, bytes| {
+        let has_other_holes = |old_file: &BlockReader| {
+            Ok(source.list_holes(offset, bytes)? != old_file.list_holes(offset, bytes)?)
+        };
+        match previous.checksums[(offset / BLOCK_BYTES) as usize] == Some(compute_checksum(bytes)) {
+            true => old_file.as_ref().map_or(Ok(false), has_other_holes),
+            false => Ok(true),
+        }
+    })?;
+    let changed = candidates.into_iter().zip(is_changed).filter(|&(_, is_changed)| is_changed);
     let indexes = changed.map(|(index, _)| index).chain(common_count..block_count);
     Ok(indexes.map(|index| get_range(source.length, index)).collect())
 }
@@ -686,12 +707,24 @@ struct BlockReader<'a> {
     path: &'a Path,
     file: File,
     length: u64,
+    is_sparse: bool,
 }
 
 impl<'a> BlockReader<'a> {
     fn open(path: &'a Path) -> Result<Self> {
         let file = open_for_reading(path).context("open", path)?;
-        Ok(Self { path, length: file.metadata().context("inspect", path)?.len(), file })
+        let metadata = file.metadata().context("inspect", path)?;
+        Ok(Self { path, length: metadata.len(), is_sparse: is_sparse(&metadata), file })
+    }
+
+    /// Lists the holes among `bytes`, which are those at `offset`, relative to that.
+    fn list_holes(&self, offset: u64, bytes: &[u8]) -> std::io::Result<Vec<Range<u64>>> {
+        if self.is_sparse { list_zeroed_holes(&self.file, offset, bytes) } else { Ok(Vec::new()) }
+    }
+
+    fn has_holes(&self, ranges: &[Range<u64>]) -> Result<bool> {
+        let has_hole = |offset, bytes: &[u8]| Ok(!self.list_holes(offset, bytes)?.is_empty());
+        Ok(self.is_sparse && self.map_ranges(ranges, has_hole)?.contains(&true))
     }
 
     fn read_ranges(
@@ -707,15 +740,24 @@ impl<'a> BlockReader<'a> {
         })
     }
 
-    fn compute_checksums(&self, ranges: &[Range<u64>]) -> Result<Vec<u64>> {
+    /// Returns the result of `convert` for the offset and the bytes of each of `ranges`.
+    fn map_ranges<T: Send>(
+        &self,
+        ranges: &[Range<u64>],
+        convert: impl Fn(u64, &[u8]) -> std::io::Result<T> + Sync,
+    ) -> Result<Vec<T>> {
         let slices = process_slices(ranges, BLOCKS_PER_THREAD, |ranges| {
-            let mut checksums = Vec::new();
-            self.read_ranges(ranges, |_, bytes| {
-                checksums.push(compute_checksum(bytes));
+            let mut values = Vec::new();
+            self.read_ranges(ranges, |offset, bytes| {
+                values.push(convert(offset, bytes).context("read", self.path)?);
                 Ok(())
             })?;
-            Ok(checksums)
+            Ok(values)
         });
-        Ok(slices?.concat())
+        Ok(slices?.into_iter().flatten().collect())
+    }
+
+    fn compute_checksums(&self, ranges: &[Range<u64>]) -> Result<Vec<u64>> {
+        self.map_ranges(ranges, |_, bytes| Ok(compute_checksum(bytes)))
     }
 }

@@ -22,6 +22,7 @@ use crate::directory::{
 };
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::last_stdout::EpochStage;
+use crate::log_replacement::complete_log_replacements;
 use crate::merger::{StdoutChunk, StdoutPosition, StdoutUpdate};
 use crate::nfs;
 use crate::publisher::{has_pending_plans, retry_transient};
@@ -111,6 +112,7 @@ fn is_stdout_due(directory: &OutputDirectory, epoch: Epoch) -> Result<bool> {
 /// Writes the stdout of the last saved epoch to the logs, unless its workers have. It only warns about a
 /// log that it cannot write, which must not block later jobs.
 pub fn complete_logs(directory: &OutputDirectory) -> Result<()> {
+    retry_transient(|| complete_log_replacements(directory))?;
     for path in list_directory(&directory.staging.join(PLANS_DIRECTORY))? {
         if let Some((epoch, _)) = parse_name(&path)
             && is_stdout_due(directory, epoch)?

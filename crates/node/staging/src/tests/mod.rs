@@ -1,5 +1,6 @@
 //! Tests of the internals. The tests in `tests/` run whole jobs.
 
+mod holes;
 mod inode_history;
 mod other_writers;
 mod publishing;

@@ -246,7 +246,11 @@ fn hard_links_get_the_whole_content_after_two_publishers_fail() {
             scenario.records[0].watermark = StdoutPosition::End;
             let (directory, root) = (&scenario.directory, &scenario.directory.root);
             let outside = tempfile::tempdir_in(root.parent().unwrap()).unwrap();
-            let (path, links) = (root.join(NAME), [root.join("link"), outside.path().join("link")]);
+            // The search for links does not enter this directory, and ends at the mount point.
+            let hidden = outside.path().join(".respare-hidden");
+            fs::create_dir(&hidden).unwrap();
+            let (path, links) =
+                (root.join(NAME), [root, &hidden, outside.path()].map(|it| it.join("link")));
             links.iter().for_each(|link| fs::hard_link(&path, link).unwrap());
             let read_inode = |path: &Path| path.metadata().unwrap().ino();
 
@@ -267,6 +271,7 @@ fn hard_links_get_the_whole_content_after_two_publishers_fail() {
                 assert!(fs::read(link).unwrap() == *expected, "{label}: {}", link.display());
             }
             assert_eq!(read_inode(&links[0]), read_inode(&path), "{label}");
+            assert_eq!(read_inode(&links[2]), read_inode(&path), "{label}");
             assert_eq!(read_inode(&links[1]) == read_inode(&path), has_ended, "{label}");
             if result.is_none() {
                 assert!(point_index > 5);

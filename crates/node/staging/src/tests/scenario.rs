@@ -22,6 +22,7 @@ use respare_publisher::publisher::Publisher;
 use respare_publisher::record::{BLOCK_BYTES, Batch, OutputRecord, RankState};
 use respare_publisher::{claim_output_directory, error};
 use respare_types::{Epoch, Generation, JobId, Rank};
+use rustix::fs::{FallocateFlags, fallocate};
 use tempfile::TempDir;
 
 use crate::rounds::{Usage, Usages};
@@ -54,6 +55,11 @@ pub enum Edit {
     Logged {
         offset: usize,
         length: usize,
+    },
+    /// Makes the page at `offset` a hole, or writes zeros to it, as far as the file has it.
+    Zero {
+        offset: usize,
+        is_hole: bool,
     },
     /// With `O_TRUNC`, which keeps the inode.
     Rewrite {
@@ -242,7 +248,24 @@ impl Scenario {
                 file.set_len(length as u64).unwrap();
                 self.model.insert(name.into(), generate_bytes(length));
             }
-            Edit::Truncate { .. } | Edit::Logged { .. } | Edit::Rewrite { .. } => {}
+            Edit::Zero { offset, is_hole } if exists => {
+                let file = open_existing(&mut self.workspace, locate(name), 0);
+                let content = self.model.entry(name.into()).or_default();
+                let (start, length) = (offset / 4096 * 4096, content.len());
+                let zeros = &mut content[start.min(length)..(start + 4096).min(length)];
+                zeros.fill(0);
+                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                match is_hole {
+                    true => fallocate(&file, flags, start as u64, 4096).unwrap(),
+                    false => file.write_all_at(zeros, start as u64).unwrap(),
+                }
+                file.set_modified(UNIX_EPOCH + Duration::from_secs(self.call)).unwrap();
+                self.workspace.accesses.insert(OutputName::parse(name).unwrap(), Access::Write);
+            }
+            Edit::Truncate { .. }
+            | Edit::Logged { .. }
+            | Edit::Rewrite { .. }
+            | Edit::Zero { .. } => {}
             Edit::Remove => {
                 let result =
                     serve_call(&mut self.workspace, &PathCall::RemoveFile { path: locate(name) });

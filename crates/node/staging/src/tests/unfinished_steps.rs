@@ -1,6 +1,7 @@
 //! A successor repeats exactly those steps whose effect is missing, and that no consumer has seen.
 
 use std::cell::Cell;
+use std::cmp::Ordering;
 use std::path::Path;
 use std::process::Command;
 use std::rc::Rc;
@@ -10,7 +11,11 @@ use std::{fs, thread};
 
 use respare_publisher::complete_last_publication;
 use respare_publisher::faults::{run_with_fault, run_with_handler};
+use respare_publisher::log_replacement::replace_log;
 use respare_publisher::name::OutputName;
+use respare_publisher::publisher::complete_publication;
+use respare_publisher::stdout_publisher::get_log_path;
+use respare_types::Rank;
 
 use super::publishing::crash;
 use super::scenario::{Edit, Scenario};
@@ -60,6 +65,48 @@ fn name_that_a_consumer_takes_from_a_failed_publisher_does_not_reappear() {
         let staged = fs::File::open(scenario.workspace.root.join("files/published")).unwrap();
         staged.set_modified(std::time::UNIX_EPOCH).unwrap();
     });
+}
+
+/// At each fault point, a node that replaces a log as on NFS pauses while another does so, or is killed.
+#[test]
+fn log_is_replaced_with_its_copy_after_a_pause_or_a_kill() {
+    for is_killed in [false, true] {
+        for point_index in 0.. {
+            let scenario = Scenario::create();
+            let directory = &scenario.directory;
+            let (copy, path) =
+                (directory.staging.join("logs/rank-0.log"), get_log_path(directory, Rank(0)));
+            directory.create_staging_parents(&copy).unwrap();
+            fs::write(&path, "old").and_then(|()| fs::write(&copy, "copy")).unwrap();
+            let directory_copy = directory.clone();
+            let log_path = path.clone();
+            let replace = move || replace_log(&directory_copy, &copy, &log_path);
+            let successor = replace.clone();
+            let fault = move || if is_killed { crash() } else { successor() };
+            // The paused node makes only its next call.
+            let point_count = Rc::new(Cell::new(0));
+            let counter = point_count.clone();
+            let handle_point = move || match counter.replace(counter.get() + 1).cmp(&point_index) {
+                Ordering::Less => Ok(()),
+                Ordering::Equal => fault(),
+                Ordering::Greater => crash(),
+            };
+            let _ = run_with_handler(handle_point, replace);
+            if is_killed {
+                complete_publication(directory).unwrap();
+            }
+            let expected = if is_killed && point_index == 0 { "old" } else { "copy" };
+            assert_eq!(
+                fs::read_to_string(&path).unwrap(),
+                expected,
+                "{is_killed} at {point_index}"
+            );
+            if point_count.get() <= point_index {
+                assert!(point_index > 3);
+                break;
+            }
+        }
+    }
 }
 
 fn copy_tree(source: &Path, target: &Path) {

@@ -206,8 +206,7 @@ impl OpenFiles {
             temporary::restore_entries(&self.temporary_entries)?;
             RestoredFiles::create(&self.scratch_files)
         })?;
-        ranks.wait_for_ranks();
-        let result = self.listing_orders.iter().try_for_each(ListingOrder::restore);
+        let result = ListingOrder::restore_all(&self.listing_orders, ranks);
         result.context("restore the order of a temporary directory")?;
         ranks.wait_for_ranks();
         run_with_listed_memory_files(|| temporary::announce_files(&self.temporary_entries));
