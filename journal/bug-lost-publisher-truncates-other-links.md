@@ -12,7 +12,8 @@ The old inode was completed at most once, only after an append, and only if the 
 
 ## Fix
 
-- The successor searches the file's directory, the launch directory and the private links, and gives all names the copy.
+- The successor searches the file's directory, the launch directory and the private links, and gives all names the copy. While the link count
+  shows that one is missing, it goes on with each ancestor on that mount.
 - With the last epoch, it writes the copy's content to the old inode if that still has a name. If the fenced publisher has
   ended, all names get the old inode back. If the old inode has changed and is no prefix of the copy, the status is 1.
 - A publisher that rejoins links puts its own liveness file in the place of its predecessor's, so its successor can repeat that.

@@ -17,8 +17,8 @@ One rank removed a hard link that another held open and then wrote. The other li
 Both also ask the kernel, with a lease, whether any process can write the working copy. The remover's worker publishes the orphan
 for as long as one can.
 
-Left: a lease does not reveal a process on another host, and on NFS none at all. The holder's agent would have to find its descriptor
-by inode number, under a name that its NFS client still caches, and take over the orphan. That was not attempted.
+A lease does not reveal a process on another host, and on NFS none at all. On a network file system the working copy therefore always becomes the
+orphan, and the next seal publishes it. That seal sees the descriptors of its own node, and ends the job if a rank of another node still holds the file.
 
 ## Cost
 
@@ -26,4 +26,5 @@ One lease per removal of a written file with several links, and one per epoch wh
 
 ## Test
 
-Cases `removed-link-misses-write-of-other-process` and `link-removed-by-other-rank-keeps-later-writes`.
+Cases `removed-link-misses-write-of-other-process`, `link-removed-by-other-rank-keeps-later-writes` and
+`nfs-removed-link-loses-other-hosts-write`.

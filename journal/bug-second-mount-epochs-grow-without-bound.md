@@ -15,7 +15,7 @@ Intermediate versions on other mounts share the budget. Last versions are always
 A power loss could then set a file back by several steps, and the next run kept it as another writer's. That run now accepts the
 time of any applied step (`next_command_completes_a_file_that_is_several_versions_behind`).
 
-Left: a file that the power loss has removed, or has left with the time of a write, cannot be told from the user's change.
+For a file that the power loss has removed, or has left with the time of a write, see `publishing-versions.md`.
 
 ## Cost
 None.

@@ -11,15 +11,19 @@ restore. `staging/src/sealer.rs` wrote every byte of the working copy to the sea
 
 ## Fix
 
-The sealed copy of a whole sparse file has a hole for each 4 KiB of zeros (`SparseWriter` in `publisher/src/file_copy.rs`).
+The first fix left a hole for each 4 KiB of zeros in the sealed copy of a whole file. Patches and inline content still filled holes, and written zeros
+became holes. Now every sealed file has exactly the holes of its ranges of the working copy, and such content is never inline. After the last version,
+the publisher punches those holes (`publisher/src/holes.rs`). A block whose holes differ counts as changed, although its checksum is equal.
 
-Left: a patch fills the holes in the blocks that it changes, and a file that is small enough to be stored inline is dense. Written zeros
-in a sparse file become holes.
+A list of holes in the plan would have needed a new format. An append cannot skip a hole, since `O_APPEND` protects other writers' bytes.
+
+A hole in the last, partial page stays allocated if another process may have the file open for writing, since the punch would reach beyond its end.
 
 ## Cost
 
-One `fstat` per copied file, and for a sparse one a comparison of each 4 KiB with zeros. Not measured.
+One `fstat` per copied file and one `open` per published one. A sparse file costs a comparison with zeros, and two `lseek` calls per block with a page
+of zeros. Not measured.
 
 ## Test
 
-The case `sparse-output-published-densely`.
+The case `sparse-output-published-densely`, and `published_file_has_the_holes_of_its_working_copy`.

@@ -17,7 +17,7 @@ private link. If the program opens another link, that name takes the orphan's in
 
 A first version did not hold such a rank until the seal, so a restore repeated a write.
 
-Still open: the remainder of `removed-link-misses-write-of-other-process`, and a file that is staged on a second file system.
+The orphan is on the file system of the private link, so that this also holds on a second one (case `removed-link-on-second-file-system-loses-write`).
 
 ## Cost
 

@@ -42,8 +42,11 @@ The files were then those of the epoch before, although `epoch_saved` had been r
 
 The earlier conclusion that the file system would have to be part of the commit was wrong. No plan exists before every worker has sealed, so
 a complete set of plans is a state of the program whether or not it was committed; only a rollback can contradict it. A job that is killed
-during a transfer now leaves that epoch's files too. The cost is one listing and one marker per generation, on one worker. If the epoch has
-changed no file, its stdout is still missing from the logs after such a kill.
+during a transfer now leaves that epoch's files too. The cost is one listing and one marker per generation, on one worker.
+
+An epoch that changes no file has no plan, so at first its stdout was still missing from the logs after such a kill. Its stdout files now name
+their generation, and count as a complete epoch for the same marker. One such file suffices, since no worker writes it before all have sealed.
+A file whose text is already in the logs does not count: the next command would otherwise wait 3 s for the agents of any live job that prints.
 
 ## Tests
 

@@ -68,12 +68,20 @@ variant of `nfs-fenced-rename-removes-open-file`).
 | **Move the target aside only if `/proc` shows a holder** | Chosen; `replacement.rs`. The client would have taken two steps then too. The next holder of the lock moves the file back if the replacement is incomplete. |
 | **Expire the cached permissions of the work directory before the call** | Chosen too, for holders that `/proc` hides or that come during the pause. After a `chown` to the same owner, the path resolution of `rename` itself asks the server, and a stop signal cannot separate the two. `chmod` would drop the set-group-id bit and NFS 4 ACLs. |
 
-Two calls relied on a symbolic link in the work directory, which a client caches as well. The move of a retained file now goes through the work
-directory, and `rmdir` follows the same `chown`. The replacement of a stdout log follows it too. No test on NFS reaches these last two.
+The move of a retained file relied on a symbolic link in the work directory, which a client caches as well. It now goes through the work directory.
 
-Left: the whole host freezes or is cut off within the one round trip between that path resolution and the request. Then an empty directory
-can be removed, or a file that is open there if it is a stdout log of a continued job, or if its holder is another user's process, uses
-another mount point, or opened it after the last scan of `/proc`.
+Three more ways to a late request were closed afterwards. Their tests run on a local file system; the case
+`nfs-removed-link-loses-other-hosts-write` removes a directory on NFS, without a fault.
+
+| Request | Fix |
+|---|---|
+| `RMDIR` names only the parent | A directory is moved into the work directory and removed there. If another process has just created an entry, it is moved back. A directory that the user cannot write cannot be moved, and gets the `chown` and `rmdir`. |
+| The replacement of a continued job's stdout log, which has no lock | The old log is moved into a directory that is removed before the copy gets the name; `log_replacement.rs`. |
+| A holder that uses another mount point | The scan compares file names and inode numbers instead of paths. |
+
+Left: the whole host freezes or is cut off within the one round trip between the path resolution and the request, and the holder is another user's
+process, or has opened the file after the last scan of `/proc`. No call shows such a holder, the server cannot tell the request from a valid one,
+and it can arrive after the job's end. Only moving every target aside would prevent it, and then each replaced pointer file would be absent for a moment.
 
 Cost, only on NFS: two more requests per replaced file, and scans of `/proc` for at most a tenth of a publication's time after
 the first. Not measured.

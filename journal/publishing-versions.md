@@ -75,3 +75,34 @@ A rename is still two steps. One `rename` between published names could not be f
 The step that creates a directory sets its attributes after the rename. If a consumer had removed it by then, that failed with `ENOENT`, and
 the publisher repeated the step: a consumer took 14 to 23 markers from a program that made 12. A missing directory now ends the step
 (`directory_that_a_consumer_takes_at_once_does_not_reappear`).
+
+## A name that a consumer took from a failed publisher appeared again
+
+A publisher that failed between a step's rename and its marker left a successor that could not tell "never published" from "published and
+removed", and repeated the step.
+
+| Option | Finding |
+|---|---|
+| Write the marker before the rename | A failure between the two loses the file. |
+| Compare the change time of the inode | Any other link or `chmod -R` changes it too, and a false proof loses the file. |
+| **Take the absence of the temporary name as the proof** | Chosen; `rename_records.rs`. The rename removes that name atomically. A successor renames it away before it decides. |
+
+It costs one symbolic link, its removal and one lookup per step; not measured. The test crashes two publishers at each fault point
+(`name_that_a_consumer_takes_from_a_failed_publisher_does_not_reappear`).
+
+Left: NFS and Lustre have no exclusive rename, so a new file gets its name by a link, and the proof comes with the removal of the temporary name just after it. A
+plain rename would destroy a file that another process has just created. The proof of a rewrite in place likewise follows its last write.
+
+## A power loss on a second file system
+
+The marker is on the job directory's file system, and can count steps that another one has lost. A file that was absent, or had the time of
+a write, then looked like the user's change.
+
+| Option | Finding |
+|---|---|
+| Sync every step there | Each epoch took longer than the one before (`bug-second-mount-epochs-grow-without-bound.md`). |
+| Trust an absence if the boot id has changed | It has always changed on another host, and says nothing about a file server. |
+| **Keep a marker and the intents on that file system too** | Chosen; `progress.rs`. It commits them in order with the steps, so they say exactly which steps it has lost. |
+
+The marker is written only once a step omits its syncs, and costs two syncs per epoch and mount then. The test sets the second file system back to
+a copy from each fault point (`next_command_repeats_the_steps_that_a_second_file_system_has_lost`); no real power was cut.
