@@ -79,6 +79,19 @@ Allocating before the commit would need no check. But it takes the sum of each r
 exceeds. Another process can still take the memory between the acknowledgement and the copy. The allocation is then repeated for one failure
 timeout, after which that node counts as failed.
 
+### Bug: `ulimit -v` lost a blocking epoch
+
+A rank maps its buffer after the commit, and so does its agent. The budget knew no limit on addresses. Once the state had grown, all ranks
+failed to map, and the job ended as unrecoverable. `address-limit-loses-blocking-epoch` shows it.
+
+| Option | Verdict |
+|---|---|
+| The rank writes with `pwrite`, or the agent copies from the live memory | The epoch is saved, but its restore maps the snapshot and fails. The agent, with all ranks' buffers, reaches the limit first anyway. |
+| Check every process before the commit | Chosen. A state that packs is then packed; any other is refused like a lack of memory. |
+
+Four further users of addresses had to go, since each could fail a check or follow it. A rank above a third of its limit keeps no cached
+mapping, starts no copy threads and allocates no page reserve. An agent with a limit has one `malloc` arena, and unmaps a buffer before it resizes it.
+
 ## Regions
 
 The whole pages of each region are packed, and the header and the remainders follow them. Regions are packed only if an unpacked copy
@@ -107,4 +120,3 @@ docs/data-plane.md has the table. Its jobs had two workers of two ranks and two 
 - Unwritten pages are held twice, so a worker needs (1 + c) S and not (1 + c f) S. 60% at c = 0.68, and 52% without packing, need the
   idle fork of the first option, and parity nodes that share unchanged segments. Neither is built.
 - The checksum pass does not overlap the transfer. `respare plan` projects the cost of packing from the rate of one thread.
-- A rank that cannot map its grown buffer under `ulimit -v` still fails after the commit.

@@ -66,3 +66,12 @@ waits meanwhile; any other job is lost. A repair without a spare lasts until the
 
 The second row was 0.70 at first, and a term for parity nodes that change their stripe seemed to be missing. That was wrong:
 the simulation, like the coordinator, gave a parity node away before it knew all failures of that moment. Both now wait.
+
+## The defaults were too favourable
+
+The rates came from 3 ranks per node without imbalance, and gave 3.8 s at 78% changed, where 4 ranks with 15% imbalance measure 5.0 s.
+The goodput also omitted the 1.5% that ROMS loses between checkpoints. The manual corrected both by hand, so `plan` itself printed
+two points more than the README.
+
+Both rates are now scaled by 1.33. Only their sum at 78% is measured; the split is the older fit. The factor of blocking mode was not measured again.
+The run time is multiplied by 1 + `--steady-overhead`. The comparison with disk checkpoints has no such term, since that program runs under `mpiexec`.

@@ -7,6 +7,8 @@ use std::{fs, io};
 use procfs::process::{MountInfos, Process};
 use procfs::{Current, Meminfo, ProcessCGroups};
 
+use crate::AddressUsage;
+use crate::mapping::get_mapped_bytes;
 use crate::pool::count_buffer_bytes;
 
 /// The files of a cgroup's limit and usage, and the prefix of the statistics that include its
@@ -29,11 +31,22 @@ pub fn read_available_memory_bytes() -> io::Result<u64> {
     Ok(DIRECTORIES.iter().filter_map(|path| read_cgroup_headroom(path)).fold(host_bytes, u64::min))
 }
 
-/// Returns the memory of this process's buffers, and what the kernel could add to them.
+/// Returns the memory of this process's buffers, and what the kernel could add to them within
+/// the available memory and `RLIMIT_AS`.
 pub fn read_max_buffer_bytes() -> io::Result<u64> {
     // Other threads can allocate or free buffers meanwhile.
     let earlier_buffer_bytes = count_buffer_bytes();
-    Ok(read_available_memory_bytes()? + count_buffer_bytes().max(earlier_buffer_bytes))
+    let memory_bytes =
+        read_available_memory_bytes()? + count_buffer_bytes().max(earlier_buffer_bytes);
+    Ok(memory_bytes.min(read_max_mapped_bytes()))
+}
+
+/// Returns the total length of the buffers that `RLIMIT_AS` lets this process map.
+pub fn read_max_mapped_bytes() -> u64 {
+    let earlier_mapped_bytes = get_mapped_bytes();
+    AddressUsage::read(0).map_or(u64::MAX, |usage| {
+        usage.get_free_bytes() + get_mapped_bytes().max(earlier_mapped_bytes) as u64
+    })
 }
 
 /// A memfd has no size limit, so the kernel would answer with the OOM killer, not an error.

@@ -12,7 +12,9 @@ mod resource_limits;
 mod shard;
 mod store;
 
-pub use available_memory::{read_available_memory_bytes, read_max_buffer_bytes};
+pub use available_memory::{
+    read_available_memory_bytes, read_max_buffer_bytes, read_max_mapped_bytes,
+};
 pub use background::{
     drop_in_background, run_in_background, start_background_dispatcher, wait_for_background_drops,
 };
@@ -22,6 +24,9 @@ pub use mapping::Mapping;
 pub use part::{Part, ReadError, Storage};
 pub use pool::{AllocationError, Buffer, BufferDescription, BufferId, BufferPool};
 pub use readers::{borrow_shard, wait_for_superseded_shards};
-pub use resource_limits::{get_original_limits, is_within_limits, raise_resource_limits};
+pub use resource_limits::{
+    AddressUsage, get_original_limits, is_address_space_scarce, is_within_limits,
+    raise_resource_limits,
+};
 pub use shard::{MAX_FILE_DESCRIPTORS_PER_RANK, Shard};
 pub use store::{SlotList, SlotLoan};

@@ -201,6 +201,14 @@ impl Mapping {
     }
 }
 
+impl Default for Mapping {
+    /// Returns an empty mapping, which takes no addresses.
+    fn default() -> Self {
+        let address = std::ptr::dangling_mut();
+        Self { reservation: null_mut(), address, length: 0, counted_bytes: 0 }
+    }
+}
+
 impl Deref for Mapping {
     type Target = [u8];
 
@@ -219,6 +227,9 @@ impl DerefMut for Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
+        if self.reservation.is_null() {
+            return;
+        }
         MAPPED_BYTES.fetch_sub(self.counted_bytes, Ordering::Relaxed);
         // SAFETY: `self` owns the whole reservation, and no slice of it outlives `self`.
         let _ = unsafe { munmap(self.reservation.cast(), self.length + HUGE_PAGE_BYTES) };

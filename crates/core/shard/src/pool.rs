@@ -410,8 +410,9 @@ impl Allocation {
     }
 
     fn resize(mut self, length: usize) -> io::Result<Self> {
-        self.mapping =
-            Self::allocate_pages(self.file.as_fd(), self.mapping.len(), length, self.numa_node)?;
+        // `RLIMIT_AS` can be too low for both mappings.
+        let old_length = std::mem::take(&mut self.mapping).len();
+        self.mapping = Self::allocate_pages(self.file.as_fd(), old_length, length, self.numa_node)?;
         Ok(self)
     }
 

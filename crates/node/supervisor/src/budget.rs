@@ -5,7 +5,7 @@
 
 use bytesize::ByteSize;
 use respare_coding::SEGMENT_BYTES;
-use respare_shard::{is_within_limits, read_max_buffer_bytes};
+use respare_shard::{AddressUsage, is_within_limits, read_max_buffer_bytes, read_max_mapped_bytes};
 use respare_types::ranks::{CheckpointMode, FreeMemory, MemoryShortage};
 
 use crate::generation::Worker;
@@ -36,10 +36,13 @@ pub(crate) struct MemoryUsage {
     process_bytes: u64,
     /// The present buffers, and what the kernel could add to them.
     max_buffer_bytes: u64,
+    /// Whether `RLIMIT_AS` keeps a rank or an agent from mapping unpacked snapshots.
+    lacks_addresses: bool,
 }
 
 impl MemoryUsage {
-    pub const UNMEASURED: Self = Self { process_bytes: 0, max_buffer_bytes: u64::MAX };
+    pub const UNMEASURED: Self =
+        Self { process_bytes: 0, max_buffer_bytes: u64::MAX, lacks_addresses: false };
 
     /// Returns the usage once the processes hold at least `state_bytes`.
     fn extend_to_state(self, state_bytes: u64) -> Self {
@@ -47,6 +50,7 @@ impl MemoryUsage {
         Self {
             process_bytes: self.process_bytes + growth_bytes,
             max_buffer_bytes: self.max_buffer_bytes.saturating_sub(growth_bytes),
+            ..self
         }
     }
 
@@ -61,8 +65,15 @@ impl Worker {
         let rank_bytes = self.ranks.iter().filter_map(LocalRank::read_resident_bytes);
         let process_bytes: usize = rank_bytes.chain(read_anonymous_bytes(std::process::id())).sum();
         let max_buffer_bytes = read_max_buffer_bytes().unwrap_or(u64::MAX);
+        let lacks_addresses = self
+            .ranks
+            .iter()
+            .any(|rank| self.find_address_shortage(rank, rank.size.total_bytes).is_some())
+            || self
+                .find_agent_address_shortage(self.sum_state_bytes(), self.sum_state_bytes())
+                .is_some();
         self.checkpoints.memory =
-            MemoryUsage { process_bytes: process_bytes as u64, max_buffer_bytes };
+            MemoryUsage { process_bytes: process_bytes as u64, max_buffer_bytes, lacks_addresses };
     }
 
     /// Returns whether the program's peak between two cuts has exceeded what the snapshots left to it.
@@ -99,6 +110,7 @@ impl Worker {
         let (required_bytes, limit_bytes) =
             self.compare_with_limits(memory, state_bytes, buffer_bytes);
         !self.has_memory_kill()
+            && !memory.lacks_addresses
             && required_bytes <= limit_bytes
             && memory.process_bytes + buffer_bytes <= self.context.config.memory_budget_bytes
             && buffer_bytes + 2 * memory.get_reserve_bytes() <= memory.max_buffer_bytes
@@ -156,6 +168,7 @@ impl Worker {
         // A single-stepping job reads the regions in its shards.
         !self.context.config.is_single_stepping
             && (self.has_memory_kill()
+                || self.checkpoints.memory.lacks_addresses
                 || self.find_shortage(CheckpointMode::Blocking, state_bytes).is_some())
     }
 
@@ -175,6 +188,50 @@ impl Worker {
             reason: format!(
                 "a snapshot of {} exceeds the hard limit on file sizes; raise `ulimit -Hf`",
                 ByteSize(length as u64)
+            ),
+        })
+    }
+
+    /// Returns why `rank` cannot map a buffer of `length` bytes, if so. A restore would map it too.
+    pub(crate) fn find_address_shortage(
+        &self,
+        rank: &LocalRank,
+        length: usize,
+    ) -> Option<MemoryShortage> {
+        let usage = AddressUsage::read(rank.process.as_ref()?.get_rank_pid())?;
+        // A reused buffer can be this much longer.
+        ((length + length / 32) as u64 > usage.get_free_bytes()).then(|| MemoryShortage {
+            required_bytes: u64::MAX,
+            is_fatal: !self.checkpoints.has_useful_epoch,
+            reason: format!(
+                "not enough memory: rank {} has mapped {}, and its snapshot of {} exceeds the rest of its {} of \
+                 address space; raise `ulimit -v`",
+                rank.rank,
+                ByteSize(usage.mapped_bytes),
+                ByteSize(length as u64),
+                ByteSize(usage.limit_bytes),
+            ),
+        })
+    }
+
+    /// Returns why the agents cannot map a shard of `new_bytes`, if so. A parity node is taken to have
+    /// this node's limit, and maps it beside the one of `saved_bytes`.
+    pub(crate) fn find_agent_address_shortage(
+        &self,
+        new_bytes: u64,
+        saved_bytes: u64,
+    ) -> Option<MemoryShortage> {
+        let has_parity = self.context.config.layout.parity_count > 0;
+        let required_bytes = new_bytes + if has_parity { saved_bytes } else { 0 };
+        let max_bytes = read_max_mapped_bytes();
+        (required_bytes > max_bytes).then(|| MemoryShortage {
+            required_bytes: u64::MAX,
+            is_fatal: !self.checkpoints.has_useful_epoch,
+            reason: format!(
+                "not enough memory: an agent must map {} of checkpoints, but has address space for {}; raise \
+                 `ulimit -Hv`, or lower --ranks-per-node",
+                ByteSize(required_bytes),
+                ByteSize(max_bytes),
             ),
         })
     }

@@ -88,6 +88,7 @@ impl Imager {
 
     /// Takes this rank's part in a cut. Returns whether the program should stop.
     pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) {
+        self.buffers.release_scarce_addresses();
         // The members continue when the rank does.
         let (memory, trailer, _members) = match self.capture_process(output, process) {
             Ok(image) => image,
@@ -122,6 +123,7 @@ impl Imager {
                         require_success("map a buffer", self.buffers.map_buffer(buffer, &file));
                     let thread_count = choose_copy_thread_count(size.total_bytes, thread_count);
                     let table = image.copy_to_slots(buffer, &offer, thread_count);
+                    self.buffers.release_scarce_addresses();
                     let finished_at = MonotonicTime::now();
                     self.link.send(&RankMessage::SnapshotCopied { table, started_at, finished_at });
                     if !must_wait {
@@ -343,10 +345,12 @@ fn receive_memory(
                         page_bytes: index.get_unpacked_bytes(),
                     });
                 }
+                buffers.release_scarce_addresses();
                 return description;
             }
             require_success("clear its memory", restorer.remove_mappings());
         }
+        buffers.release_scarce_addresses();
         link.send(&RankMessage::RestoreFailed);
     }
 }

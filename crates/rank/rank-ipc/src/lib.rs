@@ -32,7 +32,7 @@ pub use image::{HostProperty, HostVariable, ImageTrailer, LaunchRecord, MpiConte
 pub use image_functions::ImageFunctions;
 pub use late_cut::{CollectiveId, FORCED_CUT_MARKER, GUARD_COUNT, LateCutState};
 pub use lease::Lease;
-pub use mapping_cache::{MappingCache, choose_copy_thread_count};
+pub use mapping_cache::{MappingCache, choose_copy_thread_count, is_address_space_scarce};
 pub use message::{
     CallArrival, Greeting, LINK_VERSION, LiveSnapshot, MonotonicTime, RankIdentity, RankMessage,
     ResumeState, SnapshotSize, SnapshotSource, SupervisorMessage,

@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use respare_coding::{SEGMENT_BYTES, SnapshotView, ZERO_SEGMENT, ZERO_SLOT};
+pub use respare_shard::is_address_space_scarce;
 use respare_shard::{BufferDescription, Mapping};
 
 use crate::SnapshotSource;
@@ -19,6 +20,14 @@ pub struct MappingCache {
 }
 
 impl MappingCache {
+    /// Unmaps all buffers if `RLIMIT_AS` is near. Call it before the supervisor measures the free
+    /// address space at a cut, and before the program continues.
+    pub fn release_scarce_addresses(&mut self) {
+        if !self.entries.is_empty() && is_address_space_scarce(0) {
+            self.entries.clear();
+        }
+    }
+
     /// Returns the bytes of `buffer`, which the supervisor has lent to this rank.
     pub fn map_buffer(
         &mut self,
@@ -57,6 +66,8 @@ pub fn choose_copy_thread_count(length: usize, max_count: usize) -> usize {
     const MIN_BYTES_PER_THREAD: usize = 16 << 20;
     match max_count.min(length / MIN_BYTES_PER_THREAD) {
         0 | 1 => 1,
+        // Each thread would map a stack and an arena.
+        _ if is_address_space_scarce(0) => 1,
         // New threads inherit the CPU binding of this one.
         count => count.min(std::thread::available_parallelism().map_or(1, usize::from)),
     }

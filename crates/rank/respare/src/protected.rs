@@ -196,6 +196,7 @@ impl ProtectedRank {
                 self.mappings.map_snapshot(source, file).map_err(Error::wrap_io(MAP_BUFFER))?;
             self.timeline.has_restored_regions =
                 scatter_regions(table, &snapshot, &ordered_regions).is_ok();
+            self.mappings.release_scarce_addresses();
             if self.timeline.has_restored_regions {
                 break;
             }
@@ -265,6 +266,7 @@ impl ProtectedRank {
         self.flush_output();
         let mut changed_names = encode_changed_names();
         let state = create_live_state(regions, &mut changed_names);
+        self.mappings.release_scarce_addresses();
         self.link.control.has_left_barrier.store(false, SeqCst);
         self.link.send(&RankMessage::ArrivedAtLimit(CallArrival {
             call: self.timeline.next_call - 1,
@@ -327,6 +329,7 @@ impl ProtectedRank {
                         &offer,
                         thread_count,
                     );
+                    self.mappings.release_scarce_addresses();
                     let finished_at = MonotonicTime::now();
                     let message = RankMessage::SnapshotCopied { table, started_at, finished_at };
                     self.link.send(&message)?;

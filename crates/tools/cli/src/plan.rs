@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use respare_plan::rates::STEADY_OVERHEAD;
 use respare_plan::{
     DiskEstimate, Estimate, MULTIPLE_FAILURE_FRACTION, MULTIPLE_FAILURE_SIZE,
     RELIABLE_LOSS_PROBABILITY, Scenario,
@@ -73,6 +74,10 @@ pub struct PlanArguments {
     /// [default: from the measured cost per GB of state per CPU].
     #[arg(long, value_name = "D", value_parser = parse_duration)]
     checkpoint_cost: Option<Duration>,
+    /// The share by which the program is slower than under `mpiexec` between checkpoints, as a trial
+    /// run with `--checkpoint-interval never` shows. The default is that of ROMS.
+    #[arg(long, value_name = "F", default_value_t = STEADY_OVERHEAD, value_parser = parse_fraction)]
+    steady_overhead: f64,
     /// The run time without protection and without failures.
     #[arg(long, value_name = "D", default_value = "60h", value_parser = parse_duration)]
     run_length: Duration,
@@ -124,6 +129,7 @@ pub fn print_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
         copy_rate: arguments.copy_rate.map(|rate| rate as f64),
         encoding_rate: arguments.encoding_rate.map(|rate| rate as f64),
         checkpoint_cost: arguments.checkpoint_cost.map(|cost| cost.as_secs_f64()),
+        steady_overhead: arguments.steady_overhead,
         run_length: arguments.run_length.as_secs_f64(),
         mean_time_between_failures: arguments
             .mean_time_between_failures
@@ -265,6 +271,7 @@ fn format_plan(plan: &Plan, arguments: &PlanArguments) -> String {
             ),
         ),
         ("Overhead at that interval", format_percentage(job.failure_free_overhead)),
+        ("Overhead between checkpoints", format_percentage(arguments.steady_overhead)),
         ("Goodput per wall-clock hour", format_percentage(job.goodput)),
         ("Goodput per node-hour", format_percentage(job.goodput_per_node_hour)),
         (

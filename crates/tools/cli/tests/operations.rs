@@ -118,6 +118,18 @@ fn plan_models_requested_spares_changed_state_and_failure_domains() {
 }
 
 #[test]
+fn plan_defaults_to_the_measured_costs() {
+    let command =
+        format!("{PRODUCTION_CASE} --changed-fraction 0.78 --replacement-time 1h --spares 1");
+    let read_value = |options: &str, name: &str| {
+        read_json(&format!("{command}{options}"), None)[name].as_f64().unwrap()
+    };
+    assert!((read_value("", "cost_seconds") - 5.0).abs() < 0.05);
+    let goodput_ratio = read_value(" --steady-overhead 0", "goodput") / read_value("", "goodput");
+    assert!((goodput_ratio - 1.015).abs() < 1e-4, "{goodput_ratio}");
+}
+
+#[test]
 fn plan_recommends_known_spare_counts() {
     // 21.3 failures are expected. The 32nd reserved spare lowers the probability of a loss by more
     // than its share of the node-hours, and the 33rd does not. Requested spares need few in reserve.
@@ -131,7 +143,8 @@ fn plan_recommends_known_spare_counts() {
 
 #[test]
 fn plan_offers_three_extra_nodes_unless_a_failure_domain_exceeds_them() {
-    let command = format!("{PRODUCTION_CASE} --changed-fraction 0.65 --replacement-time 1h");
+    let costs = "--changed-fraction 0.65 --checkpoint-cost 3375ms --steady-overhead 0";
+    let command = format!("{PRODUCTION_CASE} {costs} --replacement-time 1h");
     let plan = read_json(&command, None);
     let offer = &plan["reliable_layout"];
     assert_eq!((&plan["stripe_width"], &offer["node_count"]), (&64.into(), &131.into()));

@@ -46,6 +46,8 @@ pub struct Scenario {
     pub encoding_rate: Option<f64>,
     /// The measured cost of a checkpoint, which replaces the modelled one.
     pub checkpoint_cost: Option<f64>,
+    /// The further run time between checkpoints, as a share of `run_length`.
+    pub steady_overhead: f64,
     pub run_length: f64,
     /// Between failures of worker nodes. Other nodes fail as often as a worker.
     pub mean_time_between_failures: f64,
@@ -217,7 +219,7 @@ impl Scenario {
             interval_seconds + overlap_seconds,
             cost_seconds,
             recovery_seconds + overlap_seconds,
-        );
+        ) / (1.0 + self.steady_overhead);
 
         let worker_count = layout.get_worker_count();
         let member_count = layout.get_member_count() + layout.get_extra_voter_count();

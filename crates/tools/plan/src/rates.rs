@@ -4,9 +4,10 @@
 //! Each is per GB of state per CPU, so a node's CPUs work in parallel.
 
 /// The run time that a background checkpoint loses per GB of state, whether it has changed or not.
-pub const SECONDS_PER_COMPARED_GB: f64 = 0.68;
+/// With the next rate it gives the cost that was measured with 4 ranks per node and 15% imbalance.
+pub const SECONDS_PER_COMPARED_GB: f64 = 0.90;
 /// The further run time that it loses per GB that has changed.
-pub const SECONDS_PER_CHANGED_GB: f64 = 1.55;
+pub const SECONDS_PER_CHANGED_GB: f64 = 2.06;
 /// The least time that the slices of a background encoding take per GB that is sent.
 pub const SECONDS_PER_SENT_GB: f64 = 4.3;
 /// The stall of a background checkpoint, and the copy of a restore.
@@ -17,3 +18,5 @@ pub const CPU_SECONDS_PER_ENCODED_GB: f64 = 0.6;
 pub const SECONDS_PER_PACKED_GB: f64 = 0.8;
 /// The cost of a blocking checkpoint over the sum of its link time and its copy time.
 pub const BLOCKING_FACTOR: f64 = 1.25;
+/// The further run time between checkpoints, as a share of that under `mpiexec`. It is ROMS's.
+pub const STEADY_OVERHEAD: f64 = 0.015;

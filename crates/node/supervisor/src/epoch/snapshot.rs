@@ -20,6 +20,8 @@ use crate::generation::Worker;
 use crate::restart_files;
 use crate::signals::create_counts_part;
 
+const OUTGROWN_REASON: &str = "the state has outgrown background mode";
+
 impl Worker {
     pub(super) fn advance_snapshots(&mut self) {
         for index in 0..self.ranks.len() {
@@ -188,9 +190,7 @@ impl Worker {
                 None if has_old_size && self.ranks[index].growth.is_growing => {}
                 None => self.request_copy(index, must_wait),
                 Some(_) if has_old_size => {}
-                Some(_) if background_fits => {
-                    self.refuse_snapshot("the state has outgrown background mode".into())
-                }
+                Some(_) if background_fits => self.refuse_snapshot(OUTGROWN_REASON.into()),
                 Some(shortage) => self.refuse_for_memory(shortage),
             };
         }
@@ -218,8 +218,18 @@ impl Worker {
         let snapshots = open.ranks.iter().flat_map(|cut| &cut.snapshot);
         let lengths = Vec::from_iter(snapshots.map(|part| part.get_manifest().length));
         self.measure_memory();
-        self.find_shortage(CheckpointMode::Blocking, lengths.iter().sum::<usize>() as u64)
-            .or_else(|| self.find_file_size_shortage(lengths.into_iter().max()?))
+        let shard_bytes = lengths.iter().sum::<usize>() as u64;
+        let saved_parts = self.checkpoints.saved_manifest.iter().flat_map(|saved| &saved.parts);
+        self.find_agent_address_shortage(
+            shard_bytes,
+            saved_parts.map(|part| part.length as u64).sum(),
+        )
+        .or_else(|| self.find_shortage(CheckpointMode::Blocking, shard_bytes))
+        .or_else(|| self.find_file_size_shortage(*lengths.iter().max()?))
+        .or_else(|| {
+            let mut requests = self.ranks.iter().zip(lengths);
+            requests.find_map(|(rank, length)| self.find_address_shortage(rank, length))
+        })
     }
 
     /// Refuses the open epoch if the rank waits for the buffer that `error` concerns.
@@ -247,6 +257,16 @@ impl Worker {
     /// Lends a buffer to a rank in `CutProgress::AwaitingBuffer`, if one is ready.
     pub(super) fn request_copy(&mut self, index: usize, must_wait: bool) {
         let Some(buffer) = self.take_buffer(index) else { return };
+        let (rank, length) = (&self.ranks[index], buffer.describe_store().0.length);
+        if !self.is_committing()
+            && let Some(shortage) = self.find_address_shortage(rank, length)
+        {
+            let is_outgrown = self.find_address_shortage(rank, rank.size.total_bytes).is_some();
+            return match is_outgrown && self.get_open_epoch().background_fits {
+                true => self.refuse_snapshot(OUTGROWN_REASON.into()),
+                false => self.refuse_for_memory(shortage),
+            };
+        }
         let epoch = self.get_open_epoch().epoch;
         self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
         let rank = &mut self.ranks[index];

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::invoke;
+use respare_rank_ipc::is_address_space_scarce;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -23,6 +24,9 @@ impl PageReserve {
     pub fn allocate(expected_bytes: usize, is_waiting: impl Fn() -> bool) -> Self {
         // A mapping moves in one piece, so there is room for one that is larger than expected.
         let length = 4 * expected_bytes.next_multiple_of(HUGE_PAGE_BYTES);
+        if is_address_space_scarce(length) {
+            return Self::default();
+        }
         let (protection, flags) =
             (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
         // SAFETY: the call creates a new mapping.
