@@ -161,7 +161,7 @@ fn run_prints_its_risk_if_it_knows_the_failure_rate() {
     let prefix = "WARNING: the chance that node failures end this run within 24.00 h is ";
     let (_, rest) = result.stderr.split_once(prefix).expect(&result.stderr);
     let percentage: f64 = rest.split_once('%').unwrap().0.parse().unwrap();
-    let job = "--ranks 5 --spares 2 --mean-time-between-failures 12h --run-length 24h";
+    let job = "--ranks 5 --spares 2 --mean-time-between-failures 12h --run-length 24h --steady-overhead 0";
     let plan = read_json(&format!("plan --json --state-size 256KiB {job}"), None);
     let expected = 100.0 * plan["unrecoverable_probability"].as_f64().unwrap();
     assert!((percentage - expected).abs() < 0.5, "{percentage}% instead of {expected}%");
