@@ -2,7 +2,7 @@
 
 use protobuf::Message as _;
 use raft::eraftpb::{
-    self, ConfChange, ConfChangeType, ConfState, EntryType, MessageType, Snapshot,
+    self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, EntryType, MessageType, Snapshot,
 };
 use raft::storage::MemStorage;
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole, Storage};
@@ -34,6 +34,8 @@ pub(crate) struct RaftOutput {
 pub(crate) struct Consensus {
     raft: RawNode<MemStorage>,
     applied_term: u64,
+    /// A transfer of the leadership. Raft would ignore it before the preceding entries are applied.
+    campaign_request: Option<eraftpb::Message>,
 }
 
 impl Consensus {
@@ -67,7 +69,7 @@ impl Consensus {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, storage, &logger).expect("the configuration is valid");
-        Self { raft, applied_term: 0 }
+        Self { raft, applied_term: 0, campaign_request: None }
     }
 
     /// Advances Raft's clock. `position` is this voter's position among the voters.
@@ -83,10 +85,17 @@ impl Consensus {
         let Ok(message) = eraftpb::Message::parse_from_bytes(bytes) else { return false };
         let is_acknowledgement = message.term == self.raft.raft.term
             && matches!(message.get_msg_type(), MsgAppendResponse | MsgHeartbeatResponse);
+        match message.get_msg_type() {
+            MessageType::MsgTimeoutNow => self.campaign_request = Some(message),
+            _ => self.step_raft(message),
+        }
+        is_acknowledgement
+    }
+
+    fn step_raft(&mut self, message: eraftpb::Message) {
         if let Err(error) = self.raft.step(message) {
             tracing::trace!("Raft ignored a message: {error}");
         }
-        is_acknowledgement
     }
 
     pub fn get_leader(&self) -> Option<Incarnation> {
@@ -135,11 +144,9 @@ impl Consensus {
     /// Returns whether Raft accepted the proposal.
     pub fn propose_entry(&mut self, entry: &Entry) -> bool {
         let bytes = postcard::to_stdvec(entry).expect("an entry is serializable");
-        let result = match *entry {
-            Entry::ChangeVoters(change) => {
-                self.raft.propose_conf_change(bytes, create_configuration_change(change))
-            }
-            _ => self.raft.propose(bytes, Vec::new()),
+        let result = match create_configuration_change(entry) {
+            Some(change) => self.raft.propose_conf_change(bytes, change),
+            None => self.raft.propose(bytes, Vec::new()),
         };
         result.is_ok()
     }
@@ -147,6 +154,15 @@ impl Consensus {
     /// Stores, sends and applies everything that is ready.
     pub fn take_output(&mut self) -> RaftOutput {
         let mut output = RaftOutput::default();
+        self.process_ready(&mut output);
+        if let Some(request) = self.campaign_request.take() {
+            self.step_raft(request);
+            self.process_ready(&mut output);
+        }
+        output
+    }
+
+    fn process_ready(&mut self, output: &mut RaftOutput) {
         while self.raft.has_ready() {
             let mut ready = self.raft.ready();
             let mut messages = ready.take_messages();
@@ -161,16 +177,16 @@ impl Consensus {
             if let Some(hard_state) = ready.hs() {
                 storage.wl().set_hardstate(hard_state.clone());
             }
-            self.apply_entries(ready.take_committed_entries(), &mut output);
+            self.apply_entries(ready.take_committed_entries(), output);
             messages.append(&mut ready.take_persisted_messages());
             let mut light = self.raft.advance_append(ready);
             messages.append(&mut light.take_messages());
             if let Some(commit) = light.commit_index() {
                 storage.wl().mut_hard_state().set_commit(commit);
             }
-            self.apply_entries(light.take_committed_entries(), &mut output);
+            self.apply_entries(light.take_committed_entries(), output);
             self.raft.advance_apply();
-            messages.into_iter().for_each(|message| self.queue_message(message, &mut output));
+            messages.into_iter().for_each(|message| self.queue_message(message, output));
 
             let first_retained =
                 self.raft.raft.raft_log.applied.saturating_sub(RETAINED_ENTRY_COUNT);
@@ -181,7 +197,6 @@ impl Consensus {
                 storage.wl().compact(first_retained).expect("the entries are applied");
             }
         }
-        output
     }
 
     fn apply_entries(&mut self, committed: Vec<eraftpb::Entry>, output: &mut RaftOutput) {
@@ -192,13 +207,12 @@ impl Consensus {
                     postcard::from_bytes(bytes).expect("all voters run the same protocol version")
                 }
             };
-            if let Entry::ChangeVoters(change) = entry {
+            if let Some(change) = create_configuration_change(&entry) {
                 assert_eq!(
                     raft_entry.entry_type,
-                    EntryType::EntryConfChange,
+                    EntryType::EntryConfChangeV2,
                     "one change at a time"
                 );
-                let change = create_configuration_change(change);
                 let configuration = self.raft.apply_conf_change(&change).expect("a voter remains");
                 self.raft.store().wl().set_conf_state(configuration);
             }
@@ -222,11 +236,22 @@ impl Consensus {
     }
 }
 
-fn create_configuration_change(change: VoterChange) -> ConfChange {
-    let (change_type, incarnation) = match change {
-        VoterChange::AddLearner(incarnation) => (ConfChangeType::AddLearnerNode, incarnation),
-        VoterChange::Promote(incarnation) => (ConfChangeType::AddNode, incarnation),
-        VoterChange::Remove(incarnation) => (ConfChangeType::RemoveNode, incarnation),
+fn create_configuration_change(entry: &Entry) -> Option<ConfChangeV2> {
+    let (transition, changes) = match entry {
+        Entry::ChangeVoters(change) => (ConfChangeTransition::Auto, std::slice::from_ref(change)),
+        Entry::CompleteHandover { voter_changes, .. } if !voter_changes.is_empty() => {
+            (ConfChangeTransition::Explicit, &voter_changes[..])
+        }
+        Entry::LeaveJointConsensus => (ConfChangeTransition::Auto, &[][..]),
+        _ => return None,
     };
-    ConfChange { change_type, node_id: incarnation.0, ..ConfChange::default() }
+    let changes = changes.iter().map(|&change| {
+        let (change_type, incarnation) = match change {
+            VoterChange::AddLearner(incarnation) => (ConfChangeType::AddLearnerNode, incarnation),
+            VoterChange::Promote(incarnation) => (ConfChangeType::AddNode, incarnation),
+            VoterChange::Remove(incarnation) => (ConfChangeType::RemoveNode, incarnation),
+        };
+        ConfChangeSingle { change_type, node_id: incarnation.0, ..ConfChangeSingle::default() }
+    });
+    Some(ConfChangeV2 { transition, changes: changes.collect(), ..ConfChangeV2::default() })
 }

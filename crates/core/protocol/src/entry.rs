@@ -99,10 +99,18 @@ pub enum Entry {
     CancelHandover {
         reason: String,
     },
-    /// Gives the successors their roles. The slowest copy has taken `duration`.
+    /// Drains all nodes of a launch, present and future, unless it has the job.
+    CancelLaunch(LaunchId),
+    /// The commit point of a handover, which gives the successors their roles and votes. The previous
+    /// voters commit it alone. The slowest copy has taken `duration`.
     CompleteHandover {
         duration: Duration,
+        voter_changes: Vec<VoterChange>,
     },
+    /// Both the previous and the new voters commit it, and later entries need only the new ones.
+    LeaveJointConsensus,
+    /// Its commit proves that a majority of the new voters has left the joint consensus.
+    ReleaseOutgoingVoters,
     DrainSlowNode {
         incarnation: Incarnation,
         reason: String,

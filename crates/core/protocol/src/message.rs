@@ -180,6 +180,7 @@ pub struct Report {
     /// Whether its ranks have received a SIGTERM that the job has not sent.
     pub has_direct_termination: bool,
     pub drain_requests: Vec<Incarnation>,
+    pub cancelled_launch: Option<respare_types::LaunchId>,
     pub speed: Option<((u64, u32), Speed)>,
     /// `NodeConfig::memory_budget_bytes`.
     pub memory_budget_bytes: u64,

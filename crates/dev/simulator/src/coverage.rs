@@ -92,7 +92,7 @@ pub enum Mark {
     HandoverStarted,
     JobTakenOver,
     TakenOverWithoutParityNode,
-    LaunchWithVotesCancelled,
+    LaunchWithLearnersCancelled,
     MemberRelocated,
     // Those of `Focus::Outages`.
     WaitedForNetwork,

@@ -128,7 +128,7 @@ fn a_voter_may_crash_as_the_drained_leader_leaves() {
 fn a_take_over_survives_faults_on_both_sides_and_its_cancellation() {
     let summary = run_schedules(1..300, Focus::TakeOver);
     for mark in
-        [Mark::JobTakenOver, Mark::TakenOverWithoutParityNode, Mark::LaunchWithVotesCancelled]
+        [Mark::JobTakenOver, Mark::TakenOverWithoutParityNode, Mark::LaunchWithLearnersCancelled]
     {
         check_scenario(summary.clone(), mark);
     }

@@ -49,15 +49,14 @@ impl DueHandover<'_> {
 
 impl Coordinator {
     /// Returns the voter that is to lead while this one leaves the Raft group.
-    pub fn choose_successor(&self, View { state, leader, .. }: View) -> Option<Incarnation> {
+    pub fn choose_successor(&mut self, view: View) -> Option<Incarnation> {
+        let View { state, leader, .. } = view;
+        let suspects = self.detector.find_suspects(view);
         let voters = state.get_voter_peers().map(|peer| peer.incarnation);
-        voters
-            .filter(|voter| *voter != leader && !self.detector.get_suspects().contains(voter))
-            .min_by_key(|&voter| {
-                let member = &state.members[&voter];
-                let is_leaving = state.is_departing(member) || state.is_misplaced_voter(voter);
-                (is_leaving, member.is_draining, member.role == Role::Worker)
-            })
+        voters.filter(|voter| *voter != leader && !suspects.contains(voter)).min_by_key(|&voter| {
+            let member = &state.members[&voter];
+            (state.is_misplaced_voter(voter), member.is_draining, member.role == Role::Worker)
+        })
     }
 
     /// Returns whether nothing that `node` reports speaks against giving it a role.
@@ -177,6 +176,10 @@ impl Coordinator {
 
     pub(super) fn decide_handover(&mut self, view: View) -> Option<Entry> {
         let View { state, now, .. } = view;
+        let mut cancelled = self.reports.values().filter_map(|it| it.report.cancelled_launch);
+        if let Some(launch) = cancelled.find(|&launch| state.is_launch_waiting(launch)) {
+            return Some(Entry::CancelLaunch(launch));
+        }
         if let Some(handover) = &state.handover {
             return self.advance_handover(view, handover);
         }
@@ -220,13 +223,7 @@ impl Coordinator {
         {
             let duration = durations.into_iter().max().unwrap_or_default();
             self.handover_timers.failure_count = 0;
-            return match choose_vote_change(view, handover) {
-                Some(change) => state.learners.is_empty().then_some(Entry::ChangeVoters(change)),
-                None if state.has_quorum_without(|it| state.is_departing(&state.members[&it])) => {
-                    Some(Entry::CompleteHandover { duration })
-                }
-                None => Some(self.fail_handover(view, "too few voters would remain".to_owned())),
-            };
+            return self.switch_nodes(view, handover, duration);
         }
         let mut results = successors.keys().chain(successors.values()).filter_map(get_result);
         let shard_bytes = state.saved.map_or(0, |saved| saved.statistics.max_node_state_bytes);
@@ -238,6 +235,26 @@ impl Coordinator {
         Some(self.fail_handover(view, reason))
     }
 
+    /// Returns the next step after the copies: the successors of voters get the log, and then all roles.
+    fn switch_nodes(&mut self, view: View, handover: &Handover, duration: Duration) -> Option<Entry> {
+        let View { state, consensus, .. } = view;
+        let is_departing = |voter: &&Incarnation| state.is_departing(&state.members[voter]);
+        let outgoing = Vec::from_iter(state.voters.iter().filter(is_departing).copied());
+        let incoming = outgoing.iter().filter_map(|voter| handover.successors.get(voter).copied());
+        let incoming = BTreeSet::from_iter(incoming);
+        if 2 * (outgoing.len() - incoming.len()) >= state.voters.len() {
+            return Some(self.fail_handover(view, "too few voters would remain".to_owned()));
+        }
+        if let Some(&successor) = incoming.difference(&state.learners).next() {
+            return Some(Entry::ChangeVoters(VoterChange::AddLearner(successor)));
+        }
+        let is_ready = incoming == state.learners
+            && incoming.iter().all(|&learner| consensus.has_caught_up(learner));
+        let promotions = incoming.into_iter().map(VoterChange::Promote);
+        let voter_changes = promotions.chain(outgoing.into_iter().map(VoterChange::Remove)).collect();
+        is_ready.then_some(Entry::CompleteHandover { duration, voter_changes })
+    }
+
     fn fail_handover(&mut self, View { state, now, .. }: View, reason: String) -> Entry {
         let timers = &mut self.handover_timers;
         let factor = (1 << timers.failure_count.min(MAX_DOUBLING_COUNT)) - 1;
@@ -247,17 +264,10 @@ impl Coordinator {
     }
 }
 
-/// Returns the next step in moving the votes, one at a time, and the leader's last. A removed voter grants
-/// votes until a later entry proves that a majority knows of its removal.
-fn choose_vote_change(
-    View { state, leader, .. }: View,
-    handover: &Handover,
-) -> Option<VoterChange> {
-    let pairs = handover.successors.iter().filter(|(node, _)| state.voters.contains(node));
-    let (&node, &successor) = pairs
-        .min_by_key(|&(&node, successor)| (!state.voters.contains(successor), node == leader))?;
-    Some(match state.voters.contains(&successor) {
-        true => VoterChange::Remove(node),
-        false => VoterChange::AddLearner(successor),
-    })
+/// Returns the entry that lets the outgoing voters leave, which precedes every other decision.
+pub(super) fn decide_outgoing_voters(state: &JobState) -> Option<Entry> {
+    if !state.previous_voters.is_empty() {
+        return Some(Entry::LeaveJointConsensus);
+    }
+    (!state.outgoing_voters.is_empty()).then_some(Entry::ReleaseOutgoingVoters)
 }

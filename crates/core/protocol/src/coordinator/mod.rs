@@ -144,6 +144,9 @@ impl Coordinator {
         if matches!(view.state.phase, Phase::Ended(_)) {
             return None;
         }
+        if let Some(entry) = handover::decide_outgoing_voters(view.state) {
+            return Some(entry);
+        }
         self.update_mount_timers(view);
         if view.state.count_unreplaced_members() > 0 {
             return self.decide_without_replacement(view);

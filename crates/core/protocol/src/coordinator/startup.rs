@@ -50,18 +50,21 @@ impl Coordinator {
         View { state, consensus, leader, .. }: View,
     ) -> Option<Entry> {
         let voter_count = state.config.layout.get_voter_count() as usize;
-        let mut raft_members = state.voters.iter().chain(&state.learners);
+        // A successor in a handover gets its vote together with its role.
+        let mut learners = state.learners.iter().filter(|&&it| state.find_handover_pair(it).is_none_or(|(_, successor)| successor != it));
+        let mut raft_members = state.voters.iter().chain(learners.clone());
         // After a revoked placement the group shrinks to the leader, which the next one puts in stripe 0.
         let is_obsolete = |&&voter: &&Incarnation| {
             !state.members.contains_key(&voter)
                 || state.phase == Phase::Forming && voter != leader
+                || state.learners.contains(&voter) && state.get_next_voter().is_none()
                 || state.is_misplaced_voter(voter)
                     && (state.learners.contains(&voter)
                         || state.get_voter_peers().count() > voter_count)
         };
         let change = match raft_members.find(is_obsolete) {
             Some(&obsolete) => VoterChange::Remove(obsolete),
-            None => match state.learners.first() {
+            None => match learners.next() {
                 Some(&learner) => {
                     consensus.has_caught_up(learner).then_some(VoterChange::Promote(learner))?
                 }

@@ -14,7 +14,7 @@ use crate::{Entry, JobState};
 
 pub(super) struct Leadership {
     pub coordinator: Coordinator,
-    /// The members as of the last broadcast.
+    /// The members and the outgoing voters as of the last broadcast.
     recipients: BTreeMap<Incarnation, Peer>,
     broadcast_index: u64,
     broadcast_queries: Option<Queries>,
@@ -97,7 +97,7 @@ impl Leadership {
             }
         }
         for (incarnation, peer) in previous {
-            if let Some(&is_drained) = state.fenced.get(&incarnation) {
+            if let Some(is_drained) = state.get_fence(incarnation) {
                 context.send_to_member(state.job, peer, MemberMessage::Fenced { is_drained });
                 self.coordinator.forget_member(incarnation);
             }
@@ -180,5 +180,6 @@ pub(super) fn create_announcement(state: &JobState, leader: Option<Peer>) -> Ann
 }
 
 fn get_member_peers(state: &JobState) -> BTreeMap<Incarnation, Peer> {
-    state.members.iter().map(|(&incarnation, member)| (incarnation, member.peer)).collect()
+    let members = state.members.iter().map(|(&incarnation, member)| (incarnation, member.peer));
+    members.chain(state.outgoing_voters.clone()).collect()
 }

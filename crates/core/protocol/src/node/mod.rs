@@ -20,7 +20,7 @@ use std::time::Duration;
 use respare_types::event::{Event, Outcome};
 use respare_types::ranks::{RankCommand, RankEvent};
 use respare_types::transfer::{TransferCommand, TransferEnded};
-use respare_types::{Epoch, Incarnation, JobId, Peer};
+use respare_types::{Epoch, Incarnation, JobId, LaunchId, Peer};
 
 use crate::message::{Announcement, MemberMessage, Message, Speed};
 use crate::{JobState, NodeConfig, SeedSet};
@@ -97,6 +97,8 @@ pub enum Request {
     /// program's unless the log confirms that signal.
     ConfirmTermination,
     Drain(Incarnation),
+    /// The launch must not take the job over. It has no effect after the switch.
+    CancelLaunch(LaunchId),
 }
 
 /// Something that the agent must do. Actions are executed in order.

@@ -46,6 +46,10 @@ fn get_decision_spacing(state: &JobState) -> Duration {
     TIME_PER_MEMBER * (state.members.len() as u32).saturating_sub(SMALL_MEMBER_COUNT)
 }
 
+fn is_outgoing<S>(context: &Context<S>, state: &JobState) -> bool {
+    state.outgoing_voters.contains_key(&context.get_incarnation())
+}
+
 impl Voter {
     pub fn new(consensus: Consensus) -> Self {
         Self {
@@ -144,13 +148,14 @@ impl Voter {
             }
             (self.leadership, self.proposed_at) = (Some(leadership), context.clock.real_now);
         }
-        if self.leadership.is_some() {
+        // The events of a switch belong in the log of the launch that has the job.
+        if self.leadership.is_some() && !is_outgoing(context, &replica.state) {
             self.emit_events(context, replica);
         }
 
         let state = &replica.state;
         for message in output.messages {
-            let member = state.members.get(&message.destination).map(|member| member.peer);
+            let member = state.find_peer(message.destination);
             let Some(peer) =
                 member.or(self.last_sender.filter(|peer| peer.incarnation == message.destination))
             else {
@@ -172,7 +177,7 @@ impl Voter {
     /// Ticks Raft. If the leader is known to be gone, voters campaign in turn without a timeout.
     fn advance_election<S>(&mut self, context: &Context<S>, state: &JobState, prober: &Prober) {
         let (own, now) = (context.get_incarnation(), context.clock.now);
-        let is_gone = |node| prober.is_gone(node) || state.fenced.contains_key(&node);
+        let is_gone = |node| prober.is_gone(node) || state.get_fence(node).is_some();
         let position = state.voters.range(..own).filter(|&&voter| !is_gone(voter)).count();
         if self.tick_timer.take_due(now, state.config.get_tick_interval()) {
             self.consensus.tick_clock(position);
@@ -243,11 +248,7 @@ impl Voter {
             return queries != leadership.coordinator.queries;
         };
         // The others might never learn that a leader has committed its own removal.
-        let removes_leader = match entry {
-            Entry::ChangeVoters(VoterChange::Remove(voter)) => voter == leader,
-            Entry::CompleteHandover { .. } => state.is_departing(&state.members[&leader]),
-            _ => false,
-        };
+        let removes_leader = entry == Entry::ChangeVoters(VoterChange::Remove(leader)) || is_outgoing(context, state);
         if removes_leader {
             let successor = leadership.coordinator.choose_successor(view);
             return successor.map(|voter| self.consensus.transfer_leadership(voter)).is_some();

@@ -17,6 +17,7 @@ impl JobState {
         match entry {
             // Raft has already changed its configuration, so this entry is always valid.
             Entry::ChangeVoters(change) => self.change_voters(*change, &mut events),
+            Entry::LeaveJointConsensus => self.previous_voters.clear(),
             _ if matches!(self.phase, Phase::Ended(_)) => {}
             _ => self.apply_decision(entry, &mut events),
         }
@@ -163,7 +164,17 @@ impl JobState {
                 self.handover = None;
                 events.push(Event::HandoverCancelled { reason: reason.clone() });
             }
-            Entry::CompleteHandover { duration } => self.complete_handover(duration, events),
+            Entry::CompleteHandover { duration, ref voter_changes } => {
+                self.complete_handover(duration, voter_changes, events)
+            }
+            Entry::CancelLaunch(launch) if self.is_launch_waiting(launch) => {
+                self.cancelled_launches.insert(launch);
+                self.members.values_mut().for_each(|it| it.is_draining |= it.launch == launch);
+            }
+            Entry::ReleaseOutgoingVoters => {
+                self.outgoing_voters.clear();
+                events.push(self.describe_voters());
+            }
             Entry::RecordOutage { cause, ref nodes, ref error } => {
                 self.record_outage(cause, nodes, error.clone(), events)
             }
@@ -182,7 +193,7 @@ impl JobState {
         }
     }
 
-    fn change_voters(&mut self, change: VoterChange, events: &mut Vec<Event>) {
+    pub(super) fn change_voters(&mut self, change: VoterChange, events: &mut Vec<Event>) {
         let has_changed = match change {
             VoterChange::AddLearner(incarnation) => {
                 self.learners.insert(incarnation);

@@ -1,18 +1,18 @@
 //! Moves the roles of departing nodes to spares, so that a departure does not count as a failure.
 //!
-//! Each node copies its shard of the saved epoch to its successor, and then passes on its vote. No role
-//! changes until one entry replaces all of them. A drain moves the draining nodes, and a take-over all
+//! Each node copies its shard of the saved epoch to its successor. No role or vote changes until one
+//! entry replaces all of them. A drain moves the draining nodes, and a take-over all
 //! nodes of the current launch. See journal/take-over.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use respare_types::event::{Event, Role};
-use respare_types::{Incarnation, LaunchId, TransferId};
+use respare_types::{Incarnation, LaunchId, Peer, TransferId};
 use serde::{Deserialize, Serialize};
 
 use super::{JobState, Member, Phase, Stripe};
-use crate::entry::{FenceReason, Removal};
+use crate::entry::{FenceReason, Removal, VoterChange};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
@@ -46,6 +46,13 @@ impl JobState {
         self.members.get(&node).is_some_and(|member| member.launch != self.launch)
     }
 
+    /// Returns whether `launch` has never had the job, and can still get it.
+    pub fn is_launch_waiting(&self, launch: LaunchId) -> bool {
+        launch != self.launch
+            && !self.retired_launches.contains(&launch)
+            && !self.cancelled_launches.contains(&launch)
+    }
+
     /// Returns whether `member` leaves with the completion of the current handover.
     pub(crate) fn is_departing(&self, member: &Member) -> bool {
         self.handover.as_ref().is_some_and(|handover| {
@@ -54,15 +61,22 @@ impl JobState {
         })
     }
 
-    /// Returns whether `voter` is a successor in a handover that was cancelled.
+    /// Returns whether the voter or learner `voter` is neither in stripe 0 nor about to join it.
     pub(crate) fn is_misplaced_voter(&self, voter: Incarnation) -> bool {
         self.phase == Phase::Running
             && self.members.get(&voter).is_some_and(|member| member.stripe != Some(0))
             && self.find_handover_pair(voter).is_none()
     }
 
-    pub(super) fn has_passed_vote(&self, node: Incarnation) -> bool {
-        self.find_handover_pair(node).is_some_and(|(_, successor)| self.voters.contains(&successor))
+    /// Returns `None` unless `node` must leave, and otherwise whether it must not rejoin.
+    pub(crate) fn get_fence(&self, node: Incarnation) -> Option<bool> {
+        self.fenced.get(&node).copied().filter(|_| !self.outgoing_voters.contains_key(&node))
+    }
+
+    /// Returns the peer of a member or an outgoing voter.
+    pub(crate) fn find_peer(&self, node: Incarnation) -> Option<Peer> {
+        let member = self.members.get(&node).map(|member| member.peer);
+        member.or_else(|| self.outgoing_voters.get(&node).copied())
     }
 
     /// Returns whether every worker has its shard, and no other transfer is planned.
@@ -107,7 +121,16 @@ impl JobState {
     }
 
     /// Replaces the departing nodes, whose shards were copied in `duration`.
-    pub(super) fn complete_handover(&mut self, duration: Duration, events: &mut Vec<Event>) {
+    pub(super) fn complete_handover(&mut self, duration: Duration, voter_changes: &[VoterChange], events: &mut Vec<Event>) {
+        if !voter_changes.is_empty() {
+            self.previous_voters.clone_from(&self.voters);
+        }
+        for &change in voter_changes {
+            if let VoterChange::Remove(voter) = change {
+                self.outgoing_voters.insert(voter, self.members[&voter].peer);
+            }
+            self.change_voters(change, &mut Vec::new());
+        }
         let departing = self.members.values().filter(|member| self.is_departing(member));
         let removals = Vec::from_iter(departing.map(|member| Removal {
             incarnation: member.peer.incarnation,
@@ -116,7 +139,7 @@ impl JobState {
                 false => FenceReason::Drained,
             },
         }));
-        let Some(Handover { launch, successors, .. }) = self.handover.take() else { return };
+        let Handover { launch, successors, .. } = self.handover.take().expect("a leader proposes one entry at a time");
         let has_worker = self.get_workers().any(|worker| successors.contains_key(&worker));
         let is_take_over = launch != self.launch;
         if is_take_over {
@@ -146,9 +169,6 @@ impl JobState {
         self.reconfigure(&removals, &[], events);
         // In the event log, no two nodes have the same ranks.
         events[first_index..].sort_by_key(|event| !matches!(event, Event::NodeFenced { .. }));
-        if is_take_over {
-            events.push(self.describe_voters());
-        }
         if has_worker {
             self.roll_back(events);
         }

@@ -33,7 +33,7 @@ impl JobState {
             domain,
             role: Role::Spare,
             stripe: None,
-            is_draining: self.retired_launches.contains(&launch),
+            is_draining: launch != self.launch && !self.is_launch_waiting(launch),
             launch,
         };
         self.members.insert(peer.incarnation, member);
@@ -189,7 +189,7 @@ impl JobState {
         }
         self.counters.fault_count += u32::from(matches!(reason, FenceReason::Faulty(_)));
         events.push(Event::NodeFenced { node: member.node, reason: reason.describe() });
-        // A successor in a handover votes before it has a stripe.
+        // A voter can have become a worker of another stripe.
         if self.phase == Phase::Running && self.voters.contains(&incarnation) {
             self.stripes[0].is_degraded = true;
         }

@@ -56,6 +56,10 @@ pub struct JobState {
     pub hosts: HostHistory,
     pub voters: BTreeSet<Incarnation>,
     pub learners: BTreeSet<Incarnation>,
+    /// The voters before the last handover, while an entry needs a majority of them too.
+    pub previous_voters: BTreeSet<Incarnation>,
+    /// The voters that the last handover has fenced. They only take part in Raft, until they are released.
+    pub outgoing_voters: BTreeMap<Incarnation, Peer>,
     pub stripes: Vec<Stripe>,
     /// The nodes that pad the Raft group when stripe 0 has fewer than 2m + 1 members.
     pub extra_voters: Vec<Option<Incarnation>>,
@@ -64,6 +68,8 @@ pub struct JobState {
     pub launch: LaunchId,
     /// The launches from which the job was taken over, oldest first.
     pub retired_launches: Vec<LaunchId>,
+    /// The launches that have been cancelled before they had the job.
+    pub cancelled_launches: BTreeSet<LaunchId>,
     /// The token of the output directory, if all nodes share it.
     pub output_token: Option<u64>,
     pub generation: Generation,
@@ -206,11 +212,14 @@ impl JobState {
             hosts: HostHistory::default(),
             voters: BTreeSet::from([incarnation]),
             learners: BTreeSet::new(),
+            previous_voters: BTreeSet::new(),
+            outgoing_voters: BTreeMap::new(),
             stripes: Vec::new(),
             extra_voters: Vec::new(),
             handover: None,
             launch: LaunchId::default(),
             retired_launches: Vec::new(),
+            cancelled_launches: BTreeSet::new(),
             output_token: None,
             generation: Generation(0),
             recovery: None,
@@ -321,7 +330,7 @@ impl JobState {
         let extra_voters = self.extra_voters.iter().flatten().copied();
         extra_voters
             .chain(holders)
-            .find(|&node| !self.voters.contains(&node) && !self.has_passed_vote(node))
+            .find(|&node| !self.voters.contains(&node))
     }
 
     /// Returns whether the Raft group is complete, and the output directory is not claimed yet.

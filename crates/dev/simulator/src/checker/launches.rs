@@ -15,6 +15,15 @@ pub(super) fn check_take_over(previous: &JobState, state: &JobState) {
             }),
         "take-over: a node of a retired launch has a role"
     );
+    assert!(
+        !state.cancelled_launches.contains(&state.launch),
+        "take-over: a cancelled launch has the job"
+    );
+    let mut successors = state.handover.iter().flat_map(|it| it.successors.values());
+    assert!(
+        !successors.any(|node| state.voters.contains(node)),
+        "take-over: a successor votes before the switch"
+    );
     if previous.launch != state.launch && state.index == previous.index + 1 {
         assert!(
             state.generation.0 <= previous.generation.0 + 1,

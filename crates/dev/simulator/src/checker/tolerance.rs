@@ -42,9 +42,8 @@ pub struct Tolerance {
     pub has_competing_job: bool,
     /// By stripe and position: the members that were lost since `redundancy_restored`.
     unrestored: BTreeSet<(usize, usize)>,
-    /// The spares that vote because of a handover that has not completed. Each is one more member, whose failure
-    /// counts until `redundancy_restored`.
-    handover_voters: BTreeSet<Incarnation>,
+    /// The voters before the last handover.
+    previous_voters: BTreeSet<Incarnation>,
 }
 
 /// Returns the holders of a stripe by position: its slots, and in stripe 0 the extra voters.
@@ -91,30 +90,9 @@ impl Tolerance {
 
     pub fn record_transition(&mut self, previous: Option<&JobState>, state: &JobState) {
         let previous = previous.filter(|previous| previous.is_established());
-        let is_spare = |voter: &Incarnation| {
-            state.members.get(voter).is_some_and(|member| member.stripe != Some(0))
-        };
-        for state in previous.into_iter().chain([state]) {
-            let successors = state.handover.iter().flat_map(|it| it.successors.values());
-            self.handover_voters.extend(successors.filter(|node| state.voters.contains(node)));
+        if !state.previous_voters.is_empty() {
+            self.previous_voters.clone_from(&state.previous_voters);
         }
-        let has_drained = previous.is_some_and(|previous| {
-            state.fenced.iter().any(|(&node, &is_drained)| {
-                is_drained && !previous.fenced.contains_key(&node)
-                    || was_relocated(previous, state, node)
-            })
-        });
-        self.handover_voters.retain(|voter| {
-            let is_degraded = || state.stripes[0].is_degraded;
-            previous.is_some()
-                && match state.fenced.contains_key(voter) {
-                    true => is_degraded() || state.voters.contains(voter),
-                    false => {
-                        state.voters.contains(voter)
-                            && (is_spare(voter) || !has_drained && is_degraded())
-                    }
-                }
-        });
         self.unrestored
             .retain(|&(stripe, _)| previous.is_some() && state.stripes[stripe].is_degraded);
         for (index, stripe) in
@@ -192,12 +170,19 @@ impl Tolerance {
                     .any(|&epoch| shards.is_damaged(holder, epoch, position as u32))
                 || matches!(additional, Some(&Impairment::Shard(node, _)) if node == holder)
         };
-        let links = active.iter().filter(|impairment| matches!(impairment, Impairment::Link(..)));
+        let link_count = active.iter().filter(|it| matches!(it, Impairment::Link(..))).count();
         let assigned =
             state.members.values().filter(|it| matches!(it.role, Role::Worker | Role::Parity));
         let usable = assigned.chain(state.get_available_spares());
         let usable_count = usable.filter(|it| !has_node_failed(it.peer.incarnation)).count();
-        if state.is_established() && usable_count < state.get_workers().count() + links.count() {
+        if state.is_established() && usable_count < state.get_workers().count() + link_count {
+            return true;
+        }
+        // Until the outgoing voters are released, the previous voters tolerate m failures of their own.
+        let voters = self.previous_voters.iter().filter(|_| !state.outgoing_voters.is_empty());
+        let fault_count = voters.clone().filter(|&&voter| has_node_failed(voter)).count()
+            + link_count;
+        if !state.outgoing_voters.is_empty() && 2 * fault_count >= voters.count() {
             return true;
         }
         (0..state.stripes.len()).any(|stripe| {
@@ -212,8 +197,6 @@ impl Tolerance {
                     healthy_hosts.extend(holder.map(get_host_index));
                 }
             }
-            let voters = self.handover_voters.iter().filter(|_| stripe == 0);
-            fault_count += voters.filter(|&&voter| has_failed(voter, usize::MAX)).count();
             let touches_stripe = |impairment: &&&Impairment| {
                 matches!(impairment, Impairment::Link(first, second) if healthy_hosts.contains(first) || healthy_hosts.contains(second))
             };

@@ -20,24 +20,26 @@ impl Simulation<'_> {
         true
     }
 
-    /// Ends the latest launch unless it has the job: with SIGTERM, or by killing its nodes at once.
+    /// Ends the latest launch unless it has the job: by a request, with SIGTERM, or by killing its nodes at once.
     pub fn cancel_launch(&mut self) -> bool {
         let launch_count = self.injector.launch_count;
         let Some(state) = self.checker.get_committed_state() else { return false };
         if launch_count == 0 || state.launch == LaunchId(launch_count as u64) {
             return false;
         }
-        if state.voters.iter().any(|&voter| state.is_incoming(voter)) {
-            self.context.record_mark(Mark::LaunchWithVotesCancelled, 0);
+        if state.learners.iter().any(|&learner| state.is_incoming(learner)) {
+            self.context.record_mark(Mark::LaunchWithLearnersCancelled, 0);
         }
         let is_killed = self.context.random.bool();
+        let cancellation = Request::CancelLaunch(LaunchId(launch_count as u64));
+        let request = if self.context.random.bool() { cancellation } else { Request::Terminate };
         for host in self.context.scenario.launches[launch_count - 1].clone() {
             let Some(agent) = &self.hosts[host].agent else { continue };
             if is_killed {
                 self.crash_host(host, true);
             } else {
                 let (time, node) = (self.context.choose_arrival_time(), agent.peer.incarnation);
-                self.context.schedule_input(time, node, Input::Request(Request::Terminate));
+                self.context.schedule_input(time, node, Input::Request(request));
             }
         }
         true

@@ -55,6 +55,7 @@ impl<S: Clone> Membership<S> {
             .map(|(_, member)| member.peer);
         let peers = state
             .get_voter_peers()
+            .chain(state.outgoing_voters.values().copied())
             .chain(others.take(config.layout.get_voter_count() as usize + 1));
         // The voters that have exited may have been replaced, unless no peer knows a newer state.
         let mut is_state_current =
@@ -68,8 +69,10 @@ impl<S: Clone> Membership<S> {
         }
         let has_exited = |node| self.prober.has_exited(node);
 
-        let is_quorum_gone =
-            !state.has_quorum_without(has_exited) && silence >= config.failure_timeout;
+        let exit_count = state.previous_voters.iter().filter(|&&voter| has_exited(voter)).count();
+        let lacks_previous_quorum = exit_count > 0 && 2 * exit_count >= state.previous_voters.len();
+        let is_quorum_gone = (lacks_previous_quorum || !state.has_quorum_without(has_exited))
+            && silence >= config.failure_timeout;
         let is_lost =
             |node| has_exited(node) || self.prober.get_silence(node, now) >= config.failure_timeout;
         let termination = if !state.is_established() {

@@ -109,6 +109,7 @@ impl<S: Clone> Membership<S> {
             |voter: &Voter| voter.quorum_contact.is_lost(state, own.incarnation, now);
         is_deposed && self.voter.as_ref().is_none_or(has_lost_quorum)
             || now - self.leader_heard_at >= state.config.failure_timeout
+            || state.outgoing_voters.contains_key(&own.incarnation)
     }
 
     fn get_leadership(&mut self) -> Option<&mut Leadership> {
@@ -182,8 +183,8 @@ impl<S: Clone> Membership<S> {
             }
             _ => false,
         };
-        if let Some(&is_drained) =
-            state.fenced.get(&sender.incarnation).filter(|_| !is_from_other_job)
+        if let Some(is_drained) =
+            state.get_fence(sender.incarnation).filter(|_| !is_from_other_job)
         {
             if !matches!(message, Message::Member { message: MemberMessage::Fenced { .. }, .. }) {
                 context.send_to_member(state.job, sender, MemberMessage::Fenced { is_drained });
@@ -337,16 +338,20 @@ impl<S: Clone> Membership<S> {
         let (own, now) = (context.get_incarnation(), context.clock.now);
         loop {
             self.advance_consensus(context);
-            if let Some(&is_drained) = self.replica.state.fenced.get(&own) {
+            if let Some(is_drained) = self.replica.state.get_fence(own) {
                 context.terminate_node(get_fence_termination(is_drained));
                 return Duration::ZERO;
             }
+            let is_outgoing = self.replica.state.outgoing_voters.contains_key(&own);
             // A revoked placement removes voters that are still members, and one can win an election.
-            if self.is_leader() && !self.replica.state.voters.contains(&own) {
+            if self.is_leader() && !is_outgoing && !self.replica.state.voters.contains(&own) {
                 context.terminate_node(Termination::Dissolved(None));
                 return Duration::ZERO;
             }
-            self.reconcile_node(context);
+            match is_outgoing {
+                true => self.participant.kill_replaced_ranks(context),
+                false => self.reconcile_node(context),
+            }
             if !self
                 .voter
                 .as_mut()
@@ -363,7 +368,7 @@ impl<S: Clone> Membership<S> {
         if let Phase::Ended(outcome) = &state.phase {
             self.leave_ended_job(context, &state, outcome);
         }
-        self.prober.retain_gone(now, |incarnation| state.members.contains_key(&incarnation));
+        self.prober.retain_gone(now, |incarnation| state.find_peer(incarnation).is_some());
         for (peer, ping) in self.prober.take_due_pings(now) {
             context.send_to_member(state.job, peer, ping);
         }

@@ -24,6 +24,7 @@ impl<S: Clone> Membership<S> {
             Request::Stop => !state.stop_requested,
             Request::Signal(signal) => !state.has_signal(signal),
             Request::Terminate | Request::ConfirmTermination => true,
+            Request::CancelLaunch(launch) => state.is_launch_waiting(*launch),
             Request::Drain(node) => {
                 state.members.get(node).is_some_and(|member| !member.is_draining)
             }
@@ -54,6 +55,10 @@ impl<S: Clone> Membership<S> {
             is_terminating: self.requests.contains(&Request::Terminate),
             has_direct_termination: self.requests.contains(&Request::ConfirmTermination),
             drain_requests: self.requests.iter().filter_map(get_drained).collect(),
+            cancelled_launch: self.requests.iter().find_map(|request| match *request {
+                Request::CancelLaunch(launch) => Some(launch),
+                _ => None,
+            }),
             speed: self.services.speed.clone(),
             memory_budget_bytes: context.config.memory_budget_bytes,
             stop_signal: context.config.stop_signal,

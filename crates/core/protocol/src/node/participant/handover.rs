@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use respare_types::Incarnation;
+use respare_types::ranks::RankCommand;
 use respare_types::transfer::{self, TransferCommand, TransferRequest};
 
 use super::{ActiveTransfer, Participant, TransferPlan};
@@ -26,6 +27,13 @@ pub(super) fn plan_copy(state: &JobState, own: Incarnation) -> Option<TransferPl
 }
 
 impl<S: Clone> Participant<S> {
+    /// Ends the ranks of an outgoing voter, whose successor runs them.
+    pub fn kill_replaced_ranks(&mut self, context: &mut Context<S>) {
+        if self.snapshot.is_none() && self.ranks.take().is_some() {
+            context.push_action(Action::Rank(RankCommand::KillRanks { waits_for_finalized: false }));
+        }
+    }
+
     /// Starts `plan`, a result of [`plan_copy`]; on the departing node, once that has its shard.
     pub(super) fn start_copy(
         &mut self,
