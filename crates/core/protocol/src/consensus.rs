@@ -2,7 +2,8 @@
 
 use protobuf::Message as _;
 use raft::eraftpb::{
-    self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, EntryType, MessageType, Snapshot,
+    self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+    EntryType, MessageType, Snapshot,
 };
 use raft::storage::MemStorage;
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole, Storage};

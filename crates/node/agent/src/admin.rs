@@ -7,7 +7,7 @@ use respare_net::frame::{read_frame, write_frame};
 use respare_net::{ConnectError, Dialer, Secret, Service};
 use respare_protocol::JobState;
 use respare_types::signal::JobSignal;
-use respare_types::{NodeId, Peer};
+use respare_types::{LaunchId, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,14 +16,16 @@ pub enum AdminRequest {
     Stop,
     Signal(JobSignal),
     Drain(NodeId),
+    CancelLaunch(LaunchId),
 }
 
 impl AdminRequest {
-    /// Returns whether `state` shows the stop or the signal that this requests.
+    /// Returns whether `state` shows the stop or the signal that this requests, or decides a cancellation.
     pub fn is_logged(&self, state: &JobState) -> bool {
         match self {
             Self::Stop => state.stop_requested,
             Self::Signal(signal) => state.has_signal(signal),
+            Self::CancelLaunch(launch) => !state.is_launch_waiting(*launch),
             Self::Status | Self::Drain(_) => false,
         }
     }

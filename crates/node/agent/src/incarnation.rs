@@ -71,6 +71,8 @@ pub(crate) struct History {
     launch: Option<LaunchId>,
     /// Whether this agent's launch has yet to take the job over.
     is_incoming: bool,
+    /// Whether this agent has seen that a later launch has the job.
+    pub is_superseded: bool,
     pub claimant: Claimant,
     pub job: Option<JobId>,
     pub known_addresses: Vec<SocketAddr>,
@@ -99,6 +101,7 @@ impl History {
             node: config.node,
             launch: config.take_over.map(|(_, launch)| launch),
             is_incoming: config.take_over.is_some(),
+            is_superseded: false,
             job: None,
             known_addresses: config.known_addresses.clone(),
             supervised_job: None,
@@ -331,6 +334,9 @@ impl EventLoop<'_> {
                     AdminRequest::Status => None,
                     AdminRequest::Stop => Some(Input::Request(Request::Stop)),
                     AdminRequest::Signal(signal) => Some(Input::Request(Request::Signal(signal))),
+                    AdminRequest::CancelLaunch(launch) => {
+                        Some(Input::Request(Request::CancelLaunch(launch)))
+                    }
                     AdminRequest::Drain(node) => {
                         let member = state.and_then(|state| state.find_node(node));
                         member.map(|member| Input::Request(Request::Drain(member.peer.incarnation)))
@@ -560,12 +566,18 @@ impl EventLoop<'_> {
         }
         if let Some(member) = state.members.get(&self.dialer.get_local_peer().incarnation) {
             self.history.launch = Some(member.launch);
-            if member.launch == state.launch && std::mem::take(&mut self.history.is_incoming) {
+            // The report ends the previous launch, whose voters are needed until their release.
+            if member.launch == state.launch
+                && state.outgoing_voters.is_empty()
+                && std::mem::take(&mut self.history.is_incoming)
+            {
                 let (job, launch_index) = (state.job, state.retired_launches.len());
                 let reporter = Arc::clone(&self.config.reporter);
                 run_in_background(move || reporter.report_take_over(job, launch_index));
             }
         }
+        self.history.is_superseded =
+            self.history.launch.is_some_and(|it| state.retired_launches.contains(&it));
         self.clock_reference.send_replace(self.node.get_leader().map(|leader| leader.address));
         // This precedes the command to publish the final epoch.
         state

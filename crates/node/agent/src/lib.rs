@@ -51,6 +51,8 @@ pub enum AgentExit {
     /// This agent stopped on its own view; the job may be running without it.
     GaveUp(Outcome),
     Drained,
+    /// It is drained because a later launch has taken the job over.
+    Superseded,
     /// This agent left the job because of this fault of its node.
     Faulty(String),
     /// It received this signal.
@@ -115,6 +117,9 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
                     ending::publish_without_quorum(config, &history);
                 }
                 exit
+            }
+            Exit::Terminated(Termination::Drained) if history.is_superseded => {
+                AgentExit::Superseded
             }
             Exit::Terminated(Termination::Drained) => AgentExit::Drained,
             Exit::Terminated(Termination::Faulty(fault)) => AgentExit::Faulty(fault),

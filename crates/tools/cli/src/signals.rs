@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use respare_agent::admin::{AdminRequest, send_request};
 use respare_net::Secret;
+use respare_protocol::JobState;
 use signal_hook::low_level::signal_name;
 use tokio::task::JoinSet;
 
@@ -36,13 +37,14 @@ pub fn format_signal(number: i32) -> String {
     signal_name(number).map_or_else(|| format!("signal {number}"), str::to_owned)
 }
 
-/// Asks the agents on the addresses that `list_addresses` gives until the job's log has `request`.
+/// Asks the agents on the addresses that `list_addresses` gives until the job's log has `request`,
+/// and returns the state that shows it.
 /// Each has its own request in flight, so a silent agent delays no other.
 pub async fn relay_request(
     secret: Secret,
     list_addresses: impl Fn() -> Vec<SocketAddr>,
     request: AdminRequest,
-) {
+) -> JobState {
     let mut pending_addresses = HashSet::new();
     let mut attempts = JoinSet::new();
     loop {
@@ -52,13 +54,13 @@ pub async fn relay_request(
                 let response = send_request(&secret, address, request);
                 let response = tokio::time::timeout(REQUEST_TIMEOUT, response).await;
                 let state = response.ok().and_then(Result::ok).and_then(|response| response.state);
-                (address, state.is_some_and(|state| request.is_logged(&state)))
+                (address, state.filter(|state| request.is_logged(state)))
             });
         }
         tokio::time::sleep(RELAY_INTERVAL).await;
-        while let Some(Ok((address, is_logged))) = attempts.try_join_next() {
-            if is_logged {
-                return;
+        while let Some(Ok((address, state))) = attempts.try_join_next() {
+            if let Some(state) = state {
+                return state;
             }
             pending_addresses.remove(&address);
         }

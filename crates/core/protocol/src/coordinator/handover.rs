@@ -236,7 +236,12 @@ impl Coordinator {
     }
 
     /// Returns the next step after the copies: the successors of voters get the log, and then all roles.
-    fn switch_nodes(&mut self, view: View, handover: &Handover, duration: Duration) -> Option<Entry> {
+    fn switch_nodes(
+        &mut self,
+        view: View,
+        handover: &Handover,
+        duration: Duration,
+    ) -> Option<Entry> {
         let View { state, consensus, .. } = view;
         let is_departing = |voter: &&Incarnation| state.is_departing(&state.members[voter]);
         let outgoing = Vec::from_iter(state.voters.iter().filter(is_departing).copied());
@@ -251,7 +256,8 @@ impl Coordinator {
         let is_ready = incoming == state.learners
             && incoming.iter().all(|&learner| consensus.has_caught_up(learner));
         let promotions = incoming.into_iter().map(VoterChange::Promote);
-        let voter_changes = promotions.chain(outgoing.into_iter().map(VoterChange::Remove)).collect();
+        let voter_changes =
+            promotions.chain(outgoing.into_iter().map(VoterChange::Remove)).collect();
         is_ready.then_some(Entry::CompleteHandover { duration, voter_changes })
     }
 

@@ -51,7 +51,9 @@ impl Coordinator {
     ) -> Option<Entry> {
         let voter_count = state.config.layout.get_voter_count() as usize;
         // A successor in a handover gets its vote together with its role.
-        let mut learners = state.learners.iter().filter(|&&it| state.find_handover_pair(it).is_none_or(|(_, successor)| successor != it));
+        let mut learners = state.learners.iter().filter(|&&it| {
+            state.find_handover_pair(it).is_none_or(|(_, successor)| successor != it)
+        });
         let mut raft_members = state.voters.iter().chain(learners.clone());
         // After a revoked placement the group shrinks to the leader, which the next one puts in stripe 0.
         let is_obsolete = |&&voter: &&Incarnation| {

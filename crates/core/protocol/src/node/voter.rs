@@ -248,7 +248,8 @@ impl Voter {
             return queries != leadership.coordinator.queries;
         };
         // The others might never learn that a leader has committed its own removal.
-        let removes_leader = entry == Entry::ChangeVoters(VoterChange::Remove(leader)) || is_outgoing(context, state);
+        let removes_leader = entry == Entry::ChangeVoters(VoterChange::Remove(leader))
+            || is_outgoing(context, state);
         if removes_leader {
             let successor = leadership.coordinator.choose_successor(view);
             return successor.map(|voter| self.consensus.transfer_leadership(voter)).is_some();

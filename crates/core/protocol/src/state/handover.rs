@@ -121,7 +121,12 @@ impl JobState {
     }
 
     /// Replaces the departing nodes, whose shards were copied in `duration`.
-    pub(super) fn complete_handover(&mut self, duration: Duration, voter_changes: &[VoterChange], events: &mut Vec<Event>) {
+    pub(super) fn complete_handover(
+        &mut self,
+        duration: Duration,
+        voter_changes: &[VoterChange],
+        events: &mut Vec<Event>,
+    ) {
         if !voter_changes.is_empty() {
             self.previous_voters.clone_from(&self.voters);
         }
@@ -139,7 +144,8 @@ impl JobState {
                 false => FenceReason::Drained,
             },
         }));
-        let Handover { launch, successors, .. } = self.handover.take().expect("a leader proposes one entry at a time");
+        let Handover { launch, successors, .. } =
+            self.handover.take().expect("a leader proposes one entry at a time");
         let has_worker = self.get_workers().any(|worker| successors.contains_key(&worker));
         let is_take_over = launch != self.launch;
         if is_take_over {
@@ -169,6 +175,10 @@ impl JobState {
         self.reconfigure(&removals, &[], events);
         // In the event log, no two nodes have the same ranks.
         events[first_index..].sort_by_key(|event| !matches!(event, Event::NodeFenced { .. }));
+        // Otherwise the release of the outgoing voters tells the new launch of its voters.
+        if is_take_over && voter_changes.is_empty() {
+            events.push(self.describe_voters());
+        }
         if has_worker {
             self.roll_back(events);
         }

@@ -328,9 +328,7 @@ impl JobState {
         // Parity nodes come first: they run no ranks, so they answer fastest.
         let holders = self.stripes.first()?.slots.iter().rev().filter_map(|slot| slot.holder);
         let extra_voters = self.extra_voters.iter().flatten().copied();
-        extra_voters
-            .chain(holders)
-            .find(|&node| !self.voters.contains(&node))
+        extra_voters.chain(holders).find(|&node| !self.voters.contains(&node))
     }
 
     /// Returns whether the Raft group is complete, and the output directory is not claimed yet.

@@ -305,7 +305,11 @@ fn find_marks(old: &JobState, new: &JobState) -> impl Iterator<Item = Mark> {
         (Mark::JobEstablished, has_become(JobState::is_established)),
         (Mark::LearnerAdded, new.learners.len() > old.learners.len()),
         (Mark::VoterPromoted, !new.voters.is_subset(&old.voters)),
-        (Mark::VoterRemoved, new.voters.len() < old.voters.len() || new.previous_voters.len() < old.previous_voters.len()),
+        (
+            Mark::VoterRemoved,
+            new.voters.len() < old.voters.len()
+                || new.previous_voters.len() < old.previous_voters.len(),
+        ),
         (Mark::EpochOpened, new.counters.last_epoch > old.counters.last_epoch),
         (Mark::EpochSaved, is_saved),
         (Mark::AbortedEpochRetried, is_saved && old.is_epoch_overdue),

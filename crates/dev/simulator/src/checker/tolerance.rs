@@ -180,8 +180,8 @@ impl Tolerance {
         }
         // Until the outgoing voters are released, the previous voters tolerate m failures of their own.
         let voters = self.previous_voters.iter().filter(|_| !state.outgoing_voters.is_empty());
-        let fault_count = voters.clone().filter(|&&voter| has_node_failed(voter)).count()
-            + link_count;
+        let fault_count =
+            voters.clone().filter(|&&voter| has_node_failed(voter)).count() + link_count;
         if !state.outgoing_voters.is_empty() && 2 * fault_count >= voters.count() {
             return true;
         }

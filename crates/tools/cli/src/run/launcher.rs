@@ -100,14 +100,8 @@ impl<'a> Launcher<'a> {
         process::set_child_subreaper(Some(process::getpid()))?;
         let (secret, listener) =
             (Secret::from_bytes(&settings.secret), bind_listener(settings.address)?);
-        let observer = JobObserver::start(
-            &arguments.job,
-            events,
-            stdout,
-            secret,
-            listener,
-            take_over.map(|it| it.launch),
-        )?;
+        let observer =
+            JobObserver::start(&arguments.job, events, stdout, secret, listener, take_over)?;
         let NodeOptions { stop_margin, .. } = arguments.node;
         let stop_signal = arguments.job.stop_signal;
         // A container can have the variables of a Slurm job without its commands.
@@ -281,7 +275,8 @@ impl<'a> Launcher<'a> {
             failure_domain,
             ..self.settings.clone()
         };
-        let assignment: Assignment = (self.arguments.job.clone(), settings);
+        let assignment: Assignment =
+            (self.arguments.job.clone(), settings, self.observer.links.address);
         let sender = self.observer.get_message_sender();
         tokio::spawn(async move {
             write_frame(&mut socket, &assignment).await.ok()?;

@@ -3,9 +3,10 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex};
 
@@ -18,15 +19,18 @@ use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_sig
 
 use crate::link::AgentMessage;
 use crate::options::{JobOptions, NodeSettings};
+use crate::take_over::write_launcher_address;
 
 pub const LOCAL_AGENT_SUBCOMMAND: &str = "local-agent";
 
-/// The launcher's only message to an agent.
-pub type Assignment = (JobOptions, NodeSettings);
+/// The launcher's only message to an agent, with its address for agents that join.
+pub type Assignment = (JobOptions, NodeSettings, SocketAddr);
 
 struct LauncherSocket {
     socket: Mutex<UnixStream>,
     launch: LaunchId,
+    address: SocketAddr,
+    output_directory: PathBuf,
 }
 
 impl LauncherSocket {
@@ -50,7 +54,10 @@ impl Reporter for LauncherSocket {
         self.send_message(&AgentMessage::FinalOutcome(outcome.clone()));
     }
 
-    fn report_take_over(&self, _job: JobId, launch_index: usize) {
+    fn report_take_over(&self, job: JobId, launch_index: usize) {
+        // The previous launcher must learn of the switch even if this one is paused.
+        write_launcher_address(&self.output_directory, job, launch_index, self.address)
+            .unwrap_or_else(|error| tracing::warn!("{error:#}"));
         self.send_message(&AgentMessage::TookOver(self.launch, launch_index));
     }
 
@@ -70,14 +77,19 @@ pub fn run_local_agent() -> anyhow::Result<ExitCode> {
 
     socket.set_nonblocking(true)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    let (options, settings): Assignment = runtime.block_on(async {
+    let (options, settings, address): Assignment = runtime.block_on(async {
         read_frame(&mut tokio::net::UnixStream::from_std(socket.try_clone()?)?).await
     })?;
     drop(runtime);
     socket.set_nonblocking(false)?;
 
     let (_, launch) = settings.take_over.unwrap_or_default();
-    let launcher = Arc::new(LauncherSocket { socket: Mutex::new(socket), launch });
+    let launcher = Arc::new(LauncherSocket {
+        socket: Mutex::new(socket),
+        launch,
+        address,
+        output_directory: options.output_directory.clone(),
+    });
     let mut config = options.create_agent_config(settings, launcher.clone())?;
     config.spare_provider = options.create_spare_commands()?.map(|commands| commands as _);
     let exit = respare_agent::run_agent(&config, &listener)?;

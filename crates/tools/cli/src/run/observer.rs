@@ -11,12 +11,12 @@ use respare_net::Secret;
 use respare_publisher::read_complete_outcome;
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::{JobId, LaunchId};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::printer::{PrinterInput, get_state_path};
-use super::signal_relay::{JobContact, SignalRelay};
-use super::take_over::{is_superseded, wait_until_superseded};
+use super::signal_relay::{JobContact, SignalRelay, WaitingLaunch};
+use super::take_over::{TakeOver, is_superseded, wait_until_superseded};
 use crate::events::{EventWriter, create_job_record};
 use crate::job_directory::list_unfinished_jobs;
 use crate::link::{AgentMessage, LinkServer};
@@ -99,8 +99,15 @@ impl<'a> JobObserver<'a> {
         stdout: std::sync::mpsc::Sender<PrinterInput>,
         secret: Secret,
         listener: TcpListener,
-        launch: Option<LaunchId>,
+        take_over: Option<&TakeOver>,
     ) -> anyhow::Result<Self> {
+        let launch = take_over.map(|it| it.launch);
+        let mut signal_relay = SignalRelay::start(options.failure_timeout)?;
+        signal_relay.waiting_launch = take_over.map(|it| WaitingLaunch {
+            launch: it.launch,
+            secret: secret.clone(),
+            addresses: watch::Sender::new(it.addresses.clone()),
+        });
         let (message_sender, messages) = mpsc::unbounded_channel();
         Ok(Self {
             options,
@@ -108,7 +115,7 @@ impl<'a> JobObserver<'a> {
             stdout,
             links: LinkServer::start(listener, secret.clone(), &message_sender)?,
             spool: None,
-            signal_relay: SignalRelay::start(options.failure_timeout)?,
+            signal_relay,
             secret,
             message_sender: Some(message_sender),
             messages,
@@ -182,7 +189,7 @@ impl<'a> JobObserver<'a> {
                     return Ok(self.acquire_job(job, launch_index));
                 }
             }
-            AgentMessage::Superseded => {
+            AgentMessage::Superseded | AgentMessage::Exit(AgentExit::Superseded) => {
                 self.is_superseded = true;
                 self.exit_deadline.get_or_insert(Instant::now() + self.options.failure_timeout);
             }
@@ -234,6 +241,15 @@ impl<'a> JobObserver<'a> {
         }
         self.cluster.apply_event(&record.event);
         self.events.write_event(record);
+        // The voters that this command has found at its start can be replaced while it waits.
+        if let (Event::NodeStarted { address, .. }, Some(waiting)) =
+            (&record.event, &self.signal_relay.waiting_launch)
+        {
+            let limit = 2 * self.options.get_layout().get_voter_count() as usize;
+            waiting.addresses.send_modify(|addresses| {
+                addresses.extend((addresses.len() < limit).then_some(*address))
+            });
+        }
         // A voter can report its address after the coordinator has named it.
         if matches!(record.event, Event::VotersChanged { .. } | Event::NodeStarted { .. }) {
             self.update_contact();
@@ -296,7 +312,7 @@ impl<'a> JobObserver<'a> {
         let Some(launch_index) = self.launch_index else {
             let is_running =
                 || list_unfinished_jobs(Some(directory)).is_ok_and(|jobs| !jobs.is_empty());
-            return Some(match signal {
+            return Some(match signal.or(self.signal_relay.cancellation_signal) {
                 Some(signal) => Ending::Interrupted(signal),
                 None if self.outcome.is_some() || !is_running() => Ending::MissedJob,
                 None => Ending::Finished(self.fallback_outcome.take().unwrap_or_else(|| {

@@ -11,6 +11,7 @@ use respare_agent::signals::{
 };
 use respare_net::{Dialer, Secret};
 use respare_slurm::lifetime;
+use respare_types::LaunchId;
 use respare_types::signal::{BROADCAST_WINDOW, JobSignal, SIGTERM};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -31,7 +32,19 @@ pub struct JobContact {
     pub launch_index: usize,
 }
 
+/// How to cancel a launch that waits to take a job over.
+pub struct WaitingLaunch {
+    pub launch: LaunchId,
+    pub secret: Secret,
+    /// Of agents of the job.
+    pub addresses: watch::Sender<Vec<SocketAddr>>,
+}
+
 pub struct SignalRelay {
+    /// Present with `--take-over`.
+    pub waiting_launch: Option<WaitingLaunch>,
+    /// The first signal that has asked the job to cancel `waiting_launch`.
+    pub cancellation_signal: Option<i32>,
     /// Whether the job runs only on nodes that have joined by themselves, and outlives this command.
     pub is_detached: bool,
     signals: mpsc::UnboundedReceiver<i32>,
@@ -39,8 +52,8 @@ pub struct SignalRelay {
     slurm_signals: mpsc::UnboundedReceiver<JobSignal>,
     slurm_signal_sender: mpsc::UnboundedSender<JobSignal>,
     signal_step: Option<SignalStep>,
-    /// The relays of SIGTERM. Each returns whether the job has accepted that in time.
-    termination: JoinSet<bool>,
+    /// The relays of terminating signals. Each returns its signal unless the ranks get it.
+    termination: JoinSet<Option<i32>>,
     contact: watch::Sender<Option<JobContact>>,
     clock_reference: watch::Sender<Option<SocketAddr>>,
     termination_timeout: Duration,
@@ -62,6 +75,8 @@ impl SignalRelay {
             });
         }
         Ok(Self {
+            waiting_launch: None,
+            cancellation_signal: None,
             is_detached: false,
             signals,
             slurm_signals,
@@ -139,26 +154,62 @@ impl SignalRelay {
                         // `timeout` signals its child and then its process group, and Slurm repeats itself.
                         (SIGTERM, Some(time)) if time.elapsed() < BROADCAST_WINDOW => continue,
                         _ if USER_SIGNALS.contains(&number) => {}
+                        _ if self.cancellation_signal.is_none() && self.is_launch_waiting() => {}
                         _ => return number,
                     }
                     // Elsewhere the ranks are in other process groups, and no sender knows them.
                     create_job_signal(number, respare_slurm::read_job_id().is_some(), Duration::ZERO)
                 }
                 Some(signal) = self.slurm_signals.recv() => signal,
-                Some(is_accepted) = self.termination.join_next() => match is_accepted {
-                    Ok(false) => return SIGTERM,
+                Some(result) = self.termination.join_next() => match result {
+                    Ok(Some(number)) => return number,
                     _ => continue,
                 },
             };
+            let number = signal.number;
             let relay = self.create_relay(move |_| AdminRequest::Signal(signal));
-            if signal.number != SIGTERM {
+            let is_terminating = list_termination_signals().any(|other| other == number);
+            if is_terminating && self.is_launch_waiting() {
+                self.cancel_launch(number, relay);
+            } else if number != SIGTERM {
                 tokio::spawn(relay);
             } else if self.is_detached || self.contact.borrow().is_none() {
                 return SIGTERM;
             } else {
                 let relay = tokio::time::timeout(self.termination_timeout, relay);
-                self.termination.spawn(async { relay.await.is_ok() });
+                self.termination.spawn(async { relay.await.is_err().then_some(SIGTERM) });
             }
         }
+    }
+
+    fn is_launch_waiting(&self) -> bool {
+        self.waiting_launch.is_some() && self.contact.borrow().is_none()
+    }
+
+    /// Lets the job's log order the signal `number` and the switch. Before the switch, the signal cancels the
+    /// launch. Afterwards it is the job's, and `relay` forwards SIGTERM.
+    fn cancel_launch(
+        &mut self,
+        number: i32,
+        relay: impl Future<Output = Option<()>> + Send + 'static,
+    ) {
+        let Some(WaitingLaunch { launch, secret, addresses }) = &self.waiting_launch else {
+            return;
+        };
+        let (launch, addresses) = (*launch, addresses.subscribe());
+        let request = AdminRequest::CancelLaunch(launch);
+        let decision = relay_request(secret.clone(), move || addresses.borrow().clone(), request);
+        let (mut contact, timeout) = (self.contact.subscribe(), self.termination_timeout);
+        self.cancellation_signal.get_or_insert(number);
+        let forwarding = async move {
+            (decision.await.launch == launch).then_some(())?;
+            contact.wait_for(Option::is_some).await.ok()?;
+            (number == SIGTERM).then_some(relay)?.await
+        };
+        self.termination.spawn(async move {
+            let is_forwarded =
+                matches!(tokio::time::timeout(timeout, forwarding).await, Ok(Some(())));
+            (!is_forwarded).then_some(number)
+        });
     }
 }

@@ -217,8 +217,14 @@ pub async fn run_in_allocation(
         .filter(|listener| rustix::net::sockopt::ipv6_v6only(listener) == Ok(false))
         .map_or_else(|| bind_listener((Ipv4Addr::UNSPECIFIED, 0).into()), Ok)
         .context("cannot listen for the agents")?;
-    let mut observer =
-        JobObserver::start(options, events, stdout, Secret::from_bytes(&secret), listener, launch)?;
+    let mut observer = JobObserver::start(
+        options,
+        events,
+        stdout,
+        Secret::from_bytes(&secret),
+        listener,
+        take_over,
+    )?;
 
     let mut agent: Vec<OsString> = vec!["agent".into()];
     agent.extend(["--secret-file".into(), secret_path.as_os_str().into()]);

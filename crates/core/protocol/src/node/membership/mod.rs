@@ -183,8 +183,7 @@ impl<S: Clone> Membership<S> {
             }
             _ => false,
         };
-        if let Some(is_drained) =
-            state.get_fence(sender.incarnation).filter(|_| !is_from_other_job)
+        if let Some(is_drained) = state.get_fence(sender.incarnation).filter(|_| !is_from_other_job)
         {
             if !matches!(message, Message::Member { message: MemberMessage::Fenced { .. }, .. }) {
                 context.send_to_member(state.job, sender, MemberMessage::Fenced { is_drained });

@@ -30,7 +30,8 @@ impl<S: Clone> Participant<S> {
     /// Ends the ranks of an outgoing voter, whose successor runs them.
     pub fn kill_replaced_ranks(&mut self, context: &mut Context<S>) {
         if self.snapshot.is_none() && self.ranks.take().is_some() {
-            context.push_action(Action::Rank(RankCommand::KillRanks { waits_for_finalized: false }));
+            context
+                .push_action(Action::Rank(RankCommand::KillRanks { waits_for_finalized: false }));
         }
     }
 
