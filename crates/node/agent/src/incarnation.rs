@@ -71,8 +71,8 @@ pub(crate) struct History {
     launch: Option<LaunchId>,
     /// Whether this agent's launch has yet to take the job over.
     is_incoming: bool,
-    /// Whether this agent has seen that a later launch has the job.
-    pub is_superseded: bool,
+    /// The index of this agent's launch, once it has seen that a later one has the job.
+    pub retired_launch_index: Option<usize>,
     pub claimant: Claimant,
     pub job: Option<JobId>,
     pub known_addresses: Vec<SocketAddr>,
@@ -101,7 +101,7 @@ impl History {
             node: config.node,
             launch: config.take_over.map(|(_, launch)| launch),
             is_incoming: config.take_over.is_some(),
-            is_superseded: false,
+            retired_launch_index: None,
             job: None,
             known_addresses: config.known_addresses.clone(),
             supervised_job: None,
@@ -576,8 +576,8 @@ impl EventLoop<'_> {
                 run_in_background(move || reporter.report_take_over(job, launch_index));
             }
         }
-        self.history.is_superseded =
-            self.history.launch.is_some_and(|it| state.retired_launches.contains(&it));
+        self.history.retired_launch_index =
+            state.retired_launches.iter().position(|&launch| Some(launch) == self.history.launch);
         self.clock_reference.send_replace(self.node.get_leader().map(|leader| leader.address));
         // This precedes the command to publish the final epoch.
         state

@@ -51,8 +51,8 @@ pub enum AgentExit {
     /// This agent stopped on its own view; the job may be running without it.
     GaveUp(Outcome),
     Drained,
-    /// It is drained because a later launch has taken the job over.
-    Superseded,
+    /// It is drained because the job has been taken over from its launch, which has this index.
+    Superseded(usize),
     /// This agent left the job because of this fault of its node.
     Faulty(String),
     /// It received this signal.
@@ -118,10 +118,9 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
                 }
                 exit
             }
-            Exit::Terminated(Termination::Drained) if history.is_superseded => {
-                AgentExit::Superseded
+            Exit::Terminated(Termination::Drained) => {
+                history.retired_launch_index.map_or(AgentExit::Drained, AgentExit::Superseded)
             }
-            Exit::Terminated(Termination::Drained) => AgentExit::Drained,
             Exit::Terminated(Termination::Faulty(fault)) => AgentExit::Faulty(fault),
             Exit::Interrupted(signal) => {
                 ending::complete_interrupted_publication(config, &history);

@@ -96,7 +96,7 @@ pub(super) fn end_agent(
             let message = format!("this node has left the job: {fault}");
             return Ok(report_outcome(&Outcome::Misconfigured(message)));
         }
-        (AgentExit::Drained | AgentExit::Superseded, _) => {
+        (AgentExit::Drained | AgentExit::Superseded(_), _) => {
             if !is_silent {
                 print_diagnostic("this node is drained");
             }

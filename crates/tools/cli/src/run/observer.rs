@@ -189,7 +189,10 @@ impl<'a> JobObserver<'a> {
                     return Ok(self.acquire_job(job, launch_index));
                 }
             }
-            AgentMessage::Superseded | AgentMessage::Exit(AgentExit::Superseded) => {
+            // The spool also has the messages that an earlier launcher has missed.
+            AgentMessage::Exit(AgentExit::Superseded(index))
+                if Some(index) != self.launch_index => {}
+            AgentMessage::Superseded | AgentMessage::Exit(AgentExit::Superseded(_)) => {
                 self.is_superseded = true;
                 self.exit_deadline.get_or_insert(Instant::now() + self.options.failure_timeout);
             }
