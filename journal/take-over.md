@@ -8,8 +8,8 @@ the end of the first Slurm job ended the program on the nodes that had joined.
 ## Decision
 
 A drain and a take-over are one handover. The job saves an epoch, and each departing node copies its shard to a successor
-while the program runs. The votes then move one at a time, the leader's last, and one entry replaces all nodes. Until that
-entry, a failure or a cancellation only cancels the handover.
+while the program runs. One entry then replaces all nodes and votes. Until that entry, a failure or a cancellation only cancels
+the handover.
 
 Only the chosen option was built; the counts of transfers are derived, not measured.
 
@@ -29,6 +29,27 @@ command. If it is lost, the new one starts after the last gap in the spool.
 
 `--on-finish` is claimed by an exclusive link in the job directory, and nobody takes a claim over: its holder may only be paused.
 
+## The commit point
+
+At first the votes moved one at a time before the last entry. The successors thus voted while they were still spares, and SIGKILL to
+all of them ended a job that had not moved yet.
+
+| Option | Verdict |
+|---|---|
+| Move the votes one at a time after the entry | The old nodes suffice before it. But a group of 2m + 1 old voters and one new one does not survive m old failures and one new one. |
+| End the Raft group with the entry, and start a new one | Needs its own protocol to tell the new voters, and a group number in every message. |
+| The entry starts Raft's joint consensus | Chosen. The library changes the configuration when it applies an entry, so the old majority commits it alone, and each side then survives m failures. |
+
+The successors of voters are learners first, so their last acknowledgement directly precedes the entry. The departing voters are fenced by it
+and kill their ranks, but vote for two more entries: one leaves the joint consensus, and the next proves that a majority of the new voters
+knows that. Only then is the previous command told to end.
+
+Some message of the new nodes is the last before the decision, in any protocol. A SIGKILL after that message counts as one after the switch,
+although `job_taken_over` is not written yet. The first command then exits with 3 and names that cause.
+
+A signal to the waiting command asks the log to cancel its launch. If the switch came first, the signal is the job's. Before, the command
+decided by what it had heard, and killed agents that already had the job.
+
 ## Bugs
 
 - A new leader has no reports, and took that for unfit successors. It cancelled the handover that had just elected it, so only
@@ -46,6 +67,9 @@ command. If it is lost, the new one starts after the last gap in the spool.
   that writes a restart and continues thus got no signal before a later time limit. Each launch now has its own.
 - On one host, the new agents used the first command's copy of stdin, which that removed at its exit, so the next restart of rank 0
   ended the job. The new command now has its own copy, and refuses a pipe that has data and has not ended. The case `take-over` reads stdin.
+- On one host, only the new launcher recorded the switch, so its pause made the old command exit with 1 and run `--on-finish`. Now the new agents
+  record it, and the departing voters report it. That report first lacked the launch's index, so a later launcher took it from the spool for its
+  own end. Tests: `take-over-paused-launcher`, `slurm-take-over`.
 
 ## Measurements
 
@@ -72,11 +96,6 @@ job running 12 times, 4 of them after votes had moved. Twice it came after the s
 
 ## Limits
 
-- If all new nodes are killed at once while they have most of the votes, and before the last entry, the job is lost. After SIGTERM
-  they return their votes first.
-- A signal that reaches the new launcher between the last entry and its report can end the agents before the ranks get it.
-- On one host, only the new launcher records the switch. If it stays paused from then until the program's end, the old command exits
-  with 1, and gives that status to `--on-finish`. Under Slurm the agents write that record, as the local ones should.
 - `--mpi-launcher srun` is refused, and so is a program that was rebuilt or removed since its start.
 
 ## Open

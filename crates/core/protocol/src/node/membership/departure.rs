@@ -85,11 +85,11 @@ impl<S: Clone> Membership<S> {
             && is_state_current
             && !self.participant.is_publishing_final_epoch(state)
         {
-            Some(Termination::GaveUp(state.describe_loss(
-                0,
-                is_lost,
-                "the coordinator's voters have exited",
-            )))
+            let cause = match state.outgoing_voters.is_empty() {
+                true => "the coordinator's voters have exited",
+                false => "they have exited just after the switch of a drain or a take-over",
+            };
+            Some(Termination::GaveUp(state.describe_loss(0, is_lost, cause)))
         } else {
             let cause = "this node has reached no coordinator for --unrecoverable-timeout";
             let has_timed_out =
