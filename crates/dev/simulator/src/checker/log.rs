@@ -304,8 +304,12 @@ fn find_marks(old: &JobState, new: &JobState) -> impl Iterator<Item = Mark> {
         (Mark::NodesPlaced, has_become(|state| !state.stripes.is_empty())),
         (Mark::JobEstablished, has_become(JobState::is_established)),
         (Mark::LearnerAdded, new.learners.len() > old.learners.len()),
-        (Mark::VoterPromoted, new.voters.len() > old.voters.len()),
-        (Mark::VoterRemoved, new.voters.len() < old.voters.len()),
+        (Mark::VoterPromoted, !new.voters.is_subset(&old.voters)),
+        (
+            Mark::VoterRemoved,
+            new.voters.len() < old.voters.len()
+                || new.previous_voters.len() < old.previous_voters.len(),
+        ),
         (Mark::EpochOpened, new.counters.last_epoch > old.counters.last_epoch),
         (Mark::EpochSaved, is_saved),
         (Mark::AbortedEpochRetried, is_saved && old.is_epoch_overdue),
