@@ -157,6 +157,11 @@ impl ProcessAudit {
         })
     }
 
+    /// Makes a restore open the files in temporary directories by name. With regions, no image holds them.
+    pub fn treat_local_files_as_inputs(&mut self) {
+        self.locations.treat_local_files_as_inputs();
+    }
+
     /// Runs `initialize`, and assigns the descriptors and timers that it creates to the lower half.
     /// No thread of the upper half may run. It can be called several times.
     pub fn run_mpi_initialization<R>(&self, initialize: impl FnOnce() -> R) -> Result<R, Error> {

@@ -65,6 +65,12 @@ impl Locations {
         Self { directories, stream_inodes, first_start_time }
     }
 
+    pub fn treat_local_files_as_inputs(&mut self) {
+        for (_, location) in self.directories.iter_mut().filter(|it| it.1 == Location::NodeLocal) {
+            *location = Location::Input;
+        }
+    }
+
     pub fn is_older_than_job(&self, modification_time: SystemTime) -> bool {
         modification_time + MAX_TIMESTAMP_LAG < self.first_start_time
     }

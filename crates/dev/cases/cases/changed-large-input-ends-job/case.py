@@ -1,7 +1,8 @@
 from compile_and_compare import *
 
 SIZES = {"edited": 2 << 20, "touched": 2 << 20, "removed": 2 << 20, "uncopied": 300 << 20}
-SCRIPT = f'set -e; text=$(head -qc 1 {" ".join(SIZES)}); "$1" 200; echo $text'
+# With the pipe, a restore of regions repeats the script.
+SCRIPT = f'exec 9<<< ""; set -e; text=$(head -qc 1 {" ".join(SIZES)}); "$1" 200; echo $text'
 models = {"image": compile_source("../common/argument_appender.c"),
           "regions": compile_source("../common/argument_printer.c", uses_api=True, output_name="regions-model")}
 for variant in ("image-append", "image-edit", "regions-append", "regions-edit"):

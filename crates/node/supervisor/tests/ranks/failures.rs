@@ -146,6 +146,11 @@ fn large_node_launches_all_its_ranks() {
     cluster.stop_and_check_output();
 }
 
+/// No image of a wrapper can give the program this pipe again, so a restore repeats `script`.
+fn wrap_in_repeated_shell(config: &mut SupervisorConfig, script: &str) {
+    wrap_in_shell(config, &format!("exec 9<<END\n\nEND\n{script}"));
+}
+
 fn missing_program_is_a_node_fault() {
     let mut cluster = Cluster::start(&[], |config| config.program = "/no/such/model".into());
     let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
@@ -154,7 +159,7 @@ fn missing_program_is_a_node_fault() {
 
 fn program_that_a_wrapper_no_longer_finds_is_a_node_fault() {
     let script = r#"[ $RESPARE_GENERATION = 0 ] || exec /no/such/model; exec "$@""#;
-    let mut cluster = Cluster::start(&["raw"], |config| wrap_in_shell(config, script));
+    let mut cluster = Cluster::start(&["raw"], |config| wrap_in_repeated_shell(config, script));
     cluster.save_epoch(Background, 0);
     cluster.roll_back();
     let message = wait_for!(cluster.nodes[0], RankEvent::NodeFault(message) => message);
@@ -176,7 +181,7 @@ fn find_lines(cluster: &Cluster, generation: u64, prefix: &str) -> Vec<String> {
 
 fn no_descendant_survives_a_relaunch_or_a_shutdown() {
     let script = r#"(sleep 1000 >/dev/null 2>&1 & echo "pid $!" >&2); sh -c 'echo "pid $$" >&2; exec "$@"' sh "$@"; true"#;
-    let mut cluster = Cluster::start(&["raw"], |config| wrap_in_shell(config, script));
+    let mut cluster = Cluster::start(&["raw"], |config| wrap_in_repeated_shell(config, script));
     let has_ended = |pid: &String| {
         fs::read_to_string(format!("/proc/{pid}/stat"))
             .map_or(true, |status| status.contains(") Z"))

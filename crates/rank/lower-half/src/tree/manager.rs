@@ -124,7 +124,8 @@ impl TreeManager {
         close_descriptors(&Vec::from_iter(streams.chain([socket]).chain(links.iter().copied())))?;
         std::env::set_current_dir("/")?;
         write_limit(libc::RLIMIT_NOFILE, [u64::MAX; 2])?;
-        let audit = ProcessAudit::start(SystemTime::now()).map_err(io::Error::other)?;
+        let mut audit = ProcessAudit::start(SystemTime::now()).map_err(io::Error::other)?;
+        audit.treat_local_files_as_inputs();
         // SAFETY: as above.
         let claim_socket = |&number| unsafe { UnixStream::from_raw_fd(claim_number(number)) };
         let (socket, links) = (claim_socket(&socket), links.iter().map(claim_socket).collect());
