@@ -115,8 +115,9 @@ A tracer must run while its tracee takes the cut, and its `ptrace` or `perf_even
 
 ## Regions
 
-Regions have no image, so the wrapper and the initialization run again. They get the saved versions of the files of the first run.
-Every guess has become a stop with status 2 (`staging/src/initialization/divergence.rs`):
+The program of a rank with regions starts again, and its wrapper is an image: see [wrapper-images-under-regions.md](wrapper-images-under-regions.md).
+Where that is not possible, the wrapper runs again too. Both get the saved versions of the files of the first run.
+These guesses have become a stop with status 2 (`staging/src/initialization/divergence.rs`):
 
 | Before | Now |
 |---|---|
@@ -126,8 +127,7 @@ Every guess has become a stop with status 2 (`staging/src/initialization/diverge
 | Above 4 GiB, 64 KiB at each end told an append from an edit. | Any change stops the job. |
 | The loser of a race waited 5 s for the winner, and then won. | It waits 120 s, and then stops the job. |
 
-This ends jobs that the pairing recovered, such as one with `ln -s "$(mktemp -d)" work`. Saving the tree and executing only the rank
-again would keep them. It was not built, since regions also serve static programs and other architectures, which have no lower half.
+This ends jobs that the pairing recovered, such as one with `ln -s "$(mktemp -d)" work`, if their wrapper has no image.
 The environment is not compared: shells and launchers put process ids and host names into it, so every job would stop.
 
 ## Where the code is

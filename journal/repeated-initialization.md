@@ -20,7 +20,7 @@ with the script's own error.
 | Stop at any change beside the program | It ends every job with a monitor. |
 | **Save how far the command had come, and compare** | Chosen. |
 
-The first four were rejected by reasoning.
+The first four were rejected by reasoning. The second was [built later](wrapper-images-under-regions.md), and this design is now its fallback.
 
 ## Decision
 

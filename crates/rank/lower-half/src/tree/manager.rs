@@ -87,6 +87,8 @@ impl ProcessTree {
     fn describe_program(&mut self, start: TreeLaunch) -> Result<TreeLaunch, String> {
         let mut program = start.program.expect("a manager belongs to a program");
         let mut launch = self.describe_launch(&program.variables);
+        // The agent sets it after it has described the settings.
+        launch.environment_changes.retain(|(name, _)| **name != *c"SLURM_TASK_PID");
         let settings = &self.settings;
         program.descriptors.retain(|(_, file)| {
             !matches!(file, InheritedFile::Other { file_id, .. } if settings.launcher_file_ids.contains(file_id))
