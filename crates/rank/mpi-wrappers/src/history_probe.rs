@@ -9,9 +9,13 @@ use crate::predefined::Predefined;
 use crate::require_real;
 use crate::state::State;
 
-/// Libraries choose their algorithm by the size, so one is short and one long.
-const ELEMENT_COUNTS: [usize; 2] = [64, 8192];
 const REPETITION_COUNT: usize = 8;
+
+/// Libraries choose their algorithm by the size, so one count is small and one large. With fewer
+/// elements than ranks, Open MPI sends every large buffer to rank 0, over a connection of its own.
+fn choose_element_counts(rank_count: usize) -> [usize; 2] {
+    [64, rank_count.max(8192)]
+}
 
 /// Returns a number whose sums round differently in each order.
 fn create_summand(rank: i32, index: usize) -> f64 {
@@ -60,14 +64,15 @@ pub fn check_reductions(state: &State) {
     if state.control.rank_count < 3 {
         return;
     }
+    let element_counts = choose_element_counts(state.control.rank_count as usize);
     let counts =
-        state.control.sum_over_ranks(ELEMENT_COUNTS.map(|count| has_history(state, count).into()));
+        state.control.sum_over_ranks(element_counts.map(|count| has_history(state, count).into()));
     if let Some(index) = counts.iter().position(|&count| count != 0) {
         fail_unsupported(&format!(
             "gets different bits from repeated MPI sums of the same {} doubles, so a restored run \
              would differ from an uninterrupted one; turn off the MPI library's run-time tuning of \
              collectives, or select fixed algorithms",
-            ELEMENT_COUNTS[index]
+            element_counts[index]
         ));
     }
 }
