@@ -1,7 +1,9 @@
 //! Tests of the internals. The tests in `tests/` run whole jobs.
 
+mod holes;
 mod inode_history;
 mod other_writers;
 mod publishing;
 mod rounds;
 mod scenario;
+mod unfinished_steps;
