@@ -100,3 +100,11 @@ the sleep after `MPI_Finalize`, both passed. The assertions are unchanged.
 In run 17, the launcher had no exit code although no process remained. The driver took a process for gone once its main thread was a
 zombie, but `waitid` reports the exit only after the last thread's. The failed run did not print whether it had a status at all, so that cause
 is inferred; a unit test shows the disagreement, and the assertion now prints the status.
+
+| Run | Commit | Host | Result |
+|---|---|---|---|
+| 21 | eac9c6ff | A warm build; idle | All 2,048 passed, in 932 s. |
+| 22 | eac9c6ff | Another host, with the installation and a cold build | Passed, in 1,248 s. |
+
+The tests of run 21 used 19,400 CPU seconds, which is 606 s of 32 CPUs, and their queue took 798 s. A cold build adds about 240 s, so 900 s
+needs less work, not a better schedule. Reservations from that run's own loads project a queue of 898 s, so the older table stays.
