@@ -50,6 +50,20 @@ although `job_taken_over` is not written yet. The first command then exits with 
 A signal to the waiting command asks the log to cancel its launch. If the switch came first, the signal is the job's. Before, the command
 decided by what it had heard, and killed agents that already had the job.
 
+## A rebuilt program
+
+A campaign lasts for days, in which users rebuild their model. A joining agent inspected the new file, and was refused.
+
+| Option | Verdict |
+|---|---|
+| Copy the program at the start of every job | Every job would pay, and the libraries would still be missing. |
+| Inspect the copy that the agents store when a node joins | The refusal precedes the join, and the loader lists other libraries for a copy in another directory. |
+| Ask a voter, which stores the copies and then returns its own description of the program | Chosen. Spares that join do the same, so the copies now exist before a new node can get ranks. |
+
+I had assumed that the stored copy runs like the held file. Its `$ORIGIN` differs, so the first test lost the job after the switch. An executable
+that contains that word is now copied to an unnamed file in its former directory, and the agent is refused if that fails.
+Test: `take-over-after-rebuild`.
+
 ## Bugs
 
 - A new leader has no reports, and took that for unfit successors. It cancelled the handover that had just elected it, so only
@@ -96,7 +110,7 @@ job running 12 times, 4 of them after votes had moved. Twice it came after the s
 
 ## Limits
 
-- `--mpi-launcher srun` is refused, and so is a program that was rebuilt or removed since its start.
+- `--mpi-launcher srun` is refused.
 
 ## Open
 

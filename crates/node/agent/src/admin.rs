@@ -17,6 +17,8 @@ pub enum AdminRequest {
     Signal(JobSignal),
     Drain(NodeId),
     CancelLaunch(LaunchId),
+    /// The agent first stores the job's versions of the code files that have been replaced.
+    Program,
 }
 
 impl AdminRequest {
@@ -26,7 +28,7 @@ impl AdminRequest {
             Self::Stop => state.stop_requested,
             Self::Signal(signal) => state.has_signal(signal),
             Self::CancelLaunch(launch) => !state.is_launch_waiting(*launch),
-            Self::Status | Self::Drain(_) => false,
+            Self::Status | Self::Program | Self::Drain(_) => false,
         }
     }
 }
@@ -38,6 +40,8 @@ pub struct AdminResponse {
     pub state: Option<JobState>,
     pub leader: Option<Peer>,
     pub wait: Option<Wait>,
+    /// `AgentConfig::program_description`, for `AdminRequest::Program`.
+    pub program: Vec<u8>,
 }
 
 /// What keeps a job that has started from running.

@@ -53,6 +53,8 @@ pub struct AgentConfig {
     pub node: Option<NodeId>,
     pub failure_domain: Option<String>,
     pub program: OsString,
+    /// The answer to `AdminRequest::Program`.
+    pub program_description: Vec<u8>,
     pub arguments: Vec<OsString>,
     pub mpi: MpiSettings,
     /// `None` lets the program decide.

@@ -331,7 +331,7 @@ impl EventLoop<'_> {
             Received::Admin(request, responder) => {
                 let state = self.node.get_state();
                 input = match request {
-                    AdminRequest::Status => None,
+                    AdminRequest::Status | AdminRequest::Program => None,
                     AdminRequest::Stop => Some(Input::Request(Request::Stop)),
                     AdminRequest::Signal(signal) => Some(Input::Request(Request::Signal(signal))),
                     AdminRequest::CancelLaunch(launch) => {
@@ -343,12 +343,23 @@ impl EventLoop<'_> {
                     }
                 };
                 let wait = self.history.wait_monitor.find_wait(self.config, &self.node);
-                // The operator's command may have timed out.
-                let _ = responder.send(AdminResponse {
-                    state: state.cloned(),
-                    leader: self.node.get_leader(),
-                    wait,
-                });
+                let leader = self.node.get_leader();
+                let mut response =
+                    AdminResponse { state: state.cloned(), leader, wait, program: Vec::new() };
+                match state
+                    .filter(|state| request == AdminRequest::Program && state.saved.is_some())
+                {
+                    Some(state) => {
+                        let (directory, job) = (self.config.output_directory.clone(), state.job);
+                        response.program.clone_from(&self.config.program_description);
+                        run_in_background(move || {
+                            respare_supervisor::hold_code_files(&directory, job);
+                            _ = responder.send(response);
+                        });
+                    }
+                    // The operator's command may have timed out.
+                    None => _ = responder.send(response),
+                }
             }
             Received::PortRestored => self
                 .components

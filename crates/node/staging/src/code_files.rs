@@ -30,7 +30,9 @@ use respare_types::Generation;
 use respare_types::ranks::{GenerationPlan, SnapshotKind};
 
 use self::held::{CodeFile, HeldFile, LISTS_DIRECTORY, get_held_files};
-pub use self::held::{FileVersion, hold_code_files, is_version_held, open_version};
+pub use self::held::{
+    FileVersion, find_first_versions, hold_code_files, is_version_held, open_version,
+};
 use crate::client::Client;
 use crate::initialization::is_input_report;
 use crate::location::{LocatedCall, Location, Policy, ResolvedPath};

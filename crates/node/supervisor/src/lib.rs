@@ -36,7 +36,7 @@ mod termination_sender;
 mod watchdog;
 
 pub use direct_signals::FORWARDED_SIGNALS;
-pub use respare_staging::{hold_code_files, remove_undo_log};
+pub use respare_staging::{find_first_versions, hold_code_files, remove_undo_log};
 pub use termination_sender::{is_termination_from_rank, record_termination_senders};
 
 pub use config::{RankConfigurator, SupervisorConfig};

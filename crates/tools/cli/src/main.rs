@@ -17,6 +17,7 @@ mod monitor;
 mod network;
 mod options;
 mod plan;
+mod program;
 mod rank_environment;
 mod report;
 mod run;

@@ -20,7 +20,8 @@ use respare_types::ranks::{CheckpointMode, SnapshotKind};
 use respare_types::{JobId, LaunchId, Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::executables::{HeldProgram, resolve_program};
+use crate::executables::resolve_program;
+use crate::program::{Executable, Program, ProgramDescription, compute_digest};
 use crate::rank_environment::RankEnvironment;
 use crate::signals::parse_signal;
 use crate::spares::{SpareCommands, SpareOptions};
@@ -183,40 +184,6 @@ pub struct NodeSettings {
     pub job_variables: Option<Vec<(OsString, OsString)>>,
 }
 
-/// What is derived once from the program's binary.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Program {
-    pub path: PathBuf,
-    digest: u64,
-    held_programs: Vec<HeldProgram>,
-    /// `Fingerprint::host`.
-    host_properties: BTreeMap<String, String>,
-    pub mpi: MpiSettings,
-    /// `None` if only the running program can tell.
-    pub snapshot: Option<SnapshotKind>,
-}
-
-fn truncate_digest(digest: blake3::Hash) -> u64 {
-    u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
-}
-
-impl Program {
-    /// Adds another program of the colon form.
-    fn merge(&mut self, other: Self) -> anyhow::Result<()> {
-        let digests = [self.digest, other.digest].map(u64::to_le_bytes);
-        self.digest = truncate_digest(blake3::hash(digests.as_flattened()));
-        for (name, value) in other.host_properties {
-            let words = self.host_properties.entry(name).or_insert_with(|| value.clone());
-            if *words != value {
-                *words += &format!(" {value}");
-            }
-        }
-        self.held_programs.extend(other.held_programs);
-        self.snapshot = self.snapshot.or(other.snapshot);
-        Ok(self.mpi.merge_program(other.mpi)?)
-    }
-}
-
 impl LayoutOptions {
     /// Returns the layout for failure domains of `domain_size` nodes, with as many nodes as it needs.
     pub fn choose_layout(self, spare_count: u32, domain_size: Option<NonZeroU32>) -> Layout {
@@ -299,7 +266,7 @@ impl JobOptions {
     pub fn inspect_programs(&self) -> anyhow::Result<Program> {
         let mut applications = self.list_applications()?;
         // Each agent reads the --multi-prog file itself, so its content is part of the program.
-        let commands_digest = truncate_digest(blake3::hash(&postcard::to_stdvec(&applications)?));
+        let commands_digest = compute_digest(&postcard::to_stdvec(&applications)?);
         let mut executables: Vec<(PathBuf, Vec<Range<u32>>)> = Vec::new();
         for application in &mut applications {
             let (path, ranks) = (resolve_program(application)?, application.ranks.clone());
@@ -319,36 +286,30 @@ impl JobOptions {
         }
         program.mpi.applications = applications;
         program.mpi.may_load_api_late = self.snapshot == SnapshotOption::Regions;
-        Ok(program)
+        program.open_files(&BTreeMap::new())
     }
 
     fn inspect_program(
         &self,
         path: PathBuf,
         rank_ranges: Vec<Range<u32>>,
-    ) -> anyhow::Result<Program> {
+    ) -> anyhow::Result<ProgramDescription> {
         let binary = std::fs::read(&path)
             .with_context(|| format!("cannot read the program {}", path.display()))?;
         let mpi = MpiSettings::select_for_program(&path, self.mpi, self.mpi_launcher.clone())?;
         let libraries = respare_process_manager::list_libraries(&path);
         let snapshot = self.select_snapshot(&binary, libraries.is_some())?;
-        let mut host_properties = match snapshot {
-            Some(SnapshotKind::Regions) => BTreeMap::new(),
-            _ => respare_image_launcher::describe_host(&libraries.unwrap_or_default())
-                .context("cannot describe this host")?,
-        };
-        host_properties.insert("architecture".into(), std::env::consts::ARCH.into());
-        let digest = truncate_digest(blake3::hash(&binary));
-        let (path, mut held_programs) = (std::path::absolute(path)?, Vec::new());
-        // A script would get another `$0`.
-        if binary.starts_with(b"\x7fELF") {
-            held_programs.push(HeldProgram::new(
-                rank_ranges,
-                path.clone(),
-                std::fs::File::open(&path)?,
-            )?);
-        }
-        Ok(Program { path, digest, held_programs, host_properties, mpi, snapshot })
+        let digest = compute_digest(&binary);
+        let executables = vec![Executable {
+            directory: path.canonicalize()?.with_file_name(""),
+            path: std::path::absolute(path)?,
+            rank_ranges,
+            digest,
+            is_binary: binary.starts_with(b"\x7fELF"),
+            libraries: (snapshot != Some(SnapshotKind::Regions))
+                .then(|| libraries.unwrap_or_default()),
+        }];
+        Ok(ProgramDescription { name: self.command[0].clone(), digest, executables, mpi, snapshot })
     }
 
     /// Agents exchange and record these paths as text.
@@ -439,7 +400,7 @@ impl JobOptions {
             (&self.mpi_launcher, self.no_stage_relative_paths),
             BTreeSet::from_iter(unprotected_names.map(|path| path.components().as_path())),
         ))?;
-        Ok(truncate_digest(blake3::hash(&bytes)))
+        Ok(compute_digest(&bytes))
     }
 
     pub fn create_agent_config(
@@ -447,12 +408,12 @@ impl JobOptions {
         node: NodeSettings,
         reporter: Arc<dyn Reporter>,
     ) -> anyhow::Result<AgentConfig> {
-        let mut host_properties = node.program.host_properties;
+        let Program { description: program, held_programs, mut host_properties } = node.program;
         host_properties.insert("stdin".into(), node.stdin.description.clone());
         let configure_stdin = stdin::create_configurator(node.stdin, &node.ram_directory)
             .context("cannot prepare stdin for rank 0")?;
         let environment =
-            RankEnvironment::new(self, &node.program.mpi.applications, node.job_variables)?;
+            RankEnvironment::new(self, &program.mpi.applications, node.job_variables)?;
         Ok(AgentConfig {
             job: JobConfig {
                 // The agent can have widened its CPU set since it inspected the program.
@@ -461,7 +422,7 @@ impl JobOptions {
             },
             fingerprint: Fingerprint {
                 options: self.compute_options_digest()?,
-                program: node.program.digest,
+                program: program.digest,
                 host: host_properties,
             },
             secret: Secret::from_bytes(&node.secret),
@@ -471,10 +432,11 @@ impl JobOptions {
             node: node.node,
             take_over: node.take_over,
             failure_domain: node.failure_domain,
-            program: node.program.path.into(),
+            program: program.executables[0].path.clone().into(),
+            program_description: postcard::to_stdvec(&program)?,
             arguments: self.command[1..].to_vec(),
-            mpi: node.program.mpi,
-            snapshot: node.program.snapshot,
+            mpi: program.mpi,
+            snapshot: program.snapshot,
             step_timeout: self.step_timeout,
             stop_signal: self.stop_signal,
             output_directory: std::path::absolute(&self.output_directory)?,
@@ -489,10 +451,7 @@ impl JobOptions {
             resources: node.resources,
             configure_rank: Some(Arc::new(move |rank, child| {
                 configure_stdin(rank, child);
-                node.program
-                    .held_programs
-                    .iter()
-                    .for_each(|program| program.configure_rank(rank, child));
+                held_programs.iter().for_each(|program| program.configure_rank(rank, child));
                 environment.configure_rank(rank, child);
             })),
             rank_numa_nodes: Vec::new(),

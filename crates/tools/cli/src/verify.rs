@@ -18,7 +18,8 @@ use respare_verify::{Filter, Report, RunError, Settings, kills, run_with_origina
 
 use crate::console::{print_diagnostic, print_result, report_outcome};
 use crate::host::{HostLoad, divide_host};
-use crate::options::{JobOptions, Program};
+use crate::options::JobOptions;
+use crate::program::ProgramDescription;
 use crate::run::Cleanup;
 use crate::stdin::{Scope, Spool, create_configurator};
 use crate::verify_interruption::{VERIFY_VARIABLE, handle_termination_signals};
@@ -101,7 +102,7 @@ fn create_report(
     matches: &ArgMatches,
     settings: &Settings,
 ) -> Result<Report, RunError> {
-    let program = arguments.job.validate()?;
+    let program = arguments.job.validate()?.description;
     let (directory, cleanup) = create_work_directory(arguments.keep.as_deref())?;
     handle_termination_signals(&cleanup)?;
     run_with_originals(&directory, settings, || {
@@ -113,7 +114,7 @@ fn run_method(
     arguments: &VerifyArguments,
     matches: &ArgMatches,
     settings: &Settings,
-    program: Program,
+    program: ProgramDescription,
     directory: &Path,
 ) -> Result<Report, RunError> {
     let options = &arguments.job;
@@ -209,7 +210,7 @@ fn list_run_arguments(matches: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
 
 fn create_supervisor_config(
     options: &JobOptions,
-    program: Program,
+    program: ProgramDescription,
     output_directory: PathBuf,
     ram_path: PathBuf,
 ) -> anyhow::Result<SupervisorConfig> {
@@ -221,7 +222,7 @@ fn create_supervisor_config(
         // The process manager kills the older MPI ranks of this job anywhere on the host.
         job: JobId(rand::random()),
         node: NodeId(0),
-        program: program.path.into(),
+        program: program.executables[0].path.clone().into(),
         arguments: options.command[1..].to_vec(),
         output_directory,
         launch_directory: (!options.no_stage_relative_paths)

@@ -175,9 +175,35 @@ pub fn is_version_held(
     }))
 }
 
+/// Maps those of `paths` that have been replaced or removed to the versions that this process holds. Call it
+/// once the job has a saved epoch.
+pub fn find_first_versions<'a>(
+    output_directory: &Path,
+    job_id: JobId,
+    paths: impl Iterator<Item = &'a Path>,
+) -> Result<BTreeMap<PathBuf, PathBuf>> {
+    let files = get_held_files(&OutputDirectory::new(output_directory, job_id))?;
+    let replaced_files = Vec::from_iter(files.iter().filter(|file| file.is_replaced()));
+    let find_version = |path: &Path| {
+        let resolved_path = path
+            .canonicalize()
+            .ok()
+            .or_else(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)));
+        let held = replaced_files.iter().find(|held| {
+            let CodeFile { absolute_path, canonical_path, .. } = &held.description;
+            path == absolute_path || resolved_path.as_ref().is_some_and(|it| it == canonical_path)
+        })?;
+        Some((path.to_owned(), held.get_descriptor_path()?.into()))
+    };
+    Ok(paths.filter_map(find_version).collect())
+}
+
 /// Every agent calls it once the job has a saved epoch, since any of them can get ranks later, and again
 /// whenever the members change. A new one cannot find the files that were replaced before.
 pub fn hold_code_files(output_directory: &Path, job_id: JobId) {
+    // Many agents can join at once, and each asks for the copies.
+    static COPY_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = COPY_LOCK.lock().expect("no holder panics");
     let directory = OutputDirectory::new(output_directory, job_id);
     let store_copies =
         |files: Arc<[HeldFile]>| files.iter().try_for_each(|it| store_copy(&directory, it));

@@ -65,9 +65,10 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let (joined_job, launch) = adoption.transpose()?.unzip();
     let take_over = joined_job.zip(arguments.launch.map(LaunchId));
     let options = &arguments.job;
-    let mut program = program.map_or_else(|| options.inspect_programs(), Ok)?;
+    let mut program = program
+        .map_or_else(|| options.inspect_running_programs(arguments.secret_file.clone()), Ok)?;
     let layout = options.get_layout();
-    program.mpi.interface =
+    program.description.mpi.interface =
         arguments.node.listen.interface.as_deref().map(|name| name.trim().into());
     let owns_cpus = step.as_ref().map(|step| adopt_allocated_cpus(step.cpu_count)).transpose()?;
     let load = HostLoad { rank_count: layout.ranks_per_node, member_count: 1, spare_count: 0 };
@@ -94,7 +95,8 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
             "with --mpi-launcher srun, one srun must start all agents: a step cannot span jobs, so --join is not possible",
         )?;
         launcher::record_node_name(&options.output_directory, step, address)?;
-        program.mpi.launcher = Some(format_srun_launcher(&options.output_directory, srun_options)?);
+        program.description.mpi.launcher =
+            Some(format_srun_launcher(&options.output_directory, srun_options)?);
     }
     // Agents on loopback share their host.
     let owns_cpus = owns_cpus.unwrap_or(!address.ip().is_loopback());

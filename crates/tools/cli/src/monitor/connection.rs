@@ -82,6 +82,21 @@ impl JobView {
         Ok(create_runtime()?.block_on(answers.filter_map(std::future::ready).collect()))
     }
 
+    /// Returns the answer of the first voter that completes `AdminRequest::Program` within `timeout`.
+    pub fn fetch_program(&self, timeout: Duration) -> anyhow::Result<Vec<u8>> {
+        let runtime = create_runtime()?;
+        let send = |peer: Peer, request, timeout| {
+            let response = send_request(&self.secret, peer.address, request);
+            runtime.block_on(async { tokio::time::timeout(timeout, response).await }).ok()?.ok()
+        };
+        let mut answers = self.state.get_voter_peers().filter_map(|voter| {
+            // A silent voter must not use up the time that a copy can take.
+            send(voter, AdminRequest::Status, REQUEST_TIMEOUT)?;
+            Some(send(voter, AdminRequest::Program, timeout)?.program)
+        });
+        answers.find(|program| !program.is_empty()).context("no voter of the job answers")
+    }
+
     /// Returns `None` while no worker that runs `rank` answers.
     pub fn fetch_recent_stdout(
         &self,

@@ -27,7 +27,8 @@ use super::take_over::TakeOver;
 use crate::agent::NodeOptions;
 use crate::events::EventWriter;
 use crate::host::{HostLoad, divide_host};
-use crate::options::{NodeSettings, Program};
+use crate::options::NodeSettings;
+use crate::program::Program;
 use crate::stdin::{Scope, Spool};
 use crate::take_over::write_launcher_address;
 

@@ -72,7 +72,10 @@ pub fn run_job(
     // Under Slurm, each agent adopts the launch.
     let adopted_job = take_over.filter(|_| allocation.is_none()).map(|it| it.job);
     let launch = adopted_job.map(|job| arguments.job.adopt_launch(job)).transpose()?.flatten();
-    let program = arguments.job.validate()?;
+    let program = match take_over {
+        Some(_) => arguments.job.inspect_running_programs(None)?,
+        None => arguments.job.validate()?,
+    };
     if take_over.is_none() {
         arguments.job.complete_killed_publications()?;
         arguments.job.choose_output_directory(&generate_unique_name("run"))?;
