@@ -1,9 +1,9 @@
-//! Builds the two halves of the image runtime, which `lib.rs` embeds. Stable Cargo has no
-//! dependencies on binaries, so this runs another Cargo.
+//! Builds the two halves of the image runtime, which `lib.rs` embeds.
 
-use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::{env, fs, io};
+use std::path::PathBuf;
+use std::{env, fs};
+
+use respare_preload_build::{NestedBuild, get_workspace};
 
 const ARTIFACTS: [(&str, &str); 2] = [
     ("respare-image-preload", "librespare_image_preload.so"),
@@ -21,15 +21,8 @@ fn main() {
         }
         return;
     }
-    let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
-    // OUT_DIR is TARGET_DIRECTORY/PROFILE/build/PACKAGE/out. All feature sets share one build.
-    let build_directory =
-        output_directory.ancestors().nth(3).expect("OUT_DIR is nested").join("rank");
-    claim_build_directory(&build_directory, &workspace)
-        .expect("cannot prepare the build directory");
-    let mut command = Command::new(env::var_os("CARGO").expect("cargo sets CARGO"));
-    command.current_dir(&workspace).args(["build", "--profile", "rank", "--target", &target]);
-    command.arg("--target-dir").arg(&build_directory);
+    let build = NestedBuild::prepare("rank", "rank");
+    let mut command = build.create_command("build");
     command.args(ARTIFACTS.iter().flat_map(|(package, _)| ["--package", package]));
     // The lower half confines its mappings by replacing functions of libc, which rustix must call.
     let flags =
@@ -38,27 +31,12 @@ fn main() {
     let status = command.status().expect("cannot run cargo");
     assert!(status.success(), "building the image runtime ended with {status}");
     for (_, name) in ARTIFACTS {
-        let artifact = build_directory.join(&target).join("rank").join(name);
+        let artifact = build.get_artifact_path(name);
         fs::copy(&artifact, output_directory.join(name)).expect("cannot copy an artifact");
     }
     println!("cargo::rerun-if-env-changed=CLIPPY_ARGS");
     println!("cargo::rerun-if-env-changed=CARGO_PROFILE_RANK_STRIP");
     for path in ["Cargo.toml", "Cargo.lock", "crates/core", "crates/rank"] {
-        println!("cargo::rerun-if-changed={}", workspace.join(path).display());
+        println!("cargo::rerun-if-changed={}", get_workspace().join(path).display());
     }
-}
-
-/// Empties `build_directory` if another copy of the source has used it.
-///
-/// Cargo identifies the crates by paths relative to `workspace`, and assumes that files in its Git
-/// checkouts never change. With a reused target directory, `cargo install --git` would otherwise
-/// embed the image runtime of an earlier commit.
-fn claim_build_directory(build_directory: &Path, workspace: &Path) -> io::Result<()> {
-    let marker = build_directory.join("workspace-path");
-    let workspace = workspace.as_os_str().as_encoded_bytes();
-    if fs::read(&marker).is_ok_and(|previous| previous != workspace) {
-        fs::remove_dir_all(build_directory)?;
-    }
-    fs::create_dir_all(build_directory)?;
-    fs::write(marker, workspace)
 }

@@ -1,7 +1,7 @@
 //! Removes the files that killed ranks leave in shared memory.
 //!
 //! Most MPI files go to a directory that we choose. Segments in `/dev/shm` and System V segments get
-//! a marker file in that directory, which outlives a killed agent. `preload/segments.c` writes the
+//! a marker file in that directory, which outlives a killed agent. `MARKER_LIBRARY` writes the
 //! markers in the rank. A static executable ignores that library, so the agent also records the
 //! segments of MPICH that it learns of.
 
@@ -105,12 +105,14 @@ mod tests {
     fn segment_whose_name_another_job_probes_gets_a_marker() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
         let program = directory.path().join("program");
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/preload/test_segments.c");
-        let arguments = [source, "-pthread", "-ldl", "-o"];
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/programs/test_segments.c");
+        let arguments = [source, "-pthread", "-lrt", "-o"];
         assert!(Command::new("cc").args(arguments).arg(&program).status()?.success());
+        let library = respare_preload::PreloadLibrary::create(MARKER_LIBRARY)?;
         let output = Command::new(&program)
             .arg(format!("respare-test-probe-{}", std::process::id()))
             .env(MARKER_DIRECTORY_VARIABLE, directory.path())
+            .env("LD_PRELOAD", library.get_path())
             .output()?;
         assert_eq!(String::from_utf8_lossy(&output.stdout), "0 segments had no marker\n");
         Ok(())

@@ -1,4 +1,4 @@
-//! The files through which `preload/listeners.c` gets the filter, and reports where it is attached.
+//! The files through which `respare-markers-preload` gets the filter, and reports where it is attached.
 
 use std::path::Path;
 use std::{fs, io};
@@ -50,8 +50,9 @@ mod tests {
     fn accept_drops_old_hosts_if_the_kernel_refuses_the_filter() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
         let program = directory.path().join("program");
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/preload/test_listeners.c");
-        assert!(Command::new("cc").args([source, "-ldl", "-o"]).arg(&program).status()?.success());
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/programs/test_listeners.c");
+        assert!(Command::new("cc").args([source, "-o"]).arg(&program).status()?.success());
+        let library = respare_preload::PreloadLibrary::create(crate::cleanup::MARKER_LIBRARY)?;
         // The larger jobs list the hosts that have left them, and the last list is too long for a filter.
         for (host_count, former_count) in [(1, 1), (1000, 1), (2048, 8000)] {
             let current = BTreeSet::from_iter((0..host_count).map(|index| 0x7f00_0003 + index));
@@ -60,6 +61,7 @@ mod tests {
             publish_filter(directory.path(), &build_job_filter(&current, &former), &policy)?;
             let output = Command::new(&program)
                 .env(FILTER_DIRECTORY_VARIABLE, directory.path())
+                .env("LD_PRELOAD", library.get_path())
                 .envs((former_count == 1).then_some(("DENIES_FILTERS", "1")))
                 .output()?;
             assert_eq!(String::from_utf8_lossy(&output.stdout), "127.0.0.3\n");

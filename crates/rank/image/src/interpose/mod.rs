@@ -1,39 +1,10 @@
 //! The functions of libc that would show the application that it was suspended or restored.
 //!
-//! Their frames hold nothing to drop across a blocking call, because `pthread_cancel` and
-//! `longjmp` leave through them. Their ABI is "C": with `panic = "abort"`, "C-unwind" would add a
-//! landing pad that aborts a cancellation.
+//! Their frames hold nothing to drop across a blocking call; see [`respare_interpose`].
 
-/// Exports C functions. Each body calls the definition that it hides as `$next`.
+/// Puts [`respare_interpose::interpose!`] in the scope of the modules below.
 macro_rules! interpose {
-    ($(
-        fn $name:ident($($parameter:ident: $type:ty),* $(,)?) -> $result:ty
-        $(, version $version:literal)? = |$next:ident| $body:expr;
-    )*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
-            type Function = unsafe extern "C" fn($($type),*) -> $result;
-            static NEXT: super::NextDefinition = super::NextDefinition::new(
-                concat!(stringify!($name), "\0"),
-                concat!($($version,)? "\0"),
-            );
-            // The loader cannot be called in a signal handler, or while threads are suspended.
-            #[used]
-            #[unsafe(link_section = ".init_array.00200")]
-            static RESOLVE: extern "C" fn() = {
-                extern "C" fn resolve_definition() {
-                    NEXT.get_address();
-                }
-                resolve_definition
-            };
-            // SAFETY: the hidden definition has this signature, and the application keeps the
-            // function's contract.
-            unsafe {
-                let $next = std::mem::transmute::<usize, Function>(NEXT.get_address());
-                $body
-            }
-        }
-    )*};
+    ($($functions:tt)*) => { respare_interpose::interpose! { $($functions)* } };
 }
 
 mod children;
@@ -55,9 +26,10 @@ mod unsupported;
 mod waits;
 mod watches;
 
-use std::ffi::c_int;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicUsize, compiler_fence};
+use std::sync::atomic::{AtomicU32, compiler_fence};
+
+use respare_interpose::{NextDefinition, get_errno};
 
 pub(crate) use self::children::redirect_waits;
 pub(crate) use self::clocks::read_host_time;
@@ -105,47 +77,6 @@ fn read_adjusted<R: Copy>(read: impl Fn() -> R, adjust: impl Fn(R) -> R) -> R {
     }
 }
 
-struct NextDefinition {
-    name: &'static str,
-    version: &'static str,
-    address: AtomicUsize,
-}
-
-impl NextDefinition {
-    /// Both strings end with a zero byte.
-    const fn new(name: &'static str, version: &'static str) -> Self {
-        Self { name, version, address: AtomicUsize::new(0) }
-    }
-
-    #[inline(always)]
-    fn get_address(&self) -> usize {
-        match self.address.load(Relaxed) {
-            0 => self.resolve_address(),
-            address => address,
-        }
-    }
-
-    #[cold]
-    fn resolve_address(&self) -> usize {
-        extern "C" fn report_missing_function() -> isize {
-            errno::set_errno(errno::Errno(libc::ENOSYS));
-            -1
-        }
-        let (name, version) = (self.name.as_ptr().cast(), self.version.as_ptr().cast());
-        // SAFETY: both are strings.
-        let address = unsafe {
-            match self.version {
-                "\0" => libc::dlsym(libc::RTLD_NEXT, name),
-                _ => libc::dlvsym(libc::RTLD_NEXT, name, version),
-            }
-        };
-        let fallback = report_missing_function as *const () as usize;
-        let address = if address.is_null() { fallback } else { address as usize };
-        self.address.store(address, Relaxed);
-        address
-    }
-}
-
 /// Returns the address of libc's own function `name`, which must exist.
 fn find_libc_entry(name: &std::ffi::CStr) -> usize {
     // SAFETY: both arguments are strings, and the calls load nothing.
@@ -153,10 +84,6 @@ fn find_libc_entry(name: &std::ffi::CStr) -> usize {
         let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
         libc::dlsym(library, name.as_ptr()) as usize
     }
-}
-
-fn get_errno() -> c_int {
-    errno::errno().0
 }
 
 /// Runs once before `main`.

@@ -1,9 +1,15 @@
 /* Creates the segment argv[1] again and again while another thread, which stands for another job,
  * creates and removes the same name. Fails if a segment that it has created has no marker. */
-#include "segments.c"
-
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
 #include <pthread.h>
 #include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 enum { CREATION_COUNT = 2000 };
 
@@ -20,8 +26,10 @@ int main(int argument_count, char **arguments) {
     char marker_path[PATH_MAX];
     pthread_t thread;
     int unmarked_count = 0;
-    if (argument_count != 2 || !format_marker_path(marker_path, arguments[1], FILE_SUFFIX)) return 2;
-    snprintf(segment_path, sizeof segment_path, SEGMENT_DIRECTORY "%s", arguments[1]);
+    if (argument_count != 2) return 2;
+    snprintf(marker_path, sizeof marker_path, "%s/%s.shared-memory-marker", getenv("RESPARE_SEGMENT_MARKER_DIRECTORY"),
+             arguments[1]);
+    snprintf(segment_path, sizeof segment_path, "/dev/shm/%s", arguments[1]);
     if (pthread_create(&thread, NULL, probe_segment_name, NULL) != 0) return 2;
     for (int creation_count = 0; creation_count < CREATION_COUNT;) {
         int descriptor = shm_open(arguments[1], O_RDWR | O_CREAT | O_EXCL, 0600);

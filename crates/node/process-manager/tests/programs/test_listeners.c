@@ -1,9 +1,11 @@
 /* Connects from 127.0.0.2 and then from 127.0.0.3, and prints the first peer that is accepted. */
-#include "listeners.c"
-
+#define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 int setsockopt(int descriptor, int level, int name, const void *value, socklen_t length) {
     if (!getenv("DENIES_FILTERS")) return syscall(SYS_setsockopt, descriptor, level, name, value, length);

@@ -1,0 +1,9 @@
+//! The library with which the process manager tracks the shared memory segments and the listening
+//! sockets of an MPI rank.
+
+#![no_std]
+
+mod listeners;
+mod segments;
+
+respare_interpose::define_runtime!();
