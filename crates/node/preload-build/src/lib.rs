@@ -81,7 +81,7 @@ impl<'a> Library<'a> {
         Self { package, ..Self::default() }
     }
 
-    /// Writes `NAME.so` and the archive `NAME.a` to `OUT_DIR`.
+    /// Writes `NAME.so`, the archive `NAME.a` and the version script `NAME.map` to `OUT_DIR`.
     pub fn build(&self, name: &str) {
         let library = Path::new(&get_variable("OUT_DIR")).join(name).with_extension("so");
         println!("cargo::rerun-if-env-changed=CLIPPY_ARGS");

@@ -6,7 +6,7 @@
 //!                            the kernel can now give it to another file
 //! ```
 //!
-//! `identity.c` of `respare-staging` reads the second kind of marker, too.
+//! `identity/` of `respare-staging-preload` reads the second kind of marker, too.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};

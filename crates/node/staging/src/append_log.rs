@@ -1,6 +1,6 @@
 //! Tells the job's appends to an unstaged file from those of other processes.
 //!
-//! Before a process of the job writes through a descriptor with `O_APPEND`, `preload/appends.c` copies the
+//! Before a process of the job writes through a descriptor with `O_APPEND`, the preloaded library copies the
 //! bytes to a log, which it finds through a link in `$TMPDIR`. A file has a directory of logs, each named
 //! `EPOCH-ID` after the cut that its writes follow. A log starts with [`MAGIC`] and the file's length at that
 //! cut. Each record is a [`RecordHeader`] and its bytes. A write without `O_APPEND` has a record too, if the
@@ -32,7 +32,7 @@ const MAGIC: u64 = u64::from_ne_bytes(*b"appends\n");
 /// SIGKILL can end a write at a multiple of this file offset.
 const PAGE_BYTES: u64 = 4096;
 
-/// The values of `enum record_kind` in `appends.c`.
+/// The values of `RecordKind` in `respare-staging-preload`.
 const OPEN_RECORD: u32 = 0;
 /// A descriptor that is open at a cut, and may have been written without a record.
 const HELD_RECORD: u32 = 1;

@@ -1,7 +1,7 @@
 //! Lets a repeated initialization run the executables, libraries and scripts of the first one, even
 //! if the user has since rebuilt, edited, renamed or removed them.
 //!
-//! `preload/code_files.c` reports these files. At its first seal a worker stores their list in
+//! The preloaded library reports these files. At its first seal a worker stores their list in
 //! `code/generation-G/` of the staging directory, and once an epoch is saved every agent of the job
 //! holds them open. A process that cannot get a held file must not resume saved regions.
 

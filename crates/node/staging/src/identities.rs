@@ -23,7 +23,7 @@ use crate::path_calls::is_write_open;
 use crate::workspace::{Entry, Layer, Workspace};
 
 const IDENTITY_SUFFIX: &str = "identity";
-/// As in `identity.c`.
+/// As in `identity/translation.rs` of the preloaded library.
 const COLLISION_STEP: u64 = 1 << 56;
 
 /// The target of a call whose reply has an identity, as it was before the call.
@@ -60,7 +60,7 @@ impl Workspace {
             Some(entry) if entry.is_special_file() => return Ok(reply),
             Some(entry) if entry.layer != Layer::Staged && !is_write => {
                 // A file that was updated in place has its own reserved inode. Without an identity in
-                // the reply, `identity.c` would add `COLLISION_STEP` to it.
+                // the reply, the preloaded library would add `COLLISION_STEP` to it.
                 let published = self.read_published_identity(&name)?;
                 let identity = published.map_or_else(|| self.derive_identity(&name, entry), Ok)?;
                 if published.is_none()

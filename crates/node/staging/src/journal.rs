@@ -1,7 +1,7 @@
 //! Records the calls of local ranks, and saves what they discard, so that the publisher can show every
 //! version of a file that the program has had beside another change.
 //!
-//! `preload/write_order.c` reports the first write to a file after each ticket. Such a report takes no
+//! The preloaded library reports the first write to a file after each ticket. Such a report takes no
 //! ticket, or two writers would make each other report every write. It extends the file
 //! `generation-G/writes` instead, so that other workers can tell that a file has changed.
 

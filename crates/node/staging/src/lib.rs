@@ -2,10 +2,10 @@
 //!
 //! | Stage | Modules |
 //! |---|---|
-//! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `segments`, `preload/` |
+//! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `segments`, `respare-staging-preload` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
 //! | Locks and exclusive creations exclude others | `file_locks`, `other_jobs` |
-//! | Calls that bypass glibc are trapped | `preload/filter.c` |
+//! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload` |
 //! | A repeated initialization sees its first files | `initialization`, `code_files` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `linked_writes`, `published_entries`, `origins` |
 //! | Images save temporary files | `temporary`, `undo_log`, `inode_history`, `cache_entries`, `append_log` |

@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use crate::location::{Location, Policy};
 use crate::workspace::{Entry, Layer, Workspace};
 
-/// They are never staged, so reading them needs no request. `preload/forward.c` has the same list.
+/// They are never staged, so reading them needs no request. The preloaded `locations.rs` has the same list.
 const INSTALLATION_DIRECTORIES: [&str; 12] = [
     "/bin",
     "/etc",

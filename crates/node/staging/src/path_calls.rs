@@ -1,4 +1,4 @@
-//! Serves the file system calls on staged names that `preload/` forwards.
+//! Serves the file system calls on staged names that the preloaded library forwards.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;

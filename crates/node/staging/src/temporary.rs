@@ -33,7 +33,7 @@ const MIN_EARLY_UNDO_BYTES: u64 = 4 << 20;
 const AVAILABLE_SPACE_DIVISOR: u64 = 8;
 /// The limit for a call that discards the content, which a repeated call rarely needs.
 const MAX_DISCARDED_UNDO_BYTES: u64 = 256 << 20;
-/// This file among the links to the logs tells `preload/appends.c` that writes without `O_APPEND` can have one.
+/// This file among the links to the logs tells the preloaded library that writes without `O_APPEND` can have one.
 const OVERWRITES_MARKER: &str = "overwrites";
 const MPI_LIBRARY_PREFIXES: [&str; 3] = ["libmpi", "libopen-pal", "libpmix"];
 /// No resumed epoch follows it.

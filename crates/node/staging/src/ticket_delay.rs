@@ -1,6 +1,6 @@
 //! The time that a worker on a network file system waits between taking a ticket and answering the call.
 //!
-//! A reading of the ticket counter is valid for as long, so `preload/write_order.c` need not ask the
+//! A reading of the ticket counter is valid for as long, so the preloaded library need not ask the
 //! server at each write. The delay must exceed the duration of a reading, and thus depends on the
 //! server's latency. The counter's execute bits store its level L: 2^(L - 1) ms, or no delay for 0.
 

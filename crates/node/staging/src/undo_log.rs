@@ -192,7 +192,7 @@ impl UndoLog {
         entry_path.map_or(Ok(()), add_change).context("record a change of", path)
     }
 
-    /// Returns the directory in which `preload/appends.c` looks for the links to its logs.
+    /// Returns the directory in which the preloaded library looks for the links to its logs.
     pub fn get_link_directory(&self) -> PathBuf {
         std::env::temp_dir().join(&self.name).join("links")
     }

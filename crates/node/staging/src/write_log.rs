@@ -1,6 +1,6 @@
 //! Finds the blocks that a rank has changed, so that a seal need not read whole files.
 //!
-//! `preload/writes.c` keeps a log in the rank's memory, one for each C library in the process. It
+//! The preloaded library keeps a log in the rank's memory, one for each C library in the process. It
 //! is trusted for an interval only if nothing else can have changed a file:
 //!
 //! | Way to change a file | How it is noticed |
@@ -10,7 +10,7 @@
 //! | `ftruncate`, `fallocate`, `splice`, cloning, a shared mapping, also through `syscall` | Logged up to the end of the file |
 //! | A shared mapping that outlives a cut, or that a restore has made | Listed in `/proc/PID/maps` at the start of the interval |
 //! | A child that inherits descriptors, `truncate` | Counted as unlogged |
-//! | These calls in inline code | Trapped by `preload/filter.c`, and logged |
+//! | These calls in inline code | Trapped by the seccomp filter, and logged |
 //! | A write by kernel AIO, a handle of libc, `RTLD_DEEPBIND` | The log is disabled for good |
 //! | Another process, `O_TRUNC`, a rename | The agent serves the call |
 //!
@@ -25,7 +25,7 @@ use std::os::unix::fs::FileExt;
 use bytemuck::{Pod, Zeroable, bytes_of_mut, cast_slice_mut};
 use respare_output_client::open_files::list_file_mappings;
 
-/// These constants and both structs are those of `writes.c`.
+/// These constants and both structs are those of `writes/log.rs` in the preloaded library.
 const LOG_MAGIC: u64 = 0x676f_6c65_7469_7277;
 const ENTRY_CAPACITY: u64 = 16384;
 const OPEN_ENTRY_COUNT: u64 = 16;

@@ -13,7 +13,7 @@ use tokio::net::UnixListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
-/// Follows the name of the output service's socket; `preload/lease.c` of staging has the same suffix.
+/// Follows the name of the output service's socket; `respare-staging-preload` has the same suffix.
 pub(crate) const SOCKET_SUFFIX: &str = "-lease";
 /// A process that has asked does not learn of an earlier end of the lease.
 const MAX_GRANT_TIME: Duration = Duration::from_millis(100);

@@ -37,6 +37,8 @@ macro_rules! export {
     )*};
     (@each $($name:ident)+; $parameters:tt -> $result:ty, $body:expr) => {$(
         #[unsafe(no_mangle)]
+        // Like any other call of it, one from this library then goes to the first definition.
+        #[inline(never)]
         #[allow(unused_unsafe, clippy::unused_unit, clippy::macro_metavars_in_unsafe)]
         pub(crate) unsafe extern "C" fn $name $parameters -> $result {
             // SAFETY: the application keeps the function's contract.
@@ -56,6 +58,8 @@ macro_rules! define_functions {
         $version:expr, [$($eager:ident)?], $next:ident, $body:expr
     ) => {
         #[unsafe(no_mangle)]
+        // Like any other call of it, one from this library then goes to the first definition.
+        #[inline(never)]
         #[allow(clippy::unused_unit, clippy::macro_metavars_in_unsafe)]
         pub(crate) unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
             type Function = unsafe extern "C" fn($($type),*) -> $result;

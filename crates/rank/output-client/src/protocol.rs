@@ -1,6 +1,6 @@
 //! Requests from a rank's processes to its agent: one postcard message each way per connection.
 //!
-//! `preload/` in `respare-staging` encodes some of the operations and decodes [`Reply`] by hand, so
+//! `respare-staging-preload` encodes some of the operations and decodes [`Reply`] by hand, so
 //! the order of those variants and fields is fixed.
 
 use serde::{Deserialize, Serialize};

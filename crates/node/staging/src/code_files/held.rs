@@ -68,7 +68,7 @@ pub struct CodeFile {
 }
 
 impl CodeFile {
-    /// `preload/code_files.c` has the same rule for paths.
+    /// `code_files.rs` of the preloaded library has the same rule for paths.
     fn is_python_module(&self) -> bool {
         let path = self.absolute_path.to_string_lossy();
         !self.is_library && (path.contains("/lib/python") || path.contains("/lib64/python"))

@@ -1,5 +1,5 @@
 //! Gives a repeated initialization the first version of the files that it has read outside the launch
-//! directory. Such reads need no staging, so `preload/code_files.c` reports them until the agent answers
+//! directory. Such reads need no staging, so the preloaded library reports them until the agent answers
 //! [`Reply::Done`]. Each worker stores its list as `outside-inputs-W` in the initial record.
 
 use std::collections::{BTreeMap, HashMap};

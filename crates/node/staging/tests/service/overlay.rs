@@ -325,16 +325,19 @@ fn glob_works_with_glibc_2_28() {
     let prefix = Mpi::Mpich5.get_prefix().unwrap().with_file_name("glibc");
     let directory = tempfile::tempdir().unwrap();
     let script = format!(
-        "root={}/x86_64-conda-linux-gnu/sysroot
+        "root={}/x86_64-conda-linux-gnu/sysroot output={}
          compile() {{
              cc -nostdinc -isystem $root/usr/include -isystem $(cc -print-file-name=include) \\
                  --sysroot=$root -B$root/usr/lib64 -L$root/usr/lib64 -D_GNU_SOURCE -O2 \"$@\"
          }}
-         compile -shared -fPIC {}/preload/*.c -ldl -o preload.so
+         compile -shared -fPIC {}/../../preload/staging/c/*.c -Wl,--gc-sections,-z,defs \\
+             -Wl,--version-script=$output/preload.map,--whole-archive,$output/preload.a,--no-whole-archive \\
+             -ldl -o preload.so
          echo 'int main() {{ glob_t g; glob(\"/et*\", GLOB_MARK, 0, &g); puts(*g.gl_pathv); }}' |
              compile -include glob.h -include stdio.h -xc - -o list
          LD_PRELOAD=./preload.so $root/lib64/ld-2.28.so --library-path $root/lib64 ./list",
         prefix.display(),
+        env!("OUT_DIR"),
         env!("CARGO_MANIFEST_DIR")
     );
     assert_eq!(run_natively(directory.path(), &script), "/etc/\n");

@@ -1,6 +1,6 @@
 //! Prepares each object that is loaded later, before its constructors run.
 //!
-//! The preloaded library reports these objects; see `staging/preload/object_initialization.c`.
+//! The preloaded library reports these objects; see `preload/staging/c/object_initialization.c`.
 
 use std::ffi::c_void;
 use std::sync::atomic::{AtomicUsize, Ordering};

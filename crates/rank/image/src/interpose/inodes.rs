@@ -1,4 +1,4 @@
-//! Hands the inodes that a restore has changed to `identity.c` of `respare-staging`, which every
+//! Hands the inodes that a restore has changed to `respare-staging-preload`, which every
 //! rank preloads.
 
 use std::ffi::c_int;

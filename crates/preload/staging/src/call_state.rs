@@ -1,0 +1,114 @@
+//! The calls that are in progress, in the process and on each thread.
+
+use core::cell::Cell;
+use core::ffi::{c_int, c_uint};
+use core::sync::atomic::AtomicU32;
+use core::sync::atomic::Ordering::SeqCst;
+
+/// The number of [`ActiveCall`] values. A process image is valid only while it is 0.
+#[unsafe(export_name = "respare_staging_call_count")]
+static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
+
+#[repr(C)]
+pub(crate) struct ThreadState {
+    /// The number of [`StagedPaths`] values.
+    staged_call_depth: Cell<c_uint>,
+    /// The descriptor of the logged write that has been passed to glibc, or -1.
+    pub(crate) logged_descriptor: Cell<c_int>,
+    /// Whether the thread is in `posix_spawn`, whose child shares this state and has a small stack.
+    pub(crate) is_spawning: Cell<bool>,
+}
+
+// SAFETY: `c/support.c` returns this thread's state, which `Cell` keeps on the thread.
+unsafe extern "C" {
+    #[link_name = "locate_thread_state"]
+    pub(crate) safe fn get_thread_state() -> &'static ThreadState;
+}
+
+/// Delays cuts while the thread holds a connection, a descriptor or a path of the current generation.
+#[must_use]
+pub(crate) struct ActiveCall(());
+
+impl ActiveCall {
+    pub(crate) fn begin() -> Self {
+        CALL_COUNT.fetch_add(1, SeqCst);
+        Self(())
+    }
+}
+
+impl Drop for ActiveCall {
+    fn drop(&mut self) {
+        CALL_COUNT.fetch_sub(1, SeqCst);
+    }
+}
+
+/// While it exists, the thread's system calls have paths that are staged already.
+#[must_use]
+pub(crate) struct StagedPaths(&'static Cell<c_uint>);
+
+impl StagedPaths {
+    pub(crate) fn begin() -> Self {
+        let depth = &get_thread_state().staged_call_depth;
+        depth.update(|depth| depth + 1);
+        Self(depth)
+    }
+}
+
+impl Drop for StagedPaths {
+    fn drop(&mut self) {
+        self.0.update(|depth| depth - 1);
+    }
+}
+
+pub(crate) fn has_staged_paths() -> bool {
+    get_thread_state().staged_call_depth.get() != 0
+}
+
+/// A call that the agent may serve.
+#[must_use]
+pub(crate) struct ForwardedCall {
+    _paths: StagedPaths,
+    _call: ActiveCall,
+}
+
+impl ForwardedCall {
+    pub(crate) fn begin() -> Self {
+        Self { _call: ActiveCall::begin(), _paths: StagedPaths::begin() }
+    }
+}
+
+// The crate `libc` lacks these for Linux.
+const PTHREAD_CANCEL_DISABLE: c_int = 1;
+const PTHREAD_CANCEL_ASYNCHRONOUS: c_int = 1;
+
+// SAFETY: these are the signatures of glibc's functions, which check their first argument.
+unsafe extern "C" {
+    safe fn pthread_setcancelstate(state: c_int, previous: &mut c_int) -> c_int;
+    safe fn pthread_setcanceltype(kind: c_int, previous: &mut c_int) -> c_int;
+}
+
+/// Makes `call` a cancellation point.
+pub(crate) fn call_cancellably<T>(call: impl FnOnce() -> T) -> T {
+    let mut previous_type = 0;
+    pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &mut previous_type);
+    let result = call();
+    pthread_setcanceltype(previous_type, &mut 0);
+    result
+}
+
+/// Holds the thread's previous cancellation state.
+pub(crate) struct DisabledCancellation(c_int);
+
+impl DisabledCancellation {
+    pub(crate) fn begin() -> Self {
+        let mut previous_state = 0;
+        pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &mut previous_state);
+        Self(previous_state)
+    }
+
+    /// It is a cancellation point. Before glibc 2.34, `pthread_testcancel` is not in libc.
+    pub(crate) fn end(self) {
+        pthread_setcancelstate(self.0, &mut 0);
+        call_cancellably(|| ());
+    }
+}

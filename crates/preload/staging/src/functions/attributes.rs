@@ -1,0 +1,98 @@
+//! Changes the attributes of files. A descriptor can refer to an input or a published file, so calls on
+//! descriptors are made on the working copy instead.
+
+use core::ffi::c_int;
+
+use libc::{AT_FDCWD, gid_t, mode_t, uid_t};
+use respare_interpose::{ReturnValue, declare_next, interpose_lazily};
+
+use super::stage_call;
+use crate::agent::CallKind::{self, ChangeAttributes, ChangeExtendedAttribute};
+use crate::agent::{Message, PathCall, forward_descriptor};
+use crate::call_state::ForwardedCall;
+use crate::{Opaque, Text};
+
+const CHANGE_LINK: PathCall = ChangeAttributes.with_flags(libc::AT_SYMLINK_NOFOLLOW);
+
+declare_next! {
+    static NEXT_CHMOD = fn chmod(Text, mode_t) -> c_int;
+    static NEXT_CHOWN = fn chown(Text, uid_t, gid_t) -> c_int;
+    static NEXT_UTIMES = fn utimes(Text, Opaque) -> c_int;
+    static NEXT_UTIMENSAT = fn utimensat(c_int, Text, Opaque, c_int) -> c_int;
+    static NEXT_SETXATTR = fn setxattr(Text, Text, Opaque, usize, c_int) -> c_int;
+    static NEXT_REMOVEXATTR = fn removexattr(Text, Text) -> c_int;
+}
+
+/// Calls `change` with the path of the working copy of `descriptor`, if it has one.
+#[inline(never)]
+pub(crate) fn stage_descriptor<T: ReturnValue>(
+    kind: CallKind,
+    descriptor: c_int,
+    change: impl FnOnce(Option<Text>) -> T,
+) -> T {
+    let _call = ForwardedCall::begin();
+    match forward_descriptor(&mut Message::new(), kind, descriptor) {
+        Ok(path) => change(path.map(|path| path.as_ptr())),
+        Err(error) => error.report_failure(),
+    }
+}
+
+interpose_lazily! {
+    fn chmod(path: Text, mode: mode_t) -> c_int =
+        |next| stage_call(ChangeAttributes, path, |path| next(path, mode));
+    fn lchmod(path: Text, mode: mode_t) -> c_int =
+        |next| stage_call(CHANGE_LINK, path, |path| next(path, mode));
+    fn fchmodat(at: c_int, path: Text, mode: mode_t, flags: c_int) -> c_int =
+        |next| stage_call(ChangeAttributes.at_directory(at, flags), path, |path| next(at, path, mode, flags));
+    fn chown(path: Text, user: uid_t, group: gid_t) -> c_int =
+        |next| stage_call(ChangeAttributes, path, |path| next(path, user, group));
+    fn lchown(path: Text, user: uid_t, group: gid_t) -> c_int =
+        |next| stage_call(CHANGE_LINK, path, |path| next(path, user, group));
+    fn fchownat(at: c_int, path: Text, user: uid_t, group: gid_t, flags: c_int) -> c_int = |next| {
+        let call = ChangeAttributes.at_directory(at, flags);
+        stage_call(call, path, |path| next(at, path, user, group, flags))
+    };
+    fn utime | utimes(path: Text, times: Opaque) -> c_int =
+        |next| stage_call(ChangeAttributes, path, |path| next(path, times));
+    fn lutimes(path: Text, times: Opaque) -> c_int =
+        |next| stage_call(CHANGE_LINK, path, |path| next(path, times));
+    fn futimesat(at: c_int, path: Text, times: Opaque) -> c_int =
+        |next| stage_call(ChangeAttributes.at_directory(at, 0), path, |path| next(at, path, times));
+    fn utimensat(at: c_int, path: Text, times: Opaque, flags: c_int) -> c_int =
+        |next| stage_call(ChangeAttributes.at_directory(at, flags), path, |path| next(at, path, times, flags));
+    fn setxattr | lsetxattr(path: Text, key: Text, value: Opaque, size: usize, flags: c_int) -> c_int =
+        |next| stage_call(ChangeExtendedAttribute, path, |path| next(path, key, value, size, flags));
+    fn removexattr | lremovexattr(path: Text, key: Text) -> c_int =
+        |next| stage_call(ChangeExtendedAttribute, path, |path| next(path, key));
+
+    fn fchmod(file: c_int, mode: mode_t) -> c_int =
+        |next| stage_descriptor(ChangeAttributes, file, |path| match path {
+            Some(path) => NEXT_CHMOD.get_function()(path, mode),
+            None => next(file, mode),
+        });
+    fn fchown(file: c_int, user: uid_t, group: gid_t) -> c_int =
+        |next| stage_descriptor(ChangeAttributes, file, |path| match path {
+            Some(path) => NEXT_CHOWN.get_function()(path, user, group),
+            None => next(file, user, group),
+        });
+    fn futimes(file: c_int, times: Opaque) -> c_int =
+        |next| stage_descriptor(ChangeAttributes, file, |path| match path {
+            Some(path) => NEXT_UTIMES.get_function()(path, times),
+            None => next(file, times),
+        });
+    fn futimens(file: c_int, times: Opaque) -> c_int =
+        |next| stage_descriptor(ChangeAttributes, file, |path| match path {
+            Some(path) => NEXT_UTIMENSAT.get_function()(AT_FDCWD, path, times, 0),
+            None => next(file, times),
+        });
+    fn fsetxattr(file: c_int, key: Text, value: Opaque, size: usize, flags: c_int) -> c_int =
+        |next| stage_descriptor(ChangeExtendedAttribute, file, |path| match path {
+            Some(path) => NEXT_SETXATTR.get_function()(path, key, value, size, flags),
+            None => next(file, key, value, size, flags),
+        });
+    fn fremovexattr(file: c_int, key: Text) -> c_int =
+        |next| stage_descriptor(ChangeExtendedAttribute, file, |path| match path {
+            Some(path) => NEXT_REMOVEXATTR.get_function()(path, key),
+            None => next(file, key),
+        });
+}

@@ -1,0 +1,95 @@
+//! Lists directories. A descriptor of a staged directory refers to a listing, which the agent updates
+//! on request.
+
+use core::ffi::{c_int, c_long};
+
+use libc::{DIR, O_RDONLY};
+use respare_interpose::{PathBuffer, SavedErrno, interpose_lazily};
+
+use super::stage_call;
+use crate::agent::CallKind::Open;
+use crate::agent::{Message, Outcome, forward_call};
+use crate::call_state::ForwardedCall;
+use crate::descriptors::move_descriptor;
+use crate::identity::{keep_identity, stat_link, stat_target};
+use crate::locations::is_in_staging;
+use crate::{Opaque, Text, kernel};
+
+/// Call it before `descriptor` is read from its start. A renamed directory has another listing.
+#[inline(never)]
+fn update_listing(descriptor: c_int) {
+    let _call = ForwardedCall::begin();
+    let mut message = Message::new();
+    if forward_call(&mut message, Open.at_directory(descriptor, O_RDONLY), c".")
+        == Ok(Outcome::Proceed)
+        && let Some(path) = message.get_path().filter(|path| path.to_bytes().starts_with(b"/"))
+    {
+        let mut own_path = PathBuffer::new();
+        kernel::read_descriptor_path(descriptor, &mut own_path);
+        if path != own_path.as_c_str() && move_descriptor(descriptor, path, O_RDONLY).is_ok() {
+            keep_identity(descriptor, Some(message.identity.id));
+        }
+    }
+}
+
+fn prepare_listing(descriptor: c_int) {
+    let _errno = SavedErrno::save();
+    if is_in_staging(descriptor) && kernel::seek_descriptor(descriptor, 0, libc::SEEK_CUR) == 0 {
+        update_listing(descriptor);
+    }
+}
+
+type StatusFunction = unsafe extern "C" fn(Text, *mut libc::stat) -> c_int;
+
+/// The functions with which `glob` lists directories if it gets `GLOB_ALTDIRFUNC`.
+#[repr(C)]
+struct DirectoryFunctions {
+    close: unsafe extern "C" fn(*mut DIR) -> c_int,
+    read: unsafe extern "C" fn(*mut DIR) -> *mut libc::dirent64,
+    open: unsafe extern "C" fn(Text) -> *mut DIR,
+    inspect_link: StatusFunction,
+    inspect_target: StatusFunction,
+}
+
+/// `glob_t` and `glob64_t`
+#[repr(C)]
+pub(crate) struct Matches {
+    other_fields: [usize; 4],
+    functions: DirectoryFunctions,
+}
+
+interpose_lazily! {
+    fn opendir(path: Text) -> *mut DIR = |next| stage_call(Open, path, |path| next(path));
+    fn scandir | scandir64(path: Text, list: Opaque, filter: Opaque, compare: Opaque) -> c_int =
+        |next| stage_call(Open, path, |path| next(path, list, filter, compare));
+    fn scandirat | scandirat64(at: c_int, path: Text, list: Opaque, filter: Opaque, compare: Opaque) -> c_int =
+        |next| stage_call(Open.at_directory(at, O_RDONLY), path, |path| next(at, path, list, filter, compare));
+
+    fn fdopendir(descriptor: c_int) -> *mut DIR = |next| {
+        prepare_listing(descriptor);
+        next(descriptor)
+    };
+    fn rewinddir(stream: *mut DIR) -> () = |next| {
+        next(stream);
+        prepare_listing(libc::dirfd(stream));
+    };
+    fn seekdir(stream: *mut DIR, position: c_long) -> () = |next| {
+        next(stream, position);
+        if position == 0 {
+            prepare_listing(libc::dirfd(stream));
+        }
+    };
+
+    fn glob | glob64(pattern: Text, flags: c_int, on_error: Opaque, result: *mut Matches) -> c_int = |next| {
+        if flags & libc::GLOB_ALTDIRFUNC == 0 {
+            (*result).functions = DirectoryFunctions {
+                close: libc::closedir,
+                read: libc::readdir64,
+                open: opendir,
+                inspect_link: stat_link,
+                inspect_target: stat_target,
+            };
+        }
+        next(pattern, flags | libc::GLOB_ALTDIRFUNC, on_error, result)
+    };
+}

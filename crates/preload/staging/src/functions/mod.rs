@@ -1,0 +1,51 @@
+//! Replaces the functions of glibc that take a path or change a descriptor.
+
+mod attributes;
+mod children;
+mod listings;
+mod names;
+mod opening;
+mod paths;
+mod temporary_files;
+mod tree_walk;
+
+use respare_interpose::{ReturnValue, borrow_text};
+
+pub(crate) use self::attributes::stage_descriptor;
+pub(crate) use self::listings::scandir;
+pub(crate) use self::paths::read_working_directory;
+use crate::Text;
+use crate::agent::{Message, Outcome, PathCall, forward_call};
+use crate::call_state::ForwardedCall;
+
+/// Stages `call` on `path`. Unless the agent has performed or refused it, `proceed` must make it on the
+/// path that it gets.
+///
+/// # Safety
+/// `path` must be null or a string.
+pub(crate) unsafe fn stage_with_message<T: ReturnValue>(
+    call: impl Into<PathCall>,
+    path: Text,
+    proceed: impl FnOnce(Text, &Message) -> T,
+) -> T {
+    let _call = ForwardedCall::begin();
+    let mut message = Message::new();
+    // SAFETY: the caller guarantees it.
+    match forward_call(&mut message, call.into(), unsafe { borrow_text(path) }.unwrap_or_default())
+    {
+        Ok(Outcome::Proceed) => proceed(message.select_path(path), &message),
+        Ok(Outcome::Done) => T::ZERO,
+        Err(error) => error.report_failure(),
+    }
+}
+
+/// # Safety
+/// As for [`stage_with_message`].
+unsafe fn stage_call<T: ReturnValue>(
+    call: impl Into<PathCall>,
+    path: Text,
+    proceed: impl FnOnce(Text) -> T,
+) -> T {
+    // SAFETY: the caller guarantees it.
+    unsafe { stage_with_message(call, path, |path, _| proceed(path)) }
+}
