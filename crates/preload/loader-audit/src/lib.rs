@@ -4,7 +4,7 @@
 //!
 //! A library that is loaded by its path takes its name and its `$ORIGIN` from the path that this
 //! library returns. That is therefore an alias: /proc/PID/fd, a number of "/." that identifies the
-//! replaced path, [`ALIAS_END`] and the descriptor.
+//! replaced path, "/../fd/" and the descriptor.
 
 #![no_std]
 

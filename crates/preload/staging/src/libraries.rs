@@ -167,7 +167,7 @@ fn check_dependency(object: &LinkMap, name: &CStr) {
 }
 
 /// Returns the object that holds `address`, which must stay loaded.
-fn find_object(address: Opaque) -> Option<&'static LinkMap> {
+pub(crate) fn find_object(address: Opaque) -> Option<&'static LinkMap> {
     const RTLD_DL_LINKMAP: c_int = 2;
     let mut object = ptr::null_mut();
     // SAFETY: the call fills both variables, and `object` is null or an entry of the loader.
@@ -275,7 +275,13 @@ fn load_staged_library(path: &CStr, flags: c_int, caller: Opaque) -> Option<Opaq
 fn check_binding(path: Option<&CStr>, flags: c_int, caller: Opaque) {
     let is_libc = path.is_some_and(|path| path.to_bytes().get_file_name().starts_with(b"libc.so"));
     let is_own_library = || {
-        let name = find_object(caller).map_or(&b""[..], |object| object.get_name().to_bytes());
+        let mut object = MaybeUninit::uninit();
+        // SAFETY: a successful call stores a name, which for the executable is its first argument.
+        let name = unsafe {
+            (libc::dladdr(caller, object.as_mut_ptr()) != 0)
+                .then(|| borrow_text(object.assume_init().dli_fname))
+        };
+        let name = name.flatten().unwrap_or_default().to_bytes();
         is_agent_library(name) || name.get_file_name().starts_with(b"librespare")
     };
     if (is_libc || flags & libc::RTLD_DEEPBIND != 0) && !is_own_library() {
@@ -294,6 +300,7 @@ pub(crate) struct LoadDecision {
 fn decide_load(path: Option<&CStr>, flags: c_int, caller: Opaque) -> LoadDecision {
     check_binding(path, flags, caller);
     check_dependencies();
+    filter::redirect_handle_symbols();
     HAS_CALLED_DLOPEN.store(true, SeqCst);
     match path.filter(|_| has_agent()).and_then(|path| load_staged_library(path, flags, caller)) {
         Some(handle) => LoadDecision { handle, next_function: None },

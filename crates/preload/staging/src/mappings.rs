@@ -11,7 +11,7 @@ use respare_interpose::{declare_next, export, get_errno};
 
 use crate::agent::{Operation, send_short_report};
 use crate::call_state::ForwardedCall;
-use crate::{Opaque, failures, libraries, writes};
+use crate::{Opaque, failures, libraries, locations, writes};
 
 /// A start of 0 marks an unused entry.
 struct RecordedRange {
@@ -81,7 +81,9 @@ fn remove_ranges(range: Range<usize>) -> bool {
 }
 
 export! {
-    fn mmap(address: Opaque, size: usize, protection: c_int, flags: c_int, file: c_int, offset: off_t) -> Opaque = {
+    fn mmap(
+        address: Opaque, size: usize, protection: c_int, flags: c_int, file: c_int, offset: off_t
+    ) -> Opaque = {
         let access_mode = writes::log_mapping(flags, file);
         let result = match NEXT_MMAP.get_cached_function() {
             Some(next) => next(address, size, protection, flags, file, offset),
@@ -90,13 +92,19 @@ export! {
         if result == MAP_FAILED && get_errno() == libc::EACCES {
             failures::check_failed_change(file);
         }
-        if result != MAP_FAILED && access_mode == Some(libc::O_RDONLY) {
+        let may_miss_writes = || match access_mode {
+            Some(libc::O_RDWR) => locations::is_in_staging(file),
+            mode => mode == Some(libc::O_RDONLY),
+        };
+        if result != MAP_FAILED && may_miss_writes() {
             record_read_only_mapping(result.addr()..result.addr() + size);
         }
         result
     };
 
-    fn mmap64(address: Opaque, size: usize, protection: c_int, flags: c_int, file: c_int, offset: off_t) -> Opaque =
+    fn mmap64(
+        address: Opaque, size: usize, protection: c_int, flags: c_int, file: c_int, offset: off_t
+    ) -> Opaque =
         mmap(address, size, protection, flags, file, offset);
 
     fn munmap(address: Opaque, size: usize) -> c_int = {

@@ -27,7 +27,8 @@ pub(crate) const FCHMODAT2_NUMBER: c_long = 452;
 static HAS_FOREIGN_FILTER: AtomicBool = AtomicBool::new(false);
 
 declare_next! {
-    pub(crate) static NEXT_SYSCALL = fn syscall(c_long, c_long, c_long, c_long, c_long, c_long, c_long) -> c_long;
+    pub(crate) static NEXT_SYSCALL =
+        fn syscall(c_long, c_long, c_long, c_long, c_long, c_long, c_long) -> c_long;
 }
 
 /// Unlike [`make_unstaged_call`], it never goes through glibc on x86-64. It returns as `syscall` does.
@@ -423,12 +424,15 @@ pub(crate) unsafe fn call_for(caller: Caller, number: c_long, arguments: Argumen
 
 export! {
     fn syscall(
-        number: c_long, first: c_long, second: c_long, third: c_long, fourth: c_long, fifth: c_long, sixth: c_long
+        number: c_long, first: c_long, second: c_long, third: c_long,
+        fourth: c_long, fifth: c_long, sixth: c_long
     ) -> c_long = call_for(Caller::Syscall, number, [first, second, third, fourth, fifth, sixth]);
 
     // Before glibc 2.33, `mknod` and `mknodat` lead here, and not to an entry that is redirected.
-    fn __xmknodat(_version: c_int, at: c_int, path: Text, mode: libc::mode_t, device: &libc::dev_t) -> c_int =
-        call_for(Caller::Syscall, libc::SYS_mknodat, pack_arguments!(at, path, mode, *device)) as c_int;
+    fn __xmknodat(
+        _version: c_int, at: c_int, path: Text, mode: libc::mode_t, device: &libc::dev_t
+    ) -> c_int =
+        syscall(libc::SYS_mknodat, at.into(), path as c_long, mode.into(), *device as c_long, 0, 0) as c_int;
     fn __xmknod(version: c_int, path: Text, mode: libc::mode_t, device: &libc::dev_t) -> c_int =
         __xmknodat(version, AT_FDCWD, path, mode, device);
 }

@@ -15,17 +15,17 @@ macro_rules! interpose {
         $(, version $version:literal)? = |$next:ident| $body:expr;
     )*) => {$(
         $crate::define_functions!(
-            $($name)+; ($($parameters)*) -> $result, concat!($($version,)? "\0"), [eager], $next, $body
+            $($name)+; ($($parameters)*) -> $result, concat!($($version,)? "\0"), eager, $next, $body
         );
     )*};
 }
 
-/// Like [`interpose!`], but looks up each definition at its first call, which keeps the start of a
+/// Like [`interpose!`], but looks up each definition when it is first called, which keeps the start of a
 /// process short.
 #[macro_export]
 macro_rules! interpose_lazily {
     ($(fn $($name:ident)|+ ($($parameters:tt)*) -> $result:ty = |$next:ident| $body:expr;)*) => {$(
-        $crate::define_functions!($($name)+; ($($parameters)*) -> $result, "\0", [], $next, $body);
+        $crate::define_functions!($($name)+; ($($parameters)*) -> $result, "\0", lazy, $next, $body);
     )*};
 }
 
@@ -55,26 +55,30 @@ macro_rules! define_functions {
     )+};
     (
         @one $name:ident($($parameter:ident: $type:ty),* $(,)?) -> $result:ty,
-        $version:expr, [$($eager:ident)?], $next:ident, $body:expr
+        $version:expr, $mode:tt, $next:ident, $body:expr
     ) => {
         #[unsafe(no_mangle)]
         // Like any other call of it, one from this library then goes to the first definition.
         #[inline(never)]
-        #[allow(clippy::unused_unit, clippy::macro_metavars_in_unsafe)]
+        #[allow(clippy::unused_unit, clippy::macro_metavars_in_unsafe, clippy::redundant_closure)]
         pub(crate) unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
             type Function = unsafe extern "C" fn($($type),*) -> $result;
             static NEXT: $crate::NextDefinition =
                 $crate::NextDefinition::new(concat!(stringify!($name), "\0"), $version);
-            $($crate::define_functions!(@$eager NEXT);)?
             // SAFETY: the hidden definition has this signature, and the application keeps the
             // function's contract.
             unsafe {
-                let $next = ::core::mem::transmute::<usize, Function>(NEXT.get_address());
+                let $next = $crate::define_functions!(@$mode NEXT, Function, ($($parameter: $type),*));
                 $body
             }
         }
     };
-    (@eager $definition:ident) => {
+    (@lazy $definition:ident, $function:ty, ($($parameter:ident: $type:ty),*)) => {
+        |$($parameter: $type),*| {
+            ::core::mem::transmute::<usize, $function>($definition.get_address())($($parameter),*)
+        }
+    };
+    (@eager $definition:ident, $function:ty, $parameters:tt) => {{
         #[used]
         #[unsafe(link_section = ".init_array.00200")]
         static RESOLVE: extern "C" fn() = {
@@ -83,7 +87,8 @@ macro_rules! define_functions {
             }
             resolve_definition
         };
-    };
+        ::core::mem::transmute::<usize, $function>($definition.get_address())
+    }};
 }
 
 /// The address of the definition of a symbol that follows this library's.

@@ -22,3 +22,4 @@ pub(crate) fn unblock_filter_signal() {}
 pub(crate) fn check_loaded_sites() {}
 pub(crate) fn trap_inline_writes() {}
 pub(crate) fn trap_libc_code() {}
+pub(crate) fn redirect_handle_symbols() {}

@@ -28,7 +28,8 @@ const PAGE_SHIFT: usize = 12;
 const MAX_ALIGNMENT_SHIFT: usize = 32;
 const RANGES_PER_ALIGNMENT: usize = 2;
 
-/// A lock could be held at a fork or a signal, so an entry is claimed first, and counts once its end is set.
+/// A lock could be held at a fork or a signal, so an entry is claimed first, and counts once its
+/// end is set.
 struct RangeList {
     count: AtomicUsize,
     starts_and_ends: [[AtomicU64; 2]; 256],
@@ -156,7 +157,8 @@ fn check_segment_flags(flags: c_int) {
     }
 }
 
-/// Traps the code that a call of `mmap`, `mprotect`, `mremap` or the like has made executable. Returns `result`.
+/// Traps the code that a call of `mmap`, `mprotect`, `mremap` or the like has made executable.
+/// Returns `result`.
 pub(crate) fn check_memory_call(number: c_long, arguments: &Arguments, result: c_long) -> c_long {
     let [address, size, third, ..] = *arguments;
     let create_range = |start: c_long, size: c_long| start as u64..start.wrapping_add(size) as u64;

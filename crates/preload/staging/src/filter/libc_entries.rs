@@ -42,10 +42,16 @@ impl CodeWriter {
         let mut jump = [JUMP_OPCODE; 5];
         jump[1..].copy_from_slice(&distance.to_le_bytes());
         // SAFETY: the caller guarantees it.
-        unsafe {
-            call_kernel!(SYS_pwrite64, self.0, jump.as_ptr(), jump.len(), address)
-                == jump.len() as c_long
-        }
+        unsafe { self.write_bytes(address, &jump) }
+    }
+
+    /// # Safety
+    /// The program must stay valid with `bytes` at `address`.
+    pub(super) unsafe fn write_bytes(&self, address: usize, bytes: &[u8]) -> bool {
+        // SAFETY: the caller guarantees it.
+        let result =
+            unsafe { call_kernel!(SYS_pwrite64, self.0, bytes.as_ptr(), bytes.len(), address) };
+        result == bytes.len() as c_long
     }
 }
 
@@ -119,7 +125,8 @@ unsafe extern "C" fn enter_checked_readlink(
     }
 }
 
-/// Linux before 5.8 takes no flags. As glibc does in a program that is not setuid, this then ignores `AT_EACCESS`.
+/// Linux before 5.8 takes no flags. As glibc does in a program that is not setuid, this then
+/// ignores `AT_EACCESS`.
 unsafe extern "C" fn enter_faccessat(at: c_int, path: Text, mode: c_int, flags: c_int) -> c_long {
     if flags != 0 {
         // SAFETY: the caller passes a path.

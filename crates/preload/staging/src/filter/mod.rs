@@ -14,6 +14,7 @@ macro_rules! call_kernel {
 mod assembler;
 mod call_sites;
 mod generated_code;
+mod handle_symbols;
 mod inline_calls;
 mod installation;
 mod libc_entries;
@@ -31,6 +32,7 @@ use respare_interpose::{Errno, export};
 
 pub(crate) use self::call_sites::{check_loaded_sites, trap_inline_writes};
 pub(crate) use self::generated_code::{check_memory_call, trap_libc_code, with_address_layout};
+pub(crate) use self::handle_symbols::redirect_handle_symbols;
 pub(crate) use self::programs::is_filtered_call;
 pub(crate) use self::signals::unblock_filter_signal;
 pub(crate) use self::stacks::call_with_large_stack;
@@ -58,8 +60,9 @@ unsafe fn call_unmarked(mut number: c_long, arguments: &Arguments) -> c_long {
     // SAFETY: the caller guarantees it, and the operands name all registers that change.
     unsafe {
         asm!("syscall", "xor r8d, r8d", "xor r9d, r9d", inout("rax") number, in("rdi") arguments[0],
-            in("rsi") arguments[1], in("rdx") arguments[2], in("r10") arguments[3], inout("r8") arguments[4] => _,
-            inout("r9") arguments[5] => _, out("rcx") _, out("r11") _, options(nostack));
+            in("rsi") arguments[1], in("rdx") arguments[2], in("r10") arguments[3],
+            inout("r8") arguments[4] => _, inout("r9") arguments[5] => _,
+            out("rcx") _, out("r11") _, options(nostack));
     }
     number
 }

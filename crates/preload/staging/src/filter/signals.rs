@@ -193,7 +193,9 @@ export! {
     fn sigaction(number: c_int, action: *const libc::sigaction, previous: *mut libc::sigaction) -> c_int = {
         let action = action.as_ref().copied();
         if number != SIGSYS {
-            let action = action.map(|action| libc::sigaction { sa_mask: remove_filter_signal(action.sa_mask), ..action });
+            let action = action.map(|action| {
+                libc::sigaction { sa_mask: remove_filter_signal(action.sa_mask), ..action }
+            });
             return NEXT_SIGACTION.get_function()(number, action.as_ref(), previous);
         }
         if !previous.is_null() {

@@ -43,7 +43,9 @@ interpose_lazily! {
     fn lchmod(path: Text, mode: mode_t) -> c_int =
         |next| stage_call(CHANGE_LINK, path, |path| next(path, mode));
     fn fchmodat(at: c_int, path: Text, mode: mode_t, flags: c_int) -> c_int =
-        |next| stage_call(ChangeAttributes.at_directory(at, flags), path, |path| next(at, path, mode, flags));
+        |next| stage_call(ChangeAttributes.at_directory(at, flags), path, |path| {
+            next(at, path, mode, flags)
+        });
     fn chown(path: Text, user: uid_t, group: gid_t) -> c_int =
         |next| stage_call(ChangeAttributes, path, |path| next(path, user, group));
     fn lchown(path: Text, user: uid_t, group: gid_t) -> c_int =
@@ -59,7 +61,9 @@ interpose_lazily! {
     fn futimesat(at: c_int, path: Text, times: Opaque) -> c_int =
         |next| stage_call(ChangeAttributes.at_directory(at, 0), path, |path| next(at, path, times));
     fn utimensat(at: c_int, path: Text, times: Opaque, flags: c_int) -> c_int =
-        |next| stage_call(ChangeAttributes.at_directory(at, flags), path, |path| next(at, path, times, flags));
+        |next| stage_call(ChangeAttributes.at_directory(at, flags), path, |path| {
+            next(at, path, times, flags)
+        });
     fn setxattr | lsetxattr(path: Text, key: Text, value: Opaque, size: usize, flags: c_int) -> c_int =
         |next| stage_call(ChangeExtendedAttribute, path, |path| next(path, key, value, size, flags));
     fn removexattr | lremovexattr(path: Text, key: Text) -> c_int =

@@ -62,8 +62,12 @@ interpose_lazily! {
     fn opendir(path: Text) -> *mut DIR = |next| stage_call(Open, path, |path| next(path));
     fn scandir | scandir64(path: Text, list: Opaque, filter: Opaque, compare: Opaque) -> c_int =
         |next| stage_call(Open, path, |path| next(path, list, filter, compare));
-    fn scandirat | scandirat64(at: c_int, path: Text, list: Opaque, filter: Opaque, compare: Opaque) -> c_int =
-        |next| stage_call(Open.at_directory(at, O_RDONLY), path, |path| next(at, path, list, filter, compare));
+    fn scandirat | scandirat64(
+        at: c_int, path: Text, list: Opaque, filter: Opaque, compare: Opaque
+    ) -> c_int =
+        |next| stage_call(Open.at_directory(at, O_RDONLY), path, |path| {
+            next(at, path, list, filter, compare)
+        });
 
     fn fdopendir(descriptor: c_int) -> *mut DIR = |next| {
         prepare_listing(descriptor);
@@ -80,7 +84,9 @@ interpose_lazily! {
         }
     };
 
-    fn glob | glob64(pattern: Text, flags: c_int, on_error: Opaque, result: *mut Matches) -> c_int = |next| {
+    fn glob | glob64(
+        pattern: Text, flags: c_int, on_error: Opaque, result: *mut Matches
+    ) -> c_int = |next| {
         if flags & libc::GLOB_ALTDIRFUNC == 0 {
             (*result).functions = DirectoryFunctions {
                 close: libc::closedir,

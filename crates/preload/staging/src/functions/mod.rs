@@ -12,8 +12,11 @@ mod tree_walk;
 use respare_interpose::{ReturnValue, borrow_text};
 
 pub(crate) use self::attributes::stage_descriptor;
+#[cfg(target_arch = "x86_64")]
 pub(crate) use self::listings::scandir;
 pub(crate) use self::paths::read_working_directory;
+#[cfg(target_arch = "x86_64")]
+pub(crate) use self::tree_walk::{EntryKind, Visitor, walk_if_staged};
 use crate::Text;
 use crate::agent::{Message, Outcome, PathCall, forward_call};
 use crate::call_state::ForwardedCall;

@@ -92,13 +92,17 @@ interpose_lazily! {
         let proceed = || next(source_at, source, target_at, target);
         stage_pair(Rename, (source_at, source), (target_at, target), 0, proceed)
     };
-    fn renameat2(source_at: c_int, source: Text, target_at: c_int, target: Text, flags: c_int) -> c_int = |next| {
+    fn renameat2(
+        source_at: c_int, source: Text, target_at: c_int, target: Text, flags: c_int
+    ) -> c_int = |next| {
         let proceed = || next(source_at, source, target_at, target, flags);
         stage_pair(Rename, (source_at, source), (target_at, target), flags, proceed)
     };
     fn link(source: Text, target: Text) -> c_int =
         |next| stage_pair(Link, (AT_FDCWD, source), (AT_FDCWD, target), 0, || next(source, target));
-    fn linkat(source_at: c_int, source: Text, target_at: c_int, target: Text, flags: c_int) -> c_int = |next| {
+    fn linkat(
+        source_at: c_int, source: Text, target_at: c_int, target: Text, flags: c_int
+    ) -> c_int = |next| {
         let proceed = || next(source_at, source, target_at, target, flags);
         stage_pair(Link, (source_at, source), (target_at, target), flags, proceed)
     };

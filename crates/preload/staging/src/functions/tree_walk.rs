@@ -43,7 +43,7 @@ pub(crate) struct Position {
 }
 
 /// A visitor of `ftw` ignores the last argument. The large-file twins have the same layouts.
-type Visitor = extern "C" fn(Text, &libc::stat, EntryKind, &mut Position) -> c_int;
+pub(crate) type Visitor = extern "C" fn(Text, &libc::stat, EntryKind, &mut Position) -> c_int;
 
 /// The entries of a directory in alphabetical order, in memory from `malloc`.
 struct Entries(&'static [*mut dirent]);
@@ -217,21 +217,25 @@ fn walk_tree(root: &CStr, visit: Visitor, flags: c_int, dangling_kind: EntryKind
     walk.accept_action(result, FTW_SKIP_SIBLINGS)
 }
 
+/// Returns the result of the walk, unless glibc's own function can walk `root`.
+pub(crate) fn walk_if_staged(
+    root: &CStr,
+    visit: Visitor,
+    flags: c_int,
+    dangling_kind: EntryKind,
+) -> Option<c_int> {
+    is_staged(root).then(|| walk_tree(root, visit, flags, dangling_kind))
+}
+
 interpose_lazily! {
     fn nftw | nftw64(root: Text, visit: Visitor, limit: c_int, flags: c_int) -> c_int = |next| {
-        let path = CStr::from_ptr(root);
-        if is_staged(path) {
-            return walk_tree(path, visit, flags, EntryKind::DanglingLink);
-        }
-        next(root, visit, limit, flags)
+        walk_if_staged(CStr::from_ptr(root), visit, flags, EntryKind::DanglingLink)
+            .unwrap_or_else(|| next(root, visit, limit, flags))
     };
 
     fn ftw | ftw64(root: Text, visit: Visitor, limit: c_int) -> c_int = |next| {
-        let path = CStr::from_ptr(root);
-        if is_staged(path) {
-            return walk_tree(path, visit, 0, EntryKind::WithoutStatus);
-        }
-        next(root, visit, limit)
+        walk_if_staged(CStr::from_ptr(root), visit, 0, EntryKind::WithoutStatus)
+            .unwrap_or_else(|| next(root, visit, limit))
     };
 
     fn fts_open | fts64_open(roots: StringList<'_>, flags: c_int, compare: Opaque) -> Opaque = |next| {

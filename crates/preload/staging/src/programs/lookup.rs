@@ -37,7 +37,8 @@ fn inspect_executable(path: &CStr) -> Option<libc::stat> {
     })
 }
 
-/// Searches `$PATH`, and checks the result. Afterwards `message` has a path if libc's own search would miss it.
+/// Searches `$PATH`, and checks the result. Afterwards `message` has a path if libc's own search
+/// would miss it.
 #[inline(never)]
 fn search_program(message: &mut Message, name: &[u8]) -> Result<()> {
     let mut candidate = PathBuffer::new();
@@ -73,7 +74,8 @@ fn read_bytes<const LENGTH: usize>(file: &OwnedDescriptor, offset: u64) -> Optio
     (file.read_at(&mut bytes, offset) == Ok(LENGTH)).then_some(bytes)
 }
 
-/// Returns whether `path` is an executable that cannot load this library, or `None` if it has no valid ELF header.
+/// Returns whether `path` is an executable that cannot load this library, or `None` if it has no
+/// valid ELF header.
 fn is_static_executable(path: &CStr) -> Option<bool> {
     let file = open_program(path)?;
     let header = read_bytes::<{ size_of::<Elf64_Ehdr>() }>(&file, 0)
@@ -97,8 +99,10 @@ fn gains_privileges(path: &CStr) -> bool {
     let Some(status) = inspect_executable(path) else { return false };
     // SAFETY: the calls have no preconditions.
     let (user_id, group_id) = unsafe { (libc::geteuid(), libc::getegid()) };
+    let key = c"security.capability";
     // SAFETY: both are strings, and the size of the buffer is 0.
-    let has_capabilities = || unsafe { call_unstaged!(libc::SYS_getxattr, path.as_ptr(), c"security.capability".as_ptr()) } > 0;
+    let has_capabilities =
+        || unsafe { call_unstaged!(libc::SYS_getxattr, path.as_ptr(), key.as_ptr()) > 0 };
     (status.st_mode & S_ISUID != 0 && status.st_uid != user_id)
         || (status.st_mode & (S_ISGID | S_IXGRP) == S_ISGID | S_IXGRP && status.st_gid != group_id)
         || (user_id != 0 && has_capabilities())

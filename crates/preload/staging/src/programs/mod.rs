@@ -157,17 +157,23 @@ fn spawn_with_libc(
 
 interpose_lazily! {
     fn execve(path: Text, words: StringList<'_>, variables: StringList<'_>) -> c_int =
-        |next| execute_with_libc(borrow_text(path), false, variables, |path, variables| next(path, words, variables));
+        |next| execute_with_libc(borrow_text(path), false, variables, |path, variables| {
+            next(path, words, variables)
+        });
     fn execvpe(path: Text, words: StringList<'_>, variables: StringList<'_>) -> c_int =
-        |next| execute_with_libc(borrow_text(path), true, variables, |path, variables| next(path, words, variables));
+        |next| execute_with_libc(borrow_text(path), true, variables, |path, variables| {
+            next(path, words, variables)
+        });
 
     fn posix_spawn(
-        id: Opaque, path: Text, actions: Opaque, attributes: Opaque, words: StringList<'_>, variables: StringList<'_>
+        id: Opaque, path: Text, actions: Opaque, attributes: Opaque,
+        words: StringList<'_>, variables: StringList<'_>
     ) -> c_int = |next| spawn_with_libc(borrow_text(path), false, variables, |path, variables| {
         next(id, path, actions, attributes, words, variables)
     });
     fn posix_spawnp(
-        id: Opaque, path: Text, actions: Opaque, attributes: Opaque, words: StringList<'_>, variables: StringList<'_>
+        id: Opaque, path: Text, actions: Opaque, attributes: Opaque,
+        words: StringList<'_>, variables: StringList<'_>
     ) -> c_int = |next| spawn_with_libc(borrow_text(path), true, variables, |path, variables| {
         next(id, path, actions, attributes, words, variables)
     });

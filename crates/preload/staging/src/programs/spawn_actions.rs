@@ -22,12 +22,16 @@ fn add_action(call: PathCall, path: &CStr, add: impl FnOnce(Text, bool) -> c_int
 }
 
 interpose_lazily! {
-    fn posix_spawn_file_actions_addopen(actions: Opaque, file: c_int, path: Text, flags: c_int, mode: mode_t) -> c_int =
+    fn posix_spawn_file_actions_addopen(
+        actions: Opaque, file: c_int, path: Text, flags: c_int, mode: mode_t
+    ) -> c_int =
         |next| add_action(CallKind::Open.with_flags(flags), CStr::from_ptr(path), |path, is_input| {
             let input_flags = (flags & !(O_ACCMODE | O_CREAT | O_SYNC)) | INPUT_FLAG;
             next(actions, file, path, if is_input { input_flags } else { flags }, mode)
         });
 
     fn posix_spawn_file_actions_addchdir_np(actions: Opaque, path: Text) -> c_int =
-        |next| add_action(CallKind::ChangeDirectory.into(), CStr::from_ptr(path), |path, _| next(actions, path));
+        |next| add_action(CallKind::ChangeDirectory.into(), CStr::from_ptr(path), |path, _| {
+            next(actions, path)
+        });
 }

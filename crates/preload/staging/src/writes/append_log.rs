@@ -73,7 +73,8 @@ pub(super) fn format_link_path(descriptor: c_int, path: &mut PathBuffer) -> Opti
     )
 }
 
-/// Returns whether the directory of the links has the entry `name`, or with an empty `name` whether it exists.
+/// Returns whether the directory of the links has the entry `name`, or with an empty `name` whether
+/// it exists.
 #[inline(never)]
 pub(super) fn has_entry(name: &[u8]) -> bool {
     format_entry_path(name, &mut PathBuffer::new()).is_some_and(kernel::is_present)

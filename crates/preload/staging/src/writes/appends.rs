@@ -192,6 +192,7 @@ impl Append {
 
 /// Call it before a change that cannot be recorded.
 pub(crate) fn invalidate_append_log(descriptor: c_int) {
+    lease::wait_for_write_lease(descriptor);
     Append::start(descriptor, NO_OFFSET, None);
 }
 

@@ -23,7 +23,7 @@ use crate::call_state::get_thread_state;
 use crate::failures::{check_failed_change, check_short_write};
 use crate::kernel::{self, Arguments};
 use crate::streams::{Stream, replace_stream_function};
-use crate::system_calls::{Caller, IO_URING_SETUP_NUMBER, call_for};
+use crate::system_calls::{Caller, IO_URING_SETUP_NUMBER, call_for, syscall};
 use crate::{Opaque, foreign_memory};
 
 const FILE_END: u64 = i64::MAX as u64;
@@ -261,7 +261,7 @@ interpose_lazily! {
 export! {
     // libaio's entry point.
     fn io_submit(context: Opaque, count: c_long, requests: Opaque) -> c_int = {
-        let result = call_for(Caller::Syscall, libc::SYS_io_submit, pack_arguments!(context, count, requests));
+        let result = syscall(libc::SYS_io_submit, context as c_long, count, requests as c_long, 0, 0, 0);
         if result < 0 { -get_errno() } else { result as c_int }
     };
 }

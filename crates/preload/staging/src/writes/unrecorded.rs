@@ -34,12 +34,16 @@ interpose_lazily! {
 
     fn sendfile | sendfile64(target: c_int, source: c_int, offset: Opaque, size: usize) -> isize =
         |next| copy_unrecorded(target, || next(target, source, offset, size));
-    fn copy_file_range(source: c_int, from: Opaque, target: c_int, to: Opaque, size: usize, flags: c_uint) -> isize =
+    fn copy_file_range(
+        source: c_int, from: Opaque, target: c_int, to: Opaque, size: usize, flags: c_uint
+    ) -> isize =
         |next| copy_unrecorded(target, || next(source, from, target, to, size, flags));
 
     fn aio_write | aio_write64(request: *mut libc::aiocb) -> c_int =
         |next| write_unrecorded((*request).aio_fildes, || next(request));
-    fn lio_listio | lio_listio64(mode: c_int, requests: *const *mut libc::aiocb, count: c_int, event: Opaque) -> c_int = |next| {
+    fn lio_listio | lio_listio64(
+        mode: c_int, requests: *const *mut libc::aiocb, count: c_int, event: Opaque
+    ) -> c_int = |next| {
         for request in (0..count).filter_map(|index| (*requests.add(index as usize)).as_ref()) {
             invalidate_append_log(request.aio_fildes);
         }
@@ -56,6 +60,8 @@ interpose_lazily! {
 }
 
 export! {
-    fn pwritev2 | pwritev64v2(file: c_int, parts: Opaque, count: c_int, offset: off_t, flags: c_int) -> isize =
+    fn pwritev2 | pwritev64v2(
+        file: c_int, parts: Opaque, count: c_int, offset: off_t, flags: c_int
+    ) -> isize =
         copy_unrecorded(file, || NEXT_PWRITEV2.get_function()(file, parts, count, offset, flags));
 }
