@@ -20,6 +20,7 @@ use respare_types::ranks::{GenerationPlan, RankCommand, RankEvent, RankFailure};
 use respare_types::{Epoch, Generation, Rank};
 use tempfile::TempDir;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::connection::NewConnection;
@@ -163,6 +164,8 @@ struct EventLoop {
     early_connections: VecDeque<Accepted>,
     /// Killed processes. They keep what they were lent until they are gone.
     dying_processes: Vec<RankProcess>,
+    /// The searches for their descendants. A runtime that ends would drop those that have not started.
+    kill_tasks: JoinSet<()>,
     /// No timeout applies to paused ranks.
     is_paused: bool,
     /// When the ranks of the current pause are stopped, until they are.
@@ -178,6 +181,7 @@ pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiv
         commands: VecDeque::new(),
         early_connections: VecDeque::new(),
         dying_processes: Vec::new(),
+        kill_tasks: JoinSet::new(),
         is_paused: false,
         stop_at: None,
     };
@@ -327,7 +331,8 @@ impl EventLoop {
             processes.iter_mut().for_each(RankProcess::kill);
             let identities = processes.iter().map(|process| process.identity).collect();
             let socket_name = self.context.socket_name.clone();
-            tokio::task::spawn_blocking(move || kill_descendants(&socket_name, identities));
+            while self.kill_tasks.try_join_next().is_some() {}
+            self.kill_tasks.spawn_blocking(move || kill_descendants(&socket_name, identities));
             self.dying_processes.extend(processes.into_iter().filter(|process| !process.is_gone()));
         }
     }
@@ -339,6 +344,7 @@ impl EventLoop {
         self.kill_replaced_processes();
         let stderr_tasks = self.worker.take().map(Worker::into_stderr_tasks);
         let wait_for_processes = async {
+            while self.kill_tasks.join_next().await.is_some() {}
             while !self.dying_processes.is_empty()
                 && let Some(input) = inputs.recv().await
             {
