@@ -46,6 +46,12 @@ All rejections are by reasoning.
 An error during a restore from images rolls back once more and repeats the wrappers. A script such as `[ -f /tmp/mesh ] || cp mesh /tmp`
 makes no change on the first host, and is needed on a spare.
 
+## The program's own lookups
+
+A repeated initialization still saw whether an outside name exists, the target of a link, and the user's edit of a private file. With
+`umask 077` every input is private. `outside_statuses.rs` now records the first two. A private file gets a copy with its own mode,
+unless it is hidden or temporary, as credentials are. Ranks that can become images report no `stat`, which would slow every start.
+
 ## What failed first
 
 - The manager saved a script in a temporary directory as a scratch file. Its restore replaced the user's edit, and the check of steps'

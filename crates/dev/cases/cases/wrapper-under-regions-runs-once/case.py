@@ -1,8 +1,14 @@
+import pathlib
+import tempfile
+
 import compile_and_compare as case
 
 # A background process waits for it, and so has work left at both failures.
 GATE_PATH = case.work_directory / "wrapper-gate"
-INPUT_DIRECTORY = case.create_directory("outside")
+# The build directory is not temporary in CI.
+input_directory_owner = tempfile.TemporaryDirectory(dir=case.build_directory)
+INPUT_DIRECTORY = pathlib.Path(input_directory_owner.name)
+INSPECT = f"cd {INPUT_DIRECTORY}; readlink link; cat private; test -e new && echo new; test -f removed && echo removed"
 # Each rank has its own directory, whose name no second run would choose.
 PROLOGUE = (f'echo wrapper started >&2; cd $(mktemp -d run.XXXXXX); wait_for_gate() {{ while [ -e "{GATE_PATH}" ]; do sleep 0.02; done; }}; '
             'wait_for_step() { until [ -e stepped ]; do sleep 0.02; done; }; ')
@@ -19,7 +25,7 @@ VARIANTS = {
                 './model "cat counter; echo 0 > counter; cksum large; ls -d old" "rm -r large old model; mv log renamed"; echo 2'),
                {"counter": "0\n", "renamed": "1\n2\n"}),
     "outside": ((f'value=$(readlink {INPUT_DIRECTORY}/link); [ -e {INPUT_DIRECTORY}/new ] && value=new; '
-                 '"$0" "echo $value" "touch stepped"; echo $value > value'), {"value": "first\n", "stepped": ""}),
+                 f'"$0" "echo $value; {INSPECT}" "touch stepped"; echo $value > value'), {"value": "first\n", "stepped": ""}),
     "temporary": (('work=$(mktemp -d); echo $$ >> $work/input; ln -s $work link; "$0" "cat link/input" "touch stepped"; '
                    '[ $(cat $work/input) = $$ ] && rm -r $work link'), {"stepped": ""}),
 }
@@ -33,6 +39,8 @@ for variant in case.select_variants(" ".join(VARIANTS)):
     (INPUT_DIRECTORY / "new").unlink(missing_ok=True)
     (INPUT_DIRECTORY / "link").unlink(missing_ok=True)
     (INPUT_DIRECTORY / "link").symlink_to("first")
+    (INPUT_DIRECTORY / "removed").touch()
+    (INPUT_DIRECTORY / "private").touch(mode=0o600)
     job = case.start_job(variant, ["bash", "-c", PROLOGUE + script, model], ["--snapshot", "regions"], interval="100ms", gate_steps=[15])
     name, text = SAVED_FILES.get(variant, ("stepped", ""))
 
@@ -41,6 +49,8 @@ for variant in case.select_variants(" ".join(VARIANTS)):
 
     case.require_precondition(job.wait_until(is_saved) and job.wait_for_saved_step(15), job.get_stderr_tail())
     (INPUT_DIRECTORY / "new").touch()
+    (INPUT_DIRECTORY / "removed").unlink()
+    (INPUT_DIRECTORY / "private").write_text(variant)
     (INPUT_DIRECTORY / "link").unlink()
     (INPUT_DIRECTORY / "link").symlink_to("second")
     for recovery_count in [] if case.is_control else [1, 2]:

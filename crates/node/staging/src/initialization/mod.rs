@@ -12,6 +12,7 @@
 //! | `input_copies` | Keeps the files that it has read, in case the user changes them. |
 //! | `outside_inputs` | The same outside the launch directory. |
 //! | `outside_lookups` | The listings there, and the targets of links. |
+//! | `outside_statuses` | Whether the names there exist, and what `readlink` returns. |
 //! | `input_checksums` | Detects edits of the files that have no copy. |
 //! | `job_changes` | Finds the inputs that the job has changed. |
 //! | `divergence` | Stops the job if the repetition has other names. |
@@ -31,6 +32,7 @@ mod lineage;
 mod outdated_copies;
 mod outside_inputs;
 mod outside_lookups;
+mod outside_statuses;
 mod races;
 mod record;
 mod recording;
@@ -51,6 +53,7 @@ use respare_output_client::protocol::PathCall;
 use respare_publisher::error::Result;
 use respare_publisher::name::OutputName;
 use respare_publisher::record::{Change, ChangeKind};
+use respare_rank_ipc::process_tree::regions::is_program_process;
 use respare_types::ranks::{GenerationPlan, SnapshotKind};
 use respare_types::{Epoch, Rank};
 
@@ -107,6 +110,8 @@ pub struct Initialization {
     wrapper_paths: wrapper_paths::WrapperPaths,
     /// Whether a local rank may be restored without its wrapper running again.
     has_wrapper_images: bool,
+    /// Whether the first initialization of the caller is likely to be repeated.
+    may_repeat_caller: bool,
 }
 
 impl Initialization {
@@ -122,6 +127,11 @@ impl Initialization {
                 self.is_repeating && client.is_some_and(|it| it.command.is_restored);
         }
         self.has_wrapper_images |= client.is_some_and(|it| it.command.files.is_observed);
+        self.may_repeat_caller = self.is_recording
+            && caller.is_some_and(|(client, process_id)| {
+                !client.unstaged_files.temporary_paths.may_use_images
+                    || is_program_process(process_id as i32)
+            });
         self.has_queried_resume = client.is_some_and(|it| it.page.has_queried_resume.load(Acquire));
         self.view = match client {
             Some(Client { rank, page, .. })

@@ -24,12 +24,13 @@ use super::outside_lookups::OutsideLookups;
 use super::record::InitialRecord;
 use crate::code_files::{get_absolute_path, is_changed_since, locate_target};
 use crate::location::{Location, Policy};
+use crate::outside::is_installed;
 use crate::path_calls::reply_with_path;
 use crate::workspace::{Entry, Layer, Workspace};
 
 /// The limit on the content in one list. Further files are left to `input_copies`.
 const MAX_CONTENT_BYTES: u64 = 16 << 20;
-/// A file without these mode bits can hold credentials, which must be neither copied nor outdated.
+/// A temporary or hidden file without these mode bits can hold credentials, which must be neither copied nor outdated.
 pub const SHARED_READ_BITS: u32 = 0o044;
 
 #[derive(Serialize, Deserialize)]
@@ -108,7 +109,8 @@ impl OutsideInputs {
         let mut inputs = std::mem::take(&mut self.recorded);
         // The initialization itself may have changed a temporary file.
         inputs.retain(|name, it| !it.is_temporary || read_revision(name) == Some(it.revision));
-        let lookups = std::mem::take(&mut self.lookups);
+        let mut lookups = std::mem::take(&mut self.lookups);
+        lookups.statuses.remove_changed_names();
         if inputs.is_empty() && lookups.is_empty() {
             return Ok(());
         }
@@ -134,7 +136,8 @@ impl InitialRecord {
         &self,
         worker_index: u32,
     ) -> Result<(BTreeMap<OutputName, ChangedInput>, OutsideLookups)> {
-        let list: InputList = self.read_value(&get_file_name(worker_index))?.unwrap_or_default();
+        let mut list: InputList =
+            self.read_value(&get_file_name(worker_index))?.unwrap_or_default();
         let is_same_host = list.boot_id == procfs::sys::kernel::random::boot_id().ok();
         let mut changed = BTreeMap::new();
         for (name, first_version) in list.inputs {
@@ -143,6 +146,7 @@ impl InitialRecord {
                 changed.insert(name, ChangedInput { first_version, revision, copy_path: None });
             }
         }
+        list.lookups.statuses.remove_unchanged_names();
         Ok((changed, list.lookups))
     }
 
@@ -177,14 +181,21 @@ impl Workspace {
     /// Answers a `call` for which [`is_input_report`] holds.
     pub fn serve_input_report(&mut self, call: &PathCall, may_use_files: bool) -> Result<Reply> {
         match (self.initialization.view, self.initialization.record.clone()) {
-            (View::Recording(_), _) if has_flag(call, INPUT_READ_FLAG) => {
+            (View::Recording(_), _)
+                if has_flag(call, INPUT_READ_FLAG) || self.initialization.may_repeat_caller =>
+            {
                 if let Some(LocatedInput { name, is_temporary, .. }) =
                     self.locate_outside_input(call, may_use_files)?
                 {
                     if !is_temporary {
-                        self.record_outside_lookup(call, &name);
+                        self.record_outside_status(&name);
                     }
-                    self.record_outside_input(name, is_temporary);
+                    if has_flag(call, INPUT_READ_FLAG) {
+                        if !is_temporary {
+                            self.record_outside_lookup(call, &name);
+                        }
+                        self.record_outside_input(name, is_temporary);
+                    }
                 }
                 Ok(Reply::Unchanged)
             }
@@ -254,9 +265,15 @@ impl Workspace {
             record.replace_outside_listing(&name, &listing)?;
             self.set_outside_flag()?;
         }
-        let changed = self.initialization.outside_inputs.changed.as_mut();
-        let Some(input) = changed.and_then(|it| it.get_mut(&name)) else {
-            return Ok(default_reply);
+        let OutsideInputs { changed, lookups, .. } = &mut self.initialization.outside_inputs;
+        let Some(input) = changed.as_mut().and_then(|it| it.get_mut(&name)) else {
+            // Staging has the first state of a name that the job has changed. A rank that resumes can need a new input.
+            if is_resuming || record.is_changed(&name)? {
+                return Ok(default_reply);
+            }
+            let is_read = has_flag(call, INPUT_READ_FLAG);
+            let path = lookups.statuses.find_first_path(record, &name, is_read)?;
+            return Ok(path.map_or(default_reply, reply_with_path));
         };
         let may_be_own_change = match input.first_version.is_temporary {
             true => is_resuming || read_revision(&name) != input.revision,
@@ -278,6 +295,16 @@ impl Workspace {
         })
     }
 
+    fn record_outside_status(&mut self, name: &OutputName) {
+        if self.initialization.may_repeat_caller
+            && !is_installed(name.as_path())
+            && let Some(parent) = name.get_parent().as_ref().and_then(find_current_entry)
+            && self.is_shared_file(&parent)
+        {
+            self.initialization.outside_inputs.lookups.statuses.add_lookup(name);
+        }
+    }
+
     fn record_outside_lookup(&mut self, call: &PathCall, name: &OutputName) {
         let Some(entry) = find_current_entry(name).filter(|it| self.is_shared_file(it)) else {
             return;
@@ -292,10 +319,12 @@ impl Workspace {
 
     fn record_outside_input(&mut self, name: OutputName, is_temporary: bool) {
         let inputs = &mut self.initialization.outside_inputs;
+        let is_public = |metadata: &Metadata| metadata.mode() & SHARED_READ_BITS != 0;
+        let is_hidden = name.as_path().iter().any(|it| it.as_encoded_bytes().starts_with(b"."));
         // A file that changes during the initialization is its own work, or a channel to another program.
         let is_input = |metadata: &Metadata| {
             metadata.is_file()
-                && metadata.mode() & SHARED_READ_BITS != 0
+                && (is_public(metadata) || !is_temporary && !is_hidden)
                 && inputs.started_at.is_some_and(|time| !is_changed_since(metadata, time))
         };
         let Some(entry) = find_current_entry(&name).filter(|it| is_input(&it.metadata)) else {
@@ -306,7 +335,11 @@ impl Workspace {
             return;
         }
         let (length, mut content) = (entry.metadata.len(), None);
-        if length <= MAX_SMALL_FILE_BYTES && inputs.content_bytes + length <= MAX_CONTENT_BYTES {
+        // A copy of its own keeps the mode of a private file.
+        if is_public(&entry.metadata)
+            && length <= MAX_SMALL_FILE_BYTES
+            && inputs.content_bytes + length <= MAX_CONTENT_BYTES
+        {
             // The program's own read fails too.
             let Ok(bytes) = read_range(&entry.path, 0..length) else { return };
             inputs.content_bytes += length;

@@ -8,12 +8,15 @@ use std::path::{Path, PathBuf};
 use respare_publisher::name::OutputName;
 use serde::{Deserialize, Serialize};
 
+use super::outside_statuses::OutsideStatuses;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct OutsideLookups {
     /// The file to which each absolute path with a link has led, or `None` if it has led to several.
     targets: BTreeMap<OsString, Option<OutputName>>,
     /// The file names in each directory.
     listings: BTreeMap<OutputName, BTreeSet<OsString>>,
+    pub statuses: OutsideStatuses,
 }
 
 /// Returns `None` if the program's own listing fails.
@@ -23,7 +26,7 @@ fn read_listing(directory: &OutputName) -> Option<BTreeSet<OsString>> {
 
 impl OutsideLookups {
     pub fn is_empty(&self) -> bool {
-        self.targets.is_empty() && self.listings.is_empty()
+        self.targets.is_empty() && self.listings.is_empty() && self.statuses.is_empty()
     }
 
     pub fn add_target(&mut self, path: PathBuf, name: &OutputName) {
