@@ -22,6 +22,7 @@ use crate::directory_attributes::apply_open_attributes;
 use crate::displaced_files::record_own_tail;
 use crate::durability::Durability;
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::exclusive_names::ExclusiveNames;
 use crate::extended_attributes::ExtendedAttributes;
 use crate::identity::publish_identities;
 use crate::journal::Journal;
@@ -50,11 +51,10 @@ pub struct ChangeWriter<'a> {
     pub(crate) is_legacy: bool,
     /// The names whose removals are skipped; see `late_publication`.
     pub(crate) kept_names: BTreeSet<&'a OutputName>,
-    /// Another process's empty file of such a name shows that both have won an exclusive creation.
-    exclusive_names: BTreeSet<&'a OutputName>,
+    pub(crate) exclusive_names: ExclusiveNames<'a>,
     /// The last step of the name that the current step changes.
     pub(crate) previous_step: Option<Step<'a>>,
-    checked_directories: BTreeSet<OutputName>,
+    pub(crate) checked_directories: BTreeSet<OutputName>,
     pub(crate) durability: Durability,
     /// The complete files that wait for their rename, by name.
     pub(crate) prepared_paths: HashMap<&'a OutputName, PathBuf>,
@@ -88,7 +88,7 @@ impl<'a> ChangeWriter<'a> {
             saved_at,
             is_legacy,
             kept_names: BTreeSet::new(),
-            exclusive_names: BTreeSet::new(),
+            exclusive_names: ExclusiveNames::default(),
             previous_step: None,
             checked_directories,
             durability: Durability::new(directory, epoch_duration)?,
@@ -108,7 +108,7 @@ impl<'a> ChangeWriter<'a> {
         journal: &'a Journal,
     ) -> Result<bool> {
         self.revisions = index_revisions(changes);
-        self.exclusive_names = journal.list_exclusive_names().collect();
+        self.exclusive_names = ExclusiveNames::new(journal);
         let replay = Replay::create(changes, journal);
         if self.saved_at.is_some()
             && !self.prepare_late_publication(epoch, changes, journal, replay.as_ref())?
@@ -140,6 +140,7 @@ impl<'a> ChangeWriter<'a> {
         }
         self.prepared_paths.values().try_for_each(|path| remove_file_if_present(path))?;
         self.lock.publish_directory_times(changes)?;
+        self.directory.write_fingerprints(epoch, changes)?;
         self.durability.sync_directories().map(|()| true)
     }
 
@@ -179,6 +180,9 @@ impl<'a> ChangeWriter<'a> {
         let path = self.directory.get_published_path(name);
         let parent = name.get_parent().unwrap_or_default();
         let old_entry = self.directory.find_published_metadata(name)?;
+        if old_entry.as_ref().map_or(Ok(false), |entry| self.check_exclusive_name(change, entry))? {
+            return Ok(());
+        }
         let has_directory = old_entry.as_ref().is_some_and(Metadata::is_dir);
         let old_file = old_entry.filter(Metadata::is_file);
         let is_interrupted = self.lock.is_interrupted(name)?;
@@ -257,11 +261,7 @@ impl<'a> ChangeWriter<'a> {
         }
         let path = self.directory.get_published_path(name);
         match kind {
-            ChangeKind::Replace { .. }
-                if old_file.len() == 0 && self.exclusive_names.contains(name) =>
-            {
-                Ok(false)
-            }
+            ChangeKind::Replace { .. } if self.exclusive_names.contains(name) => Ok(false),
             // Two jobs have written the same file, for example a cache.
             ChangeKind::Replace { content, .. }
                 if (history.is_replaced || old_file.len() == 0)

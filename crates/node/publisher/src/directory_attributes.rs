@@ -20,6 +20,7 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::extended_attributes::ExtendedAttributes;
 use crate::name::OutputName;
 use crate::nfs;
+use crate::outside_directory_changes::visit_changed_directories;
 use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind};
 
@@ -61,9 +62,25 @@ impl PublishingLock {
         fs::set_permissions(&path, permissions).context("change", &path)
     }
 
-    /// Removes the time of an earlier epoch from the marker of each directory in which `changes` create,
-    /// replace or remove an entry. Call it before the first of them is applied.
+    /// Keeps the job's end from giving the directory `name` the time that the program has set.
+    fn remove_program_time(&self, name: &OutputName) -> Result<()> {
+        match read_attributes_marker(&self.directory.get_attributes_path(name))? {
+            Some((attributes, _)) if attributes.modified.is_some() => {
+                self.write_attributes_marker(name, &Attributes { modified: None, ..attributes })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Removes the time of an earlier epoch from the marker of each directory in which `changes`, or another
+    /// process before them, create, replace or remove an entry. Call it before the first of them is applied.
     pub(crate) fn expire_directory_times(&self, changes: &[Change]) -> Result<()> {
+        visit_changed_directories(changes, |name| {
+            if self.directory.has_new_outside_change(&self.directory.staging, name)? {
+                self.remove_program_time(name)?;
+            }
+            self.record_directory_time(name, false)
+        })?;
         let mut changes_by_parent = BTreeMap::<_, Vec<_>>::new();
         for change in changes {
             if let Some(parent) = change.name.get_parent() {
@@ -81,10 +98,7 @@ impl PublishingLock {
                 && attributes.modified.is_some()
                 && changes.into_iter().any(changes_entry)
             {
-                self.write_attributes_marker(
-                    &parent,
-                    &Attributes { modified: None, ..attributes },
-                )?;
+                self.remove_program_time(&parent)?;
             }
         }
         Ok(())
@@ -93,7 +107,14 @@ impl PublishingLock {
     /// Gives each directory that `changes` have created the time that the program has set, so that a new
     /// generation finds either that or the time of a later change. Call it after the last of them.
     pub(crate) fn publish_directory_times(&self, changes: &[Change]) -> Result<()> {
-        for Change { name, kind, extended_attributes, .. } in changes {
+        for Change { name, kind, extended_attributes, history, .. } in changes {
+            if matches!(kind, ChangeKind::MakeDirectory { .. })
+                && !name.is_root()
+                && let Some(change_time) = history.get_last_change_time()
+                && self.directory.find_outside_change_time(name)? > change_time
+            {
+                self.remove_program_time(name)?;
+            }
             // Only the change of a new directory has extended attributes.
             if let ChangeKind::MakeDirectory { attributes } = kind
                 && let Some(time) = attributes.modified
@@ -107,7 +128,7 @@ impl PublishingLock {
                 result.tolerate(ErrorKind::PermissionDenied).context("set the time of", &path)?;
             }
         }
-        Ok(())
+        visit_changed_directories(changes, |name| self.record_directory_time(name, true))
     }
 
     /// Publishes how the program has changed the attributes of the directory `name` since `base`.
@@ -160,8 +181,14 @@ pub(crate) fn apply_directory_attributes(
     }
     markers.retain(|(name, ..)| directory.resolve_name(name) != directory.state_root);
     markers.sort_by(|(left, ..), (right, ..)| right.cmp(left));
-    for (name, attributes, is_applied) in markers {
+    for (name, mut attributes, is_applied) in markers {
         let path = directory.resolve_name(&name);
+        // The job's end has removed its own entry from an outside directory.
+        if let Some(name) = OutputName::from_path(&name).filter(|name| !name.is_outside())
+            && directory.has_new_outside_change(retired, &name).unwrap_or(false)
+        {
+            attributes.modified = None;
+        }
         let result = nfs::use_current_entry(&path, || {
             let file = File::open(&path)?;
             let published = Attributes::from_metadata(&file.metadata()?);

@@ -10,7 +10,7 @@
 //! .respare/inputs/KEY.removed    the tombstone of a job that has ended
 //! .respare/inputs/KEY.outdated   exists if the jobs that have ended have left the record's `outdated_output`
 //! .respare/inputs/KEY.directory  see `input_directories`
-//! .respare/inputs/KEY.output     see `output_fingerprints`
+//! .respare/inputs/outputs-JOB    see `output_fingerprints`
 //! ```
 
 use std::fs::{self, Metadata};
@@ -260,9 +260,6 @@ impl OutputDirectory {
 
     /// Call it before the job changes `name`, which has `input`. It changes nothing that the job sees.
     pub fn record_input(&self, name: &OutputName, input: Input) -> Result<()> {
-        if !input.metadata.is_dir() {
-            self.request_fingerprint(name)?;
-        }
         let mut published = self.find_published_metadata(name)?;
         let launch_directory_id = input.identify_launch_directory()?;
         let status_id = input.identify_status();

@@ -5,7 +5,7 @@
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `liveness`, `voter_addresses`, `completion`, `file_system`, `group_access`, `last_message` |
 //! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `directory_attributes`, `identity`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
-//! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `late_publication` |
+//! | Other writers lose nothing | `revision`, `other_writers`, `exclusive_names`, `appends`, `late_publication`, `outside_directory_changes` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `spool`, `blocking_writer` |
 //! | File operations that all hosts see alike | `directory`, `long_markers`, `attributes`, `extended_attributes`, `file_copy`, `file_layout`, `nfs`, `change_time`, `shared_log` |
@@ -23,6 +23,7 @@ mod directory_attributes;
 mod displaced_files;
 pub mod durability;
 pub mod error;
+mod exclusive_names;
 pub mod extended_attributes;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
@@ -49,6 +50,7 @@ mod open_paths;
 pub mod order;
 pub mod other_writers;
 mod output_fingerprints;
+mod outside_directory_changes;
 pub mod parallel;
 mod patch_writer;
 mod plans;

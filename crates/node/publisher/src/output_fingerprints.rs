@@ -1,59 +1,148 @@
 //! Detects the user's edit of a published file that hides an input, even in a copy without modification times.
 //!
-//! `.respare/inputs/KEY.output` has the fingerprint of that file at the end of the last job that has written it.
+//! A fingerprint comes from the checksums of the seal, so no large file is read for it.
+//!
+//! ```text
+//! fingerprints/EPOCH             in the staging directory: the `Fingerprints` of an epoch's changes
+//! .respare/inputs/outputs-JOB    the last of them for each name, once that job has ended
+//! ```
 
-use std::fs::Metadata;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, Metadata};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use respare_coding::compute_checksum;
+use respare_types::{Epoch, JobId};
+use serde::{Deserialize, Serialize};
 
 use crate::attributes::open_for_reading;
-use crate::directory::{OutputDirectory, list_directory, read_marker, remove_file_if_present};
-use crate::error::{IoContext, OutputError, Result};
+use crate::claim::list_claiming_jobs;
+use crate::directory::{
+    OutputDirectory, find_metadata, generate_unique_name, list_directory, rename_path,
+};
+use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::hidden_inputs::get_change_time;
 use crate::name::OutputName;
+use crate::order::FileTime;
+use crate::record::{BLOCK_BYTES, Change, ChangeKind, encode};
+use crate::revision::Revision;
 
-/// In the staging directory, the markers of the inputs that the job has opened for a change.
-const CHANGED_INPUTS_DIRECTORY: &str = "changed-inputs";
-/// The fingerprint of a longer file is its length, so that a job's end does not read the restarts again.
-const MAX_HASHED_BYTES: u64 = 1 << 20;
+const EPOCHS_DIRECTORY: &str = "fingerprints";
+/// A job's end reads a patched file up to this length, if it hides an input.
+const MAX_READ_BYTES: u64 = 1 << 20;
+
+/// The paths and change times of the files that have passed the check, which every lookup repeats.
+static UNEDITED_FILES: Mutex<BTreeSet<(PathBuf, FileTime)>> = Mutex::new(BTreeSet::new());
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Fingerprint {
+    /// Of the checksums of all blocks.
+    File(u64),
+    /// Of the target.
+    Link(u64),
+    /// The checksums of some blocks are not known.
+    Patched(Revision),
+    Unknown,
+}
+
+type Fingerprints = BTreeMap<OutputName, Fingerprint>;
+
+impl Fingerprint {
+    fn from_checksums(checksums: impl Iterator<Item = u64>) -> Self {
+        Self::File(compute_checksum(&Vec::from_iter(checksums.flat_map(u64::to_le_bytes))))
+    }
+
+    fn from_change(kind: &ChangeKind) -> Self {
+        match kind {
+            ChangeKind::Replace { content, .. } => {
+                Self::from_checksums(content.extents.iter().map(|extent| extent.checksum))
+            }
+            ChangeKind::MakeSymbolicLink { target } => Self::Link(compute_checksum(target)),
+            _ => Revision::from_change(kind).map_or(Self::Unknown, Self::Patched),
+        }
+    }
+
+    fn compute(path: &Path, metadata: &Metadata) -> io::Result<Self> {
+        if metadata.is_symlink() {
+            return Ok(Self::Link(compute_checksum(fs::read_link(path)?.as_os_str().as_bytes())));
+        }
+        let (file, mut block, mut checksums) = (open_for_reading(path)?, Vec::new(), Vec::new());
+        while (&file).take(BLOCK_BYTES).read_to_end(&mut block)? > 0 {
+            checksums.push(compute_checksum(&block));
+            block.clear();
+        }
+        Ok(Self::from_checksums(checksums.into_iter()))
+    }
+}
+
+/// An absent or incomplete file has none. An older fingerprint then fails the check.
+fn read_fingerprints(path: &Path) -> Result<Fingerprints> {
+    let bytes = fs::read(path).tolerate(ErrorKind::NotFound).context("read", path)?;
+    Ok(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
+}
 
 impl OutputDirectory {
-    fn get_fingerprint_path(&self, name: &OutputName) -> PathBuf {
-        self.get_input_record_path(name.compute_key()).with_extension("output")
+    fn get_fingerprints_path(&self, job_id: JobId) -> PathBuf {
+        self.get_input_record_path(format!("outputs-{job_id}"))
     }
 
-    fn compute_fingerprint(&self, name: &OutputName, file: &Metadata) -> Result<PathBuf> {
-        let (path, mut hasher) = (self.get_published_path(name), blake3::Hasher::new());
-        if file.is_file() && file.len() <= MAX_HASHED_BYTES {
-            let result =
-                open_for_reading(&path).and_then(|file| hasher.update_reader(file).map(drop));
-            result.context("read", &path)?;
+    /// Call it once the `changes` of `epoch` are applied. Every publisher of that epoch writes the same bytes.
+    pub(crate) fn write_fingerprints(&self, epoch: Epoch, changes: &[Change]) -> Result<()> {
+        if self.root != self.state_root {
+            return Ok(());
         }
-        Ok(format!("{}-{}", file.len(), hasher.finalize()).into())
+        let changes = changes.iter().filter(|change| !change.name.is_outside());
+        let fingerprints = Fingerprints::from_iter(
+            changes.map(|change| (change.name.clone(), Fingerprint::from_change(&change.kind))),
+        );
+        let path = self.staging.join(EPOCHS_DIRECTORY).join(epoch.to_string());
+        self.create_staging_parents(&path)?;
+        fs::write(&path, encode(&fingerprints)).context("write", &path)
     }
 
-    /// Call it before the job changes `name`, which has an input.
-    pub(crate) fn request_fingerprint(&self, name: &OutputName) -> Result<()> {
-        let marker = self.staging.join(CHANGED_INPUTS_DIRECTORY).join(name.compute_key());
-        self.create_staging_parents(&marker)?;
-        self.create_marker(name.as_path(), &marker)
-    }
-
-    /// Stores the requested fingerprints of the ended job, whose staging directory is `retired`.
+    /// Stores the last fingerprints of the ended job, whose staging directory is `retired`.
     pub(crate) fn store_fingerprints(&self, retired: &Path) -> Result<()> {
-        for marker in list_directory(&retired.join(CHANGED_INPUTS_DIRECTORY))? {
-            let Some(name) = &read_marker(&marker)?.as_deref().and_then(OutputName::from_path)
-            else {
-                continue;
-            };
-            let path = self.get_fingerprint_path(name);
-            remove_file_if_present(&path)?;
-            if let Some(file) = self.find_published_metadata(name)?.filter(Metadata::is_file) {
-                self.create_marker(&self.compute_fingerprint(name, &file)?, &path)?;
+        let mut paths = list_directory(&retired.join(EPOCHS_DIRECTORY))?;
+        paths.sort_by_key(|path| path.file_name()?.to_str()?.parse::<u64>().ok());
+        let mut fingerprints = Fingerprints::new();
+        for path in &paths {
+            fingerprints.extend(read_fingerprints(path)?);
+        }
+        if fingerprints.is_empty() {
+            return Ok(());
+        }
+        for (name, fingerprint) in &mut fingerprints {
+            if let Fingerprint::Patched(revision) = *fingerprint
+                && revision.length <= MAX_READ_BYTES
+                && find_metadata(&self.get_input_record_path(name.compute_key()))?.is_some()
+                && let Some(file) = self.find_published_metadata(name)?
+                && file.is_file()
+                && revision.matches(&file)
+            {
+                let result = Fingerprint::compute(&self.get_published_path(name), &file);
+                *fingerprint = result.unwrap_or(Fingerprint::Unknown);
             }
         }
-        Ok(())
+        let temporary = retired.join(generate_unique_name("outputs"));
+        fs::write(&temporary, encode(&fingerprints)).context("write", &temporary)?;
+        rename_path(&temporary, &self.get_fingerprints_path(self.job_id))
     }
 
-    /// Fails if the user has edited the `published` file of `name`. Call it if `input_path` was changed too,
+    fn find_fingerprint(&self, name: &OutputName) -> Result<Fingerprint> {
+        for job_id in list_claiming_jobs(&self.state_root)?.into_iter().rev() {
+            if let Some(fingerprint) =
+                read_fingerprints(&self.get_fingerprints_path(job_id))?.remove(name)
+            {
+                return Ok(fingerprint);
+            }
+        }
+        Ok(Fingerprint::Unknown)
+    }
+
+    /// Fails unless the `published` file of `name` is as a job has left it. Call it if `input_path` was changed,
     /// and a copy has reset the time of that file.
     pub(crate) fn check_not_edited(
         &self,
@@ -61,17 +150,30 @@ impl OutputDirectory {
         input_path: &Path,
         published: &Metadata,
     ) -> Result<()> {
-        match read_marker(&self.get_fingerprint_path(name))? {
-            Some(stored) if stored != self.compute_fingerprint(name, published)? => {
-                Err(OutputError::Unprotected(format!(
-                    "both the input {} and the published file {} were changed after a job wrote that file, and \
-                     the output directory has lost the modification times that say which change is later; \
-                     remove the published file to use the input, or else copy it over the input",
-                    input_path.display(),
-                    self.get_published_path(name).display()
-                )))
-            }
-            _ => Ok(()),
+        let path = self.get_published_path(name);
+        let mut unedited_files = UNEDITED_FILES.lock().expect("no holder panics");
+        let key = (path.clone(), get_change_time(published));
+        if unedited_files.contains(&key) {
+            return Ok(());
         }
+        let verb = match self.find_fingerprint(name)? {
+            Fingerprint::Patched(_) | Fingerprint::Unknown => "may have been",
+            stored
+                if stored != Fingerprint::compute(&path, published).context("read", &path)? =>
+            {
+                "were"
+            }
+            _ => {
+                unedited_files.insert(key);
+                return Ok(());
+            }
+        };
+        Err(OutputError::Unprotected(format!(
+            "both the input {} and the published file {} {verb} changed after a job wrote that file, and \
+             the output directory has lost the modification times that say which change is later; \
+             remove the published file to use the input, or else copy it over the input",
+            input_path.display(),
+            path.display()
+        )))
     }
 }

@@ -11,6 +11,7 @@
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -217,12 +218,19 @@ static int log_mapping(int flags, int file) {
     return access_mode;
 }
 
+__attribute__((noinline)) static bool is_working_copy(int file) {
+    char path[PATH_MAX];
+    read_descriptor_path(file, path);
+    return strstr(path, STAGING_MARKER) != NULL;
+}
+
 DEFINE(void *, mmap, (void *address, size_t size, int protection, int flags, int file, off_t at)) {
     int access_mode = log_mapping(flags, file);
     void *result = next_mmap ? next_mmap(address, size, protection, flags, file, at)
                              : (void *)call_unstaged(SYS_mmap, address, size, protection, flags, file, at);
     if (result == MAP_FAILED && errno == EACCES) check_failed_change(file);
-    if (result != MAP_FAILED && access_mode == O_RDONLY) record_read_only_mapping(result, size);
+    if (result != MAP_FAILED && (access_mode == O_RDONLY || (access_mode == O_RDWR && is_working_copy(file))))
+        record_read_only_mapping(result, size);
     return result;
 }
 

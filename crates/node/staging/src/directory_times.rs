@@ -39,6 +39,7 @@ impl Workspace {
         name: Option<&OutputName>,
         path: &Path,
     ) -> Result<Timespec> {
+        name.map_or(Ok(()), |name| self.refresh_directory_time(name))?;
         let metadata = path.metadata().context("inspect", path)?;
         Ok(match name.map_or(Ok(None), |name| self.read_directory_times(name))? {
             Some([seconds, nanoseconds, ..]) => {
@@ -46,6 +47,24 @@ impl Workspace {
             }
             None => Timespec { tv_sec: metadata.mtime(), tv_nsec: metadata.mtime_nsec() },
         })
+    }
+
+    /// Gives the working copy of the directory `name` the time of another process's later change of its entries.
+    pub fn refresh_directory_time(&self, name: &OutputName) -> Result<()> {
+        let copy = self.find_staged(name)?.filter(|copy| copy.metadata.is_dir() && !name.is_root());
+        let Some(copy) = copy else { return Ok(()) };
+        let times = self.read_directory_times(name)?;
+        let [seconds, nanoseconds, change_seconds, change_nanoseconds, _] =
+            times.unwrap_or(encode_directory_times(&copy.metadata)).map(|number| number as i64);
+        let time @ (tv_sec, tv_nsec) = self.directory.find_outside_change_time(name)?;
+        if time < (change_seconds, change_nanoseconds) || time == (seconds, nanoseconds) {
+            return Ok(());
+        }
+        set_modification_time(&copy.path, Timespec { tv_sec, tv_nsec })?;
+        // The copy's own change time would hide a change since the lookup.
+        let size = copy.metadata.size() as i64;
+        let value = [tv_sec, tv_nsec, tv_sec, tv_nsec, size].map(|number| number.to_string());
+        self.write_text_marker(name, TIMES_SUFFIX, &value.join(" "))
     }
 
     /// Lets the directory `name` show the times of `metadata`, unless it has saved times.

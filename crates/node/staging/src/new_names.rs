@@ -7,13 +7,16 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 use respare_output_client::open_files::parse_path;
 use respare_output_client::protocol::PathCall;
 use respare_publisher::directory::{list_directory, read_marker};
 use respare_publisher::error::Result;
+use respare_publisher::journal::EventKind;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
+use respare_publisher::order::NameEvent;
 
 use crate::location::LocatedCall;
 use crate::other_jobs::is_exclusive_creation;
@@ -62,6 +65,45 @@ impl NewNames {
             }
             Ok(None)
         })
+    }
+}
+
+/// Returns whether the `command` of a standard tool creates a name exclusively only to learn that it exists.
+fn accepts_existing_name(command: &str) -> bool {
+    let mut arguments = command.split('\0');
+    let program = arguments.next().and_then(|path| path.rsplit('/').next());
+    let mut has_option = |letter: char, long_name: &str| {
+        arguments.any(|argument| match argument.strip_prefix("--") {
+            Some(name) => name == long_name,
+            None => argument.starts_with('-') && argument.contains(letter),
+        })
+    };
+    match program {
+        Some("cp" | "mv") => !has_option('n', "no-clobber"),
+        Some("mkdir") => has_option('p', "parents"),
+        Some("ln") => has_option('f', "force"),
+        program => matches!(program, Some("install" | "tar")),
+    }
+}
+
+impl Workspace {
+    /// Tells the publisher that the caller has created `name` exclusively, and may rely on that.
+    pub fn record_exclusive_creation(&mut self, name: &OutputName) -> Result<()> {
+        let command = fs::read(format!("/proc/{}/cmdline", self.journal_writer.process_id));
+        if command.is_ok_and(|command| accepts_existing_name(&String::from_utf8_lossy(&command))) {
+            return Ok(());
+        }
+        self.add_event(name, EventKind::ClaimName)
+    }
+
+    /// Returns the staged path for the new directory or symbolic link `name`.
+    pub fn create_exclusive_entry(
+        &mut self,
+        name: &OutputName,
+        is_directory: bool,
+    ) -> Result<PathBuf> {
+        let path = self.create_entry(name, is_directory, NameEvent::Update)?;
+        self.record_exclusive_creation(name).map(|()| path)
     }
 }
 

@@ -348,7 +348,8 @@ impl Workspace {
         {
             Some(_) if !may_use_files => Err(OutputError::Frozen),
             Some(copy) => self.refresh_entry(name, Some(&copy), true).map(drop),
-            None => Ok(()),
+            // No call has seen the published inode, so an edit cannot be told from a replacement.
+            None => self.check_held_copy(name),
         }
     }
 

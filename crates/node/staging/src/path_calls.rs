@@ -23,6 +23,7 @@ use rustix::fs::Access as Permission;
 use crate::journal::get_file_status;
 use crate::location::{LocatedCall, Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
 use crate::name_locks::{hold_name_lock, hold_original};
+use crate::other_jobs::is_exclusive_creation;
 use crate::readers::check_unmapped;
 use crate::unstaged::refuse_static_program;
 use crate::workspace::{Access, Entry, Layer, Workspace, forget_cached_content};
@@ -86,6 +87,9 @@ impl Workspace {
                 None => work(&mut &mut *self)?,
             };
             location.get_name().map_or(Ok(()), |name| self.record_unsealed_copy(name))?;
+            if let Some(name) = location.get_name().filter(|_| is_exclusive_creation(call)) {
+                self.record_exclusive_creation(name)?;
+            }
             return self.adopt_inode(call, &source.location, &location).map(|()| reply);
         }
         let Location::Staged { ref name, is_in_output_directory } = location else {
@@ -109,6 +113,7 @@ impl Workspace {
             entry = self.find_entry(name)?;
         }
         if entry.as_ref().is_some_and(|it| it.layer == Layer::Staged && it.metadata.is_dir()) {
+            self.refresh_directory_time(name)?;
             self.refresh_directory_mode(name)?;
         }
         let is_discarded =
@@ -150,7 +155,7 @@ impl Workspace {
                     }
                     self.remove_entry(name, false)?;
                 }
-                self.create_entry(name, false, NameEvent::Update).map(reply_with_path)
+                self.create_exclusive_entry(name, false).map(reply_with_path)
             }
             (PathCall::MakeDirectory { .. }, Some(entry))
                 if !is_repeatable || !entry.metadata.is_dir() =>
@@ -158,7 +163,7 @@ impl Workspace {
                 Err(refuse(libc::EEXIST))
             }
             (PathCall::MakeDirectory { .. }, _) => {
-                self.create_entry(name, true, NameEvent::Update).map(reply_with_path)
+                self.create_exclusive_entry(name, true).map(reply_with_path)
             }
             (_, None) => Err(refuse(libc::ENOENT)),
             (PathCall::ChangeExtendedAttribute { .. }, Some(_)) => Err(refuse(libc::ENOTSUP)),
@@ -313,7 +318,7 @@ impl Workspace {
     fn create_file(&mut self, name: &OutputName, event: NameEvent, flags: i32) -> Result<PathBuf> {
         let path = self.create_entry(name, false, event)?;
         if flags & libc::O_EXCL != 0 {
-            self.add_event(name, EventKind::ClaimName)?;
+            self.record_exclusive_creation(name)?;
         }
         Ok(path)
     }

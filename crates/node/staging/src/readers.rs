@@ -274,6 +274,20 @@ impl Workspace {
         Ok(())
     }
 
+    /// Fails if process `process_id` maps a working copy that has missed an edit. A load makes no call, so
+    /// the copy cannot be refreshed before it.
+    pub fn check_mapped_copies(&self, process_id: u32) -> Result<()> {
+        for mapping in tolerate_exit(list_file_mappings(process_id), process_id)? {
+            if let Some(file) = parse_path(mapping.path.as_os_str().as_bytes(), None, false)
+                && let Some(name) = OutputName::from_path(&file.name)
+                && self.find_staged(&name)?.is_some_and(|it| it.metadata.ino() == mapping.inode)
+            {
+                self.check_held_copy(&name)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Compares the working copy of `name` with `original`. Times cannot tell, since some file
     /// systems round them and programs can set them.
     pub fn has_same_content(

@@ -659,6 +659,9 @@ impl Server {
                 if is_current && workspace.has_copied_files() {
                     workspace.check_mappings(call.process_id, client.rank)?;
                 }
+                if is_current && !is_reinitializing {
+                    workspace.check_mapped_copies(call.process_id)?;
+                }
                 Reply::Done
             }
             Operation::Path(PathCall::CloseReader { path }) => {

@@ -11,7 +11,7 @@ use respare_output_client::name::check_output_name;
 
 use crate::protected::ProtectedRank;
 use crate::shared_appends::{SharedAppends, append_and_remove};
-use crate::shared_creations::{SharedCreations, truncate_older_file};
+use crate::shared_creations::{SharedCreations, is_unsupported, truncate_older_file};
 use crate::{Error, Result};
 
 const APPEND_ACTION: &str = "append to an output file";
@@ -99,27 +99,16 @@ impl UnprotectedOutput {
         name.parent().map_or(Ok(()), fs::create_dir_all)?;
         let is_shared = is_shared && !self.is_single_rank;
         if is_shared && mode == OutputMode::Create {
-            let result = match (self.is_mpi_active, self.mpi_membership) {
-                (true, _) => self.shared_creations.remove_older_file(name, self.call_count),
-                (false, None) => truncate_older_file(name, self.call_count),
+            match (self.is_mpi_active, self.mpi_membership) {
+                (true, _) => match self.shared_creations.remove_older_file(name, self.call_count) {
+                    Err(error) if is_unsupported(&error) => {
+                        truncate_older_file(name, self.call_count)?
+                    }
+                    result => result?,
+                },
+                (false, None) => truncate_older_file(name, self.call_count)?,
                 // Another rank can have written the file in this step, before `MPI_Finalize`.
-                (false, Some(_)) => Ok(()),
-            };
-            match result {
-                // Without `flock`, extended attributes or a writable directory, the ranks can only overwrite the file.
-                Err(error)
-                    if matches!(
-                        error.raw_os_error(),
-                        Some(
-                            libc::ENOSYS
-                                | libc::ENOLCK
-                                | libc::EACCES
-                                | libc::EROFS
-                                | libc::ENOTSUP
-                                | libc::EPERM
-                        )
-                    ) => {}
-                result => result?,
+                (false, Some(_)) => {}
             }
         } else if is_shared && mode == OutputMode::Append {
             let name = &*std::path::absolute(name)?;

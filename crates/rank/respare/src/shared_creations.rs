@@ -1,44 +1,96 @@
 //! Shared creations outside respare, where only the first rank of a step may remove the older file.
 //!
 //! The length of `.respare-create/KEY` is 1 more than the last checkpoint call for which a rank has. Without MPI,
-//! a rank can exit before another one starts, so the file itself records that call and its run.
+//! a rank can exit before another one starts, so the file itself records that call and its run. Without
+//! `flock` or extended attributes, the file `.respare-created-KEY` beside it does, and stays.
 
-use std::env;
+mod run_identity;
+
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use respare_coding::compute_checksum;
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 
+use self::run_identity::find_run_id;
 use crate::shared_directory::SharedDirectory;
 
-/// With these, PMIx, Open MPI and `srun` give all ranks of a run the same value, and the next run another one.
-const RUN_VARIABLES: [&str; 3] =
-    ["PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports", "SLURM_STEP_ID"];
 const CREATION_ATTRIBUTE: &str = "user.respare.creation";
+/// The file server's latency bounds how long a live rank holds a lock directory.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(300);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
+
+/// The run, and the checkpoint call after which one of its ranks has truncated a file.
+type Creation = [[u8; 8]; 2];
+
+fn is_truncated(recorded: Creation, requested: Creation) -> bool {
+    recorded[0] == requested[0] && recorded[1] >= requested[1]
+}
+
+/// Returns whether `error` says that a file system lacks `flock`, extended attributes or write permission.
+pub fn is_unsupported(error: &io::Error) -> bool {
+    use libc::{EACCES, ENOLCK, ENOSYS, ENOTSUP, EPERM, EROFS};
+    matches!(error.raw_os_error(), Some(ENOSYS | ENOLCK | EACCES | EROFS | ENOTSUP | EPERM))
+}
 
 /// Truncates `name`, unless a rank of this run has asked for it since checkpoint call number `call`, or the
 /// launcher does not identify the run.
 pub fn truncate_older_file(name: &Path, call: u64) -> io::Result<()> {
-    let values = RUN_VARIABLES.map(env::var_os);
-    // `mpiexec` starts only the ranks of other hosts in a step.
-    let run = match &values {
-        [None, None, None] => return Ok(()),
-        [None, None, step] => format!("{:?}", (env::var_os("SLURM_JOB_ID"), step)),
-        [namespace, key, _] => format!("{:?}", (namespace, key)),
-    };
-    let expected = [compute_checksum(run.as_bytes()), call].map(u64::to_be_bytes);
+    let Some(run_id) = find_run_id() else { return Ok(()) };
+    let creation = [run_id, call].map(u64::to_be_bytes);
     let file = File::options().write(true).create(true).truncate(false).open(name)?;
+    match truncate_with_attribute(&file, creation) {
+        Err(error) if is_unsupported(&error) => truncate_with_marker(name, &file, creation),
+        result => result,
+    }
+}
+
+fn truncate_with_attribute(file: &File, creation: Creation) -> io::Result<()> {
     file.lock()?;
-    let mut actual = [[0; 8]; 2];
-    let has_attribute = fgetxattr(&file, CREATION_ATTRIBUTE, actual.as_flattened_mut()).is_ok();
-    if has_attribute && actual[0] == expected[0] && actual[1] >= expected[1] {
+    let mut recorded = Creation::default();
+    let has_attribute = fgetxattr(file, CREATION_ATTRIBUTE, recorded.as_flattened_mut()).is_ok();
+    if has_attribute && is_truncated(recorded, creation) {
         return Ok(());
     }
-    fsetxattr(&file, CREATION_ATTRIBUTE, expected.as_flattened(), XattrFlags::empty())?;
+    fsetxattr(file, CREATION_ATTRIBUTE, creation.as_flattened(), XattrFlags::empty())?;
     file.set_len(0)
+}
+
+/// Every file system has an atomic `mkdir`. The lock has the run in its name, so a crashed run blocks no other.
+fn truncate_with_marker(name: &Path, file: &File, creation: Creation) -> io::Result<()> {
+    let key = compute_checksum(name.file_name().unwrap_or_default().as_bytes());
+    let marker_path = name.with_file_name(format!(".respare-created-{key:016x}"));
+    let lock_path = marker_path.with_extension(format!("{:016x}", u64::from_be_bytes(creation[0])));
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    while let Err(error) = fs::create_dir(&lock_path) {
+        if error.kind() != ErrorKind::AlreadyExists || Instant::now() > deadline {
+            let message = format!("cannot create the lock {}: {error}", lock_path.display());
+            return Err(io::Error::new(error.kind(), message));
+        }
+        thread::sleep(LOCK_RETRY_DELAY);
+    }
+    let truncate = || {
+        // Unlike a plain `open`, one with `O_CREAT` ignores an NFS client's cached absence.
+        let marker = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(marker_path)?;
+        let mut recorded = Creation::default();
+        marker.read_at(recorded.as_flattened_mut(), 0)?;
+        if is_truncated(recorded, creation) {
+            return Ok(());
+        }
+        file.set_len(0)?;
+        marker.write_all_at(creation.as_flattened(), 0)
+    };
+    truncate().and(fs::remove_dir(lock_path))
 }
 
 /// Has one directory per working directory of the program.

@@ -17,6 +17,10 @@ actions = [
     ("stdout", "wait_until test -e ../acquired"),
 ]
 compare_launchers("surviving holder", "touch lock", OPERATIONS.format(0), actions)
+compare_launchers("shared lock", "touch lock", OPERATIONS.replace("wa", "+").replace("0 6", "0 5").format(0), actions)
+LOCK_RANGE = "python3 -c 'import fcntl; fcntl.lockf(9, fcntl.LOCK_EX, 1, 5)'"
+range_actions = [("stdout", START_WAITER.replace("flock -w 20 9", LOCK_RANGE).replace("9<", "9<>"), *actions[0][2:]), *actions[1:]]
+compare_launchers("record lock", "touch lock", OPERATIONS.replace("flock 0 6", "lockrange 0 4 4").format(0), range_actions)
 if not IS_CONTROL:
     lines, stderr = run_job(work_directory / "killed", True, "touch lock", OPERATIONS.format(1), actions[:1], "100ms", (), None)
     compare_values("killed holder", ("exit status 1", True, False),

@@ -7,5 +7,7 @@ require_precondition(job.wait_until(lambda: "mapped" in job.stderr_path.read_tex
 with input_path.open("r+") as file:
     file.write("newer")
 release_path.touch()
-compare_values("mapping", (0, "new"), get_job_result(job))
+result = get_job_result(job)
+has_message = 'another process has changed "input"' in job.stderr_path.read_text()
+compare_values("mapping", ((0, "new"), False) if is_control else ((2, ""), True), (result, has_message))
 exit_with_result()

@@ -1,8 +1,19 @@
+import subprocess
+
 import compile_and_compare as case
 
-path = case.create_directory("launch-plain") / "field.bin"
-if not case.is_control:
-    path.write_bytes(bytes(1000))
-case.run_mpiexec("launch", [case.compile_source(uses_api=True)])
-case.compare_values("byte_count", 2, path.stat().st_size)
+library_path = case.work_directory / "unsupported.so"
+subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, case.case_directory / "unsupported.c"], check=True)
+for mpi in ("openmpi", "mpich"):
+    model = case.compile_source(mpi=mpi, uses_api=True)
+    for function_name in ("none", "flock", "fsetxattr"):
+        name = f"{mpi}-{function_name}"
+        path = case.create_directory(f"{name}-plain") / "field.bin"
+        # The second run meets what the first has recorded.
+        for _ in range(2):
+            if not case.is_control:
+                path.write_bytes(bytes(1000))
+            command = ["env", f"LD_PRELOAD={library_path}", f"UNSUPPORTED={function_name}", model]
+            case.run_mpiexec(name, command, mpi=mpi)
+            case.compare_values(name, b"11", path.read_bytes()[:3])
 case.exit_with_result()

@@ -28,6 +28,10 @@ fn get_range(lock: &Lock) -> Range<u64> {
     lock.start..if lock.length == 0 { u64::MAX } else { lock.start + lock.length }
 }
 
+fn restrict_lock(lock: Lock, Range { start, end }: Range<u64>) -> Lock {
+    Lock { start, length: if end == u64::MAX { 0 } else { end - start }, ..lock }
+}
+
 fn is_flock(lock: &Lock) -> bool {
     lock.kind == LockKind::Flock
 }
@@ -76,8 +80,7 @@ impl LockedFile {
             bounds.sort();
             bounds.dedup();
             for (&start, &end) in bounds.iter().zip(&bounds[1..]) {
-                let part =
-                    Lock { start, length: if end == u64::MAX { 0 } else { end - start }, ..held };
+                let part = restrict_lock(held, start..end);
                 let covering = required.clone().filter(|lock| get_range(lock).contains(&start));
                 match covering.map(|lock| lock.is_exclusive).max() {
                     None => self.release_lock(part),
@@ -96,6 +99,8 @@ pub struct Proxy {
     /// One for each [`Holder`]. An unpublished directory lacks the last.
     files: Vec<LockedFile>,
     pub published_inode: Option<u64>,
+    /// A predecessor's record locks, which stay until every local rank has taken its own again.
+    pub adopted_locks: Vec<Lock>,
 }
 
 impl Proxy {
@@ -103,28 +108,53 @@ impl Proxy {
         Self {
             files: files.map(|file| LockedFile { file, locks: Vec::new() }).collect(),
             published_inode,
+            adopted_locks: Vec::new(),
         }
     }
 
     pub fn acquire_lock(&mut self, lock: Lock) -> Result<(), Holder> {
         let holders = [Holder::CurrentAgent, Holder::FencedAgent, Holder::OtherProcess];
         let mut files = self.files.iter_mut().zip(holders);
-        files.try_for_each(|(file, holder)| file.acquire_lock(lock).then_some(()).ok_or(holder))
+        let result = files
+            .try_for_each(|(file, holder)| file.acquire_lock(lock).then_some(()).ok_or(holder));
+        // A fenced agent rules out another holder only within its own range.
+        if result == Err(Holder::FencedAgent)
+            && !is_flock(&lock)
+            && let Some(conflict) = self.test_lock(Holder::FencedAgent, lock)
+        {
+            let (start, length) = (conflict.l_start as u64, conflict.l_len as u64);
+            let (own, fenced) = (get_range(&lock), get_range(&Lock { start, length, ..lock }));
+            for range in [own.start..fenced.start, fenced.end..own.end] {
+                if !range.is_empty()
+                    && self.acquire_lock(restrict_lock(lock, range)) == Err(Holder::OtherProcess)
+                {
+                    return Err(Holder::OtherProcess);
+                }
+            }
+        }
+        result
     }
 
     pub fn retain_locks(&mut self, required_locks: &[Lock]) {
-        self.files.iter_mut().rev().for_each(|file| file.retain_locks(required_locks));
+        let outside_locks = [required_locks, &self.adopted_locks].concat();
+        let (own_file, files) = self.files.split_at_mut(Holder::FencedAgent as usize);
+        files.iter_mut().rev().for_each(|file| file.retain_locks(&outside_locks));
+        own_file.iter_mut().for_each(|file| file.retain_locks(required_locks));
     }
 
     /// Makes this proxy a [`Holder::FencedAgent`], which excludes only the processes outside the job.
-    /// The job's processes are granted any lock that conflicts with it, so it keeps only the locks that
-    /// rule out another holder: the exclusive ones of the whole published file.
     pub fn release_within_job(&mut self) {
+        self.files[Holder::CurrentAgent as usize].retain_locks(&[]);
+    }
+
+    /// Keeps only the locks that rule out another holder: the exclusive ones of the whole published file.
+    /// The job's processes are granted any lock that conflicts with a [`Holder::FencedAgent`].
+    pub fn retain_whole_file_locks(&mut self) {
+        self.adopted_locks.clear();
         let published = self.files.get(Holder::OtherProcess as usize);
         let mut locks = published.map_or(Vec::new(), |file| file.locks.clone());
         locks.retain(|lock| lock.is_exclusive && get_range(lock) == (0..u64::MAX));
         self.retain_locks(&locks);
-        self.files[Holder::CurrentAgent as usize].retain_locks(&[]);
     }
 
     pub fn has_published_lock(&self) -> bool {
@@ -135,15 +165,18 @@ impl Proxy {
     pub fn adopt_locks(&mut self, mut predecessor: Self) {
         let start = Holder::FencedAgent as usize;
         self.files.splice(start.., predecessor.files.drain(start..));
+        let locks = self.files[Holder::OtherProcess as usize].locks.iter();
+        self.adopted_locks = locks.filter(|lock| !is_flock(lock)).copied().collect();
+    }
+
+    fn test_lock(&self, holder: Holder, lock: Lock) -> Option<libc::flock> {
+        let result = lock.run_command(&self.files.get(holder as usize)?.file, libc::F_OFD_GETLK);
+        result.ok().filter(|conflict| i32::from(conflict.l_type) != libc::F_UNLCK)
     }
 
     /// Returns a record lock of a [`Holder::OtherProcess`] that conflicts with `lock`.
     pub fn find_conflict(&self, lock: Lock) -> Option<libc::flock> {
-        let test_lock = |holder: Holder| {
-            let result =
-                lock.run_command(&self.files.get(holder as usize)?.file, libc::F_OFD_GETLK);
-            result.ok().filter(|conflict| i32::from(conflict.l_type) != libc::F_UNLCK)
-        };
+        let test_lock = |holder| self.test_lock(holder, lock);
         // An agent can release both of its locks between the first two tests.
         test_lock(Holder::OtherProcess).filter(|_| test_lock(Holder::FencedAgent).is_none())?;
         test_lock(Holder::OtherProcess)
@@ -152,6 +185,7 @@ impl Proxy {
 
 impl Drop for Proxy {
     fn drop(&mut self) {
+        self.adopted_locks.clear();
         self.retain_locks(&[]);
     }
 }

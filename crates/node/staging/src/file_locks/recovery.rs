@@ -24,8 +24,12 @@ impl LockTable {
     /// Releases the previous generation's locks once `clients`, which have repeated their
     /// initialization, have taken theirs again.
     pub fn release_retained_locks(&self, clients: &Clients) {
-        if !clients.values().any(|client| self.is_restoring_image(client)) {
-            self.retained_proxies.take();
+        if !clients.values().any(|client| self.is_restoring_image(client))
+            && self.retained_proxies.take().has_transferred
+        {
+            let mut entries = self.lock_entries();
+            let proxies = entries.values_mut().filter_map(|entry| entry.proxy.as_mut());
+            proxies.for_each(|proxy| proxy.adopted_locks.clear());
         }
     }
 

@@ -3,21 +3,26 @@
 use super::proxy::Proxy;
 
 #[derive(Default)]
-pub struct RetainedProxies(Vec<Proxy>);
+pub struct RetainedProxies {
+    proxies: Vec<Proxy>,
+    /// Whether a proxy of this generation has adopted locks.
+    pub has_transferred: bool,
+}
 
 impl RetainedProxies {
     pub fn add_proxy(&mut self, mut proxy: Proxy) {
         proxy.release_within_job();
         if proxy.has_published_lock() {
-            self.0.push(proxy);
+            self.proxies.push(proxy);
         }
     }
 
     /// Gives `proxy` the retained locks of its published file. An unlock would admit a waiting process.
     pub fn transfer_locks(&mut self, proxy: &mut Proxy) {
         let is_same_file = |other: &Proxy| other.published_inode == proxy.published_inode;
-        if let Some(index) = self.0.iter().position(is_same_file) {
-            proxy.adopt_locks(self.0.swap_remove(index));
+        if let Some(index) = self.proxies.iter().position(is_same_file) {
+            proxy.adopt_locks(self.proxies.swap_remove(index));
+            self.has_transferred = true;
         }
     }
 }

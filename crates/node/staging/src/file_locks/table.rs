@@ -102,6 +102,7 @@ impl TableEntry {
             && self.rank_process_ids.iter().any(has_exited)
             && let Some(mut proxy) = self.proxy.take()
         {
+            proxy.retain_whole_file_locks();
             proxy.release_within_job();
             self.final_proxies.push(proxy);
         }
@@ -162,7 +163,7 @@ impl LockTable {
         lock_entries(&self.entries)
     }
 
-    /// Empties the table, and keeps its exclusive locks of whole files against other processes.
+    /// Empties the table, and keeps its locks against other processes.
     pub fn start_generation(&mut self, resumed_ranks: Range<u32>) {
         let old_table = std::mem::take(self);
         // A job that starts again holds no lock.

@@ -1,0 +1,78 @@
+//! Keeps the program's exclusive creations exclusive between their seal and their publication.
+//!
+//! A saved epoch cannot be rolled back, so a collision ends the job before any later change is published.
+//! A directory that the program keeps is merged: the members of an ensemble all create their common one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::Metadata;
+use std::os::unix::ffi::OsStrExt;
+
+use crate::change_writer::ChangeWriter;
+use crate::directory::{read_marker, report_damage};
+use crate::error::Result;
+use crate::journal::{EventKind, Journal};
+use crate::name::OutputName;
+use crate::record::{Change, ChangeKind};
+
+#[derive(Default)]
+pub(crate) struct ExclusiveNames<'a> {
+    names: BTreeSet<&'a OutputName>,
+    /// Those of `names` that had no entry at the start of the epoch.
+    absent_names: BTreeSet<&'a OutputName>,
+}
+
+impl<'a> ExclusiveNames<'a> {
+    pub fn new(journal: &'a Journal) -> Self {
+        let names = BTreeSet::from_iter(journal.list_exclusive_names());
+        let mut first_events = BTreeMap::new();
+        for event in journal.events.iter().filter(|event| names.contains(&event.name)) {
+            let first = first_events.entry(&event.name).or_insert(event);
+            if event.position < first.position {
+                *first = event;
+            }
+        }
+        first_events.retain(|_, event| {
+            !journal.has_overflowed
+                && matches!(event.kind, EventKind::Create { is_absent: true, .. })
+        });
+        Self { names, absent_names: first_events.into_keys().collect() }
+    }
+
+    pub fn contains(&self, name: &OutputName) -> bool {
+        self.names.contains(name)
+    }
+}
+
+impl ChangeWriter<'_> {
+    /// Fails if `entry` is a link, or a directory that the program uses as a lock, which another process has
+    /// created too. Returns whether `change` is to be skipped, since it would only remove that process's entry.
+    pub(crate) fn check_exclusive_name(&self, change: &Change, entry: &Metadata) -> Result<bool> {
+        let Change { name, kind, .. } = change;
+        if entry.is_file()
+            || self.previous_step.is_some()
+            || self.saved_at.is_some()
+            || !self.exclusive_names.absent_names.contains(name)
+            || self.checked_directories.contains(name)
+            || read_marker(&self.directory.get_tombstone_path(name))?.is_some()
+        {
+            return Ok(false);
+        }
+        let path = self.directory.get_published_path(name);
+        let is_collision = match kind {
+            ChangeKind::Remove { .. } => return Ok(true),
+            ChangeKind::MakeDirectory { .. } if entry.is_dir() => {
+                self.revisions[name].is_unlinked && !self.may_be_repeated
+            }
+            ChangeKind::MakeSymbolicLink { target } if self.may_be_repeated => {
+                read_marker(&path)?.is_some_and(|link| link.as_os_str().as_bytes() != target)
+            }
+            _ => true,
+        };
+        if !is_collision {
+            return Ok(false);
+        }
+        let reason = "the program has created it exclusively too, and both calls have succeeded; it \
+                      stays the other process's, and the program's later changes stay unpublished";
+        Err(report_damage(&path, reason))
+    }
+}
