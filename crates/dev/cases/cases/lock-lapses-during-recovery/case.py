@@ -17,7 +17,7 @@ actions = [
     ("stdout", "wait_until test -e ../acquired"),
 ]
 compare_launchers("surviving holder", "touch lock", OPERATIONS.format(0), actions)
-compare_launchers("shared lock", "touch lock", OPERATIONS.replace("wa", "+").replace("0 6", "0 5").format(0), actions)
+compare_launchers("shared lock", "touch lock", OPERATIONS.replace("lock wa", "lock +").replace("0 6", "0 5").format(0), actions)
 LOCK_RANGE = "python3 -c 'import fcntl; fcntl.lockf(9, fcntl.LOCK_EX, 1, 5)'"
 range_actions = [("stdout", START_WAITER.replace("flock -w 20 9", LOCK_RANGE).replace("9<", "9<>"), *actions[0][2:]), *actions[1:]]
 compare_launchers("record lock", "touch lock", OPERATIONS.replace("flock 0 6", "lockrange 0 4 4").format(0), range_actions)
