@@ -108,7 +108,7 @@ impl<'a> ChangeWriter<'a> {
         journal: &'a Journal,
     ) -> Result<bool> {
         self.revisions = index_revisions(changes);
-        self.exclusive_names = ExclusiveNames::new(journal);
+        self.exclusive_names = ExclusiveNames::new(epoch, journal);
         let replay = Replay::create(changes, journal);
         if self.saved_at.is_some()
             && !self.prepare_late_publication(epoch, changes, journal, replay.as_ref())?

@@ -7,22 +7,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Metadata;
 use std::os::unix::ffi::OsStrExt;
 
+use respare_types::Epoch;
+
 use crate::change_writer::ChangeWriter;
 use crate::directory::{read_marker, report_damage};
 use crate::error::Result;
 use crate::journal::{EventKind, Journal};
+use crate::late_publication::get_abandonment_path;
 use crate::name::OutputName;
 use crate::record::{Change, ChangeKind};
 
 #[derive(Default)]
 pub(crate) struct ExclusiveNames<'a> {
+    epoch: Epoch,
     names: BTreeSet<&'a OutputName>,
     /// Those of `names` that had no entry at the start of the epoch.
     absent_names: BTreeSet<&'a OutputName>,
 }
 
 impl<'a> ExclusiveNames<'a> {
-    pub fn new(journal: &'a Journal) -> Self {
+    pub fn new(epoch: Epoch, journal: &'a Journal) -> Self {
         let names = BTreeSet::from_iter(journal.list_exclusive_names());
         let mut first_events = BTreeMap::new();
         for event in journal.events.iter().filter(|event| names.contains(&event.name)) {
@@ -35,7 +39,7 @@ impl<'a> ExclusiveNames<'a> {
             !journal.has_overflowed
                 && matches!(event.kind, EventKind::Create { is_absent: true, .. })
         });
-        Self { names, absent_names: first_events.into_keys().collect() }
+        Self { epoch, names, absent_names: first_events.into_keys().collect() }
     }
 
     pub fn contains(&self, name: &OutputName) -> bool {
@@ -44,12 +48,11 @@ impl<'a> ExclusiveNames<'a> {
 }
 
 impl ChangeWriter<'_> {
-    /// Fails if `entry` is a link, or a directory that the program uses as a lock, which another process has
+    /// Fails if `entry` is a file, a link, or a directory that the program uses as a lock, which another process has
     /// created too. Returns whether `change` is to be skipped, since it would only remove that process's entry.
     pub(crate) fn check_exclusive_name(&self, change: &Change, entry: &Metadata) -> Result<bool> {
         let Change { name, kind, .. } = change;
-        if entry.is_file()
-            || self.previous_step.is_some()
+        if self.previous_step.is_some()
             || self.saved_at.is_some()
             || !self.exclusive_names.absent_names.contains(name)
             || self.checked_directories.contains(name)
@@ -59,6 +62,11 @@ impl ChangeWriter<'_> {
         }
         let path = self.directory.get_published_path(name);
         let is_collision = match kind {
+            _ if entry.is_file() => {
+                matches!(kind, ChangeKind::Replace { .. })
+                    && !self.lock.is_interrupted(name)?
+                    && !self.is_known_file(name, entry)?
+            }
             ChangeKind::Remove { .. } => return Ok(true),
             ChangeKind::MakeDirectory { .. } if entry.is_dir() => {
                 self.revisions[name].is_unlinked && !self.may_be_repeated
@@ -71,6 +79,9 @@ impl ChangeWriter<'_> {
         if !is_collision {
             return Ok(false);
         }
+        // The job's end would otherwise complete the epoch.
+        let marker = get_abandonment_path(self.directory, self.exclusive_names.epoch);
+        self.lock.write_marker(name.as_path(), &marker)?;
         let reason = "the program has created it exclusively too, and both calls have succeeded; it \
                       stays the other process's, and the program's later changes stay unpublished";
         Err(report_damage(&path, reason))

@@ -24,7 +24,7 @@ fn set_layout(path: &Path, layout: &[u8]) {
 }
 
 /// Gives the directory `target` the default layout of the directory `source`.
-pub(crate) fn copy_default_layout(source: &Path, target: &Path) -> io::Result<()> {
+pub fn copy_default_layout(source: &Path, target: &Path) -> io::Result<()> {
     read_layout(source)?.inspect(|layout| set_layout(target, layout));
     Ok(())
 }

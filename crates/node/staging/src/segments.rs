@@ -33,13 +33,14 @@ use respare_publisher::directory::{
     remove_tree_if_present, report_damage,
 };
 use respare_publisher::error::{IoContext, OutputError, Result, refuse_with_message};
+use respare_publisher::file_layout::copy_default_layout;
 use respare_publisher::journal::EventKind;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::order::NameEvent;
 use respare_types::Rank;
 
-use crate::workspace::{Access, Layer, Workspace, forget_cached_content};
+use crate::workspace::{Access, Entry, Layer, Workspace, forget_cached_content};
 
 const CREATE_TAG: &str = "create";
 const APPEND_TAG: &str = "append";
@@ -208,6 +209,11 @@ impl Workspace {
             self.create_child_marker(name)?;
             self.create_marker(&self.get_segment_path(name, NAME_SUFFIX), name.as_path())?;
             self.directory.create_staging_directory(&directory)?;
+            // An input directory passes no layout on to the output directory.
+            let parent = self.find_entry(&name.get_parent().unwrap_or_default())?;
+            if let Some(Entry { path, .. }) = parent.filter(|it| it.layer != Layer::Input) {
+                copy_default_layout(&path, &directory).context("inspect", &path)?;
+            }
         }
         Ok(directory.join(segment.format(name)))
     }
