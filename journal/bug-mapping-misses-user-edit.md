@@ -10,7 +10,11 @@ An `open` with `O_RDWR` gives a working copy. It is compared with its original a
 
 ## Fix
 
-Open. Two approaches were tried outside the product, and failed:
+The job stops before it publishes what the rank has read. A cut already did so for a mapping that it found; the check now also runs when a mapping of
+a working copy ends. A `read` through a descriptor that is older than its file's publication stops in the same way, if no call has seen the published
+inode, since an edit in place cannot then be told from a replacement. A call with the file's path refreshes the copy, and the job then continues.
+
+Two approaches to show the edit were tried outside the product, and failed:
 
 - Polling. A thread added to the case's program refreshed the working copy every millisecond. The mapping was still old in 2 of 10
   runs, and in 7 of 10 if the program did not sleep while it waited. A load from a mapping makes no call, so no interval is exact.
@@ -20,4 +24,4 @@ Open. Two approaches were tried outside the product, and failed:
 
 ## Test
 
-Case `mapping-misses-user-edit`, which is expected to fail.
+Case `mapping-misses-user-edit`, which expects the stop. It had expected the edit.

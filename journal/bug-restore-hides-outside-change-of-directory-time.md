@@ -15,7 +15,13 @@ A new generation took the time from the directory's attributes marker, which onl
 
 ## Fix
 
-That fix is reverted: a new generation takes the published directory's time. Without a restore, the directory still shows its old time.
+That fix is reverted: a new generation takes the published directory's time. Without a restore, the directory still showed its old time, and so did
+every directory in which the program had created a file.
+
+Showing the later of the two times would report each publication as a change. So the publisher records the time that it leaves in each directory, and
+any other time is another process's. The working copy takes that over at the next call with its path, and the job's end keeps it. This costs two markers
+per changed directory and epoch. An entry that is added while an epoch changes the same directory counts as the publisher's.
+Case: `directory-hides-time-of-outside-entry`.
 
 ## Cost
 

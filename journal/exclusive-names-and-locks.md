@@ -20,6 +20,25 @@ that the program has created with `O_EXCL`, which the journal marks: the rule fo
 stop for directories was rejected again, since the members of an ensemble reach their first seal together. In the final
 epoch, a directory with entries is merged, since jobs that stop at one time limit have no time for a rollback.
 
+### Between the seal and the publication
+
+A saved epoch cannot be rolled back, so the publisher can only stop. It now does for every name that the program has created exclusively and that was
+absent at the start of the epoch: an equal file, a symbolic link, and a directory that the same epoch removes again. It had replaced the other
+process's link, and had removed its lock directory. If no other change lies between the creation and the removal, the step is skipped.
+
+The first test showed that the existing stop published the rest of the epoch after all, because the job's end completes a publication. A collision
+now abandons its epoch. Case: `exclusive-name-created-during-publication`.
+
+`cp` uses `O_EXCL` for a new file, and `mv`, `ln -f` and `mkdir -p` try the exclusive call first. Two jobs that copy one file to a common directory work
+under `mpiexec`, so the agent recognizes those tools by their command line.
+
+| Option for a directory that stays | Result |
+|---|---|
+| Stop | It would stop ensembles whose members ignore `EEXIST`, as Python's `makedirs(exist_ok=True)` does. They reach their first seal together. |
+| Reserve the name at the seal, with a hidden entry in its parent, so that the other job rolls back | Not built. A killed job leaves the entry in the user's directory, and a job at its time limit cannot roll back. |
+| Reserve it with a lock on the parent | The locks of a directory are local to an NFS client. |
+| **Merge** | Kept, and still a known issue. Two winners that write different bytes to one name in it end the job. |
+
 ## Locks during a recovery
 
 Every agent released its locks when a generation started, so a waiting process got them (`lock-lapses-during-recovery`). If any
@@ -29,7 +48,12 @@ A surviving agent now keeps its exclusive locks of whole files, and gives their 
 The first version released them once the ranks had repeated their initialization. That is too early for an image, which restores its
 descriptors afterwards.
 
-The lock of a dead host cannot be kept. An exclusive lock has one description, and so one host. Shared locks on two hosts would survive,
+Shared and record locks are now kept too. They had been left out because the job's processes are granted a lock that conflicts with a kept one, which
+could hide an outside holder of another range. The agent now also locks the parts outside the kept range. A kept record lock stays until all local
+ranks are restored, since each takes its own ranges. Case: `lock-lapses-during-recovery`. The agent does not know of a shared lock through a read-only
+descriptor of an input, which ends with the rank's process.
+
+The lock of a dead host cannot be kept, and a lock that another process has taken and released meanwhile leaves no trace in the file or in the kernel. An exclusive lock has one description, and so one host. Shared locks on two hosts would survive,
 but admit readers in every run; a test with `flock` confirmed that. A restore therefore waits 10 s for an exclusive holder, and then stops the job
 with the file's name. It continues beside the holder of a shared lock.
 
@@ -42,6 +66,10 @@ exceeds the lease of NFS 4, and then refuses.
 
 A mount with host-local locks shows none of them. The next command therefore also connects to the recorded voters: the kernel accepts a
 connection for a suspended agent, which then sends no greeting. The earlier rejection of that probe had looked only at the missing answer.
-It cannot reach a job on the loopback interface of another host.
+It could not reach a job on the loopback interface of another host. On a network file system, the leader of such a job therefore listens on one more port, on
+all interfaces, and never accepts a connection. Binding the voters there would have exposed the protocol, and asking Slurm would have missed Ctrl-Z.
+
+A host that answers no packet, holds no visible lock and sends no heartbeat looks exactly like one that has crashed. Refusing it would end every chain
+of jobs after a crash. The next job fences it, so it changes no file when it resumes.
 
 The 15 s were also measured by the clock, so one poll that an outage had blocked could use them up. They are now counted in polls.

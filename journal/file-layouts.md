@@ -29,6 +29,8 @@ So copying the attribute after `File::create`, like the others, would have passe
 The cost is one failing `getxattr` per copy elsewhere, and about three more requests per copy on Lustre, by its source. `system.nfs4_acl` is
 copied with the same list, for one more request to read it and one to set it.
 
+A file from `respare_get_output_path` is created in a directory of segments, which now gets the default layout of the name's parent.
+
 ## Not run
 
 No Lustre server was available. The case `staging-loses-lustre-layout` uses the FUSE model, which stores the ACL as an opaque value. `lfs setstripe`
