@@ -266,7 +266,11 @@ impl Server {
                     plan.worker_index,
                     plan.shared_file_system,
                 );
-                self.file_locks.start_generation(plan.resume.map_or(0..0, |_| ranks.clone()));
+                let sender = self.sender.clone();
+                self.file_locks.start_generation(
+                    plan.resume.map_or(0..0, |_| ranks.clone()),
+                    Arc::new(move || sender.send(Command::RequestEpoch)),
+                );
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
                 self.new_names = NewNames::default();
@@ -314,7 +318,7 @@ impl Server {
                     tracing::warn!("{error}");
                 }
                 for epoch in self.background.finish_publishing(result)? {
-                    self.file_locks.release_final_locks(epoch);
+                    self.file_locks.release_published_locks(epoch);
                     (self.on_event)(OutputEvent::Published { epoch });
                 }
             }
@@ -359,7 +363,7 @@ impl Server {
                     }
                     self.code_files.save_list(&self.directory)?;
                 }
-                self.file_locks.final_epoch = is_final.then_some(epoch);
+                self.file_locks.record_seal(epoch, is_final);
                 timeline.request_seal(epoch, is_final, &mut self.clients)?;
             }
             (Command::Discard { epoch }, Some(timeline)) => timeline.abort_seal(epoch),
@@ -412,6 +416,9 @@ impl Server {
         }
         timeline.events.drain(..).for_each(&self.on_event);
         if let Some((epoch, record)) = timeline.sealed_epoch.take().zip(timeline.record.as_ref()) {
+            if !timeline.has_unpublished_changes {
+                self.file_locks.release_deferred_locks(epoch);
+            }
             let waits = self.calls.iter().map(|call| call.arrival_time.elapsed());
             let stall = waits.max().unwrap_or_default();
             self.background.finish_sealing(

@@ -41,6 +41,8 @@ pub struct Timeline {
     pub saved_progress: SavedProgress,
     /// Whether a round has shown that no rank uses the files of earlier generations.
     pub has_superseded_predecessors: bool,
+    /// Whether any worker has sealed a change of a file since the last publication.
+    pub has_unpublished_changes: bool,
     /// The last record; `None` until that of the resumed epoch is published.
     pub record: Option<OutputRecord>,
     pub resumed_epoch: Option<Epoch>,
@@ -76,6 +78,7 @@ impl Timeline {
             step_files: StepFiles::default(),
             saved_progress: SavedProgress::default(),
             has_superseded_predecessors: false,
+            has_unpublished_changes: false,
             record: None,
             resumed_epoch: plan.resume.map(|resume| resume.epoch),
             published_epoch: Epoch(0),
@@ -97,6 +100,7 @@ impl Timeline {
     /// Learns that this node has published `record`, the record of `epoch`. The stdout after
     /// `forwarded_epoch` has yet to reach its reader, so later records keep it.
     pub fn note_published(&mut self, epoch: Epoch, record: &OutputRecord, forwarded_epoch: Epoch) {
+        self.has_unpublished_changes &= epoch == self.published_epoch;
         self.published_epoch = epoch;
         self.workspace.release_imports(epoch);
         if self.record.is_none() && self.resumed_epoch == Some(epoch) {
@@ -286,8 +290,9 @@ impl Timeline {
     pub fn complete_exchange(&mut self, results: &[Vec<u8>], clients: &mut Clients) -> Result<()> {
         let is_confirming = self.rounds.is_confirming();
         let results = results.iter().filter(|bytes| !bytes.is_empty());
-        // A confirmation is empty unless its worker has changes.
+        // A confirmation is empty unless its worker has a plan, and 1 if that changes a file.
         self.plan_count = if is_confirming { results.clone().count() as u32 } else { 0 };
+        self.has_unpublished_changes |= is_confirming && results.clone().any(|bytes| bytes[0] == 1);
         let contributions = results.filter(|_| !is_confirming);
         let contributions =
             contributions.map(|bytes| postcard::from_bytes(bytes)).collect::<postcard::Result<_>>();
@@ -310,7 +315,8 @@ impl Timeline {
                 });
                 nfs::run_in_snapshot(|| self.process_owned_names(round, usages))?;
                 let has_plan = !self.changes.is_empty() || !self.journal.is_empty();
-                let confirmation = if has_plan { vec![1] } else { Vec::new() };
+                let confirmation =
+                    Vec::from_iter(has_plan.then_some(u8::from(!self.changes.is_empty())));
                 self.start_exchange(confirmation, Vec::new(), clients)
             }
             Action::Finish(round) => {

@@ -9,6 +9,7 @@
 //! the published file or directory
 //! ```
 
+mod deferred;
 mod proxy;
 mod recovery;
 mod retained;
@@ -19,7 +20,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use respare_output_client::file_lock::Lock;
@@ -118,6 +119,15 @@ impl Workspace {
         Ok(Proxy::new(files.into_iter(), published_inode))
     }
 
+    fn get_request_path(&self, key: &str) -> PathBuf {
+        self.root.join(LOCKS_DIRECTORY).join(key).with_extension("request")
+    }
+
+    /// Ends another agent's deferred release of `key`, and fails with [`OutputError::Locked`].
+    fn request_release<T>(&self, key: &str) -> Result<T> {
+        self.create_marker(&self.get_request_path(key), key).and(Err(OutputError::Locked))
+    }
+
     /// Gives `entry` a proxy of the inode that is published now.
     fn update_proxy(
         &self,
@@ -126,6 +136,9 @@ impl Workspace {
     ) -> Result<Option<LockTarget>> {
         let target = entry.descriptors.first().map(|&descriptor| self.find_lock_target(descriptor));
         let Some(target) = target.transpose()?.flatten() else { return Ok(None) };
+        entry.release.copy_path =
+            (!target.is_directory).then(|| self.get_staged_path(&target.name));
+        entry.release.request_path = self.get_request_path(&target.key);
         let inode = target.published.as_ref().map(|entry| entry.metadata.ino());
         if entry.proxy.as_ref().is_none_or(|proxy| proxy.published_inode != inode) {
             let proxy = self.open_proxy(&target.key, target.published.as_ref())?;
@@ -197,7 +210,9 @@ impl LockTable {
         };
         for lock in locks {
             match proxy.acquire_lock(lock) {
-                Err(Holder::CurrentAgent) if may_wait => return Err(OutputError::Locked),
+                Err(Holder::CurrentAgent) if may_wait => {
+                    return workspace.request_release(&target.key);
+                }
                 // Each node has its own listing, so the kernel has not compared these locks.
                 Err(Holder::CurrentAgent) if target.is_directory => {
                     return Err(refuse(libc::EAGAIN));
@@ -256,7 +271,7 @@ fn resolve_conflict(
         return Ok(Reply::Unchanged);
     }
     match workspace.open_proxy(&inode.to_string(), None)?.acquire_lock(lock) {
-        Err(Holder::CurrentAgent) if may_wait => Err(OutputError::Locked),
+        Err(Holder::CurrentAgent) if may_wait => workspace.request_release(&inode.to_string()),
         Err(Holder::FencedAgent) => Ok(Reply::Done),
         _ => Ok(Reply::Unchanged),
     }

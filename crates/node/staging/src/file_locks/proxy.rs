@@ -1,6 +1,6 @@
 //! The locks that an agent holds on behalf of its processes.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
@@ -26,6 +26,11 @@ struct LockedFile {
 
 fn get_range(lock: &Lock) -> Range<u64> {
     lock.start..if lock.length == 0 { u64::MAX } else { lock.start + lock.length }
+}
+
+/// Returns whether `lock` rules out any other holder.
+fn is_sole_lock(lock: &Lock) -> bool {
+    lock.is_exclusive && get_range(lock) == (0..u64::MAX)
 }
 
 fn restrict_lock(lock: Lock, Range { start, end }: Range<u64>) -> Lock {
@@ -153,8 +158,15 @@ impl Proxy {
         self.adopted_locks.clear();
         let published = self.files.get(Holder::OtherProcess as usize);
         let mut locks = published.map_or(Vec::new(), |file| file.locks.clone());
-        locks.retain(|lock| lock.is_exclusive && get_range(lock) == (0..u64::MAX));
+        locks.retain(is_sole_lock);
         self.retain_locks(&locks);
+    }
+
+    /// Returns the status of the published file, if this proxy has an exclusive lock of all of it.
+    pub fn inspect_locked_file(&self) -> Option<Metadata> {
+        let published = self.files.get(Holder::OtherProcess as usize)?;
+        published.locks.iter().find(|lock| is_sole_lock(lock))?;
+        published.file.metadata().ok()
     }
 
     pub fn has_published_lock(&self) -> bool {

@@ -19,6 +19,7 @@ use respare_publisher::error::{OutputError, Result};
 use respare_types::{Epoch, Rank};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
+use super::deferred::{DeferredRelease, EpochRequester, EpochRequests};
 use super::proxy::Proxy;
 use super::retained::RetainedProxies;
 use super::waits::LockWaits;
@@ -78,6 +79,7 @@ pub struct TableEntry {
     /// The ranks of those processes that have run while a lock was held.
     pub rank_process_ids: BTreeSet<u32>,
     pub proxy: Option<Proxy>,
+    pub release: DeferredRelease,
     /// Those whose locks have lasted until a rank's exit. They stay until its files are published.
     final_proxies: Vec<Proxy>,
 }
@@ -106,6 +108,16 @@ impl TableEntry {
             proxy.release_within_job();
             self.final_proxies.push(proxy);
         }
+        if !locks.is_empty() {
+            self.release.record_lock();
+        } else if self.release.is_pending() || !self.rank_process_ids.iter().any(has_exited) {
+            self.release.record_release(self.proxy.as_ref().and_then(Proxy::inspect_locked_file));
+            if self.release.is_pending() {
+                return true;
+            }
+        } else {
+            self.release.cancel();
+        }
         if let Some(proxy) = &mut self.proxy {
             proxy.retain_locks(&locks);
             for &lock in &locks {
@@ -128,7 +140,8 @@ pub struct LockTable {
     /// The polling thread ends with it.
     poll_sender: Option<SyncSender<()>>,
     /// The epoch whose publication ends all locks.
-    pub final_epoch: Option<Epoch>,
+    final_epoch: Option<Epoch>,
+    epoch_requester: Option<EpochRequester>,
 }
 
 fn lock_entries(entries: &Mutex<Entries>) -> MutexGuard<'_, Entries> {
@@ -164,8 +177,9 @@ impl LockTable {
     }
 
     /// Empties the table, and keeps its locks against other processes.
-    pub fn start_generation(&mut self, resumed_ranks: Range<u32>) {
+    pub fn start_generation(&mut self, resumed_ranks: Range<u32>, epoch_requester: EpochRequester) {
         let old_table = std::mem::take(self);
+        self.epoch_requester = Some(epoch_requester);
         // A job that starts again holds no lock.
         if resumed_ranks.is_empty() {
             return;
@@ -178,8 +192,24 @@ impl LockTable {
         self.unrestored_ranks = resumed_ranks.map(Rank).collect();
     }
 
-    /// Releases all locks if `published_epoch` is the job's last.
-    pub fn release_final_locks(&self, published_epoch: Epoch) {
+    /// Call it when `epoch` is about to be sealed.
+    pub fn record_seal(&mut self, epoch: Epoch, is_final: bool) {
+        self.final_epoch = is_final.then_some(epoch);
+        let mut entries = self.lock_entries();
+        update_entries(&mut entries);
+        entries.values_mut().for_each(|entry| entry.release.record_seal(epoch));
+    }
+
+    /// Releases the locks that have waited for the changes up to `epoch`.
+    pub fn release_deferred_locks(&self, epoch: Epoch) {
+        let mut entries = self.lock_entries();
+        entries.values_mut().for_each(|entry| entry.release.record_publication(epoch));
+        update_entries(&mut entries);
+    }
+
+    /// Also releases all other locks if `published_epoch` is the job's last.
+    pub fn release_published_locks(&self, published_epoch: Epoch) {
+        self.release_deferred_locks(published_epoch);
         if self.final_epoch == Some(published_epoch) {
             self.lock_entries().clear();
         }
@@ -211,6 +241,7 @@ impl LockTable {
         if self.poll_sender.is_none() {
             let ((sender, receiver), entries) = (mpsc::sync_channel(1), self.entries.clone());
             let waits = self.waits.clone();
+            let mut requests = self.epoch_requester.clone().map(EpochRequests::new);
             let poll_entries = move || {
                 let mut interval = Duration::MAX;
                 loop {
@@ -226,6 +257,9 @@ impl LockTable {
                     let is_wait_pending = resolve_deadlock(&mut lock_waits(&waits), &mut entries);
                     if !update_entries(&mut entries) && !is_wait_pending {
                         interval = Duration::MAX;
+                    }
+                    if let Some(requests) = &mut requests {
+                        requests.request_epoch(entries.values_mut().map(|it| &mut it.release));
                     }
                 }
             };

@@ -1,0 +1,119 @@
+//! Delays the release of a lock until the changes that it has guarded are published.
+//!
+//! An epoch that is sealed while the program holds an exclusive lock publishes half of a critical section. The
+//! next holder outside the job must see the rest too, so the agent keeps its lock, and requests an epoch.
+//!
+//! The lock of a file that has unpublished changes itself is not kept. Its reader, such as HDF5, does not wait
+//! for a lock, and can start at a ready marker in the middle of the publication.
+
+use std::fs::{self, Metadata};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use respare_publisher::directory::{is_present, remove_file_if_present};
+use respare_publisher::revision::Revision;
+use respare_types::Epoch;
+
+/// Without a seal in this time after its request, the job may itself be waiting for the next holder.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A requested epoch can be sealed in the next critical section, so this bounds their cost.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(60);
+
+pub type EpochRequester = Arc<dyn Fn() + Send + Sync>;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    /// No epoch has been sealed since the program took the lock.
+    #[default]
+    Unsealed,
+    Held,
+    Released,
+    Requested(Instant),
+    Sealed(Epoch),
+}
+
+/// The state of the lock on one working copy or listing.
+#[derive(Default)]
+pub struct DeferredRelease {
+    state: State,
+    /// `None` for a directory.
+    pub copy_path: Option<PathBuf>,
+    /// Of the marker with which another agent of the job asks for the lock.
+    pub request_path: PathBuf,
+}
+
+impl DeferredRelease {
+    pub fn is_pending(&self) -> bool {
+        !matches!(self.state, State::Unsealed | State::Held)
+    }
+
+    /// Call it while the program has a lock. A program that locks in a loop must not starve the others.
+    pub fn record_lock(&mut self) {
+        if self.is_pending() {
+            self.cancel();
+        }
+    }
+
+    pub fn cancel(&mut self) {
+        self.state = State::Unsealed;
+    }
+
+    pub fn record_seal(&mut self, epoch: Epoch) {
+        self.state = match self.state {
+            State::Unsealed | State::Held => State::Held,
+            State::Released | State::Requested(_) => State::Sealed(epoch),
+            sealed @ State::Sealed(_) => sealed,
+        };
+    }
+
+    /// Call it once the changes up to `epoch` are published.
+    pub fn record_publication(&mut self, epoch: Epoch) {
+        if matches!(self.state, State::Sealed(sealed) if sealed <= epoch) {
+            self.cancel();
+        }
+    }
+
+    /// Call it while the program has no lock. `published` is the file that the agent has locked exclusively.
+    pub fn record_release(&mut self, published: Option<Metadata>) {
+        let is_published = |file: Metadata| {
+            let copy = self.copy_path.iter().find_map(|path| fs::metadata(path).ok());
+            copy.is_none_or(|copy| Revision::from_metadata(&copy).matches(&file))
+        };
+        self.state = match self.state {
+            State::Held
+                if published.is_some_and(is_published)
+                    && remove_file_if_present(&self.request_path).is_ok() =>
+            {
+                State::Released
+            }
+            State::Unsealed | State::Held => State::Unsealed,
+            State::Requested(time) if time.elapsed() > SEAL_TIMEOUT => State::Unsealed,
+            _ if is_present(&self.request_path) => State::Unsealed,
+            state => state,
+        };
+    }
+}
+
+/// Requests the epochs that end deferred releases.
+pub struct EpochRequests {
+    requester: EpochRequester,
+    last_time: Option<Instant>,
+}
+
+impl EpochRequests {
+    pub fn new(requester: EpochRequester) -> Self {
+        Self { requester, last_time: None }
+    }
+
+    pub fn request_epoch<'a>(&mut self, releases: impl Iterator<Item = &'a mut DeferredRelease>) {
+        let mut releases = releases.filter(|release| release.state == State::Released).peekable();
+        if releases.peek().is_some()
+            && self.last_time.is_none_or(|time| time.elapsed() > MIN_REQUEST_INTERVAL)
+        {
+            let now = *self.last_time.insert(Instant::now());
+            releases.for_each(|release| release.state = State::Requested(now));
+            (self.requester)();
+        }
+    }
+}
