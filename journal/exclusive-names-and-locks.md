@@ -57,6 +57,21 @@ The lock of a dead host cannot be kept, and a lock that another process has take
 but admit readers in every run; a test with `flock` confirmed that. A restore therefore waits 10 s for an exclusive holder, and then stops the job
 with the file's name. It continues beside the holder of a shared lock.
 
+## The next holder
+
+A lock that the program released before its exit let the next holder read the last epoch's files, even from the middle of the critical section.
+
+| Option | Result |
+|---|---|
+| Keep every lock until the next publication | A history file that HDF5 opens in each step would always be locked, and a lock that serializes the I/O of several jobs would cost each an interval. |
+| The same, with an epoch at each release | Each critical section would be a checkpoint. |
+| **Keep a lock that was held at a seal, and request an epoch** | Chosen. It includes every lock that lasts longer than an interval. After another one, the files are those from before the section, as if the other process had come first. |
+
+The lock of a file that has unpublished changes is not kept: its agent learns of the publication only at its end, and HDF5 does not wait for a lock,
+so a reader that starts at a ready marker would fail. The publisher would have to release it between two steps; that is not built. An epoch without
+changes releases the lock at its seal, before its stdout. Another node of the job must not be granted a lock beside a kept one, whose end would then
+admit a waiting process, so it asks for the release with a marker. Case: `lock-released-before-its-changes-are-published`.
+
 ## A suspended job
 
 On a network file system, 15 s without a heartbeat let `--continue` take over the output. A held lock alone proves nothing, because the

@@ -55,7 +55,9 @@ impl ChangeWriter<'_> {
         if self.previous_step.is_some()
             || self.saved_at.is_some()
             || !self.exclusive_names.absent_names.contains(name)
+            // The step of one of its entries can have created a directory.
             || self.checked_directories.contains(name)
+            || entry.is_dir() && self.lock.may_repeat_changes
             || read_marker(&self.directory.get_tombstone_path(name))?.is_some()
         {
             return Ok(false);
@@ -68,9 +70,7 @@ impl ChangeWriter<'_> {
                     && !self.is_known_file(name, entry)?
             }
             ChangeKind::Remove { .. } => return Ok(true),
-            ChangeKind::MakeDirectory { .. } if entry.is_dir() => {
-                self.revisions[name].is_unlinked && !self.may_be_repeated
-            }
+            ChangeKind::MakeDirectory { .. } if entry.is_dir() => self.revisions[name].is_unlinked,
             ChangeKind::MakeSymbolicLink { target } if self.may_be_repeated => {
                 read_marker(&path)?.is_some_and(|link| link.as_os_str().as_bytes() != target)
             }
