@@ -71,6 +71,7 @@ impl Announcement {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MemberMessage {
     Raft {
+        #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
         /// With a Raft snapshot, a state that is at least as new as the snapshot.
         state: Option<Arc<JobState>>,
@@ -90,7 +91,7 @@ pub enum MemberMessage {
     Update(Update),
     Ping,
     /// Like `Ping`, with padding that fills a packet of the largest size.
-    LargePing(Vec<u8>),
+    LargePing(#[serde(with = "serde_bytes")] Vec<u8>),
     Pong {
         leader: Option<Leader>,
         applied_index: u64,
@@ -165,6 +166,8 @@ pub struct Report {
     pub lost_ports: Vec<String>,
     /// Whether this is a worker that has lost a working port, and the job has yet to advance without it.
     pub may_need_lost_port: bool,
+    /// Whether a lost port has returned so recently that those of other nodes may still follow.
+    pub has_regained_port: bool,
     pub mount_fault: Option<MountFault>,
     /// The answer to `Queries::mount_check`.
     pub mount_check: Option<Epoch>,

@@ -40,6 +40,7 @@ use epochs::EpochTimers;
 use handover::HandoverTimers;
 use mounts::MountTimers;
 use outages::OutageTimers;
+pub(crate) use outages::SETTLING_FACTOR;
 use recovery::RecoveryTimers;
 use slow_nodes::SpeedMonitor;
 use spares::RequestTimers;

@@ -28,7 +28,7 @@ const CAUSES: [OutageCause; 4] = [
 ];
 /// Nodes recover from an outage at different times. One that stays behind for this many failure
 /// timeouts has a fault of its own.
-pub(super) const SETTLING_FACTOR: u32 = 15;
+pub(crate) const SETTLING_FACTOR: u32 = 15;
 /// The failure timeouts for which an outage can delay the response to SIGTERM. By default that is below
 /// the 30 s after which Slurm sends SIGKILL.
 const TERMINATION_FACTOR: u32 = 5;

@@ -24,6 +24,17 @@ impl Coordinator {
         self.get_report(node).is_some_and(|report| report.may_need_lost_port)
     }
 
+    /// Returns whether `workers` can be the last nodes to recover from an outage. The log need not
+    /// record one: it can have ended, or have disturbed no rank so far.
+    fn has_other_node_regained_port(
+        &self,
+        state: &JobState,
+        workers: &BTreeSet<Incarnation>,
+    ) -> bool {
+        let others = state.members.keys().filter(|node| !workers.contains(node));
+        others.filter_map(|&node| self.get_report(node)).any(|report| report.has_regained_port)
+    }
+
     /// Returns whether spares and parity nodes that have all their ports can replace all `workers`.
     fn has_successors(&self, state: &JobState, workers: &BTreeSet<Incarnation>) -> bool {
         let is_healthy = |node| self.get_report(node).is_some_and(|it| it.lost_ports.is_empty());
@@ -70,7 +81,11 @@ impl Coordinator {
             // The supervisor reports an exit that follows an error of MPI as a crash.
             RankFailureKind::Errored if failure.ending.is_some() => false,
             RankFailureKind::Interrupted => true,
-            _ => workers.len() > 1 || self.replace_worker_without_port(state).is_none(),
+            _ => {
+                workers.len() > 1
+                    || self.has_other_node_regained_port(state, &workers)
+                    || self.replace_worker_without_port(state).is_none()
+            }
         });
         let needs_network =
             state.config.layout.get_worker_count() > 1 && state.program_failure.is_none();

@@ -43,6 +43,7 @@ impl<S: Clone> Membership<S> {
             unreachable,
             lost_ports: context.lost_ports.iter().map(|port| port.name.clone()).collect(),
             may_need_lost_port: self.ports.update_ports(state, own, &context.lost_ports),
+            has_regained_port: self.ports.track_returns(&state.config, &context.lost_ports, now),
             mount_fault: context.mount_fault.clone(),
             mount_check: self.services.mount_check,
             has_verified_links: verify_links(state, own, &mut self.prober, now),
