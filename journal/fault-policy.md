@@ -84,6 +84,14 @@ All factors are choices, not measurements.
 - **A crashing rank moved to a spare that was known to be faulty.** 2 of 19,000 schedules of `--focus outages` showed it: a host with a lasting `EIO` rejoined as the only
   spare, took the ranks, and was fenced again. Requiring a healthy spare for an optional replacement cured neither seed, since the last attempt is not optional.
   A node whose fault lasts now also comes after the healthy parity nodes. With both changes on 8b4422d1, seeds 1410007754 and 1410017613 pass the unchanged checker.
+- **The last node to get its port back was fenced.** Seeds 1500100011 and 1502003474 of `--focus outages` showed it, 2 of 62,000. The log's outage had ended, since the ranks had advanced or
+  all workers had their ports, and a drain then used a spare without one. Its failure looked like that of a single node. Remembering the end of the entry would miss an outage that
+  has disturbed no rank so far, and a timer of the coordinator is lost in an election, as in the first seed. So each node reports for 15 failure timeouts that a port
+  has returned, and a worker without its port then counts as the rest of an outage. A faulty worker is replaced up to that much later if another node's link flaps.
+- **Two more healthy workers were fenced for their ports,** in the next 225,000 schedules. In seed 2100195120 a program crashed just before an outage, which one worker noticed first; that fence
+  now waits half a failure timeout. In seed 2100206549 the job had one worker, whose ranks need no network.
+- **The checker forgot that a host stays faulty.** A fenced host rejoins as a new incarnation. In seeds 2100014605 and 2100120252 it became a worker again because no other node
+  was left, and its second fence counted as unjustified. That is now accepted only if no healthy spare or parity node was available, so the bug with the faulty spare above would still show.
 - **`ignored-write-error-is-published`.** Only a full disk in `write` was reported. If a program ignored `EIO`, or an error that came in `fsync` or `close`, its incomplete
   file was published with status 0.
 
@@ -113,9 +121,9 @@ ended, and gave the stdout and the file of `mpiexec`.
 ## Not built
 
 - A drain uses a spare with a lost port if too few have all of theirs, since MPI may not need it. Just after an outage of that network, this costs a further
-  recovery and that node's fence. The simulator reports such a fence, of a node whose port is still lost after the outage's entry has ended, as unjustified in 2 of 62,000
-  schedules of `--focus outages`; the second had no drain.
+  recovery.
 - `--replacements 2000` has not run to its end: it was stopped after 25 CPU-minutes, with no violation. 16 replacements take 36 s, and leave a job state of 29 KB.
-- A rank stays in a cut if the file system starts to block between the probe and the end of its capture.
+- A rank stays in a cut if the file system starts to block between the probe and the end of its capture. Even for a program that uses no file, a capture
+  opens each mapped file, such as the executable, and a blocked call cannot be abandoned. With the executable elsewhere, the cuts of three ranks opened the flag below 36 times.
 - No epoch is saved while the file system is out, even if the program uses no file. A call on a path outside the launch directory also blocks, since it opens
   a flag in the staging directory.

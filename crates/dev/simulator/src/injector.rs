@@ -243,6 +243,7 @@ impl Simulation<'_> {
                     && self.try_impair(Impairment::NodeFault(incarnation), NEVER);
                 if is_injected {
                     self.hosts[host].faults.add_fault(fault, NEVER);
+                    self.checker.faulty_hosts.insert(host);
                 }
                 is_injected
             }

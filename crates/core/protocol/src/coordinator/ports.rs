@@ -24,15 +24,11 @@ impl Coordinator {
         self.get_report(node).is_some_and(|report| report.may_need_lost_port)
     }
 
-    /// Returns whether `workers` can be the last nodes to recover from an outage. The log need not
-    /// record one: it can have ended, or have disturbed no rank so far.
-    fn has_other_node_regained_port(
-        &self,
-        state: &JobState,
-        workers: &BTreeSet<Incarnation>,
-    ) -> bool {
-        let others = state.members.keys().filter(|node| !workers.contains(node));
-        others.filter_map(|&node| self.get_report(node)).any(|report| report.has_regained_port)
+    /// Returns whether the nodes without a port can be the last to recover from an outage. The log need
+    /// not record one: it can have ended, or have disturbed no rank so far.
+    pub(super) fn is_network_recovering(&self) -> bool {
+        let mut reports = self.reports.values().map(|received| &received.report);
+        reports.any(|report| report.has_regained_port && report.lost_ports.is_empty())
     }
 
     /// Returns whether spares and parity nodes that have all their ports can replace all `workers`.
@@ -55,7 +51,8 @@ impl Coordinator {
         let candidates = state.get_workers().filter(|&node| !self.get_lost_ports(node).is_empty());
         let worker = candidates.min_by_key(|&node| !self.may_need_lost_port(node))?;
         let workers = state.get_workers().filter(|&it| it == worker || self.may_need_lost_port(it));
-        if state.counters.fault_count >= MAX_FAULT_COUNT
+        if state.config.layout.get_worker_count() == 1
+            || state.counters.fault_count >= MAX_FAULT_COUNT
             || !self.has_successors(state, &workers.collect())
         {
             return None;
@@ -76,16 +73,15 @@ impl Coordinator {
         if is_waiting || workers.is_empty() {
             return workers;
         }
+        let is_replaceable = || self.replace_worker_without_port(state).is_some();
         let is_outage = self.find_rank_failure(state).is_some_and(|failure| match failure.kind {
             RankFailureKind::Killed | RankFailureKind::Signaled(_) => false,
             // The supervisor reports an exit that follows an error of MPI as a crash.
-            RankFailureKind::Errored if failure.ending.is_some() => false,
-            RankFailureKind::Interrupted => true,
-            _ => {
-                workers.len() > 1
-                    || self.has_other_node_regained_port(state, &workers)
-                    || self.replace_worker_without_port(state).is_none()
+            RankFailureKind::Errored if failure.ending.is_some() => {
+                self.is_network_recovering() && is_replaceable()
             }
+            RankFailureKind::Interrupted => true,
+            _ => workers.len() > 1 || self.is_network_recovering() || !is_replaceable(),
         });
         let needs_network =
             state.config.layout.get_worker_count() > 1 && state.program_failure.is_none();

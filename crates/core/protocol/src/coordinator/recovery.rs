@@ -32,6 +32,8 @@ const MINIMUM_TRANSFER_RATE: f64 = 10e6;
 pub(super) struct RecoveryTimers {
     repairs: BTreeMap<u32, ChangeTimer<(TransferId, bool)>>,
     rank_failure: ChangeTimer<Generation>,
+    /// From when a failure could first be attributed to a worker's port.
+    lost_port: ChangeTimer<Generation>,
     /// The first failure of the most significant kind in its generation. Its status is the job's.
     first_failure: Option<(Generation, RankFailure)>,
 }
@@ -244,7 +246,15 @@ impl Coordinator {
                 return Some(fence);
             }
         }
-        if let Some(fence) = self.replace_suspect_worker(state, &failure) {
+        if failure.kind >= RankFailureKind::Crashed
+            && !self.is_network_recovering()
+            && let Some(fence) = self.replace_worker_without_port(state)
+        {
+            // The other nodes may be about to notice the loss of their ports too.
+            let elapsed = self.recovery_timers.lost_port.get_elapsed(generation, now);
+            return (elapsed >= state.config.failure_timeout / 2).then_some(fence);
+        }
+        if let Some(fence) = self.replace_failing_worker(state, &failure) {
             return Some(fence);
         }
         let Some((count, limit)) = get_rollback_budget(state, failure.kind) else {

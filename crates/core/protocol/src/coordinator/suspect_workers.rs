@@ -15,16 +15,13 @@ use crate::entry::{Entry, FenceReason, Removal};
 const SUSPECT_KILL_COUNT: u32 = 8;
 
 impl Coordinator {
-    pub(super) fn replace_suspect_worker(
+    pub(super) fn replace_failing_worker(
         &self,
         state: &JobState,
         failure: &RankFailure,
     ) -> Option<Entry> {
-        let fence = self.replace_worker_without_port(state);
-        fence.filter(|_| failure.kind >= RankFailureKind::Crashed).or_else(|| {
-            let worker = find_failing_worker(state, failure, self.has_healthy_spare(state))?;
-            self.fence_live_worker(state, worker, FenceReason::FailingRanks(failure.clone()))
-        })
+        let worker = find_failing_worker(state, failure, self.has_healthy_spare(state))?;
+        self.fence_live_worker(state, worker, FenceReason::FailingRanks(failure.clone()))
     }
 
     /// Returns the node of a rank whose wrapper could not execute the program, unless that has also

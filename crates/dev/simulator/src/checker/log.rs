@@ -38,6 +38,7 @@ impl Checker<'_> {
                     self.reconfigured_at = context.now;
                 }
                 self.check_fencing(hosts, previous, state);
+                self.record_last_resorts(previous, state);
                 self.check_program_failure(state);
                 check_take_over(previous, state);
                 check_relocation(previous, state);
@@ -91,6 +92,7 @@ impl Checker<'_> {
                 || self.has_repeated_rank_failures(incarnation)
                     && state.rank_failures.replaced_workers
                         != previous.rank_failures.replaced_workers
+                || self.last_resort_workers.contains(&incarnation)
                 || self.tolerance.was_impaired(incarnation);
             if !is_justified {
                 assert!(

@@ -74,6 +74,10 @@ pub struct Checker<'a> {
     reconfigured_at: Time,
     /// For each worker, the generations in which one of its ranks has failed.
     failed_generations: BTreeMap<Incarnation, BTreeSet<Generation>>,
+    /// The hosts with a fault of their own, which outlasts their agents.
+    pub faulty_hosts: BTreeSet<HostIndex>,
+    /// The nodes on those hosts that have become workers when no healthy node could.
+    last_resort_workers: BTreeSet<Incarnation>,
     permanent_outage_at: Option<Time>,
     has_outage_timed_out: bool,
 }
@@ -108,6 +112,8 @@ impl<'a> Checker<'a> {
             faulted_at: None,
             reconfigured_at: 0,
             failed_generations: BTreeMap::new(),
+            faulty_hosts: BTreeSet::new(),
+            last_resort_workers: BTreeSet::new(),
             permanent_outage_at: None,
             has_outage_timed_out: false,
         }

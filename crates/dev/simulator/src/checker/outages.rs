@@ -2,11 +2,12 @@
 
 use respare_protocol::JobState;
 use respare_protocol::state::Phase;
-use respare_types::event::{OutageCause, Outcome};
+use respare_types::event::{OutageCause, Outcome, Role};
 use respare_types::signal::SIGTERM;
 use respare_types::{Generation, Incarnation};
 
 use super::Checker;
+use crate::model::agent::get_host_index;
 use crate::model::host_faults::HostFault;
 use crate::simulation::Context;
 use crate::{HostIndex, Mark, NEVER, TIMEOUT, Time};
@@ -31,6 +32,24 @@ impl Checker<'_> {
 
     pub(super) fn has_repeated_rank_failures(&self, worker: Incarnation) -> bool {
         self.failed_generations.get(&worker).is_some_and(|generations| generations.len() > 1)
+    }
+
+    /// A faulty host that has rejoined may be fenced again only if the job had to use it.
+    pub(super) fn record_last_resorts(&mut self, previous: &JobState, state: &JobState) {
+        let is_faulty = |node| self.faulty_hosts.contains(&get_host_index(node));
+        let is_healthy = |node| !is_faulty(node) && !self.tolerance.was_impaired(node);
+        let has_alternative = |worker| {
+            let holders = state.get_stripe_of(worker).into_iter().flat_map(|it| it.get_holders());
+            let parity_nodes = holders.filter(|node| state.members[node].role == Role::Parity);
+            let spares = state.get_available_spares().map(|spare| spare.peer.incarnation);
+            parity_nodes.chain(spares).any(is_healthy)
+        };
+        let workers = Vec::from_iter(state.get_workers().filter(|&worker| {
+            is_faulty(worker)
+                && previous.get_worker_index(worker).is_none()
+                && !has_alternative(worker)
+        }));
+        self.last_resort_workers.extend(workers);
     }
 
     pub(super) fn check_outage(
