@@ -1,33 +1,19 @@
 //! The part of a cut that only images have: the ranks prepare it together, and can refuse it.
 
+mod refusals;
+
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use respare_rank_ipc::{MonotonicTime, NO_LIMIT, SnapshotSize};
 use respare_types::{Epoch, Step};
 
+use self::refusals::Refusal;
+pub(super) use self::refusals::Refusals;
 use super::{CutProgress, Phase};
 use crate::generation::Worker;
 
-/// How long an obstacle may last in a job that has no useful epoch, by whether it usually passes.
-const TRANSIENT_OBSTACLE_TIMEOUT: Duration = Duration::from_secs(10);
-const LASTING_OBSTACLE_TIMEOUT: Duration = Duration::from_millis(300);
-const MIN_REFUSAL_COUNT: u32 = 3;
 /// In failure timeouts.
 const LATE_CUT_FACTOR: u32 = 30;
-
-/// The cuts that local ranks have refused since the last saved epoch.
-pub(super) struct Refusals {
-    /// In run time.
-    first_at: Duration,
-    count: u32,
-    /// The same two values for the cuts that were not forced. Only they can end the job.
-    unforced: Option<(Duration, u32)>,
-    /// Of the latest of those.
-    unforced_obstacle: String,
-    /// The age of `first_at` at the last warning.
-    warned_age: Duration,
-}
 
 impl Worker {
     /// Returns whether the cut can be a checkpoint call, as far as the local ranks are concerned.
@@ -86,36 +72,16 @@ impl Worker {
         if !matches!(open.phase, Phase::Snapshotting) {
             return;
         }
-        // A forced cut can fall where the program holds what it never holds in an MPI call.
         let epoch = open.epoch;
         let is_forced = self.late_cuts.is_forced(epoch);
         let reason = format!("rank {} {obstacle}", self.ranks[index].rank);
         let now = self.get_run_time();
-        let refusals = self.checkpoints.refusals.get_or_insert(Refusals {
-            first_at: now,
-            count: 0,
-            unforced: None,
-            unforced_obstacle: String::new(),
-            warned_age: Duration::ZERO,
-        });
-        refusals.count += 1;
-        if !is_forced {
-            refusals.unforced.get_or_insert((now, 0)).1 += 1;
-            obstacle.clone_into(&mut refusals.unforced_obstacle);
-        }
-        let age = now - refusals.first_at;
-        let timeout =
-            if is_transient { TRANSIENT_OBSTACLE_TIMEOUT } else { LASTING_OBSTACLE_TIMEOUT };
-        let is_lasting =
-            |(first_at, count)| count >= MIN_REFUSAL_COUNT && now >= first_at + timeout;
-        // A forced cut can confirm that the obstacle of the others has stayed.
-        let is_fatal =
-            refusals.unforced_obstacle == obstacle && refusals.unforced.is_some_and(is_lasting);
-        if is_fatal && !self.checkpoints.has_useful_epoch {
+        let refusals = self.checkpoints.refusals.get_or_insert_with(|| Refusals::new(now));
+        let verdict = refusals.record_refusal(Refusal { obstacle, is_transient, is_forced }, now);
+        if verdict.is_lasting && !self.checkpoints.has_useful_epoch {
             return self.context.emit_misconfiguration(format!("no image can be saved: {reason}"));
         }
-        if refusals.count >= MIN_REFUSAL_COUNT && age >= timeout.max(2 * refusals.warned_age) {
-            refusals.warned_age = age;
+        if let Some(age) = verdict.warning_age {
             (self.context.config.stderr_sink)(format!(
                 "respare: WARNING: protection is aging; every checkpoint of the last {age:.1?} was \
                  refused, and a failure would repeat all work since the last saved epoch: {reason}"
