@@ -25,7 +25,10 @@ libraries, and from the first disconnection on, since `MPI_Finalize` also releas
 The first version knew MPICH by two sonames. Now it examines the object that defines `PMPI_Comm_size`, and takes a process without one for a static MPICH.
 The variants of the case with regions had run under images, since they lacked `--snapshot regions`.
 
-Not covered: a static UCX. With regions, another thread might see the completed request
+A static UCX has no symbol to intercept, and keeps the behavior of `mpiexec`. The case's program, linked to Debian's `libmpich.a` and `libucp.a`, logged
+4,194,304 wrong bytes under plain `mpiexec` in 3 of 3 runs with the reset, and none without it.
+
+With regions, another thread might see the completed request
 during the delay; that is not tested. Neither is RDMA.
 
 ## Cost

@@ -18,7 +18,9 @@ and after a restore each computes its constant again with one call. Their MPI ca
 return `ce8d` to one and `ee93` to the other. So with the order of `mpiexec`, one of them changes its result after a failure, whatever
 counters are saved. Only one order for all calls keeps both right.
 
-Left: With --snapshot regions, the last bits of MPICH's first four sums on a communicator can still differ from mpiexec.
+Left: With --snapshot regions, the last bits of MPICH's first four sums on a communicator can still differ from mpiexec. They are those of
+`mpiexec` with `MPIR_CVAR_POSIX_NUM_COLLS_THRESHOLD=0`: both gave `ee93 9889 fe9a 1f15` for the case's program, where the default gives `ce8d 52ed 053b d4d7`.
+A stop is no remedy either, since it would refuse every program with regions and two ranks on a node, whose results are the same with and without failures.
 
 ## Cost
 With a large threshold, two MPI_T writes per reduction; not measured.

@@ -41,5 +41,22 @@ Option 3 redirected each caller, and so had to predict how the loader binds it. 
 The library's own imports and those of Open MPI's components are bound to the real functions. With one hook per call, calls from callbacks now count too.
 A profiler can have stored an address from `dlsym` before librespare is loaded, so the data segments of shared objects that define MPI functions are searched for such addresses.
 
-Left: an address that other code has stored that early, and an MPI that a `-pg` executable loads after `respare_init`.
-The case is `regions-miss-crossing-through-dlsym`.
+## Jumps at the entries as well
+
+That left an address which other code has stored before librespare's constructor, and an MPI that a `-pg` executable loads after `respare_init`.
+Both let a crossing message pass with status 0.
+
+| Option for stored addresses | Verdict |
+|---|---|
+| Search all writable memory | It reads gigabytes of a model's arrays, and misses registers and generated code. |
+| **A jump at each entry, on x86-64** | Chosen. Its first rejection was wrong: five instructions exempt the calls whose return address is in the library. |
+
+A tail call, or a static library, hides that a call is the library's own. In the source of Open MPI 4.1.4, outside ROMIO, only `MPI_Sendrecv_replace` calls
+another function that transfers a message. So a nested call with its caller's operation and first arguments is only forwarded, and calls from callbacks still count.
+
+A `-pg` executable defines `__gmon_start__`, through which the preloaded library learns of new objects. Its dynamic symbol is now redirected to the preloaded definition; the
+executable calls its own directly.
+
+The cost is one more jump per call, and private copies of the pages that hold the entries; neither is measured.
+Left: stored addresses and a static MPI on other architectures, on which respare has never run.
+The cases are `regions-miss-crossing-through-dlsym` and `regions-miss-crossing-in-late-library`.

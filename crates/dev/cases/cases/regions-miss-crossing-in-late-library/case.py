@@ -15,8 +15,10 @@ from compile_and_compare import (
 
 model = work_directory / "model"
 libraries = [f"-L{build_directory}", f"-Wl,-rpath,{build_directory}", "-lrespare"]
-subprocess.run(["gcc", f"-I{include_directory}", case_directory / "model.c", "-o", model, *libraries], check=True)
-for mpi in select_variants("openmpi mpich5"):
+for variant in select_variants("openmpi mpich5 mpich-pg"):
+    mpi, *suffixes = variant.split("-")
+    options = [f"-I{include_directory}", *(f"-{suffix}" for suffix in suffixes)]
+    subprocess.run(["gcc", *options, case_directory / "model.c", "-o", model, *libraries], check=True)
     plugin, copy = (
         compile_source("plugin.c", mpi, ["-shared", "-fPIC"], output_name=f"{mpi}-{index}.so") for index in range(2)
     )

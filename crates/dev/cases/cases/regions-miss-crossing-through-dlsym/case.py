@@ -1,6 +1,6 @@
 import compile_and_compare as case
 
-for variant in case.select_variants("openmpi-dlsym mpich-plugin", "openmpi-direct"):
+for variant in case.select_variants("openmpi-dlsym mpich-plugin openmpi-early mpich5-early", "openmpi-direct"):
     mpi, sender = variant.split("-")
     model = case.compile_source(mpi=mpi, uses_api=True)
     plugin = case.compile_source("plugin.c", mpi, ["-shared", "-fPIC", "-nostartfiles"])

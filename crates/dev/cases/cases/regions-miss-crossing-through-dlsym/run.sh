@@ -1,5 +1,6 @@
 #!/bin/bash
-# Under regions, messages count if they are sent through a result of dlsym, or by a late plugin without `_init`.
+# Under regions, messages count if they are sent through a result of dlsym, even one from before librespare was
+# initialized, or by a late plugin without `_init`.
 # CONTROL=1 sends them directly.
 # shellcheck disable=SC1091,SC2154
 . "$(dirname "$0")/../common/common.sh"

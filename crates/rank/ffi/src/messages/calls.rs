@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::ffi::{CStr, CString, c_int, c_void};
-use std::mem::transmute;
+use std::mem::{Discriminant, discriminant, transmute};
 use std::ptr::NonNull;
 use std::sync::OnceLock;
 
@@ -93,6 +93,8 @@ struct Abi {
     status_ignore: usize,
     status_bytes: usize,
     source_offset: usize,
+    /// Replaces an `MPI_Test_cancelled` that a static library has not contributed to the executable.
+    test_cancelled: Option<Query>,
 }
 
 const OPEN_MPI_ABI: Abi = Abi {
@@ -102,6 +104,7 @@ const OPEN_MPI_ABI: Abi = Abi {
     status_ignore: 0,
     status_bytes: 24,
     source_offset: 0,
+    test_cancelled: Some(test_cancelled_flag::<3>),
 };
 const MPICH_ABI: Abi = Abi {
     is_standard: false,
@@ -110,6 +113,7 @@ const MPICH_ABI: Abi = Abi {
     status_ignore: 1,
     status_bytes: 20,
     source_offset: 8,
+    test_cancelled: Some(test_cancelled_flag::<1>),
 };
 /// The ABI of MPI 5. Its error classes of invalid arguments have the numbers of Open MPI.
 const STANDARD_ABI: Abi = Abi {
@@ -119,6 +123,7 @@ const STANDARD_ABI: Abi = Abi {
     status_ignore: 0,
     status_bytes: 32,
     source_offset: 0,
+    test_cancelled: None,
 };
 pub(crate) const STANDARD_COMM_WORLD: usize = 0x101;
 const STANDARD_APPNUM_KEYVAL: c_int = 505;
@@ -147,10 +152,13 @@ pub(super) struct Library {
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
 
-/// `MPI_Test_cancelled` for the status of MPICH's ABI.
-unsafe extern "C" fn test_mpich_cancelled(status: usize, flag: &mut c_int) -> c_int {
-    // SAFETY: the lowest bit of the second integer of a status has that flag.
-    *flag = unsafe { (status as *const c_int).add(1).read() } & 1;
+/// `MPI_Test_cancelled` for a status that has the flag in the lowest bit of its integer at `INDEX`.
+unsafe extern "C" fn test_cancelled_flag<const INDEX: usize>(
+    status: usize,
+    flag: &mut c_int,
+) -> c_int {
+    // SAFETY: the status has that integer.
+    *flag = unsafe { (status as *const c_int).add(INDEX).read() } & 1;
     0
 }
 
@@ -159,7 +167,7 @@ impl Library {
         // SAFETY: both functions take a handle or a pointer, and a pointer to the result.
         let find_query =
             |name| find_function(name).map(|it| unsafe { transmute::<usize, Query>(it) });
-        let default_test = (!abi.has_pointer_handles).then_some(test_mpich_cancelled as Query);
+        let default_test = abi.test_cancelled;
         Some(Self {
             abi,
             get_rank: find_query("PMPI_Comm_rank")?,
@@ -191,11 +199,16 @@ impl Library {
             .filter(|path| find_object_path(first_address).as_ref() == Some(path))
     }
 
-    /// Returns whether `find_function` leads to the first library that is identified.
+    /// Returns whether `find_function` leads to the first library that is identified. That is MPICH
+    /// without `open_mpi_world`.
     #[cfg(target_arch = "x86_64")]
-    pub fn identify_static_mpich(find_function: impl Fn(&str) -> Option<usize>) -> bool {
-        Self::find(MPICH_ABI, MPICH_COMM_WORLD, find_function)
-            .is_some_and(|library| LIBRARY.set(library).is_ok())
+    pub fn identify_static(
+        open_mpi_world: Option<usize>,
+        find_function: impl Fn(&str) -> Option<usize>,
+    ) -> bool {
+        let (abi, world) =
+            open_mpi_world.map_or((MPICH_ABI, MPICH_COMM_WORLD), |world| (OPEN_MPI_ABI, world));
+        Self::find(abi, world, find_function).is_some_and(|library| LIBRARY.set(library).is_ok())
     }
 
     /// A program that uses only MPI's sessions has no world, which the lists of members need.
@@ -230,6 +243,10 @@ struct Call {
     is_nested: bool,
 }
 
+/// The operation of a call, and the lower halves of its first arguments. If a nested call has the key of
+/// its caller, the library implements one function with another, as Open MPI's `MPI_Sendrecv_replace` does.
+type CallKey = (Discriminant<Operation>, [u32; 2]);
+
 /// # Safety
 /// `target` is an MPI function that performs `operation`, and `arguments` are valid for it.
 pub(super) unsafe fn intercept_call(
@@ -238,29 +255,37 @@ pub(super) unsafe fn intercept_call(
     arguments: &[usize],
 ) -> c_int {
     thread_local! {
-        static IS_IN_CALL: Cell<bool> = const { Cell::new(false) };
+        static CURRENT_KEY: Cell<Option<CallKey>> = const { Cell::new(None) };
     }
     let library = LIBRARY.get().expect("hooks are installed after `identify`");
     let (last, statuses) = (arguments.len() - 1, Vec::new());
-    let is_nested = IS_IN_CALL.get();
+    let outer_key = CURRENT_KEY.get();
+    let is_nested = outer_key.is_some();
     let mut call =
         Call { library, target, arguments: [0; MAX_ARGUMENT_COUNT], last, statuses, is_nested };
     call.arguments[..=last].copy_from_slice(arguments);
-    if is_nested
-        || matches!(
-            operation,
-            Operation::GetAttribute
-                | Operation::GetFortranAttribute { .. }
-                | Operation::Abort
-                | Operation::Finalize
-        )
-    {
+    if matches!(
+        operation,
+        Operation::GetAttribute
+            | Operation::GetFortranAttribute { .. }
+            | Operation::Abort
+            | Operation::Finalize
+    ) {
         return call.record(operation).err().unwrap_or(0);
     }
-    IS_IN_CALL.set(true);
+    // `Call` can replace the last argument.
+    let second_argument = if last > 1 { arguments[1] } else { 0 };
+    let key = Some((discriminant(&operation), [arguments[0] as u32, second_argument as u32]));
+    CURRENT_KEY.set(key);
     let has_pointer_handles = library.abi.has_pointer_handles;
-    let result = rank_library::raw::report_mpi_call(has_pointer_handles, || call.record(operation));
-    IS_IN_CALL.set(false);
+    let result = if key == outer_key {
+        call.forward()
+    } else if is_nested {
+        call.record(operation)
+    } else {
+        rank_library::raw::report_mpi_call(has_pointer_handles, || call.record(operation))
+    };
+    CURRENT_KEY.set(outer_key);
     result.err().unwrap_or(0)
 }
 

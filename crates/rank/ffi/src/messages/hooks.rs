@@ -10,9 +10,8 @@ use super::calls::{Operation, intercept_call};
 pub(super) struct Hook {
     name: &'static str,
     pub address: usize,
-    /// Of the function, if its name starts with `PMPI_` and the linker or the loader has found it; or 0.
-    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "see `static_library`"))]
-    pub linked_address: usize,
+    /// The address of the function. At first it is 0, unless a weak reference has found it.
+    pub entry: usize,
     /// The function that it calls.
     pub target: &'static AtomicUsize,
 }
@@ -46,11 +45,11 @@ pub(super) use get_linked_address;
 /// Every parameter of these functions is an integer or a pointer, so it takes one register or one
 /// stack slot. The suffix `_c` marks the variant with large counts.
 macro_rules! list_hooks {
-    (@ linked $name:ident $suffix:literal $parameters:tt $operation:expr) => {
+    (@ linked $prefix:literal $name:ident $suffix:literal $parameters:tt $operation:expr) => {
         Hook {
             #[cfg(target_arch = "x86_64")]
-            linked_address: get_linked_address!(concat!("PMPI_", stringify!($name), $suffix)),
-            ..list_hooks!(@ "PMPI_" $name $suffix $parameters $operation)
+            entry: get_linked_address!(concat!($prefix, stringify!($name), $suffix)),
+            ..list_hooks!(@ $prefix $name $suffix $parameters $operation)
         }
     };
     (@ $prefix:literal $name:ident $suffix:literal ($($parameter:ident)*) $operation:expr) => {{
@@ -61,14 +60,14 @@ macro_rules! list_hooks {
             unsafe { intercept_call($operation, target, &[$($parameter),*]) }
         }
         let name = concat!($prefix, stringify!($name), $suffix);
-        Hook { name, address: call_target as *const () as usize, linked_address: 0, target: &TARGET }
+        Hook { name, address: call_target as *const () as usize, entry: 0, target: &TARGET }
     }};
     ($([$($name:ident)+] $parameters:tt => $operation:expr,)*) => {
         [$($([
             list_hooks!(@ "MPI_" $name "" $parameters $operation),
             list_hooks!(@ "MPI_" $name "_c" $parameters $operation),
-            list_hooks!(@ linked $name "" $parameters $operation),
-            list_hooks!(@ linked $name "_c" $parameters $operation),
+            list_hooks!(@ linked "PMPI_" $name "" $parameters $operation),
+            list_hooks!(@ linked "PMPI_" $name "_c" $parameters $operation),
         ],)+)*]
     };
 }
@@ -247,9 +246,9 @@ pub(super) fn create_hooks() -> BTreeMap<&'static str, Hook> {
     };
     // Open MPI's Fortran bindings call these instead of `PMPI_Comm_get_attr` and `PMPI_Attr_get`.
     let fortran_hooks = [
-        list_hooks!(@ "ompi_" attr_get_aint "" (table keyval result flag)
+        list_hooks!(@ linked "ompi_" attr_get_aint "" (table keyval result flag)
             GetFortranAttribute { is_address_sized: true }),
-        list_hooks!(@ "ompi_" attr_get_fint "" (table keyval result flag)
+        list_hooks!(@ linked "ompi_" attr_get_fint "" (table keyval result flag)
             GetFortranAttribute { is_address_sized: false }),
     ];
     hooks.into_iter().flatten().chain(fortran_hooks).map(|hook| (hook.name, hook)).collect()

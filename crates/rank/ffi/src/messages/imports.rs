@@ -8,6 +8,7 @@ use std::{io, slice};
 use libc::{Elf64_Phdr, Elf64_Sym, dl_phdr_info};
 
 use super::finalization::DISCONNECTION_NAME;
+use super::late_objects::NOTIFICATION_NAME;
 use crate::dumpable_flag::PRCTL_NAME;
 
 const DT_PLTRELSZ: usize = 2;
@@ -21,7 +22,8 @@ const DT_GNU_HASH: usize = 0x6fff_fef5;
 const SYMBOL_TYPE_MASK: u8 = 0xf;
 const STT_FUNC: u8 = 2;
 
-const NAME_PREFIXES: &[&str] = &["MPI_", "PMPI_", "ompi_attr_get_", DISCONNECTION_NAME, PRCTL_NAME];
+const NAME_PREFIXES: &[&str] =
+    &["MPI_", "PMPI_", "ompi_attr_get_", DISCONNECTION_NAME, PRCTL_NAME, NOTIFICATION_NAME];
 
 #[repr(C)]
 struct Relocation {
@@ -221,11 +223,17 @@ fn get_segment_range(object: &dl_phdr_info, segment: &Elf64_Phdr) -> Range<usize
 
 /// Returns the path of the object that contains `address`, which is empty for the executable.
 pub(super) fn find_object_path(address: usize) -> Option<CString> {
+    find_segment(address).map(|(path, _)| path)
+}
+
+/// Returns that path, and the range of the segment that contains `address`.
+pub(super) fn find_segment(address: usize) -> Option<(CString, Range<usize>)> {
     let mut result = None;
     visit_objects(|object, path, segments| {
-        let mut loaded = segments.iter().filter(|segment| segment.p_type == libc::PT_LOAD);
-        if loaded.any(|segment| get_segment_range(object, segment).contains(&address)) {
-            result = Some(path.into());
+        let loaded = segments.iter().filter(|segment| segment.p_type == libc::PT_LOAD);
+        let mut ranges = loaded.map(|segment| get_segment_range(object, segment));
+        if let Some(range) = ranges.find(|range| range.contains(&address)) {
+            result = Some((path.into(), range));
         }
     });
     result

@@ -2,19 +2,35 @@
 //!
 //! The preloaded library reports these objects; see `staging/preload/object_initialization.c`.
 
-use std::ffi::c_void;
+use std::ffi::{CStr, c_void};
+use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use respare_output_client::symbols::find_symbol;
 
-use super::imports::find_object_path;
+use super::imports::{find_object_path, list_definitions};
 
-pub(super) fn start_observing_objects() {
-    if let Some(variable) = find_symbol(c"respare_object_observer") {
-        // SAFETY: the variable is an atomic pointer, and its library is never unloaded.
-        let observer = unsafe { variable.cast::<AtomicUsize>().as_ref() };
-        observer.store(observe_object as *const () as usize, Ordering::Release);
+/// The function through which the preloaded library learns of an object.
+pub(super) const NOTIFICATION_NAME: &str = "__gmon_start__";
+
+pub(super) fn start_observing_objects() -> io::Result<()> {
+    let Some(variable) = find_symbol(c"respare_object_observer") else { return Ok(()) };
+    // SAFETY: the variable is an atomic pointer, and its library is never unloaded.
+    let observer = unsafe { variable.cast::<AtomicUsize>().as_ref() };
+    observer.store(observe_object as *const () as usize, Ordering::Release);
+    let find_definition = |object_path: &CStr| {
+        let definitions = list_definitions(|path| path == object_path);
+        definitions.into_iter().find(|definition| definition.name == NOTIFICATION_NAME)
+    };
+    // An executable that is linked with -pg has its own definition, which it calls directly.
+    if let Some(own_definition) = find_definition(c"")
+        && let Some(preload_path) = find_object_path(variable.addr().get())
+        && let Some(preloaded_definition) = find_definition(&preload_path)
+    {
+        // SAFETY: neither function has a parameter, and the executable is never unloaded.
+        unsafe { own_definition.redirect(preloaded_definition.address) }?;
     }
+    Ok(())
 }
 
 /// Runs in `_init` of the object that contains `code_address`, which the loader serializes.

@@ -3,6 +3,8 @@
 //! one-sided operation crosses. See journal/messages-under-regions.md.
 
 mod calls;
+#[cfg(target_arch = "x86_64")]
+mod entries;
 mod finalization;
 mod groups;
 mod hooks;
@@ -28,7 +30,7 @@ pub(crate) fn install_hooks() -> io::Result<()> {
     scope::pin_object(install_hooks as *const () as usize);
     #[cfg(target_arch = "x86_64")]
     static_library::hook_library()?;
-    late_objects::start_observing_objects();
+    late_objects::start_observing_objects()?;
     imports::list_object_paths().iter().try_for_each(|path| prepare_object(path))
 }
 

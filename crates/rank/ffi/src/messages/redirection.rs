@@ -1,7 +1,8 @@
 //! Makes every reference to a function of the MPI library lead to its hook.
 //!
 //! The hooks replace the library's dynamic symbols, so the loader and `dlsym` bind later references
-//! to them, behind any profiling library. References that are already bound are replaced too.
+//! to them, behind any profiling library. References that are already bound are replaced too, and on
+//! x86-64 `entries` covers the addresses that the program has stored elsewhere.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;
@@ -35,13 +36,20 @@ pub(super) fn hook_library(object_path: &CStr) -> io::Result<()> {
         .into_iter()
         .filter(|definition| hooks.contains_key(&*definition.name))
         .partition(|definition| definition.object_path == library_path);
-    hooks.retain(|&name, _| own_definitions.iter().any(|definition| definition.name == name));
+    hooks.retain(|&name, hook| {
+        let definition = own_definitions.iter().find(|definition| definition.name == name);
+        definition.inspect(|definition| hook.entry = definition.address).is_some()
+    });
     if INSTALLED_HOOKS.set(hooks).is_err() {
         return Ok(());
     }
     let hooks = INSTALLED_HOOKS.get().expect("the hooks are set");
-    for definition in &own_definitions {
-        hooks[&*definition.name].target.store(definition.address, Ordering::Release);
+    hooks.values().for_each(|hook| hook.target.store(hook.entry, Ordering::Release));
+    #[cfg(target_arch = "x86_64")]
+    if let Some((_, code)) =
+        hooks.values().find_map(|hook| super::imports::find_segment(hook.entry))
+    {
+        super::entries::patch_entries(hooks.values(), code)?;
     }
     for definition in &own_definitions {
         // SAFETY: `Library::identify` has pinned the library, and the hook takes the parameters of
@@ -52,7 +60,7 @@ pub(super) fn hook_library(object_path: &CStr) -> io::Result<()> {
         let Some(hook) = hooks.get(&*import.name) else { continue };
         if import.object_path == library_path || is_component(&import.object_path) {
             bypass_hook(&import, hook)?;
-        } else if import.value == hook.get_target() {
+        } else if import.value == hook.entry {
             // SAFETY: as above.
             unsafe { import.word.write(hook.address) }?;
         }
@@ -61,7 +69,7 @@ pub(super) fn hook_library(object_path: &CStr) -> io::Result<()> {
     let is_profiler = |path: &CStr| {
         !path.is_empty() && other_definitions.iter().any(|it| *it.object_path == *path)
     };
-    let addresses = BTreeMap::from_iter(hooks.values().map(|it| (it.get_target(), it.address)));
+    let addresses = BTreeMap::from_iter(hooks.values().map(|it| (it.entry, it.address)));
     for (word, value) in list_pointers(is_profiler, |value| addresses.contains_key(&value)) {
         // SAFETY: as above.
         unsafe { word.write(addresses[&value]) }?;
@@ -77,7 +85,7 @@ fn is_component(path: &CStr) -> bool {
 
 /// Binds `import`, which belongs to the MPI library or one of its components, to the library's function.
 fn bypass_hook(import: &Import, hook: &Hook) -> io::Result<()> {
-    if import.value == hook.address || import.is_unbound() {
+    if [hook.address, hook.entry].contains(&import.value) || import.is_unbound() {
         // SAFETY: the target is the function that `import` names.
         unsafe { import.word.write(hook.get_target()) }?;
     }
