@@ -91,7 +91,9 @@ All factors are choices, not measurements.
 - **Two more healthy workers were fenced for their ports,** in the next 225,000 schedules. In seed 2100195120 a program crashed just before an outage, which one worker noticed first; that fence
   now waits half a failure timeout. In seed 2100206549 the job had one worker, whose ranks need no network.
 - **The checker forgot that a host stays faulty.** A fenced host rejoins as a new incarnation. In seeds 2100014605 and 2100120252 it became a worker again because no other node
-  was left, and its second fence counted as unjustified. That is now accepted only if no healthy spare or parity node was available, so the bug with the faulty spare above would still show.
+  was left, and its second fence counted as unjustified. It is now unjustified only if the job had fenced that node for a fault, and a healthy spare or parity node was available.
+- **A spare with a fault that no probe sees was preferred to healthy parity nodes.** That check showed it in seeds 2100252191, 2100260445 and 2100317157: its writes failed again, which cost up to half of
+  `--unrecoverable-timeout`. A node that was fenced for a fault now comes after them even if it reports none. In seed 2100335332 the model was wrong: its agent forgot its node number, which the real one keeps.
 - **`ignored-write-error-is-published`.** Only a full disk in `write` was reported. If a program ignored `EIO`, or an error that came in `fsync` or `close`, its incomplete
   file was published with status 0.
 

@@ -223,8 +223,10 @@ impl JobState {
         events: &mut Vec<Event>,
     ) -> bool {
         let Some(position) = self.find_vacancy(stripe_index, role) else { return false };
+        // The probes miss some faults, so a node that has had one comes last even if it reports none.
         let is_faulty = |node: &Incarnation| {
-            silent_spares.contains(node) && self.faulty_nodes.contains(&self.members[node].node)
+            let was_faulty = self.faulty_nodes.contains(&self.members[node].node);
+            (was_faulty, was_faulty && silent_spares.contains(node))
         };
         // Without a spare a parity node becomes the worker, preferably one that holds nothing yet.
         let choose_parity_node = || {

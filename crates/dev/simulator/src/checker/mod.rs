@@ -76,7 +76,7 @@ pub struct Checker<'a> {
     failed_generations: BTreeMap<Incarnation, BTreeSet<Generation>>,
     /// The hosts with a fault of their own, which outlasts their agents.
     pub faulty_hosts: BTreeSet<HostIndex>,
-    /// The nodes on those hosts that have become workers when no healthy node could.
+    /// The nodes on those hosts that the job had no reason or no way to keep from becoming workers.
     last_resort_workers: BTreeSet<Incarnation>,
     permanent_outage_at: Option<Time>,
     has_outage_timed_out: bool,

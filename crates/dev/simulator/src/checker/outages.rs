@@ -34,12 +34,17 @@ impl Checker<'_> {
         self.failed_generations.get(&worker).is_some_and(|generations| generations.len() > 1)
     }
 
-    /// A faulty host that has rejoined may be fenced again only if the job had to use it.
+    /// A faulty host may be fenced again, unless the job has preferred it to a healthy node although it
+    /// had fenced it for a fault.
     pub(super) fn record_last_resorts(&mut self, previous: &JobState, state: &JobState) {
         let is_faulty = |node| self.faulty_hosts.contains(&get_host_index(node));
-        let is_healthy = |node| !is_faulty(node) && !self.tolerance.was_impaired(node);
+        let is_marked = |node| state.faulty_nodes.contains(&state.members[&node].node);
+        let is_healthy =
+            |node| !is_faulty(node) && !is_marked(node) && !self.tolerance.was_impaired(node);
         let has_alternative = |worker| {
-            let holders = state.get_stripe_of(worker).into_iter().flat_map(|it| it.get_holders());
+            // A handover moves roles only to spares.
+            let stripe = state.get_stripe_of(worker).filter(|_| previous.handover.is_none());
+            let holders = stripe.into_iter().flat_map(|stripe| stripe.get_holders());
             let parity_nodes = holders.filter(|node| state.members[node].role == Role::Parity);
             let spares = state.get_available_spares().map(|spare| spare.peer.incarnation);
             parity_nodes.chain(spares).any(is_healthy)
@@ -47,7 +52,7 @@ impl Checker<'_> {
         let workers = Vec::from_iter(state.get_workers().filter(|&worker| {
             is_faulty(worker)
                 && previous.get_worker_index(worker).is_none()
-                && !has_alternative(worker)
+                && !(is_marked(worker) && has_alternative(worker))
         }));
         self.last_resort_workers.extend(workers);
     }

@@ -212,8 +212,13 @@ impl Simulation<'_> {
 
     pub fn poll_node(&mut self, host: HostIndex) {
         let time = self.get_local_time(host);
-        let node = &mut self.get_agent(host).node;
+        let Agent { node, config, peer, .. } = self.get_agent(host);
         let actions = node.poll_actions(time);
+        // Later incarnations keep the number, which the state lacks once it records the fence.
+        config.node = config.node.or_else(|| {
+            let state = node.get_state().filter(|state| state.is_established())?;
+            Some(state.members.get(&peer.incarnation)?.node)
+        });
         let interval = node.get_poll_interval().as_micros() as f64 / self.hosts[host].clock_rate;
         self.schedule_poll(host, self.context.now + 1 + interval as Time);
         self.checker.check_node(&mut self.context, &self.hosts, host, &actions);
@@ -269,8 +274,6 @@ impl Simulation<'_> {
         match termination {
             Termination::Fenced => {
                 if let Some(state) = node.get_state().filter(|state| state.is_established()) {
-                    config.node =
-                        state.members.get(&peer.incarnation).map(|own| own.node).or(config.node);
                     config.launch = state
                         .members
                         .get(&peer.incarnation)
