@@ -2,6 +2,7 @@
 
 mod deposed_leader;
 mod group;
+mod live_faults;
 mod starved_peer;
 
 use respare_types::event::Outcome;
