@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, OpenOptions};
+use std::io::Write;
 use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use proptest::prelude::*;
 use respare_output_client::OutputMode;
@@ -20,6 +22,7 @@ use respare_publisher::publisher::Publisher;
 use respare_publisher::record::{BLOCK_BYTES, Batch, OutputRecord, RankState};
 use respare_publisher::{claim_output_directory, error};
 use respare_types::{Epoch, Generation, JobId, Rank};
+use rustix::fs::{FallocateFlags, fallocate};
 use tempfile::TempDir;
 
 use crate::rounds::{Usage, Usages};
@@ -52,6 +55,11 @@ pub enum Edit {
     Logged {
         offset: usize,
         length: usize,
+    },
+    /// Makes the page at `offset` a hole, or writes zeros to it, as far as the file has it.
+    Zero {
+        offset: usize,
+        is_hole: bool,
     },
     /// With `O_TRUNC`, which keeps the inode.
     Rewrite {
@@ -240,7 +248,24 @@ impl Scenario {
                 file.set_len(length as u64).unwrap();
                 self.model.insert(name.into(), generate_bytes(length));
             }
-            Edit::Truncate { .. } | Edit::Logged { .. } | Edit::Rewrite { .. } => {}
+            Edit::Zero { offset, is_hole } if exists => {
+                let file = open_existing(&mut self.workspace, locate(name), 0);
+                let content = self.model.entry(name.into()).or_default();
+                let (start, length) = (offset / 4096 * 4096, content.len());
+                let zeros = &mut content[start.min(length)..(start + 4096).min(length)];
+                zeros.fill(0);
+                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                match is_hole {
+                    true => fallocate(&file, flags, start as u64, 4096).unwrap(),
+                    false => file.write_all_at(zeros, start as u64).unwrap(),
+                }
+                file.set_modified(UNIX_EPOCH + Duration::from_secs(self.call)).unwrap();
+                self.workspace.accesses.insert(OutputName::parse(name).unwrap(), Access::Write);
+            }
+            Edit::Truncate { .. }
+            | Edit::Logged { .. }
+            | Edit::Rewrite { .. }
+            | Edit::Zero { .. } => {}
             Edit::Remove => {
                 let result =
                     serve_call(&mut self.workspace, &PathCall::RemoveFile { path: locate(name) });
@@ -269,6 +294,24 @@ impl Scenario {
         let Ok(Reply::Path(path)) = reply else { panic!("expected a path, found {reply:?}") };
         fs::File::create_new(OsString::from_vec(path)).unwrap();
         self.model.insert(name.into(), Vec::new());
+    }
+
+    /// Appends `bytes` to the file `name`, which can be an absolute path, and which the model omits.
+    pub fn append_bytes(&mut self, name: &str, bytes: &[u8]) {
+        self.workspace.histories.current_stamp = None;
+        let base = self.root.path().as_os_str().as_bytes().into();
+        let path = ProgramPath { base_descriptor: None, base, path: name.into() };
+        let flags = (libc::O_WRONLY | libc::O_CREAT | libc::O_APPEND) as u32;
+        let reply = serve_call(&mut self.workspace, &PathCall::Open { path, flags });
+        let Ok(Reply::Path(path)) = reply else { panic!("expected a path, found {reply:?}") };
+        let path = PathBuf::from(OsString::from_vec(path));
+        let mut file = OpenOptions::new().append(true).create(true).open(&path).unwrap();
+        // Each version gets its own time, although the file system's clock advances in ticks.
+        self.call += 1;
+        let modified = UNIX_EPOCH + Duration::from_secs(self.call);
+        file.write_all(bytes).and_then(|()| file.set_modified(modified)).unwrap();
+        self.workspace.histories.current_stamp = None;
+        self.workspace.record_close(&path).unwrap();
     }
 
     /// Creates the directory `name`, which the model omits.
