@@ -120,6 +120,20 @@ respare, and the coordinator names the nodes of the earliest incomplete stage. T
 A guest's NFS 4.1 server was stopped for 600 s under a job with the default timeouts. The job fenced no node, saved its next epoch 1.7 s after the outage had
 ended, and gave the stdout and the file of `mpiexec`.
 
+## The end of a network outage
+
+After 600 s without any network, the new coordinator fenced its healthy predecessor in the moment of its election: with 7 hosts in namespaces, and on 138 machines, where a second
+node followed for a broken link 2.6 s later. The predecessor's silence counted from before the outage, which is what makes the recovery from a leader's death fast.
+The simulator had excused such fences, since a partition impairs its hosts.
+
+| Option | Finding |
+|---|---|
+| Start every silence at the election | Each silent death of a coordinator costs one more timeout, and one timeout is too short for the broken link. |
+| The 15 timeouts of other stragglers, after every election | The same, at a higher cost. |
+| **A grace period once a contact returns after 4 timeouts or more** | That is an election after so long without a leader, or a member that could not be fenced. It lasts as long as the silence, and at most 8 timeouts. |
+
+A node that has died silently during the outage is replaced that much later. An agent that has exited is not affected. Tests: `network_outage` in the protocol.
+
 ## Not built
 
 - A drain uses a spare with a lost port if too few have all of theirs, since MPI may not need it. Just after an outage of that network, this costs a further

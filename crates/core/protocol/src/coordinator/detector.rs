@@ -8,6 +8,7 @@ use respare_types::Incarnation;
 use respare_types::event::Role;
 
 use super::overload::OverloadMonitor;
+use super::reconnection::GracePeriod;
 use super::{ReceivedReport, View};
 use crate::entry::{Entry, FenceReason, Removal};
 use crate::{JobConfig, JobState};
@@ -40,15 +41,30 @@ pub(crate) struct Detector {
     /// For each stripe, when that was last the case.
     last_blocked_at: BTreeMap<usize, Duration>,
     overload: OverloadMonitor,
+    grace_period: GracePeriod,
     /// The failure timeout, extended under overload.
     timeout: Duration,
 }
 
 impl Detector {
-    pub fn record_heard(&mut self, incarnation: Incarnation, time: Duration) {
+    /// Starts the term of a leader that has last heard `predecessor` at `heard_at`.
+    pub fn record_election(
+        &mut self,
+        state: &JobState,
+        (predecessor, heard_at): (Incarnation, Duration),
+        now: Duration,
+    ) {
+        self.members.entry(predecessor).or_default().heard_at = heard_at;
+        if state.is_established() {
+            self.grace_period.record_return(&state.config, heard_at, now);
+        }
+    }
+
+    pub fn record_heard(&mut self, config: &JobConfig, incarnation: Incarnation, time: Duration) {
         let liveness = self.members.entry(incarnation).or_default();
         if liveness.suspected_at.is_some_and(|suspected_at| suspected_at > liveness.heard_at) {
             self.overload.record_return(incarnation, time, time - liveness.heard_at);
+            self.grace_period.record_return(config, liveness.heard_at, time);
         }
         liveness.heard_at = time;
         liveness.running_at = None;
@@ -124,8 +140,8 @@ impl Detector {
                 && state.get_stripe_of(incarnation).is_some_and(|stripe| {
                     state.needs_other_stripe(stripe, |holder| view.prober.is_gone(holder))
                 });
-            let silence = view.now - self.members[&incarnation].heard_at;
-            if needs_other_stripe && silence < self.timeout {
+            let heard_at = self.members[&incarnation].heard_at;
+            if needs_other_stripe && view.now - heard_at < self.timeout {
                 continue;
             }
             // If more nodes are silent than the stripe can lose, each of them may be the one whose
@@ -156,6 +172,8 @@ impl Detector {
                 Some(stripe)
                     if reason == FenceReason::Silent && self.was_blocked_recently(stripe, view) => {
                 }
+                _ if reason == FenceReason::Silent
+                    && self.grace_period.is_pending(heard_at, view.now) => {}
                 _ => removals.push(Removal { incarnation, reason }),
             }
         }
@@ -213,6 +231,10 @@ impl Detector {
         reports: &BTreeMap<Incarnation, ReceivedReport>,
         suspects: &BTreeSet<Incarnation>,
     ) -> BTreeSet<Link> {
+        // The reports do not say since when a link is broken.
+        if self.grace_period.is_pending(Duration::ZERO, view.now) {
+            return BTreeSet::new();
+        }
         let timeout = self.timeout;
         let is_steady = |incarnation: &Incarnation| {
             self.members.get(incarnation).is_some_and(|liveness| {

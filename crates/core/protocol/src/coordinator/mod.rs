@@ -13,6 +13,7 @@ mod outages;
 mod overload;
 mod ports;
 mod progress;
+mod reconnection;
 mod recovery;
 mod signals;
 mod slow_nodes;

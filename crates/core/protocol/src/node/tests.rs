@@ -3,6 +3,7 @@
 mod deposed_leader;
 mod group;
 mod live_faults;
+mod network_outage;
 mod starved_peer;
 
 use respare_types::event::Outcome;

@@ -96,7 +96,7 @@ impl Voter {
         let Some(Leadership { coordinator, .. }) = &mut self.leadership else { return };
         // A node that can send but not receive is as good as silent.
         if hears_leader {
-            coordinator.detector.record_heard(sender, context.clock.now);
+            coordinator.detector.record_heard(&context.config.job, sender, context.clock.now);
         }
         if coordinator.record_report(sender, received, context.clock.real_now) {
             self.record_news();
@@ -143,8 +143,12 @@ impl Voter {
         let was_elected = term.is_some() && self.leadership.is_none();
         if let Some(term) = term.filter(|_| was_elected) {
             let mut leadership = Leadership::new(term, &replica.state);
-            if let Some((leader, heard_at)) = previous_leader {
-                leadership.coordinator.detector.record_heard(leader, heard_at);
+            if let Some(previous_leader) = previous_leader {
+                leadership.coordinator.detector.record_election(
+                    &replica.state,
+                    previous_leader,
+                    context.clock.now,
+                );
             }
             (self.leadership, self.proposed_at) = (Some(leadership), context.clock.real_now);
         }

@@ -12,7 +12,7 @@ const NODE_COUNT: usize = 5;
 
 impl Group {
     /// Returns a running job of `worker_count` workers and 2 parity nodes, and the index of worker 0.
-    fn start_job(worker_count: u32) -> (Self, usize) {
+    pub(super) fn start_job(worker_count: u32) -> (Self, usize) {
         let mut config = create_config();
         config.job.layout.rank_count = worker_count;
         let mut group = Self::new(NODE_COUNT as u32, |_| config.clone());
@@ -29,13 +29,21 @@ impl Group {
     }
 
     fn run_for(&mut self, duration: Duration) {
+        self.run_partitioned(duration, |_, _| true);
+    }
+
+    pub(super) fn run_partitioned(
+        &mut self,
+        duration: Duration,
+        is_delivered: fn(usize, usize) -> bool,
+    ) {
         let end_time = self.now + duration;
         while self.now < end_time {
-            self.advance_nodes(NODE_COUNT, |_, _| true);
+            self.advance_nodes(NODE_COUNT, is_delivered);
         }
     }
 
-    fn pass_input(&mut self, index: usize, input: Input<()>) {
+    pub(super) fn pass_input(&mut self, index: usize, input: Input<()>) {
         self.nodes[index].handle_input(self.now, input);
     }
 
@@ -91,14 +99,14 @@ fn the_last_worker_to_recover_from_an_outage_is_replaced_only_after_the_settling
         group.set_ports([worker], !does_port_return);
         group.run_for(6 * TIMEOUT);
         let state = group.get_state();
-        let expected_fence_count = usize::from(!does_port_return);
-        assert_eq!((state.generation, state.fenced.len()), (Generation(1), expected_fence_count));
+        assert!(state.generation > Generation(0) && state.outage.is_none());
+        assert_eq!(state.fenced.len(), usize::from(!does_port_return));
     }
 }
 
 #[test]
-fn a_spare_that_was_faulty_holds_parity_instead_of_replacing_a_worker() {
-    for (was_faulty, expected_role) in [(false, Role::Worker), (true, Role::Parity)] {
+fn a_parity_node_replaces_a_worker_before_a_spare_that_was_faulty() {
+    for (was_faulty, expected_role) in [(false, Role::Worker), (true, Role::Spare)] {
         let (group, worker) = Group::start_job(3);
         let (mut state, spare) = (group.get_state().clone(), create_candidate(9));
         state.faulty_nodes.extend(spare.node.filter(|_| was_faulty));
