@@ -23,7 +23,7 @@ Open MPI's Fortran bindings call `ompi_attr_get_aint` and `ompi_attr_get_fint` i
 With `libmpi_abi` the keyval is 505 in MPICH 5 and 506 in Intel MPI 2021.18, although both report ABI 1.0. The hook tells them apart by the value
 of attribute 506 (case `standard-abi-loses-appnum`). Neither build has a PMIx launcher here, so the case sets the agent's variable itself.
 
-Still wrong, by the code: regions with a static Open MPI under a launcher without PMI-1. No such build was at hand.
+A static Open MPI has these hooks too ([bug-regions-miss-crossing-with-static-mpi.md](bug-regions-miss-crossing-with-static-mpi.md)).
 
 ## Cost
 

@@ -21,7 +21,11 @@ do not tell apart communicators from `MPI_Comm_create_group` or `MPI_Intercomm_c
 `message_patterns.c` ran with and without a crossing message as a stripped PIE, as a fixed-address executable with `librespare.a`, and without `-fno-lto`.
 Nonblocking collective MPI-IO, whose internal messages now count, gave no false report.
 
-Left: other architectures; a static Open MPI, of which no build was at hand, and whose functions call each other; and an executable that was linked to an older librespare.
+A static Open MPI gets the same jumps; [messages-under-regions.md](messages-under-regions.md) has the rule for its functions that call each other. No package has such a
+library, so no test in CI does. With a static build of 4.1.4, two kinds of crossing message in `message_patterns.c` had passed with status 0, and are now refused. Its balanced
+messages, `MPI_Sendrecv_replace` with `MPI_PROC_NULL`, and collective writes with OMPIO and ROMIO gave no false report. `MPI_APPNUM` was 0 instead of 3, and is now right in C and Fortran.
+
+Left: other architectures, and an executable that was linked to an older librespare.
 Link-time optimization could inline some calls, which would give a false report; that was not seen.
 
 ## Cost
