@@ -88,6 +88,7 @@ All factors are choices, not measurements.
   all workers had their ports, and a drain then used a spare without one. Its failure looked like that of a single node. Remembering the end of the entry would miss an outage that
   has disturbed no rank so far, and a timer of the coordinator is lost in an election, as in the first seed. So each node reports for 15 failure timeouts that a port
   has returned, and a worker without its port then counts as the rest of an outage. A faulty worker is replaced up to that much later if another node's link flaps.
+  Seed 2200276887 showed the same for errors of the file system, which now have the same rule.
 - **Two more healthy workers were fenced for their ports,** in the next 225,000 schedules. In seed 2100195120 a program crashed just before an outage, which one worker noticed first; that fence
   now waits half a failure timeout. In seed 2100206549 the job had one worker, whose ranks need no network.
 - **The checker forgot that a host stays faulty.** A fenced host rejoins as a new incarnation. In seeds 2100014605 and 2100120252 it became a worker again because no other node

@@ -168,6 +168,8 @@ pub struct Report {
     pub may_need_lost_port: bool,
     /// Whether a lost port has returned so recently that those of other nodes may still follow.
     pub has_regained_port: bool,
+    /// The same for the end of the shared file system's errors.
+    pub has_regained_mount: bool,
     pub mount_fault: Option<MountFault>,
     /// The answer to `Queries::mount_check`.
     pub mount_check: Option<Epoch>,

@@ -89,7 +89,8 @@ impl Coordinator {
         let (incarnation, fault) = worker?;
         let (timeout, cause) = match fault {
             MountFault::Failed { error, .. } | MountFault::DiskFull(error) => {
-                let is_settling = state.get_outage_cause() == Some(OutageCause::FileSystemErrors);
+                let is_settling = state.get_outage_cause() == Some(OutageCause::FileSystemErrors)
+                    || self.is_file_system_recovering();
                 let factor = if is_settling { SETTLING_FACTOR } else { CONFIRMATION_FACTOR };
                 (factor * state.config.failure_timeout, error)
             }
@@ -102,6 +103,12 @@ impl Coordinator {
         );
         let removals = vec![Removal { incarnation, reason: FenceReason::Faulty(fault) }];
         (elapsed >= timeout).then_some(Entry::Fence { removals, silent_spares: Vec::new() })
+    }
+
+    /// Returns whether the nodes with errors can be the last to recover from an outage.
+    fn is_file_system_recovering(&self) -> bool {
+        let mut reports = self.reports.values().map(|received| &received.report);
+        reports.any(|report| report.has_regained_mount && report.mount_fault.is_none())
     }
 
     fn may_lease_be_pending(&self, View { state, now, .. }: View) -> bool {

@@ -7,6 +7,7 @@ mod membership;
 mod participant;
 mod ports;
 mod quorum_contact;
+mod recovered_faults;
 mod relay;
 mod replica;
 mod services;

@@ -1,13 +1,10 @@
-//! Tells the lost network ports that MPI may need from those without which the job has advanced,
-//! and notices their return.
+//! Tells the lost network ports that MPI may need from those without which the job has advanced.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use respare_types::Incarnation;
 
-use crate::coordinator::SETTLING_FACTOR;
-use crate::{JobConfig, JobState, LostPort};
+use crate::{JobState, LostPort};
 
 /// The first of these epochs can have been cut before the loss. The ranks have advanced between the
 /// cuts of the other two.
@@ -17,9 +14,6 @@ const PROOF_EPOCH_COUNT: u64 = 3;
 pub(super) struct PortHistory {
     /// For each lost port, `Counters::progress_count` when this node first was a worker without it.
     progress_counts: BTreeMap<String, u64>,
-    lost_port_count: usize,
-    /// When `lost_port_count` last decreased.
-    returned_at: Option<Duration>,
 }
 
 impl PortHistory {
@@ -32,13 +26,5 @@ impl PortHistory {
         self.progress_counts =
             ports.map(|port| (port.name.clone(), get_count(&port.name))).collect();
         self.progress_counts.values().any(|&lost_at| count < lost_at + PROOF_EPOCH_COUNT)
-    }
-
-    /// Records the current `ports`, and returns `Report::has_regained_port`.
-    pub fn track_returns(&mut self, config: &JobConfig, ports: &[LostPort], now: Duration) -> bool {
-        if ports.len() < std::mem::replace(&mut self.lost_port_count, ports.len()) {
-            self.returned_at = Some(now);
-        }
-        self.returned_at.is_some_and(|time| now - time < SETTLING_FACTOR * config.failure_timeout)
     }
 }

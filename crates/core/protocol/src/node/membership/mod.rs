@@ -13,6 +13,7 @@ use super::leadership::{Leadership, create_announcement};
 use super::links::LinkMonitor;
 use super::participant::Participant;
 use super::ports::PortHistory;
+use super::recovered_faults::RecoveryTracker;
 use super::replica::Replica;
 use super::services::Services;
 use super::voter::Voter;
@@ -35,6 +36,8 @@ pub(super) struct Membership<S> {
     pub(super) participant: Participant<S>,
     links: LinkMonitor,
     ports: PortHistory,
+    port_recovery: RecoveryTracker,
+    mount_recovery: RecoveryTracker,
     services: Services,
     queries: Queries,
     requests: Vec<Request>,
@@ -61,6 +64,8 @@ impl<S: Clone> Membership<S> {
             participant: Participant::default(),
             links: LinkMonitor::default(),
             ports: PortHistory::default(),
+            port_recovery: RecoveryTracker::default(),
+            mount_recovery: RecoveryTracker::default(),
             services: Services::default(),
             queries: Queries::default(),
             requests: Vec::new(),

@@ -2,7 +2,7 @@
 
 use super::Membership;
 use crate::coordinator::ReceivedReport;
-use crate::message::{MemberMessage, Report};
+use crate::message::{MemberMessage, MountFault, Report};
 use crate::node::links::verify_links;
 use crate::node::{Action, Context, Request};
 use crate::state::Phase;
@@ -36,6 +36,7 @@ impl<S: Clone> Membership<S> {
             Request::Drain(node) => Some(node),
             _ => None,
         };
+        let has_errors = matches!(context.mount_fault, Some(MountFault::Failed { .. }));
         let report = Report {
             is_ready_to_claim: state.is_ready_to_claim(),
             output_token: self.output_token,
@@ -44,7 +45,16 @@ impl<S: Clone> Membership<S> {
             unreachable,
             lost_ports: context.lost_ports.iter().map(|port| port.name.clone()).collect(),
             may_need_lost_port: self.ports.update_ports(state, own, &context.lost_ports),
-            has_regained_port: self.ports.track_returns(&state.config, &context.lost_ports, now),
+            has_regained_port: self.port_recovery.track_faults(
+                &state.config,
+                context.lost_ports.len(),
+                now,
+            ),
+            has_regained_mount: self.mount_recovery.track_faults(
+                &state.config,
+                has_errors.into(),
+                now,
+            ),
             mount_fault: context.mount_fault.clone(),
             mount_check: self.services.mount_check,
             has_verified_links: verify_links(state, own, &mut self.prober, now),

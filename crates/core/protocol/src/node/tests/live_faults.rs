@@ -6,7 +6,7 @@ use respare_types::{Generation, Rank};
 
 use super::group::Group;
 use super::*;
-use crate::LostPort;
+use crate::{LostPort, MountFault};
 
 const NODE_COUNT: usize = 5;
 
@@ -101,6 +101,23 @@ fn the_last_worker_to_recover_from_an_outage_is_replaced_only_after_the_settling
         let state = group.get_state();
         assert!(state.generation > Generation(0) && state.outage.is_none());
         assert_eq!(state.fenced.len(), usize::from(!does_port_return));
+    }
+}
+
+#[test]
+fn a_worker_with_errors_has_the_settling_time_if_those_of_another_node_have_ended() {
+    for (has_shared_errors, expected_fence_count) in [(false, 1), (true, 0)] {
+        let (mut group, worker) = Group::start_job(3);
+        let fault = MountFault::Failed { error: "EIO".into(), is_transient: true };
+        let other = (worker + 1) % NODE_COUNT;
+        group.pass_input(other, Input::MountProbed(has_shared_errors.then(|| fault.clone())));
+        group.run_for(TIMEOUT);
+        group.pass_input(other, Input::MountProbed(None));
+        group.pass_input(worker, Input::MountProbed(Some(fault)));
+        group.run_for(10 * TIMEOUT);
+        assert_eq!(group.get_state().fenced.len(), expected_fence_count);
+        group.run_for(6 * TIMEOUT);
+        assert_eq!(group.get_state().fenced.len(), 1);
     }
 }
 
