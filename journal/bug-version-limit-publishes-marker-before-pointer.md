@@ -19,6 +19,10 @@ An early epoch needs a cut, which a long step does not offer, and the job-wide l
 only 512 versions per worker at 128 workers. Sampling a mapped file at each ticket or `msync` puts a write after other workers'
 tickets that it preceded, where its modification time is right today. Exactness needs the program's calls to wait for the replay.
 
+Making them wait was considered again, and rejected by argument. If N ranks each change a file in each of S steps, every exact publication makes
+N times S changes, and one node makes in sequence what the ranks did in parallel. Publishing only the busiest names at their last version is
+worse than today's order: a pointer could then name a restart that is already removed.
+
 Left: While an epoch with over 65,536 file changes on a node, too many versions, or mapped writes is published, a reader can see
 files out of the program's order.
 

@@ -17,6 +17,7 @@ mod background;
 mod cache_entries;
 mod client;
 mod code_files;
+mod copied_links;
 mod directory_handles;
 mod directory_renames;
 mod directory_times;

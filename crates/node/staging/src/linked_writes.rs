@@ -159,6 +159,7 @@ impl Workspace {
         name: &OutputName,
         target: Option<&Location>,
     ) -> Result<Option<LinkedSource>> {
+        self.release_copied_link(name, target)?;
         if !self.has_linked_files()? {
             return Ok(None);
         }
@@ -274,6 +275,7 @@ impl Workspace {
         changes: &mut Vec<Change>,
         epoch: Epoch,
     ) -> Result<()> {
+        self.check_copied_links(changes)?;
         if !self.has_linked_files()? {
             return Ok(());
         }

@@ -86,6 +86,9 @@ impl Workspace {
                 None => work(&mut &mut *self)?,
             };
             location.get_name().map_or(Ok(()), |name| self.record_unsealed_copy(name))?;
+            if flags.is_none() {
+                self.record_copied_link(&source.location, &location)?;
+            }
             return self.adopt_inode(call, &source.location, &location).map(|()| reply);
         }
         let Location::Staged { ref name, is_in_output_directory } = location else {
