@@ -1,7 +1,7 @@
 //! Lets a repeated initialization run the executables, libraries and scripts of the first one, even
 //! if the user has since rebuilt, edited, renamed or removed them.
 //!
-//! `preload/code_files.c` reports these files. At its first seal a worker stores their list in
+//! The preloaded library reports these files. At its first seal a worker stores their list in
 //! `code/generation-G/` of the staging directory, and once an epoch is saved every agent of the job
 //! holds them open. A process that cannot get a held file must not resume saved regions.
 
@@ -30,7 +30,9 @@ use respare_types::Generation;
 use respare_types::ranks::{GenerationPlan, SnapshotKind};
 
 use self::held::{CodeFile, HeldFile, LISTS_DIRECTORY, get_held_files};
-pub use self::held::{FileVersion, hold_code_files, is_version_held, open_version};
+pub use self::held::{
+    FileVersion, find_first_versions, hold_code_files, is_version_held, open_version,
+};
 use crate::client::Client;
 use crate::initialization::is_input_report;
 use crate::location::{LocatedCall, Location, Policy, ResolvedPath};
