@@ -63,3 +63,8 @@ election, and another for a broken link 2.6 s later. That stripe had no toleranc
 In the job of 4,096 ranks, the script also killed each replacement 1 to 2 s after its assignment, by mistake; the times count from that second kill.
 T39 asks for 3 s and 1.3 times the figure at 512 ranks, so both are missed, by factors of 2.0 and 1.6. The rebuild at a width of 64 takes about 3 times
 that at 16, against 1.3. No faster design was built, because known wrong results come first; these are not limits of the hardware.
+
+## 4. The end of an outage
+
+Since 019a259b, nodes and links get a grace period after an outage. Does a job on 138 machines, whose network returns at a different time
+for each, still fence a healthy node? The simulator has no such outage. Machines of one core, with two ranks each, suffice for this.
