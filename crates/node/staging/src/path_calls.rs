@@ -90,6 +90,9 @@ impl Workspace {
             if let Some(name) = location.get_name().filter(|_| is_exclusive_creation(call)) {
                 self.record_exclusive_creation(name)?;
             }
+            if flags.is_none() {
+                self.record_copied_link(&source.location, &location)?;
+            }
             return self.adopt_inode(call, &source.location, &location).map(|()| reply);
         }
         let Location::Staged { ref name, is_in_output_directory } = location else {
