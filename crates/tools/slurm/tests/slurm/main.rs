@@ -316,7 +316,10 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none --mpi=none --output
     respare agent --ranks 3 --ranks-per-node 2 --parity 1 --output-directory ocean-output \
     --checkpoint-interval 300ms --events logs/events.jsonl --mpi-launcher 'srun --mpi=pmi2' --snapshot regions -- \
     sh -c 'echo "rank $RESPARE_RANK $SLURMD_NODENAME $(tr "\0" "\n" </proc/$PPID/environ | grep ^SLURMD_NODENAME=)" >&2
-           exec ./model --state-size 64KiB --steps 20000000'
+           # With this pipe, a restore repeats the script.
+           exec ./model --state-size 64KiB --steps 20000000 9<<END
+
+END'
 "#,
     )?;
     cluster.run_shell(
