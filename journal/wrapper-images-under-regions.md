@@ -70,3 +70,6 @@ unless it is hidden or temporary, as credentials are. Ranks that can become imag
 ## Tests
 
 The case `wrapper-under-regions-runs-once` kills two nodes under each of six scripts.
+
+An independent tester's 50 scripts, and one each for dash, ksh, zsh and tcsh, ran on 4 ranks with two node kills. 51 gave the files and
+the stdout of `mpiexec`, and none started again. Three were refused, as before: two pipe the program's stdout, and `time -o` leaves it a file.
