@@ -79,6 +79,12 @@ first, do nothing. The cost is not measured.
 One pattern gets worse: a program with an unprotected record counter that catches up after its first
 checkpoint call now skips twice. It cannot be told from a sequential reader.
 
+## Output paths keep their segments
+
+Returning the name itself from `respare_get_output_path` would delete about 1,300 lines. It was rejected without a trial, since the released contract
+needs a file per request. An `_APPEND` path is an empty file, which a program may truncate or write with MPI-IO from offset 0. A shared `_CREATE`
+gives ranks at different steps different files. `AppendFile` already is an ordinary staged file; its remaining stop is about unregistered handles.
+
 ## What went wrong
 - `FNUM` over all unit numbers, to find a descriptor's Fortran unit, crashes on the number that a
   finished internal write leaves behind. `INQUIRE(FILE='/proc/self/fd/N')` works.
