@@ -118,8 +118,18 @@ respare, and the coordinator names the nodes of the earliest incomplete stage. T
 
 ## Real outages
 
-A guest's NFS 4.1 server was stopped for 600 s under a job with the default timeouts. The job fenced no node, saved its next epoch 1.7 s after the outage had
-ended, and gave the stdout and the file of `mpiexec`.
+Each outage lasted 600 s, under the default timeouts, on eac9c6ff and a loaded host. Every job gave the stdout and the file of `mpiexec`.
+
+| Outage | Library | Next epoch after its end | Rollbacks | Fenced nodes |
+|---|---|---|---|---|
+| MPI's network, on 7 hosts in namespaces | Open MPI, MPICH | 20.5 s, 12.0 s | 1, 1 | 0, 0 |
+| The whole network, on those hosts | Open MPI, MPICH | 6.6 s, 6.4 s | 1, 1 | 1, 1: see below |
+| A guest's server of NFS 4.1, and of NFS 3 | Open MPI | 17.6 s, 2.6 s | 1, 0 | 0, 0 |
+
+With ranks that spin, a guest's clock had not covered the 600 s after 20 minutes, so that program sleeps between its `MPI_Test` calls.
+
+A job of 4 spinning ranks with default options ran for 3,660 s on 4 CPUs, which it shared with compilers and other jobs. The host's load average had a median of 63 and a
+maximum of 1,285. It saved all its 57 epochs, and had no fence, no drain and no rollback.
 
 ## The end of a network outage
 
@@ -135,11 +145,17 @@ The simulator had excused such fences, since a partition impairs its hosts.
 
 A node that has died silently during the outage is replaced that much later. An agent that has exited is not affected. Tests: `network_outage` in the protocol.
 
+## Many replacements
+
+`--replacements 2000`, at 65,536 ranks on 512 workers, ended without a violation after 31 CPU-minutes, in a build with link-time optimization and with mimalloc. The job state then had 59,210 bytes, against 29 KB after 16.
+In a profile of its first 25 s, 38% of the time had gone into serializing byte vectors one byte at a time; `serde_bytes` gives the same encoding. Those build options and that change cut 150 schedules of `--focus outages` from
+7.6 to 5.5 CPU-seconds, in one run each, and were not measured apart.
+
 ## Not built
 
 - A drain uses a spare with a lost port if too few have all of theirs, since MPI may not need it. Just after an outage of that network, this costs a further
   recovery.
-- `--replacements 2000` has not run to its end: it was stopped after 25 CPU-minutes, with no violation. 16 replacements take 36 s, and leave a job state of 29 KB.
+- The simulator has no outage of the agents' whole network that ends at different times, so only the protocol's own tests cover the grace period.
 - A rank stays in a cut if the file system starts to block between the probe and the end of its capture. Even for a program that uses no file, a capture
   opens each mapped file, such as the executable, and a blocked call cannot be abandoned. With the executable elsewhere, the cuts of three ranks opened the flag below 36 times.
 - No epoch is saved while the file system is out, even if the program uses no file. A call on a path outside the launch directory also blocks, since it opens
