@@ -22,8 +22,14 @@ On several nodes this also keeps the last stdout.
 Failed attempt: `run` repeated itself in a step. `srun` consumed the script's stdin, hid write errors of stdout,
 outlived a killed `run`, and changed what the ranks inherit (the cases `slurm-one-node-step-*`).
 
-Left: where ptrace of an ancestor is forbidden, as with `kernel.yama.ptrace_scope` 1, the script still needs `exec` or a
-trap; a one-node job warns. That setting and `proctrack/cgroup` were not run.
+Where ptrace of an ancestor is forbidden, as with `kernel.yama.ptrace_scope` 1, the command does run in a step. That avoids the faults of
+the first attempt: the step's task gets the descriptors, the environment and the limits through a Unix socket, so no stream passes through
+`srun`, and the launcher kills itself if the script's process dies while the shell lives. It is an orphan, because Slurm's signals to a step
+are meant for the ranks. Stopping the shell with SIGSTOP was rejected without a trial, since Slurm sends SIGCONT before SIGTERM.
+The step is not the default: it costs an `srun`, and `scancel` of that step ends the job.
+
+Left: a command with other groups or namespaces than a step gets, as under `sg` or in a container, stays in the batch step and warns.
+The tests deny ptrace by a shell without read permission. Yama itself and `proctrack/cgroup` were not run.
 
 ## Cost
 

@@ -11,15 +11,15 @@ use std::{mem, ptr, thread};
 
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, setpgid, waitpid};
 
-/// Runs `command`, and ends as it does. The command gets SIGTERM when this process dies, which
+/// Runs `command`, and ends as it does. The command gets `signal` when this process dies, which
 /// SIGTERM causes only if the parent sends it. The process must have one thread.
-pub fn run_detached(command: Command) -> io::Result<ExitCode> {
+pub fn run_detached(command: Command, signal: Signal) -> io::Result<ExitCode> {
     let (mut stream, monitor_stream) = UnixStream::pair()?;
     let Some(child) = fork_process()? else {
         drop(stream);
         setpgid(None, None)?;
         if fork_process()?.is_none() {
-            monitor_command(command, monitor_stream)?;
+            monitor_command(command, monitor_stream, signal)?;
         }
         std::process::exit(0);
     };
@@ -45,13 +45,13 @@ pub fn fork_process() -> io::Result<Option<Pid>> {
     }
 }
 
-/// Writes the wait status of `command` to `stream`, and terminates the command at the stream's end.
-fn monitor_command(mut command: Command, mut stream: UnixStream) -> io::Result<()> {
+/// Writes the wait status of `command` to `stream`, and sends the command `signal` at the stream's end.
+fn monitor_command(mut command: Command, mut stream: UnixStream, signal: Signal) -> io::Result<()> {
     let mut child = command.spawn()?;
     let (pid, mut reader) = (Pid::from_child(&child), stream.try_clone()?);
     thread::spawn(move || {
         let _ = reader.read(&mut [0]);
-        let _ = kill_process(pid, Signal::TERM);
+        let _ = kill_process(pid, signal);
     });
     // The reader of the status may have died.
     let _ = stream.write_all(&child.wait()?.into_raw().to_ne_bytes());

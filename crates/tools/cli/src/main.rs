@@ -83,6 +83,12 @@ enum InternalCommand {
     WaitForCleanup { cleanup_pid: i32, signal: i32 },
     #[command(name = run::TRACER_SUBCOMMAND)]
     TraceBatchScript { script_pid: i32 },
+    #[command(name = run::LAUNCHER_TASK_SUBCOMMAND)]
+    LauncherTask {
+        #[arg(long)]
+        detached: bool,
+        socket_name: String,
+    },
     #[command(name = run::SIGNAL_TASK_SUBCOMMAND)]
     SignalTask { launcher_pid: Option<i32> },
     #[command(name = run::REQUEST_SUBCOMMAND)]
@@ -195,12 +201,16 @@ fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
             verify_interruption::wait_for_cleanup(cleanup_pid, signal)
         }
         TraceBatchScript { script_pid } => run::run_tracer(script_pid),
+        LauncherTask { detached, socket_name } => run::run_launcher_task(&socket_name, detached),
         SignalTask { launcher_pid } => run::run_signal_task(launcher_pid),
         RequestSpare(arguments) => run::request_spare(arguments),
-        SrunStep { output_directory, arguments } => {
-            respare_slurm::launcher::create_srun_command(&output_directory, &arguments)
-                .and_then(|srun| detached::run_detached(srun).context("cannot run srun"))
-        }
+        SrunStep { output_directory, arguments } => respare_slurm::launcher::create_srun_command(
+            &output_directory,
+            &arguments,
+        )
+        .and_then(|srun| {
+            detached::run_detached(srun, rustix::process::Signal::TERM).context("cannot run srun")
+        }),
         PmixServer => respare_process_manager::run_pmix_server(),
         ReleaseAllocation(arguments) => Ok(agent::release_allocation(arguments)),
         SlurmTask(arguments) => slurm_task::execute_agent(arguments),

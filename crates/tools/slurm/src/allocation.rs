@@ -318,6 +318,19 @@ fn run_probe(mut command: Command) -> io::Result<Child> {
 /// has the stdin and the stdout of `srun`.
 pub fn create_single_node_step(step_name: &str, arguments: &[OsString]) -> io::Result<Command> {
     let node_name = std::env::var("SLURM_JOB_NODELIST").map_err(io::Error::other)?;
+    create_task_step(node_name, step_name, arguments)
+}
+
+/// Like [`create_single_node_step`], on the node of this process.
+pub fn create_local_step(step_name: &str, arguments: &[OsString]) -> anyhow::Result<Command> {
+    Ok(create_task_step(crate::step::read_node_name()?, step_name, arguments)?)
+}
+
+fn create_task_step(
+    node_name: String,
+    step_name: &str,
+    arguments: &[OsString],
+) -> io::Result<Command> {
     let mut srun = create_step(&[node_name], step_name);
     let redirections = "SLURM_STDINMODE SLURM_STDOUTMODE SRUN_INPUT SRUN_OUTPUT";
     remove_variables(&mut srun, |name| matches_any(name, redirections));

@@ -21,7 +21,7 @@ mod task_variables;
 pub mod variables;
 
 pub use allocation::{
-    Allocation, TASK_SUBCOMMAND, create_single_node_step, is_single_node_script,
+    Allocation, TASK_SUBCOMMAND, create_local_step, create_single_node_step, is_single_node_script,
     read_batch_script_pid, read_job_id, unescape_argument,
 };
 pub use site_config::SiteConfig;

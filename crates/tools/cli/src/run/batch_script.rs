@@ -17,12 +17,12 @@ use respare_slurm::SiteConfig;
 pub const TRACER_SUBCOMMAND: &str = "trace-batch-script";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Returns the process that runs the batch script, if it is this process or an ancestor.
+/// Returns the process that runs the batch script, if it is this process, or an ancestor of it or of its proxy.
 pub fn find_batch_script() -> Option<Process> {
     let script_pid = respare_slurm::read_batch_script_pid()?;
     let get_parent = |process: &Process| Process::new(process.stat().ok()?.ppid).ok();
-    std::iter::successors(Process::myself().ok(), get_parent)
-        .find(|process| process.pid == script_pid)
+    let first = super::launcher_step::PROXY_PID.map_or_else(Process::myself, Process::new);
+    std::iter::successors(first.ok(), get_parent).find(|process| process.pid == script_pid)
 }
 
 pub fn wait_for_exit(process: &Process) {

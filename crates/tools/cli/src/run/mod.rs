@@ -4,6 +4,7 @@ mod arguments;
 mod batch_script;
 mod cleanup;
 mod launcher;
+mod launcher_step;
 mod local_agent;
 mod observer;
 mod printer;
@@ -18,6 +19,7 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
 
+use anyhow::Context;
 use respare_publisher::BlockingWriter;
 use respare_publisher::directory::{OutputDirectory, generate_unique_name};
 use respare_publisher::last_stdout::LastStdout;
@@ -34,6 +36,7 @@ pub use cleanup::{
     CLEANUP_SUBCOMMAND, Cleanup, LAUNCH_VARIABLE, clean_up_after_launcher, kill_descendants,
 };
 use launcher::Launcher;
+pub use launcher_step::{LAUNCHER_TASK_SUBCOMMAND, run_launcher_task};
 pub use local_agent::{LOCAL_AGENT_SUBCOMMAND, run_local_agent};
 use observer::{Ending, JobResult};
 pub use signal_step::{SIGNAL_TASK_SUBCOMMAND, run_signal_task};
@@ -45,10 +48,35 @@ pub fn run_job(
     matches: &clap::ArgMatches,
 ) -> anyhow::Result<ExitCode> {
     std::sync::LazyLock::force(&launcher::INHERITED_CHILDREN);
+    let proxy_pid = *launcher_step::PROXY_PID;
     let has_ranks_per_node = arguments::is_option_given(matches, "ranks_per_node");
     if arguments.join {
         return slurm_launcher::run_spares(has_ranks_per_node);
     }
+    let script = batch_script::find_batch_script();
+    let _batch_step_lock = match (script, proxy_pid) {
+        (script, Some(proxy_pid)) => {
+            launcher_step::follow_proxy(proxy_pid, script.context("the batch script has ended")?)?;
+            None
+        }
+        (Some(script), None) if script.pid as u32 != std::process::id() => {
+            match batch_script::hold_batch_step(script.pid) {
+                Ok(lock) => Some(lock),
+                Err(trace_error) => match launcher_step::run_in_step() {
+                    Ok(exit_code) => return Ok(exit_code),
+                    Err(step_error) => {
+                        crate::console::print_diagnostic(&format!(
+                            "WARNING: cannot trace the batch script ({trace_error:#}) or leave its step \
+                             ({step_error:#}); begin it with `trap : TERM`, or Slurm kills this command \
+                             directly after SIGTERM"
+                        ));
+                        None
+                    }
+                },
+            }
+        }
+        _ => None,
+    };
     let mut take_over = None;
     if arguments.take_over {
         let Some(found) = TakeOver::find_job(&mut arguments.job)? else {
@@ -94,16 +122,6 @@ pub fn run_job(
     let mut events = EventWriter::open(options.events.as_deref())?;
     if take_over.is_none() {
         events.truncate_log()?;
-    }
-    let script_pid = batch_script::find_batch_script().map(|script| script.pid);
-    let batch_step_lock = script_pid
-        .filter(|&pid| pid as u32 != std::process::id())
-        .map(batch_script::hold_batch_step);
-    if let (Some(Err(error)), None) = (&batch_step_lock, &allocation) {
-        crate::console::print_diagnostic(&format!(
-            "WARNING: cannot trace the batch script: {error:#}; begin it with `trap : TERM`, or Slurm \
-             kills the ranks directly after SIGTERM"
-        ));
     }
 
     // A reader that pauses must not stop the job, so stdout has its own thread.

@@ -19,7 +19,7 @@ use crate::console::print_diagnostic;
 pub const SIGNAL_TASK_SUBCOMMAND: &str = "slurm-signal-task";
 const STEP_NAME: &str = "respare-signals";
 const MAX_START_COUNT: u32 = 16;
-const START_TIMEOUT: Duration = Duration::from_secs(60);
+pub const START_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub type Variables = Vec<(OsString, OsString)>;
