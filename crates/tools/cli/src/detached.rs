@@ -11,9 +11,13 @@ use std::{mem, ptr, thread};
 
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, setpgid, waitpid};
 
-/// Runs `command`, and ends as it does. The command gets `signal` when this process dies, which
-/// SIGTERM causes only if the parent sends it. The process must have one thread.
-pub fn run_detached(command: Command, signal: Signal) -> io::Result<ExitCode> {
+/// Runs `command`, and ends as it does. The command gets `signal` when this process dies, whose own
+/// dispositions `set_up_signals` changes after the command has inherited them. The process must have one thread.
+pub fn run_detached(
+    command: Command,
+    signal: Signal,
+    set_up_signals: fn(),
+) -> io::Result<ExitCode> {
     let (mut stream, monitor_stream) = UnixStream::pair()?;
     let Some(child) = fork_process()? else {
         drop(stream);
@@ -24,7 +28,7 @@ pub fn run_detached(command: Command, signal: Signal) -> io::Result<ExitCode> {
         std::process::exit(0);
     };
     drop(monitor_stream);
-    watch_parent_termination();
+    set_up_signals();
     waitpid(Some(child), WaitOptions::empty())?;
     let mut bytes = [0; 4];
     stream.read_exact(&mut bytes)?;
@@ -59,7 +63,7 @@ fn monitor_command(mut command: Command, mut stream: UnixStream, signal: Signal)
 }
 
 /// Discards the signals that are meant for the ranks, and exits at one that the parent sends.
-fn watch_parent_termination() {
+pub fn watch_parent_termination() {
     // SAFETY: zeros are a valid `sigset_t` and `siginfo_t`, and the pointers are to locals.
     unsafe {
         let mut signals = mem::zeroed();

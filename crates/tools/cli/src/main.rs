@@ -204,13 +204,18 @@ fn run_internal_command(command: InternalCommand) -> anyhow::Result<ExitCode> {
         LauncherTask { detached, socket_name } => run::run_launcher_task(&socket_name, detached),
         SignalTask { launcher_pid } => run::run_signal_task(launcher_pid),
         RequestSpare(arguments) => run::request_spare(arguments),
-        SrunStep { output_directory, arguments } => respare_slurm::launcher::create_srun_command(
-            &output_directory,
-            &arguments,
-        )
-        .and_then(|srun| {
-            detached::run_detached(srun, rustix::process::Signal::TERM).context("cannot run srun")
-        }),
+        SrunStep { output_directory, arguments } => {
+            respare_slurm::launcher::create_srun_command(&output_directory, &arguments).and_then(
+                |srun| {
+                    detached::run_detached(
+                        srun,
+                        rustix::process::Signal::TERM,
+                        detached::watch_parent_termination,
+                    )
+                    .context("cannot run srun")
+                },
+            )
+        }
         PmixServer => respare_process_manager::run_pmix_server(),
         ReleaseAllocation(arguments) => Ok(agent::release_allocation(arguments)),
         SlurmTask(arguments) => slurm_task::execute_agent(arguments),

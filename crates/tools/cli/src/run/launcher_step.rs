@@ -210,7 +210,11 @@ pub fn run_launcher_task(socket_name: &str, is_detached: bool) -> anyhow::Result
     if !is_detached {
         let mut command = create_own_command()?;
         command.args([LAUNCHER_TASK_SUBCOMMAND, "--detached", socket_name]);
-        return Ok(crate::detached::run_detached(command, Signal::KILL)?);
+        return Ok(crate::detached::run_detached(
+            command,
+            Signal::KILL,
+            crate::signals::ignore_forwarded_signals,
+        )?);
     }
     let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(socket_name)?)?;
     execute_launcher(&stream).inspect_err(|error| _ = write!(&stream, "{error:#}"))
