@@ -266,7 +266,11 @@ impl Server {
                     plan.worker_index,
                     plan.shared_file_system,
                 );
-                self.file_locks.start_generation(plan.resume.map_or(0..0, |_| ranks.clone()));
+                let sender = self.sender.clone();
+                self.file_locks.start_generation(
+                    plan.resume.map_or(0..0, |_| ranks.clone()),
+                    Arc::new(move || sender.send(Command::RequestEpoch)),
+                );
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
                 self.new_names = NewNames::default();
@@ -292,6 +296,9 @@ impl Server {
                 undo_log.resumed_epoch =
                     self.timeline.as_ref().and_then(|it| it.resumed_epoch).unwrap_or_default();
                 undo_log.undo_earlier_generations()?;
+                if let Some(timeline) = &mut self.timeline {
+                    timeline.workspace.restore_wrapper_paths(&mut client, &undo_log);
+                }
                 client
                     .page
                     .uses_temporary_files
@@ -314,7 +321,7 @@ impl Server {
                     tracing::warn!("{error}");
                 }
                 for epoch in self.background.finish_publishing(result)? {
-                    self.file_locks.release_final_locks(epoch);
+                    self.file_locks.release_published_locks(epoch);
                     (self.on_event)(OutputEvent::Published { epoch });
                 }
             }
@@ -359,7 +366,7 @@ impl Server {
                     }
                     self.code_files.save_list(&self.directory)?;
                 }
-                self.file_locks.final_epoch = is_final.then_some(epoch);
+                self.file_locks.record_seal(epoch, is_final);
                 timeline.request_seal(epoch, is_final, &mut self.clients)?;
             }
             (Command::Discard { epoch }, Some(timeline)) => timeline.abort_seal(epoch),
@@ -412,6 +419,9 @@ impl Server {
         }
         timeline.events.drain(..).for_each(&self.on_event);
         if let Some((epoch, record)) = timeline.sealed_epoch.take().zip(timeline.record.as_ref()) {
+            if !timeline.has_unpublished_changes {
+                self.file_locks.release_deferred_locks(epoch);
+            }
             let waits = self.calls.iter().map(|call| call.arrival_time.elapsed());
             let stall = waits.max().unwrap_or_default();
             self.background.finish_sealing(
@@ -629,6 +639,13 @@ impl Server {
                 timeline.saved_progress.add_new_process(call.process_id);
                 Reply::Done
             }
+            Operation::ReportTreeCut { has_image } => {
+                // It holds the members' files only until the seal.
+                client.remove_process(call.process_id);
+                let saved = timeline.saved_progress.get_command(client.rank);
+                let obstacle = client.command.record_tree_cut(workspace, *has_image, saved);
+                obstacle.map_or(Reply::Done, |text| Reply::Path(text.into()))
+            }
             Operation::FindLostCreation => {
                 let paths = &mut client.unstaged_files.temporary_paths;
                 let epoch = timeline.resumed_epoch.unwrap_or_default();
@@ -658,6 +675,9 @@ impl Server {
             Operation::CheckMappings => {
                 if is_current && workspace.has_copied_files() {
                     workspace.check_mappings(call.process_id, client.rank)?;
+                }
+                if is_current && !is_reinitializing {
+                    workspace.check_mapped_copies(call.process_id)?;
                 }
                 Reply::Done
             }
@@ -735,6 +755,7 @@ impl Server {
                 if workspace.prepare_initial_call(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
                 }
+                workspace.observe_wrapper_call(client, call.process_id, path_call, &located)?;
                 let is_repeatable =
                     is_reinitializing && workspace.is_creation_repeatable(&located)?;
                 if let (PathCall::Open { flags, .. }, Location::Staged { name, .. }) =
@@ -810,7 +831,7 @@ impl Server {
             Operation::GetOutputPath { name, mode, is_shared, call } => {
                 let writer = (!is_shared).then_some(client.rank);
                 let name = OutputName::parse(name)?;
-                client.command.add_created_name(&name);
+                workspace.observe_output_name(client, &name)?;
                 let path = workspace.get_output_path(&name, *mode, writer, *call);
                 reply_with_path(path.map_err(refuse_old_lock)?)
             }

@@ -12,11 +12,13 @@
 //! | `input_copies` | Keeps the files that it has read, in case the user changes them. |
 //! | `outside_inputs` | The same outside the launch directory. |
 //! | `outside_lookups` | The listings there, and the targets of links. |
+//! | `outside_statuses` | Whether the names there exist, and what `readlink` returns. |
 //! | `input_checksums` | Detects edits of the files that have no copy. |
 //! | `job_changes` | Finds the inputs that the job has changed. |
 //! | `divergence` | Stops the job if the repetition has other names. |
 //! | `saved_progress` | Saves with each epoch what a repetition must reproduce, and compares it. |
 //! | `command` | Its part for one rank: the arguments, `variables`, `wrapper_changes` and `wrapper_handles`. |
+//! | `wrapper_files`, `wrapper_paths` | Add the wrappers' changes, for a restore that has their images. |
 //! | `outdated_copies` | Shows the published files once a rank learns that it resumes. |
 //! | `races` | Gives a race between ranks to create a name the same winner. |
 //! | `reset` | Returns the directories to their state at the resumed epoch. |
@@ -30,6 +32,7 @@ mod lineage;
 mod outdated_copies;
 mod outside_inputs;
 mod outside_lookups;
+mod outside_statuses;
 mod races;
 mod record;
 mod recording;
@@ -37,7 +40,9 @@ mod reset;
 mod saved_progress;
 mod variables;
 mod wrapper_changes;
+mod wrapper_files;
 mod wrapper_handles;
+mod wrapper_paths;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Acquire;
@@ -48,6 +53,7 @@ use respare_output_client::protocol::PathCall;
 use respare_publisher::error::Result;
 use respare_publisher::name::OutputName;
 use respare_publisher::record::{Change, ChangeKind};
+use respare_rank_ipc::process_tree::regions::is_program_process;
 use respare_types::ranks::{GenerationPlan, SnapshotKind};
 use respare_types::{Epoch, Rank};
 
@@ -100,6 +106,12 @@ pub struct Initialization {
     unobserved_input: Option<OutputName>,
     /// The outside names that this worker has last sealed as removed, with that epoch.
     removed_names: BTreeMap<OutputName, Epoch>,
+    wrapper_names: wrapper_files::WrapperNames,
+    wrapper_paths: wrapper_paths::WrapperPaths,
+    /// Whether a local rank may be restored without its wrapper running again.
+    has_wrapper_images: bool,
+    /// Whether the first initialization of the caller is likely to be repeated.
+    may_repeat_caller: bool,
 }
 
 impl Initialization {
@@ -110,6 +122,16 @@ impl Initialization {
             let is_imaged = client.unstaged_files.temporary_paths.is_imaged;
             (!is_imaged || client.rank_process_id != Some(process_id)).then_some(client)
         });
+        if let Some(record) = &mut self.record {
+            record.shows_wrapper_files =
+                self.is_repeating && client.is_some_and(|it| it.command.is_restored);
+        }
+        self.has_wrapper_images |= client.is_some_and(|it| it.command.files.is_observed);
+        self.may_repeat_caller = self.is_recording
+            && caller.is_some_and(|(client, process_id)| {
+                !client.unstaged_files.temporary_paths.may_use_images
+                    || is_program_process(process_id as i32)
+            });
         self.has_queried_resume = client.is_some_and(|it| it.page.has_queried_resume.load(Acquire));
         self.view = match client {
             Some(Client { rank, page, .. })
@@ -284,6 +306,10 @@ impl Workspace {
         if uses_images {
             self.initialization = Initialization::default();
         }
+        if self.initialization.is_recording {
+            self.save_wrapper_names()?;
+            self.save_wrapper_paths()?;
+        }
         let is_recording = std::mem::take(&mut self.initialization.is_recording);
         self.initialization.is_first_seal = is_recording;
         let recording = std::mem::take(&mut *self.initialization.lock_recording());
@@ -319,6 +345,9 @@ impl Workspace {
         for change @ Change { name, .. } in changes {
             has_preserved |= record.add_change(change, self.initialization.is_first_seal)?;
             has_preserved |= record.preserve_entry(name, || self.find_lower(name))?;
+            if self.initialization.has_wrapper_images {
+                has_preserved |= record.preserve_wrapped_entry(name, || self.find_lower(name))?;
+            }
         }
         if has_preserved { record.sync() } else { Ok(()) }
     }
