@@ -21,6 +21,7 @@ use respare_publisher::error::{IoContext, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
 use respare_publisher::stdout_publisher::get_chunks;
 use respare_publisher::{StdoutSink, format_tail};
+use respare_rank_ipc::Lease;
 use respare_types::event::Outcome;
 use respare_types::ranks::{GenerationPlan, RankFailureKind};
 use respare_types::{Epoch, Generation, Rank};
@@ -68,6 +69,7 @@ pub enum Command {
     StartGeneration { plan: GenerationPlan, ranks: Range<u32> },
     AddClient { client_id: u32, client: Box<Client> },
     AddSpoolDirectory(PathBuf),
+    SetLease(Arc<Lease>),
     SetCodeFiles(Result<CodeFiles>),
     Seal { epoch: Epoch, is_final: bool },
     Discard { epoch: Epoch },
@@ -98,6 +100,7 @@ pub struct Server {
     file_locks: LockTable,
     other_jobs: OtherJobs,
     new_names: NewNames,
+    lease: Arc<Lease>,
     /// The requests that are not answered yet; each blocks one thread of a rank.
     calls: Vec<Call>,
     /// Set while a call waits for a lock.
@@ -134,6 +137,7 @@ impl Server {
             file_locks: LockTable::default(),
             other_jobs: OtherJobs::default(),
             new_names: NewNames::default(),
+            lease: Arc::default(),
             calls: Vec::new(),
             lock_retry_delay: None,
             deferred_seal: None,
@@ -319,6 +323,7 @@ impl Server {
                 }
             }
             (Command::AddSpoolDirectory(path), _) => self.unstaged_directories.add_spool(path),
+            (Command::SetLease(lease), _) => self.lease = lease,
             (Command::SetCodeFiles(code_files), _) => self.code_files = code_files?,
             (Command::RequestEpoch, _) => (self.on_event)(OutputEvent::EpochRequested),
             (Command::ReportPublicationError(error), _) => {
@@ -715,6 +720,14 @@ impl Server {
                     self.unstaged_directories.add_program_path(path.clone());
                     located =
                         workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
+                }
+                // A successor can share the temporary directory of a node that has been fenced.
+                let directories = &self.unstaged_directories;
+                if (located.source.iter().chain([&located.target]))
+                    .any(|end| directories.find_saved_path(&end.location).is_some())
+                    && self.lease.has_expired(Lease::read_clock())
+                {
+                    return Err(OutputError::Locked);
                 }
                 located.target.is_redirected |= redirected_call.is_some();
                 // The working copies of a repeated initialization need not match the published files.

@@ -185,6 +185,11 @@ impl OutputService {
         &self.socket_name
     }
 
+    /// Makes the calls on temporary paths wait while `lease` has expired.
+    pub fn set_lease(&self, lease: Arc<respare_rank_ipc::Lease>) {
+        self.sender.send(Command::SetLease(lease));
+    }
+
     /// Discards unsaved output. Call it before any of `ranks` is launched or rolls back.
     pub fn start_generation(&mut self, plan: &GenerationPlan, ranks: Range<u32>) {
         (self.generation, self.is_resumed) = (plan.generation, plan.resume.is_some());

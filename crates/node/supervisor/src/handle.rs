@@ -64,6 +64,7 @@ impl Supervisor {
         let (lease_registry, lease_renewer) =
             create_lease(config.failure_timeout, crate::watchdog::get_tick_interval(&config));
         let output = spawn_output_service(&config, inputs.clone())?;
+        output.set_lease(lease_registry.node_lease.clone());
         // Staging rejects what a fenced rank writes anywhere else.
         if !config.unprotected_directories.is_empty() {
             let _guard = runtime.enter();

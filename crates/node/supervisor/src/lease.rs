@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_nanos(Lease::POLL_INTERVAL.tv_nse
 
 /// The part of the supervisor's thread.
 pub(crate) struct LeaseRegistry {
-    node_lease: Arc<Lease>,
+    pub node_lease: Arc<Lease>,
     new_ranks: UnboundedSender<Weak<SharedControlBlock>>,
 }
 

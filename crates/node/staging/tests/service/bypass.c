@@ -82,10 +82,11 @@ static void look_up_through_handle(const char *name, const char *way) {
     assert(HIDDEN_VERSION("__lxstat64", "2.2.5")(1, "link", &status) == 0 && S_ISLNK(status.st_mode));
     assert(HIDDEN_VERSION("__fxstatat", "2.4")(1, AT_FDCWD, "input", &status, 0) == 0 && status.st_size == 15);
     assert(HIDDEN_VERSION("__readlink_chk", "2.4")((long)"link", (char[8]){0}, 8L, 8L) == 6);
-    if (strcmp(name, "libc.so.6") == 0) {
-        assert(HIDDEN(scandirat)(AT_FDCWD, "tree/sub", &(struct dirent **){0}, NULL, NULL) == 3);
-        assert(HIDDEN(ftw)("tree", print_entry, 8) == 0 && fflush(stdout) == 0);
-    }
+    assert(HIDDEN(scandirat)(AT_FDCWD, "tree/sub", &(struct dirent **){0}, NULL, NULL) == 3);
+    assert(HIDDEN(ftw)("tree", print_entry, 8) == 0 && HIDDEN(nftw)("tree", (void *)print_entry, 8, FTW_DEPTH) == 0);
+    assert(HIDDEN(ftw)("/dev/null", print_entry, 8) == 0 && fflush(stdout) == 0);
+    assert(HIDDEN(syscall)(SYS_stat, "input", &status) == 0 && status.st_size == 15);
+    assert(HIDDEN(syscall)(SYS_getpid) == getpid());
     char *words[] = {"tree/sub/script", NULL};
     int exit_status;
     if (strcmp(way, "execve") == 0) HIDDEN(execve)(words[0], words, (char *[]){NULL});

@@ -7,6 +7,7 @@ mod order;
 mod other_writers;
 mod overlay;
 mod resolution;
+mod temporary_files;
 mod write_log;
 
 use std::fs;
