@@ -14,7 +14,6 @@ use std::fs::Metadata;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Once;
 
 use respare_output_client::protocol::PathCall;
 use respare_publisher::attributes::copy_file;
@@ -23,7 +22,6 @@ use respare_publisher::directory::{
     read_number_marker, remove_tree_if_present, rename_path,
 };
 use respare_publisher::error::{IoContext, IoTolerance, Result};
-use respare_publisher::other_writers::has_writer;
 use respare_publisher::revision::Revision;
 use respare_types::{Epoch, Generation};
 use rustix::fs::Timespec;
@@ -211,19 +209,9 @@ impl Workspace {
 
     /// Renames the unstaged file `source` to the working copy `target`.
     pub fn import_file(&mut self, source: &Path, target: &Path) -> Result<()> {
-        // A write to the working copy would reach the other links at once. An open descriptor must
-        // stay with it, unless that could change the user's files under `respare verify`.
-        let needs_copy = source.symlink_metadata().is_ok_and(|it| it.is_file() && it.nlink() > 1)
-            && (self.is_capturing() || has_writer(source) != Some(true));
+        let needs_copy = self.needs_import_copy(source);
         match self.save_import(source, None)? {
             true if needs_copy => {
-                static WARNING: Once = Once::new();
-                WARNING.call_once(|| {
-                    tracing::warn!(
-                        "the program moves {} to a staged name, which separates it from its other hard links",
-                        source.display()
-                    )
-                });
                 let copy = self.root.join(generate_unique_name("copy"));
                 copy_import(source, &copy).and_then(|()| self.move_file(&copy, target))?;
                 std::fs::remove_file(source).context("remove", source)

@@ -3,7 +3,7 @@
 //! | Stage | Modules |
 //! |---|---|
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `segments`, `respare-staging-preload` |
-//! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `step_files` |
+//! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `split_links`, `step_files` |
 //! | Locks and exclusive creations exclude others | `file_locks`, `other_jobs` |
 //! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload` |
 //! | A repeated initialization sees its first files | `initialization`, `code_files` |
@@ -59,6 +59,7 @@ mod segments;
 mod server;
 mod service;
 mod special_files;
+mod split_links;
 mod spool_directory;
 mod step_files;
 mod temporary;

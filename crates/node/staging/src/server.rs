@@ -582,6 +582,7 @@ impl Server {
         paths.published_epoch = self.background.get_published().map_or(Epoch(0), |it| it.0);
         let mut identified_target = None;
         let mut name_change = None;
+        let mut split_links = Vec::new();
         let reply = match &call.request.operation {
             Operation::Attach => {
                 client.set_rank_process(call.process_id);
@@ -772,6 +773,14 @@ impl Server {
                         timeline.step_files.check_call(path_call, located, label)?;
                     }
                 }
+                for located in [&located].into_iter().chain(&implied_renames) {
+                    if let Some(reply) = workspace.check_split_links(path_call, located, !must_wait)? {
+                        client.note_file_use();
+                        call.reply(&reply, &[]);
+                        return Ok(());
+                    }
+                    split_links.extend(workspace.find_split_link(path_call, located));
+                }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
                 let mut logs_overwrites = false;
                 for located in [&located].into_iter().chain(&implied_renames) {
@@ -832,6 +841,7 @@ impl Server {
         {
             client.note_file_use();
         }
+        split_links.iter().try_for_each(|link| workspace.record_split_link(link))?;
         if let Some(change) = name_change.filter(|_| is_current && !client.uses_images()) {
             let saved = timeline.saved_progress.get_command(client.rank);
             client.command.add_change(change, call.process_id, is_reinitializing, saved)?;

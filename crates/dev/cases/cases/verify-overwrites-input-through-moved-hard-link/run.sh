@@ -10,5 +10,6 @@ echo original > restart
 mkdir ../scratch
 if [ -n "${CONTROL:-}" ]; then cp restart ../scratch; else ln restart ../scratch; fi
 TMPDIR=$work_directory timeout -s KILL 90 "$respare" verify --ranks 2 --restores 2 -- \
-    "$model" 'mv ../scratch results && echo new > results/restart' < /dev/null &> ../log || { cat ../log; exit 2; }
+    "$model" 'mv ../scratch results && echo new > results/restart' < /dev/null &> ../log ||
+    { [ -z "${CONTROL:-}" ] && grep -q "the other name would miss the write" ../log; } || { cat ../log; exit 2; }
 [ "$(cat restart)" = original ] || { echo "WRONG: verify has overwritten the user's restart"; exit 1; }
