@@ -240,8 +240,12 @@ impl Imager {
             description
         };
         let mut start_mpi = || {
-            // A directory that the job has since removed or renamed holds nothing for MPI.
-            let _ = std::env::set_current_dir(&launch.mpi_context.working_directory);
+            let directory = &launch.mpi_context.working_directory;
+            // A call on a staged directory waits for the rebuild, which `MPI_Init` otherwise overlaps.
+            if !std::env::current_dir().is_ok_and(|current| current.as_os_str() == directory) {
+                // A directory that the job has since removed or renamed holds nothing for MPI.
+                let _ = std::env::set_current_dir(directory);
+            }
             let library =
                 launch.mpi.as_ref().map(|launch| MpiLibrary::start(launch, link)).transpose();
             *mpi = library.unwrap_or_else(|cause| fail_unsupported(&cause));
