@@ -14,15 +14,22 @@ The staged file is a copy, and the temporary link is not staged with it.
 
 ## Fix
 
-Open. The job warns at the rename. These options were weighed, and none was built:
+The job ends before the first write that the other name would miss; `split_links.rs`. A rename records the names of both sides in the staging
+directory. The staged side is known by its identity, which survives renames, publications and rollbacks.
 
-- Keep the inode as the working copy. A lost step's write would reach the other link for good, and publication would still split them.
-- Fail the rename with `EXDEV`, or stop there. A program that only moves the file works today.
-- Stop when either name is opened for writing. Fortran opens its inputs in that way, so this too stops programs that work.
-- Stop at the first real write. A seal sees that of the staged name, but nothing records every write to the temporary one.
+| Option | Finding |
+|---|---|
+| Keep the inode as the working copy | A lost step's write would reach the other link for good, and publication would still split them. |
+| Fail the rename with `EXDEV`, or stop there | A program that only moves the file works today. |
+| Stage the other temporary names too | It would be exact, but an image and the undo log already own those names, and the publishing node can lack the directory. Not built. |
+| Stop when either name is opened for writing | Fortran opens its inputs in that way. |
+| **The same, but an open with `O_RDWR` gets a read-only descriptor, whose first failed write stops the job** | Chosen. Unstaged inputs already use that. |
+
+It also stops a program that writes one name and later removes the other without reading it. Left: a file that is open for writing at the
+rename is not copied and not recorded, and neither is a later rename of a directory that holds a recorded staged name.
 
 It needs a temporary directory on the file system of the output. Otherwise the rename fails with `EXDEV`, as in a plain run.
 
 ## Test
 
-The case `moved-temporary-hard-link-split`, which is expected to fail.
+The case `moved-temporary-hard-link-split`, and `temporary_files.rs` of the service's tests.

@@ -46,8 +46,7 @@ One function below `ftw`, `nftw` and `scandirat` has no exported entry. When the
 would add a filter at each `exec`, and turn off randomization for all children.
 
 ## Static tools
-A filter cannot read a path, and a static tool has no handler. Without user notification (Linux 5.0) or a ptrace helper,
-the only exact rule is to refuse every such tool, and release 0.2 documents that they run. They stay the user's promise.
+bug-reads-escape-staging.md describes how the agent traces them.
 
 ## What is not trapped
 - Code on an executable stack, or in a writable segment of a library. glibc's own `mprotect` is ignored, because each

@@ -65,6 +65,15 @@ If the job has changed the file since the cut, the rollback still restores all o
 any case. A history would separate overwrites, but it would log each write to every scratch file, at 29 to 37 µs instead of 8
 (bug-rollback-undoes-concurrent-cache-append.md). No rollback can stop the job instead, since nothing shows that another process has written.
 
+These were weighed later, and not built.
+
+| Option | Finding |
+|---|---|
+| A history for each created file that has survived a cut, used only if its logs prove another writer | The best of them. Every process with a scratch file would need the trap of inline writes, and the logs and versions double its space. Mapped and large files would remain. |
+| Count `IN_CLOSE_WRITE` against the job's opens | Events merge, an open is no write, and the count dies with the agent. |
+| Stamp the job's writes into the nanoseconds of the file's time | A kill between a write and its stamp looks like another writer. |
+| Stop if another process has written a file that the job truncates | Two jobs that both rewrite a fixed name in `/tmp` work today. |
+
 ## Smaller bugs
 
 | Case | Cause | Fix |

@@ -5,7 +5,7 @@
 //! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `segments`, `respare-staging-preload` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `split_links`, `step_files` |
 //! | Locks and exclusive creations exclude others | `file_locks`, `other_jobs` |
-//! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload` |
+//! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload`, `static_tools` |
 //! | A repeated initialization sees its first files | `initialization`, `code_files` |
 //! | An epoch is sealed | `timeline`, `rounds`, `write_log`, `sealer`, `sealed_copies`, `vanished_copies`, `nfs_holders`, `hard_links`, `linked_writes`, `published_entries`, `origins` |
 //! | Images save temporary files | `temporary`, `undo_log`, `inode_history`, `cache_entries`, `append_log` |
@@ -61,6 +61,7 @@ mod service;
 mod special_files;
 mod split_links;
 mod spool_directory;
+mod static_tools;
 mod step_files;
 mod temporary;
 #[cfg(test)]

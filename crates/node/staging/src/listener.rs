@@ -70,8 +70,13 @@ impl Listener {
                 net::recv(&connection, spare_capacity(&mut self.buffer), RecvFlags::empty());
             if matches!(result, Err(Errno::AGAIN | Errno::INTR)) {
                 self.connections.push((connection, process_id));
-            } else if let Ok(Request { client_id, operation }) = postcard::from_bytes(&self.buffer)
+            } else if let Ok((Request { client_id, operation }, rest)) =
+                postcard::take_from_bytes(&self.buffer)
             {
+                // `static_tools` makes the requests of other processes.
+                let traced_id = postcard::from_bytes(rest).ok();
+                let process_id =
+                    traced_id.filter(|_| process_id == std::process::id()).unwrap_or(process_id);
                 let (operation, is_from_mpi) = match operation {
                     Operation::MpiPath(call) => (Operation::Path(call), true),
                     operation => (operation, false),

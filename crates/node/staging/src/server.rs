@@ -35,7 +35,7 @@ use crate::file_locks::LockTable;
 use crate::identities::IdentifiedTarget;
 use crate::initialization::NameChange;
 use crate::listener::{Call, Listener};
-use crate::location::{Location, UnstagedDirectories};
+use crate::location::{Location, Policy, UnstagedDirectories};
 use crate::lost_mount::{
     has_unreachable_base, is_working_directory_detached, was_working_directory_reattached,
 };
@@ -43,6 +43,7 @@ use crate::new_names::NewNames;
 use crate::other_jobs::OtherJobs;
 use crate::path_calls::{is_write_open, reply_with_path};
 use crate::service::{CommandSender, OutputEvent};
+use crate::static_tools::trace_process;
 use crate::temporary::find_temporary_path;
 use crate::timeline::{Clients, Timeline};
 use crate::undo_log::UndoLog;
@@ -774,7 +775,9 @@ impl Server {
                     }
                 }
                 for located in [&located].into_iter().chain(&implied_renames) {
-                    if let Some(reply) = workspace.check_split_links(path_call, located, !must_wait)? {
+                    if let Some(reply) =
+                        workspace.check_split_links(path_call, located, !must_wait)?
+                    {
                         client.note_file_use();
                         call.reply(&reply, &[]);
                         return Ok(());
@@ -810,6 +813,16 @@ impl Server {
                     let opener = verify_directory.is_none().then_some(Opener::New(call.process_id));
                     let result = temporary_paths.start_append_log(path, opener, verify_directory);
                     result.context("log the writes to", path)?;
+                }
+                if let (PathCall::RunStatic { .. }, Location::Unstaged(path, Policy::Unprotected)) =
+                    (path_call, &located.target.location)
+                {
+                    trace_process(
+                        &self.socket_name,
+                        call.request.client_id,
+                        call.process_id,
+                        path,
+                    )?;
                 }
                 workspace.record_unstaged_creation(path_call, &located)?;
                 identified_target = IdentifiedTarget::find(path_call, &located);

@@ -61,7 +61,9 @@ fn search_other_names(path: &Path, file: &fs::Metadata) -> Vec<PathBuf> {
     let parent = path.parent().unwrap_or(path);
     let walks = [1, usize::MAX].into_iter().zip([1, 2]).flat_map(|(max_depth, min_depth)| {
         let walk = WalkDir::new(parent).min_depth(min_depth).max_depth(max_depth);
-        walk.same_file_system(true).into_iter().filter_entry(|it| it.file_name() != HIDDEN_DIRECTORY)
+        walk.same_file_system(true)
+            .into_iter()
+            .filter_entry(|it| it.file_name() != HIDDEN_DIRECTORY)
     });
     let entries = walks.take_while(|_| Instant::now() < deadline).flatten();
     let is_link = |other: fs::Metadata| (other.dev(), other.ino()) == (file.dev(), file.ino());
@@ -107,7 +109,11 @@ impl Workspace {
         for group in list_directory(&directory)? {
             let (marker, path) = get_marker(&group, &target.location);
             if !is_write {
-                self.follow_name_change(&group, source.as_ref().map(|it| &it.location), &target.location)?;
+                self.follow_name_change(
+                    &group,
+                    source.as_ref().map(|it| &it.location),
+                    &target.location,
+                )?;
             } else if read_marker(&marker)?.is_some()
                 && let Some(name) = self.find_split_copy(&group, &target.location, may_use_files)?
             {
@@ -149,7 +155,12 @@ impl Workspace {
     }
 
     /// Runs before the removal of `target`, or the rename of `source` to it.
-    fn follow_name_change(&self, group: &Path, source: Option<&Location>, target: &Location) -> Result<()> {
+    fn follow_name_change(
+        &self,
+        group: &Path,
+        source: Option<&Location>,
+        target: &Location,
+    ) -> Result<()> {
         // An image installs the content that the file had at the cut.
         if matches!(source, Some(Location::Unstaged(path, _)) if is_restored_file(path)) {
             return Ok(());

@@ -7,6 +7,7 @@ mod order;
 mod other_writers;
 mod overlay;
 mod resolution;
+mod static_tools;
 mod temporary_files;
 mod write_log;
 
@@ -52,7 +53,7 @@ impl Node {
             output_directory: output_directory.clone(),
             job_id,
             launch_directory: Some(launch_directory.path().into()),
-            unprotected_directories: Vec::new(),
+            unprotected_directories: vec![static_tools::TOOL_DIRECTORY.clone()],
             stdout_sink,
         };
         let (sender, events) = mpsc::channel();
