@@ -74,4 +74,8 @@ The recovery is slower in every pair. On an undisturbed host, its parts are:
 | Rebuild | 0.90, 0.88, 0.89 | 0.85, 0.88, 0.85 |
 | Initialization and restore after the rebuild | 0.07, 0.07, 0.07 | 0.34, 0.36, 0.34 |
 
-So 0.27 s is added after the rebuild. The untested guess is that `MPI_Init` no longer overlaps it. The regression is not bisected or fixed.
+So 0.27 s is added after the rebuild. `strace` showed the cause. Before `MPI_Init`, a restored rank entered the directory of the first one, and
+that call on a staged directory waited for the rebuilt output record. The temporary files, which were also suspected, play no part unless `MPI_Init` reads one.
+The rank now skips the call if it is there already. A program that has entered another directory before `MPI_Init` still waits.
+
+With three ranks of 16 MiB, links of 4 MB/s and `strace` on a loaded host, one run each, the time after the rebuild of 8.9 s fell from 2.54 s to 0.15 s.

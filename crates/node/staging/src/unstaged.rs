@@ -60,8 +60,7 @@ fn refuse_write(path: &Path, policy: Policy) -> OutputError {
 pub fn refuse_static_program(path: &Path) -> OutputError {
     OutputError::Unprotected(format!(
         "the program runs the static executable {}, whose files cannot be staged; link it \
-         dynamically, or keep it in an --unprotected-directory if it writes no file and reads \
-         none of the job's",
+         dynamically, or keep it in an --unprotected-directory if it changes no file",
         path.display()
     ))
 }

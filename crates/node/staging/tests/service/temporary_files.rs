@@ -55,7 +55,7 @@ fn moved_hard_link_can_be_read_and_replaced() {
     for (script, expected) in [
         ("cat <> result > copy; cat <> $D/tree/second >> copy; mv copy result", "old\nold\n"),
         ("rm $D/tree/second; echo new >> result", "old\nnew\n"),
-        ("rm result; echo new > result; echo new >> result; echo >> $D/tree/second", "new\nnew\n"),
+        ("rm result; echo new > result; echo new >> result; echo > $D/tree/second", "new\nnew\n"),
     ] {
         let (mut node, (_directory, start)) = (Node::start(), create_hard_links());
         let rank = node.launch_rank(0, true, &format!("{start} mv $D/first result; {script}"));
