@@ -17,6 +17,7 @@ mod background;
 mod cache_entries;
 mod client;
 mod code_files;
+mod copied_links;
 mod directory_handles;
 mod directory_renames;
 mod directory_times;
@@ -75,7 +76,7 @@ mod workspace;
 mod write_log;
 mod write_reversal;
 
-pub use code_files::hold_code_files;
+pub use code_files::{find_first_versions, hold_code_files};
 pub use originals::Originals;
 pub use service::{OutputConfig, OutputEvent, OutputService};
 pub use undo_log::remove_undo_log;
