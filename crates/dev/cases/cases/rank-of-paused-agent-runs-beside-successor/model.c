@@ -4,9 +4,16 @@
 #include <respare.h>
 #include <signal.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
+#include <sys/syscall.h>
 
 #include "unmodified.h"
+
+/* The functions of glibc would wait for the lease themselves, and hide a call that does not. */
+static long write_inline(int file, const void *bytes, size_t size) {
+    long result = SYS_write;
+    __asm__ volatile("syscall" : "+a"(result) : "D"((long)file), "S"(bytes), "d"(size) : "rcx", "r11", "memory");
+    return result;
+}
 
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
@@ -20,8 +27,7 @@ int main(int argc, char **argv) {
     REQUIRE(!is_variant("regions") || respare_checkpoint(step) == 0);
     for (struct stat status; fstat(file, &status) == 0 && status.st_nlink; poll(NULL, 0, 2)) {
         REQUIRE((is_variant("checkpoint") ? respare_checkpoint(step++) : MPI_Barrier(MPI_COMM_WORLD)) == 0);
-        /* `write` would wait for the lease itself, and hide a call that does not. */
-        REQUIRE(pwritev2(file, &(struct iovec){getenv("RESPARE_GENERATION"), 1}, 1, -1, 0) == 1);
+        REQUIRE(write_inline(file, getenv("RESPARE_GENERATION"), 1) == 1);
     }
     REQUIRE(is_variant("image") || respare_finalize() == 0);
     return MPI_Finalize();
