@@ -301,6 +301,9 @@ impl Server {
                 undo_log.resumed_epoch =
                     self.timeline.as_ref().and_then(|it| it.resumed_epoch).unwrap_or_default();
                 undo_log.undo_earlier_generations()?;
+                if let Some(timeline) = &mut self.timeline {
+                    timeline.workspace.restore_wrapper_paths(&mut client, &undo_log);
+                }
                 client
                     .page
                     .uses_temporary_files
@@ -643,6 +646,13 @@ impl Server {
                 timeline.saved_progress.add_new_process(call.process_id);
                 Reply::Done
             }
+            Operation::ReportTreeCut { has_image } => {
+                // It holds the members' files only until the seal.
+                client.remove_process(call.process_id);
+                let saved = timeline.saved_progress.get_command(client.rank);
+                let obstacle = client.command.record_tree_cut(workspace, *has_image, saved);
+                obstacle.map_or(Reply::Done, |text| Reply::Path(text.into()))
+            }
             Operation::FindLostCreation => {
                 let paths = &mut client.unstaged_files.temporary_paths;
                 let epoch = timeline.resumed_epoch.unwrap_or_default();
@@ -760,6 +770,7 @@ impl Server {
                 if workspace.prepare_initial_call(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
                 }
+                workspace.observe_wrapper_call(client, call.process_id, path_call, &located)?;
                 let is_repeatable =
                     is_reinitializing && workspace.is_creation_repeatable(&located)?;
                 if let (PathCall::Open { flags, .. }, Location::Staged { name, .. }) =
@@ -855,7 +866,7 @@ impl Server {
             Operation::GetOutputPath { name, mode, is_shared, call } => {
                 let writer = (!is_shared).then_some(client.rank);
                 let name = OutputName::parse(name)?;
-                client.command.add_created_name(&name);
+                workspace.observe_output_name(client, &name)?;
                 let path = workspace.get_output_path(&name, *mode, writer, *call);
                 reply_with_path(path.map_err(refuse_old_lock)?)
             }
