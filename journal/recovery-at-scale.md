@@ -68,3 +68,7 @@ that at 16, against 1.3. No faster design was built, because known wrong results
 
 Since 019a259b, nodes and links get a grace period after an outage. Does a job on 138 machines, whose network returns at a different time
 for each, still fence a healthy node? The simulator has no such outage. Machines of one core, with two ranks each, suffice for this.
+
+At c92d95d9, one such job went through outages of 60, 20 and 300 s, each of which ended on the hosts within 1.6 to 3 s. It fenced no node, computed again
+1.9 to 3.3 s after each election, and gave the expected digest. One rollback was reported as "was stopped for 2s": the watchdog took the agent's own pause for
+another process's. That changes only the message and the counter that it is charged to, and is not fixed.

@@ -108,3 +108,7 @@ is inferred; a unit test shows the disagreement, and the assertion now prints th
 
 The tests of run 21 used 19,400 CPU seconds, which is 606 s of 32 CPUs, and their queue took 798 s. A cold build adds about 240 s, so 900 s
 needs less work, not a better schedule. Reservations from that run's own loads project a queue of 898 s, so the older table stays.
+
+| Run | Commit | Host | Result |
+|---|---|---|---|
+| 23 | a893a3ce, the port to Rust | Load of 120 to 240 | Cancelled after about 1,200 tests for a newer commit. `thousand-ranks-save-no-epoch` had two rollbacks. `rank-of-paused-agent-runs-beside-successor` relied on `pwritev2` to skip the lease, which it no longer does. |
