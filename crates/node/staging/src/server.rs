@@ -21,6 +21,7 @@ use respare_publisher::error::{IoContext, OutputError, Result, refuse};
 use respare_publisher::name::OutputName;
 use respare_publisher::stdout_publisher::get_chunks;
 use respare_publisher::{StdoutSink, format_tail};
+use respare_rank_ipc::Lease;
 use respare_types::event::Outcome;
 use respare_types::ranks::{GenerationPlan, RankFailureKind};
 use respare_types::{Epoch, Generation, Rank};
@@ -34,7 +35,7 @@ use crate::file_locks::LockTable;
 use crate::identities::IdentifiedTarget;
 use crate::initialization::NameChange;
 use crate::listener::{Call, Listener};
-use crate::location::{Location, UnstagedDirectories};
+use crate::location::{Location, Policy, UnstagedDirectories};
 use crate::lost_mount::{
     has_unreachable_base, is_working_directory_detached, was_working_directory_reattached,
 };
@@ -42,6 +43,7 @@ use crate::new_names::NewNames;
 use crate::other_jobs::OtherJobs;
 use crate::path_calls::{is_write_open, reply_with_path};
 use crate::service::{CommandSender, OutputEvent};
+use crate::static_tools::trace_process;
 use crate::temporary::find_temporary_path;
 use crate::timeline::{Clients, Timeline};
 use crate::undo_log::UndoLog;
@@ -68,6 +70,7 @@ pub enum Command {
     StartGeneration { plan: GenerationPlan, ranks: Range<u32> },
     AddClient { client_id: u32, client: Box<Client> },
     AddSpoolDirectory(PathBuf),
+    SetLease(Arc<Lease>),
     SetCodeFiles(Result<CodeFiles>),
     Seal { epoch: Epoch, is_final: bool },
     Discard { epoch: Epoch },
@@ -98,6 +101,7 @@ pub struct Server {
     file_locks: LockTable,
     other_jobs: OtherJobs,
     new_names: NewNames,
+    lease: Arc<Lease>,
     /// The requests that are not answered yet; each blocks one thread of a rank.
     calls: Vec<Call>,
     /// Set while a call waits for a lock.
@@ -134,6 +138,7 @@ impl Server {
             file_locks: LockTable::default(),
             other_jobs: OtherJobs::default(),
             new_names: NewNames::default(),
+            lease: Arc::default(),
             calls: Vec::new(),
             lock_retry_delay: None,
             deferred_seal: None,
@@ -266,7 +271,11 @@ impl Server {
                     plan.worker_index,
                     plan.shared_file_system,
                 );
-                self.file_locks.start_generation(plan.resume.map_or(0..0, |_| ranks.clone()));
+                let sender = self.sender.clone();
+                self.file_locks.start_generation(
+                    plan.resume.map_or(0..0, |_| ranks.clone()),
+                    Arc::new(move || sender.send(Command::RequestEpoch)),
+                );
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
                 self.new_names = NewNames::default();
@@ -292,6 +301,9 @@ impl Server {
                 undo_log.resumed_epoch =
                     self.timeline.as_ref().and_then(|it| it.resumed_epoch).unwrap_or_default();
                 undo_log.undo_earlier_generations()?;
+                if let Some(timeline) = &mut self.timeline {
+                    timeline.workspace.restore_wrapper_paths(&mut client, &undo_log);
+                }
                 client
                     .page
                     .uses_temporary_files
@@ -314,11 +326,12 @@ impl Server {
                     tracing::warn!("{error}");
                 }
                 for epoch in self.background.finish_publishing(result)? {
-                    self.file_locks.release_final_locks(epoch);
+                    self.file_locks.release_published_locks(epoch);
                     (self.on_event)(OutputEvent::Published { epoch });
                 }
             }
             (Command::AddSpoolDirectory(path), _) => self.unstaged_directories.add_spool(path),
+            (Command::SetLease(lease), _) => self.lease = lease,
             (Command::SetCodeFiles(code_files), _) => self.code_files = code_files?,
             (Command::RequestEpoch, _) => (self.on_event)(OutputEvent::EpochRequested),
             (Command::ReportPublicationError(error), _) => {
@@ -359,7 +372,7 @@ impl Server {
                     }
                     self.code_files.save_list(&self.directory)?;
                 }
-                self.file_locks.final_epoch = is_final.then_some(epoch);
+                self.file_locks.record_seal(epoch, is_final);
                 timeline.request_seal(epoch, is_final, &mut self.clients)?;
             }
             (Command::Discard { epoch }, Some(timeline)) => timeline.abort_seal(epoch),
@@ -412,6 +425,9 @@ impl Server {
         }
         timeline.events.drain(..).for_each(&self.on_event);
         if let Some((epoch, record)) = timeline.sealed_epoch.take().zip(timeline.record.as_ref()) {
+            if !timeline.has_unpublished_changes {
+                self.file_locks.release_deferred_locks(epoch);
+            }
             let waits = self.calls.iter().map(|call| call.arrival_time.elapsed());
             let stall = waits.max().unwrap_or_default();
             self.background.finish_sealing(
@@ -577,6 +593,7 @@ impl Server {
         paths.published_epoch = self.background.get_published().map_or(Epoch(0), |it| it.0);
         let mut identified_target = None;
         let mut name_change = None;
+        let mut split_links = Vec::new();
         let reply = match &call.request.operation {
             Operation::Attach => {
                 client.set_rank_process(call.process_id);
@@ -629,6 +646,13 @@ impl Server {
                 timeline.saved_progress.add_new_process(call.process_id);
                 Reply::Done
             }
+            Operation::ReportTreeCut { has_image } => {
+                // It holds the members' files only until the seal.
+                client.remove_process(call.process_id);
+                let saved = timeline.saved_progress.get_command(client.rank);
+                let obstacle = client.command.record_tree_cut(workspace, *has_image, saved);
+                obstacle.map_or(Reply::Done, |text| Reply::Path(text.into()))
+            }
             Operation::FindLostCreation => {
                 let paths = &mut client.unstaged_files.temporary_paths;
                 let epoch = timeline.resumed_epoch.unwrap_or_default();
@@ -658,6 +682,9 @@ impl Server {
             Operation::CheckMappings => {
                 if is_current && workspace.has_copied_files() {
                     workspace.check_mappings(call.process_id, client.rank)?;
+                }
+                if is_current && !is_reinitializing {
+                    workspace.check_mapped_copies(call.process_id)?;
                 }
                 Reply::Done
             }
@@ -716,6 +743,14 @@ impl Server {
                     located =
                         workspace.locate_call(path_call, !must_wait).map_err(refuse_old_lock)?;
                 }
+                // A successor can share the temporary directory of a node that has been fenced.
+                let directories = &self.unstaged_directories;
+                if (located.source.iter().chain([&located.target]))
+                    .any(|end| directories.find_saved_path(&end.location).is_some())
+                    && self.lease.has_expired(Lease::read_clock())
+                {
+                    return Err(OutputError::Locked);
+                }
                 located.target.is_redirected |= redirected_call.is_some();
                 // The working copies of a repeated initialization need not match the published files.
                 let may_refresh = is_current && !is_reinitializing;
@@ -735,6 +770,7 @@ impl Server {
                 if workspace.prepare_initial_call(path_call, &located)? {
                     located = workspace.locate_call(path_call, true)?;
                 }
+                workspace.observe_wrapper_call(client, call.process_id, path_call, &located)?;
                 let is_repeatable =
                     is_reinitializing && workspace.is_creation_repeatable(&located)?;
                 if let (PathCall::Open { flags, .. }, Location::Staged { name, .. }) =
@@ -758,6 +794,16 @@ impl Server {
                     for located in [&located].into_iter().chain(&implied_renames) {
                         timeline.step_files.check_call(path_call, located, label)?;
                     }
+                }
+                for located in [&located].into_iter().chain(&implied_renames) {
+                    if let Some(reply) =
+                        workspace.check_split_links(path_call, located, !must_wait)?
+                    {
+                        client.note_file_use();
+                        call.reply(&reply, &[]);
+                        return Ok(());
+                    }
+                    split_links.extend(workspace.find_split_link(path_call, located));
                 }
                 let temporary_paths = &mut client.unstaged_files.temporary_paths;
                 let mut logs_overwrites = false;
@@ -789,6 +835,16 @@ impl Server {
                     let result = temporary_paths.start_append_log(path, opener, verify_directory);
                     result.context("log the writes to", path)?;
                 }
+                if let (PathCall::RunStatic { .. }, Location::Unstaged(path, Policy::Unprotected)) =
+                    (path_call, &located.target.location)
+                {
+                    trace_process(
+                        &self.socket_name,
+                        call.request.client_id,
+                        call.process_id,
+                        path,
+                    )?;
+                }
                 workspace.record_unstaged_creation(path_call, &located)?;
                 identified_target = IdentifiedTarget::find(path_call, &located);
                 name_change = NameChange::find(path_call, &located);
@@ -810,7 +866,7 @@ impl Server {
             Operation::GetOutputPath { name, mode, is_shared, call } => {
                 let writer = (!is_shared).then_some(client.rank);
                 let name = OutputName::parse(name)?;
-                client.command.add_created_name(&name);
+                workspace.observe_output_name(client, &name)?;
                 let path = workspace.get_output_path(&name, *mode, writer, *call);
                 reply_with_path(path.map_err(refuse_old_lock)?)
             }
@@ -819,6 +875,7 @@ impl Server {
         {
             client.note_file_use();
         }
+        split_links.iter().try_for_each(|link| workspace.record_split_link(link))?;
         if let Some(change) = name_change.filter(|_| is_current && !client.uses_images()) {
             let saved = timeline.saved_progress.get_command(client.rank);
             client.command.add_change(change, call.process_id, is_reinitializing, saved)?;
