@@ -15,7 +15,9 @@ pub use checksum::{
 };
 pub use copy::gather_with_checksums;
 pub use matrix::{CodingMatrix, MAX_SHARD_COUNT, MatrixError, add_bytes};
-pub use packing::{PAGE_BYTES, PackingIndex, Page, PageList, RangePacker, unpack_records};
+pub use packing::{
+    PAGE_BYTES, PackingIndex, Page, PageList, PageSelection, RangePacker, unpack_records,
+};
 pub use placement::update_placement;
 pub use slots::{SegmentTable, SlotOffer, ZERO_SEGMENT, ZERO_SLOT, gather_into_slots};
 pub use streaming::copy_streaming;

@@ -2,6 +2,7 @@
 
 mod available_memory;
 mod background;
+mod holder;
 mod live_memory;
 mod manifest;
 mod mapping;
@@ -18,6 +19,7 @@ pub use available_memory::{
 pub use background::{
     drop_in_background, run_in_background, start_background_dispatcher, wait_for_background_drops,
 };
+pub use holder::{PageHolder, enable_page_sharing};
 pub use live_memory::LiveMemory;
 pub use manifest::{Manifest, PartLabel, PartManifest, SegmentRun};
 pub use mapping::Mapping;
@@ -29,4 +31,4 @@ pub use resource_limits::{
     raise_resource_limits,
 };
 pub use shard::{MAX_FILE_DESCRIPTORS_PER_RANK, Shard};
-pub use store::{SlotList, SlotLoan};
+pub use store::{RestoreTicket, SlotList, SlotLoan};

@@ -1,8 +1,10 @@
 //! A snapshot that is read from the address space of a waiting rank, for blocking mode.
 
 use std::cell::RefCell;
+use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use respare_coding::{PAGE_BYTES, PackingIndex, Page};
 
@@ -22,6 +24,8 @@ pub struct LiveMemory {
     ranges: Vec<(usize, Range<usize>)>,
     /// Describes the pages at the start of the concatenation, which are read in their packed form.
     packing: PackingIndex,
+    /// `/proc/PID/mem`, if that replaces `process_vm_readv`.
+    memory_file: Option<File>,
 }
 
 impl LiveMemory {
@@ -32,12 +36,29 @@ impl LiveMemory {
             *end_offset += range.len();
             Some((*end_offset, range))
         });
-        Self { pid, ranges: ranges.collect(), header, packing: PackingIndex::default() }
+        Self {
+            pid,
+            ranges: ranges.collect(),
+            header,
+            packing: PackingIndex::default(),
+            memory_file: None,
+        }
     }
 
     /// Replaces the leading pages by the packed stream that `packing` describes.
     pub fn with_packing(self, packing: PackingIndex) -> Self {
         Self { packing, ..self }
+    }
+
+    /// Makes reads slower, but leaves pages shared with a holder. `process_vm_readv` pins each page, and
+    /// the kernel copies a shared page before it pins it.
+    pub fn open_memory_file(&mut self) -> io::Result<()> {
+        self.memory_file = Some(File::open(format!("/proc/{}/mem", self.pid))?);
+        Ok(())
+    }
+
+    pub fn get_packing(&self) -> &PackingIndex {
+        &self.packing
     }
 
     pub fn get_length(&self) -> usize {
@@ -86,6 +107,10 @@ impl LiveMemory {
                 libc::iovec { iov_base: start as *mut _, iov_len: end - start }
             })
             .collect();
+        if let (Some(file), Some(first)) = (&self.memory_file, remote.first()) {
+            file.read_exact_at(&mut output[..first.iov_len], first.iov_base as u64)?;
+            return Ok(first.iov_len);
+        }
         let local = libc::iovec { iov_base: output.as_mut_ptr().cast(), iov_len: output.len() };
         // SAFETY: the kernel writes only to `output`, and checks the remote addresses itself.
         let result = unsafe {

@@ -94,12 +94,8 @@ impl Mapping {
         numa_node: Option<u32>,
     ) -> io::Result<Self> {
         check_available_memory(length.saturating_sub(allocated_bytes))?;
-        rustix::fs::ftruncate(file, length as u64)?;
         // SAFETY: the caller's obligation is the same.
-        let mut mapping = unsafe { Self::map_aligned(file, length) }?;
-        mapping.counted_bytes = length;
-        MAPPED_BYTES.fetch_add(length, Ordering::Relaxed);
-        numa_node.inspect(|&node| mapping.prefer_numa_node(node));
+        let mapping = unsafe { Self::map_resized(file, length, numa_node) }?;
         let allocated_bytes = match allocated_bytes < MIN_COLLAPSED_BUFFER_BYTES {
             // A buffer that grows in steps ends with the same huge pages as a new one.
             true if length >= MIN_COLLAPSED_BUFFER_BYTES => 0,
@@ -110,8 +106,48 @@ impl Mapping {
         Ok(mapping)
     }
 
+    /// Like `allocate` for an empty `file`, which gets pages only in `ranges`.
+    ///
+    /// # Safety
+    /// As for `new`.
+    pub(crate) unsafe fn allocate_sparse(
+        file: BorrowedFd,
+        length: usize,
+        ranges: &[Range<usize>],
+        numa_node: Option<u32>,
+    ) -> io::Result<Self> {
+        check_available_memory(ranges.iter().map(Range::len).sum())?;
+        // SAFETY: the caller's obligation is the same.
+        let mapping = unsafe { Self::map_resized(file, length, numa_node) }?;
+        for range in ranges {
+            // A huge page must not reach into the preceding hole.
+            let aligned_start = range.start.next_multiple_of(HUGE_PAGE_BYTES).min(range.end);
+            if range.start < aligned_start {
+                mapping.allocate_range(file, range.start..aligned_start, 0)?;
+            }
+            mapping.allocate_range(file, aligned_start..range.end, length)?;
+        }
+        Ok(mapping)
+    }
+
+    /// # Safety
+    /// As for `new`.
+    unsafe fn map_resized(
+        file: BorrowedFd,
+        length: usize,
+        numa_node: Option<u32>,
+    ) -> io::Result<Self> {
+        rustix::fs::ftruncate(file, length as u64)?;
+        // SAFETY: the caller's obligation is the same.
+        let mut mapping = unsafe { Self::map_aligned(file, length) }?;
+        mapping.counted_bytes = length;
+        MAPPED_BYTES.fetch_add(length, Ordering::Relaxed);
+        numa_node.inspect(|&node| mapping.prefer_numa_node(node));
+        Ok(mapping)
+    }
+
     /// Allocates and maps the pages in `range` of the mapped `file`, and changes none of its bytes.
-    /// `buffer_bytes` decides whether they are huge pages.
+    /// `buffer_bytes` decides whether they are huge pages; with 0 they never are.
     pub(crate) fn allocate_range(
         &self,
         file: BorrowedFd,
@@ -126,7 +162,8 @@ impl Mapping {
         // without any page. Where it fails, the last `allocate_pages` supplies small pages.
         let round_down = |bytes| bytes / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
         let is_collapsed = buffer_bytes >= MIN_COLLAPSED_BUFFER_BYTES
-            || MAPPED_BYTES.load(Ordering::Relaxed) >= MIN_COLLAPSING_PROCESS_BYTES;
+            || buffer_bytes > 0
+                && MAPPED_BYTES.load(Ordering::Relaxed) >= MIN_COLLAPSING_PROCESS_BYTES;
         let huge_end = if is_collapsed { round_down(range.end) } else { 0 };
         for start in (round_down(range.start)..huge_end).step_by(COLLAPSE_BATCH_BYTES) {
             let batch = start..huge_end.min(start + COLLAPSE_BATCH_BYTES);

@@ -12,6 +12,7 @@ use respare_coding::{
     ChecksumMismatch, SEGMENT_BYTES, SegmentTable, SnapshotView, compute_checksum,
 };
 
+use crate::holder::is_sharing_enabled;
 use crate::{Buffer, LiveMemory, PartLabel, PartManifest, SlotList, SlotLoan};
 
 #[derive(Clone, Debug)]
@@ -136,6 +137,16 @@ impl Part {
         &self.manifest
     }
 
+    /// Returns the length without the segments that a holder has, or will have after the commit.
+    pub fn count_stored_bytes(&self) -> usize {
+        self.manifest.length
+            - match &self.storage {
+                Storage::Slots(slots) => slots.count_shared_bytes(),
+                Storage::Live(memory) => memory.get_packing().count_shared_bytes(),
+                _ => 0,
+            }
+    }
+
     pub fn get_storage(&self) -> &Storage {
         &self.storage
     }
@@ -161,6 +172,7 @@ impl Part {
     pub fn locate_in_file(&self, offset: usize) -> Option<(BorrowedFd<'_>, usize)> {
         match &self.storage {
             Storage::Buffer { buffer, offset: start } => Some((buffer.as_fd(), start + offset)),
+            Storage::Slots(_) if is_sharing_enabled() => None,
             Storage::Slots(slots) => slots.locate_segment(offset / SEGMENT_BYTES),
             Storage::File(file) => Some((file.as_fd(), offset)),
             Storage::Heap(_) | Storage::Anonymous { .. } | Storage::Live(_) => None,
@@ -182,10 +194,16 @@ impl Part {
             Storage::Slots(slots) => {
                 let indexes = range.start / SEGMENT_BYTES..range.end.div_ceil(SEGMENT_BYTES);
                 let bytes = match indexes.len() {
-                    1 => slots.read_slot(indexes.start),
+                    // A restore can free a shared segment's slot at any time.
+                    1 if !is_sharing_enabled() => slots.read_slot(indexes.start),
                     _ => {
                         scratch.clear();
-                        indexes.for_each(|index| scratch.extend(slots.read_slot(index)));
+                        for index in indexes {
+                            slots.append_slot(index, scratch).map_err(|source| ReadError::Io {
+                                label: self.manifest.label.clone(),
+                                source,
+                            })?;
+                        }
                         scratch
                     }
                 };

@@ -3,8 +3,10 @@
 //! The pool creates a buffer only when none is idle, and otherwise resizes the closest one. So the
 //! number of buffers never exceeds the peak number in use or reserved, however sizes change.
 
-use std::ops::{Deref, DerefMut};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::fs::File;
+use std::ops::{Deref, DerefMut, Range};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, Weak};
 use std::{fmt, io, thread};
@@ -14,7 +16,7 @@ use respare_types::Rank;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use serde::{Deserialize, Serialize};
 
-use crate::{Mapping, wait_for_superseded_shards};
+use crate::{Mapping, drop_in_background, wait_for_superseded_shards};
 
 /// Identifies one memfd within a process. It survives reuse and resizing, so a cached `Mapping` is
 /// current if both the id and the length are equal.
@@ -89,6 +91,24 @@ impl BufferPool {
     /// `rank` used last, which that rank still has mapped. Blocks while pages are allocated.
     pub fn acquire(&self, length: usize, rank: Option<Rank>) -> Result<Buffer, AllocationError> {
         self.fit_to_rank(self.take_idle_for_rank(length, rank), length, rank)
+    }
+
+    /// Returns a new buffer that has pages only in `ranges`, and never becomes idle. Blocks.
+    pub fn allocate_sparse(
+        &self,
+        length: usize,
+        ranges: &[Range<usize>],
+        rank: Rank,
+    ) -> Result<Buffer, AllocationError> {
+        let numa_node = self.shared.find_numa_node(rank.0 as usize);
+        let result = Allocation::create(numa_node, |file| {
+            // SAFETY: as in `Allocation::allocate_pages`.
+            unsafe { Mapping::allocate_sparse(file, round_up(length), ranges, numa_node) }
+        });
+        let buffer =
+            self.lend_allocation(result.map_err(|source| AllocationError { length, source })?);
+        buffer.mark_sparse();
+        Ok(buffer)
     }
 
     /// Returns for each length and rank the idle buffer that `acquire` would take, and frees all
@@ -238,7 +258,7 @@ impl BufferPool {
 const POISONED: &str = "a thread panicked while it held the buffer pool";
 
 /// The memfds of all pools.
-static BUFFER_FILES: Mutex<Vec<Weak<OwnedFd>>> = Mutex::new(Vec::new());
+static BUFFER_FILES: Mutex<Vec<Weak<File>>> = Mutex::new(Vec::new());
 
 /// Returns the memory that all buffers of this process occupy, with the slots of their stores.
 pub(crate) fn count_buffer_bytes() -> u64 {
@@ -286,7 +306,7 @@ impl fmt::Debug for BufferPool {
     }
 }
 
-/// A memfd whose pages are all allocated. It dereferences to its bytes, whose count is a positive
+/// A memfd whose pages are all allocated, unless it is sparse. It dereferences to its bytes, whose count is a positive
 /// multiple of `SEGMENT_BYTES`, and returns to its pool when dropped.
 #[derive(Debug)]
 pub struct Buffer {
@@ -317,6 +337,20 @@ impl Buffer {
 
     pub(crate) fn get_mapping(&self) -> &Mapping {
         &self.get_allocation().mapping
+    }
+
+    /// Records that the buffer has holes, so that `drop` frees it.
+    pub(crate) fn mark_sparse(&self) {
+        self.get_allocation().is_sparse.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_sparse(&self) -> bool {
+        self.get_allocation().is_sparse.load(Ordering::Relaxed)
+    }
+
+    /// Allocates the pages that it writes. No slice of them may be in use.
+    pub(crate) fn write_all_at(&self, bytes: &[u8], offset: usize) -> io::Result<()> {
+        self.get_allocation().file.write_all_at(bytes, offset as u64)
     }
 
     /// Makes `drop` free the memory.
@@ -352,7 +386,9 @@ impl DerefMut for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Some(pool) = self.pool.upgrade() {
+        if self.allocation.is_some() && self.is_sparse() {
+            drop_in_background(self.allocation.take());
+        } else if let Some(pool) = self.pool.upgrade() {
             pool.lock_state().idle.extend(self.allocation.take());
         }
     }
@@ -361,7 +397,8 @@ impl Drop for Buffer {
 #[derive(Debug)]
 struct Allocation {
     id: BufferId,
-    file: Arc<OwnedFd>,
+    file: Arc<File>,
+    is_sparse: AtomicBool,
     mapping: Mapping,
     last_rank: Option<Rank>,
     numa_node: Option<u32>,
@@ -389,7 +426,9 @@ impl Allocation {
         numa_node: Option<u32>,
     ) -> Result<Self, AllocationError> {
         let result = match idle {
-            None => Self::create(round_up(length), numa_node),
+            None => Self::create(numa_node, |file| {
+                Self::allocate_pages(file, 0, round_up(length), numa_node)
+            }),
             Some(idle) if idle.is_fitting(length) => Ok(idle),
             // A size that has changed once is likely to change again.
             Some(idle) => idle.resize(round_up(length + length / 128)),
@@ -397,16 +436,19 @@ impl Allocation {
         result.map_err(|source| AllocationError { length, source })
     }
 
-    fn create(length: usize, numa_node: Option<u32>) -> io::Result<Self> {
+    fn create(
+        numa_node: Option<u32>,
+        map_file: impl FnOnce(BorrowedFd) -> io::Result<Mapping>,
+    ) -> io::Result<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let file = Arc::new(memfd_create("respare-buffer", MemfdFlags::CLOEXEC)?);
+        let file = Arc::new(File::from(memfd_create("respare-buffer", MemfdFlags::CLOEXEC)?));
         let mut files = BUFFER_FILES.lock().expect(POISONED);
         files.retain(|file| file.strong_count() > 0);
         files.push(Arc::downgrade(&file));
         drop(files);
-        let mapping = Self::allocate_pages(file.as_fd(), 0, length, numa_node)?;
+        let mapping = map_file(file.as_fd())?;
         let id = BufferId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
-        Ok(Self { id, file, mapping, last_rank: None, numa_node })
+        Ok(Self { id, file, is_sparse: false.into(), mapping, last_rank: None, numa_node })
     }
 
     fn resize(mut self, length: usize) -> io::Result<Self> {

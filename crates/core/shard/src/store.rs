@@ -4,18 +4,22 @@
 //! of which only the slots that recent epochs have needed are allocated. A slot is lent for writing
 //! only while no snapshot and no other loan refers to it.
 
+mod sharing;
+
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, Weak};
 
 use respare_coding::{SEGMENT_BYTES, SlotOffer, ZERO_SEGMENT, ZERO_SLOT};
 use rustix::fs::{FallocateFlags, fallocate};
 
+pub use self::sharing::RestoreTicket;
 use crate::available_memory::check_available_memory;
 use crate::mapping::get_mapped_bytes;
 use crate::resource_limits::is_within_limits;
-use crate::{AllocationError, Buffer, BufferDescription, Mapping, drop_in_background};
+use crate::{AllocationError, Buffer, BufferDescription, Mapping, PageHolder, drop_in_background};
 
 /// The length of an extended memfd relative to its buffer. A state that outgrows it gets a new store.
 const EXTENSION_FACTOR: usize = 8;
@@ -34,6 +38,9 @@ struct Store {
     usage: Mutex<Usage>,
     /// Held while slots are lent, allocated or freed, so that a free slot stays free meanwhile.
     resize_lock: Mutex<()>,
+    /// It has the shared segments of the store's only snapshot.
+    holder: RwLock<Option<PageHolder>>,
+    restore_count: AtomicU64,
 }
 
 #[derive(Debug, Default)]
@@ -49,11 +56,18 @@ struct Usage {
 
 impl Store {
     fn create(buffer: Buffer) -> Arc<Self> {
-        let allocated_count = buffer.len() / SEGMENT_BYTES;
-        let reference_counts = vec![0; allocated_count];
+        let reference_counts = vec![0; buffer.len() / SEGMENT_BYTES];
+        let allocated_count = if buffer.is_sparse() { 0 } else { reference_counts.len() };
         let usage = Mutex::new(Usage { reference_counts, allocated_count, ..Usage::default() });
-        let (extension, resize_lock) = Default::default();
-        Arc::new(Self { buffer: Some(buffer), extension, usage, resize_lock })
+        let (extension, resize_lock, holder, restore_count) = Default::default();
+        Arc::new(Self {
+            buffer: Some(buffer),
+            extension,
+            usage,
+            resize_lock,
+            holder,
+            restore_count,
+        })
     }
 
     fn get_buffer(&self) -> &Buffer {

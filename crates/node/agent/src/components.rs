@@ -47,6 +47,9 @@ pub(crate) struct Components<'a> {
 
 impl<'a> Components<'a> {
     pub fn spawn(config: &'a AgentConfig, dialer: Dialer, inbox: Inbox) -> io::Result<Self> {
+        if config.resources.shares_pages {
+            respare_supervisor::enable_page_sharing()?;
+        }
         let pool = BufferPool::with_numa_nodes(config.rank_numa_nodes.clone());
         let clock = JobClock::default();
         let transfer_config = TransferConfig {
@@ -246,6 +249,7 @@ impl<'a> Components<'a> {
             failure_timeout: config.job.failure_timeout,
             step_timeout: config.step_timeout,
             memory_budget_bytes: config.resources.memory_budget_bytes,
+            shares_pages: config.resources.shares_pages,
             has_memory_kill: Default::default(),
             checkpoint_mode: config.job.checkpoint_mode,
             snapshot: config.snapshot,

@@ -88,6 +88,8 @@ pub struct AgentConfig {
 pub struct HostResources {
     /// The memory that the live state and the snapshots of this node may occupy together.
     pub memory_budget_bytes: u64,
+    /// Whether holders keep the unwritten pages of packed images.
+    pub shares_pages: bool,
     /// The host's CPUs divided by its nodes.
     pub cpu_share: f64,
     /// Whether the host runs more ranks than it has CPUs.

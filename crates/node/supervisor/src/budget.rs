@@ -150,7 +150,13 @@ impl Worker {
             .saturating_sub(self.checkpoints.saved_state_bytes.unwrap_or(state_bytes));
         let saved = self.checkpoints.saved_manifest.as_ref().filter(|_| self.needs_packing());
         let shard_bytes = saved.map_or(unpacked_bytes, |saved| {
-            growth_bytes + saved.parts.iter().map(|part| part.length as u64).sum::<u64>()
+            let snapshots = self
+                .ranks
+                .iter()
+                .filter_map(|rank| self.checkpoints.find_saved_snapshot(rank.rank));
+            let shared_bytes: usize = snapshots.map(|slots| slots.count_shared_bytes()).sum();
+            let saved_bytes: usize = saved.parts.iter().map(|part| part.length).sum();
+            growth_bytes + saved_bytes.saturating_sub(shared_bytes) as u64
         });
         FreeMemory {
             background_bytes: compute_bytes(2 * state_bytes),
@@ -236,6 +242,22 @@ impl Worker {
         })
     }
 
+    /// Returns why a parity node like this node cannot hold two shards of `shard_bytes`, if so.
+    pub(crate) fn find_parity_shortage(&self, shard_bytes: u64) -> Option<MemoryShortage> {
+        let (_, limit_bytes) =
+            self.compare_with_limits(self.checkpoints.memory, self.sum_state_bytes(), 0);
+        (self.context.config.layout.parity_count > 0 && 2 * shard_bytes > limit_bytes).then(|| MemoryShortage {
+            required_bytes: u64::MAX,
+            is_fatal: !self.checkpoints.has_useful_epoch,
+            reason: format!(
+                "not enough memory: a parity node needs {} for two epochs, but {} are available; lower \
+                 --ranks-per-node or the size of the state",
+                ByteSize(2 * shard_bytes),
+                ByteSize(limit_bytes),
+            ),
+        })
+    }
+
     /// Returns why an epoch in `mode` cannot have `buffer_bytes`, if so.
     pub(crate) fn find_shortage(
         &self,
@@ -248,6 +270,12 @@ impl Worker {
                 (memory.extend_to_state(state_bytes), "use --checkpoint-mode blocking or auto")
             }
             // This measurement is from the cut itself.
+            CheckpointMode::Blocking if self.uses_images() && !self.context.config.shares_pages => {
+                (
+                    memory,
+                    "lower --ranks-per-node or the size of the state, or try --share-unwritten-pages",
+                )
+            }
             CheckpointMode::Blocking => (memory, "lower --ranks-per-node or the size of the state"),
         };
         let (required_bytes, limit_bytes) =

@@ -140,26 +140,38 @@ impl Worker {
         let lengths = (0..self.ranks.len()).map(|index| self.get_copy_length(index));
         let requests = Vec::from_iter(lengths.zip(self.ranks.iter().map(|rank| rank.rank)));
         self.ranks.iter_mut().for_each(|rank| rank.next_buffer = NextBuffer::Allocating);
+        let sparse_ranges =
+            Vec::from_iter((0..requests.len()).map(|index| self.find_unshared_ranges(index)));
+        // A sparse buffer is new, so one rank with a holder frees all idle buffers.
+        let is_reusing = sparse_ranges.iter().all(Option::is_none);
         let (pool, all_requests) = (self.context.pool.clone(), requests.clone());
         let reclaimed = Arc::new(LazyLock::new(move || {
             wait_for_superseded_shards();
             wait_for_background_drops();
+            if !is_reusing {
+                pool.trim(0);
+            }
             Mutex::new(pool.reclaim_idle(&all_requests))
         }));
         let timeout = self.context.config.failure_timeout;
-        for (index, (length, rank)) in requests.into_iter().enumerate() {
+        for (index, ((length, rank), ranges)) in requests.into_iter().zip(sparse_ranges).enumerate()
+        {
             let (pool, reclaimed) = (self.context.pool.clone(), Arc::clone(&reclaimed));
             self.context.run_blocking(move || {
                 let buffer = reclaimed.lock().expect("no holder panics")[index].take();
                 let started_at = Instant::now();
+                let allocate_buffer = || match &ranges {
+                    Some(ranges) => pool.allocate_sparse(length, ranges, rank),
+                    None => pool.acquire(length, Some(rank)),
+                };
                 let mut result = match buffer {
                     Some(buffer) => buffer.fit_to_length(length),
-                    None => pool.acquire(length, Some(rank)),
+                    None => allocate_buffer(),
                 };
                 // The memory was available just before the commit, and a failure costs the shard.
                 while result.is_err() && started_at.elapsed() < timeout {
                     std::thread::sleep(COMMIT_RETRY_INTERVAL);
-                    result = pool.acquire(length, Some(rank));
+                    result = allocate_buffer();
                 }
                 Input::BufferAcquired(rank, result.map(SlotLoan::from_buffer))
             });

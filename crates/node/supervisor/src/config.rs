@@ -36,6 +36,8 @@ pub struct SupervisorConfig {
     pub step_timeout: Option<Duration>,
     /// The memory that the live state and the snapshots of this node may occupy together.
     pub memory_budget_bytes: u64,
+    /// Whether holders keep the unwritten pages of packed images.
+    pub shares_pages: bool,
     /// Set once the OOM killer has ended a local rank. Epochs then take as little memory as they can.
     pub has_memory_kill: Arc<std::sync::atomic::AtomicBool>,
     /// The mode that the user has chosen; `None` for `auto`.

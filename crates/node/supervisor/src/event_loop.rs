@@ -86,6 +86,7 @@ pub(crate) enum TaskResult {
         vote: CutVote,
     },
     SnapshotsDescribed(Epoch),
+    Sharing(crate::sharing::SharingResult),
     /// The task has no result.
     Finished,
 }

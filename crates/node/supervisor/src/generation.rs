@@ -67,7 +67,11 @@ pub(crate) struct Worker {
 
 impl Worker {
     /// Rolls the processes of `previous` back in place where that is possible.
-    pub fn start(context: Rc<Context>, plan: GenerationPlan, previous: Option<Self>) -> Self {
+    pub fn start(context: Rc<Context>, mut plan: GenerationPlan, previous: Option<Self>) -> Self {
+        if let Some(resume) = plan.resume.as_mut().filter(|_| context.config.shares_pages) {
+            // A rank would allocate this much beside the shared segments.
+            resume.mean_snapshot_bytes = 0;
+        }
         let ranks = context.config.layout.get_worker_ranks(plan.worker_index);
         tracing::debug!(?ranks, "starting generation {}", plan.generation);
         context.output.borrow_mut().start_generation(&plan, ranks.clone());
@@ -208,6 +212,7 @@ impl Worker {
             RankCommand::SendSignal(delivery) => self.queue_signal(delivery),
             RankCommand::HoldRanks { epoch, interval } => {
                 self.late_cuts.record_opening(epoch, interval);
+                self.checkpoints.sharing.checkpoint_interval = interval;
                 self.hold_ranks(epoch);
             }
             RankCommand::TakeSnapshot { epoch, cut } => self.take_snapshot(epoch, cut),
@@ -252,6 +257,7 @@ impl Worker {
                 self.store_job_launches(launches);
             }
             TaskResult::SnapshotsDescribed(epoch) => self.pause_progress(epoch),
+            TaskResult::Sharing(result) => self.handle_sharing_result(result),
             TaskResult::GrowthSampleDue => self.sample_growth(),
             TaskResult::AllWorkersWaited => self.confirm_waiting(),
             TaskResult::HangDecided(earlier_count) => self.finish_hang_round(earlier_count),
@@ -398,6 +404,9 @@ impl Worker {
             }
             (_, RankMessage::PackedSnapshotDescribed(snapshot, packing)) => {
                 self.store_live_snapshot(index, snapshot, *packing)
+            }
+            (_, RankMessage::SharedPagesRestored(ranges, packing)) => {
+                self.start_restored_holder(index, ranges, *packing)
             }
             (_, RankMessage::ImageUnpacked { page_bytes }) => rank.size.total_bytes = page_bytes,
             (_, RankMessage::Finalizing) => {

@@ -30,6 +30,7 @@ mod rank;
 mod refusal;
 mod restart_files;
 mod restore;
+mod sharing;
 mod signals;
 mod spawn;
 mod termination_sender;
@@ -41,6 +42,7 @@ pub use termination_sender::{is_termination_from_rank, record_termination_sender
 
 pub use config::{RankConfigurator, SupervisorConfig};
 pub use handle::Supervisor;
+pub use sharing::enable_page_sharing;
 pub use spawn::ChildCommand;
 
 /// The handle by which commands and events refer to a shard.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use respare_coding::SegmentTable;
 use respare_rank_ipc::{SnapshotSource, SupervisorMessage};
-use respare_shard::{Part, PartLabel, ReadError, Shard, drop_in_background};
+use respare_shard::{Part, PartLabel, ReadError, RestoreTicket, Shard, drop_in_background};
 use respare_types::Rank;
 use respare_types::ranks::RankEvent;
 use tempfile::TempDir;
@@ -20,11 +20,21 @@ pub(crate) enum RestoreProgress {
     /// A helper thread copies the restart files of the shard with this snapshot.
     CopyingFiles(Part),
     FilesCopied(Part, TempDir),
+    /// A helper thread moves the shared segments of this snapshot into its store.
+    FillingSlots(Part),
     /// The rank has the snapshot, and reads the restart files from the directory.
     Offered {
         directory: Option<TempDir>,
+        /// `None` unless a holder may replace slots of the snapshot.
+        ticket: Option<RestoreTicket>,
     },
     Finished,
+}
+
+impl RestoreProgress {
+    pub fn get_ticket(&self) -> Option<RestoreTicket> {
+        if let Self::Offered { ticket, .. } = self { *ticket } else { None }
+    }
 }
 
 impl LocalRank {
@@ -37,7 +47,7 @@ impl LocalRank {
     /// Takes back what the rank needed until its first checkpoint call.
     pub(crate) fn finish_restore(&mut self) {
         let progress = std::mem::replace(&mut self.restore, RestoreProgress::Finished);
-        if let RestoreProgress::Offered { directory: Some(directory) } = progress {
+        if let RestoreProgress::Offered { directory: Some(directory), .. } = progress {
             drop_in_background(directory);
         }
         if let Some(process) = &mut self.process {
@@ -65,14 +75,17 @@ impl Worker {
                     {
                         self.copy_restart_files(rank, files);
                         RestoreProgress::CopyingFiles(snapshot)
+                    } else if is_initializing && self.context.config.shares_pages {
+                        self.fill_shared_slots(rank, &snapshot);
+                        RestoreProgress::FillingSlots(snapshot)
                     } else if is_initializing {
-                        self.offer_snapshot(index, snapshot, None)
+                        self.offer_snapshot(index, snapshot, None, None)
                     } else {
                         RestoreProgress::Waiting
                     }
                 }
                 (RestoreProgress::FilesCopied(snapshot, directory), _) if is_initializing => {
-                    self.offer_snapshot(index, snapshot, Some(directory))
+                    self.offer_snapshot(index, snapshot, Some(directory), None)
                 }
                 (progress, _) => progress,
             };
@@ -115,11 +128,34 @@ impl Worker {
         }
     }
 
+    pub(crate) fn finish_filling_slots(
+        &mut self,
+        rank: Rank,
+        ticket: RestoreTicket,
+        result: std::io::Result<()>,
+    ) {
+        let index = self.find_index(rank).expect("the rank is local");
+        let RestoreProgress::FillingSlots(snapshot) = &self.ranks[index].restore else { return };
+        let snapshot = snapshot.clone();
+        match result {
+            Ok(()) if self.ranks[index].stage == Stage::Initializing => {
+                self.ranks[index].restore =
+                    self.offer_snapshot(index, snapshot, None, Some(ticket));
+            }
+            Ok(()) => self.ranks[index].restore = RestoreProgress::Waiting,
+            Err(error) if error.kind() == std::io::ErrorKind::OutOfMemory => self
+                .context
+                .emit_node_fault(format!("not enough memory to restore rank {rank}: {error}")),
+            Err(_) => self.reject_snapshot(index, &snapshot),
+        }
+    }
+
     fn offer_snapshot(
         &mut self,
         index: usize,
         snapshot: Part,
         directory: Option<TempDir>,
+        ticket: Option<RestoreTicket>,
     ) -> RestoreProgress {
         if self.has_memory_kill() && index == 0 {
             self.free_unused_buffers();
@@ -148,7 +184,7 @@ impl Worker {
             }
             Err(error) => self.context.emit_node_fault(format!("cannot share a buffer: {error}")),
         }
-        RestoreProgress::Offered { directory }
+        RestoreProgress::Offered { directory, ticket }
     }
 
     pub(crate) fn reject_lent_snapshot(&mut self, index: usize) {

@@ -19,7 +19,7 @@ const MIN_MARGIN_BYTES: u64 = 4 << 20;
 pub fn check_commit_memory(shard: &Shard, pieces: &[Arc<Shard>]) -> Result<()> {
     let parts = shard.get_parts().iter();
     let live_parts = parts.filter(|part| matches!(part.get_storage(), Storage::Live(_)));
-    let live_bytes: u64 = live_parts.map(|part| part.get_manifest().length as u64).sum();
+    let live_bytes: u64 = live_parts.map(|part| part.count_stored_bytes() as u64).sum();
     if live_bytes == 0 {
         return Ok(());
     }

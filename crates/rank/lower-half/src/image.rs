@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use respare_coding::update_placement;
+use respare_coding::{PackingIndex, PageSelection, update_placement};
 use respare_image_abi::vdso::MovedCode;
 use respare_image_abi::{CpuSet, IdChanges, SuspendedProcess};
 use respare_kernel_state::{
@@ -27,8 +27,8 @@ use crate::collectives::Collectives;
 use crate::host_variables::{find_host_variables, update_host_variables};
 use crate::image_bytes::ImageBytes;
 use crate::memory::{
-    AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, PageReserve, capture_memory,
-    find_held_path, is_scratch_file, list_lower_files,
+    AddressSpace, CapturedMemory, FileCatalog, MemoryRestorer, PageReserve, WritePredictor,
+    capture_memory, find_held_path, is_scratch_file, list_lower_files, start_holder,
 };
 use crate::mpi::{MpiLibrary, apply_environment_changes};
 use crate::tree::{ProcessTree, SavedTree, SuspendedTree};
@@ -53,6 +53,7 @@ pub(crate) struct Imager {
     pub audit: ProcessAudit,
     pub catalog: FileCatalog,
     pub buffers: MappingCache,
+    pub predictor: WritePredictor,
     /// The extents of the latest image. Pages keep their offsets in the next one.
     pub placement: Vec<Range<usize>>,
     pub launch: LaunchRecord,
@@ -89,6 +90,7 @@ impl Imager {
     /// Takes this rank's part in a cut. Returns whether the program should stop.
     pub fn save_image(&mut self, output: &mut OutputClient, process: SuspendedProcess) {
         self.buffers.release_scarce_addresses();
+        self.predictor.pause_clock();
         // The members continue when the rank does.
         let (memory, trailer, _members) = match self.capture_process(output, process) {
             Ok(image) => image,
@@ -132,17 +134,37 @@ impl Imager {
                 }
                 (SupervisorMessage::DescribeSnapshot { epoch }, _) => {
                     require_success(STAGE_OUTPUT, output.mark_cut(epoch));
-                    self.link.send(&image.describe_live_memory(false, started_at));
+                    self.link.send(&image.describe_live_memory(false, |_| {}, started_at));
                 }
                 (SupervisorMessage::DescribePackedSnapshot { epoch }, _) => {
                     require_success(STAGE_OUTPUT, output.mark_cut(epoch));
-                    self.link.send(&image.describe_live_memory(true, started_at));
+                    self.link.send(&image.describe_live_memory(true, |_| {}, started_at));
+                }
+                (
+                    SupervisorMessage::DescribeSharedSnapshot { epoch, min_unchanged_time },
+                    Some(socket),
+                ) => {
+                    require_success(STAGE_OUTPUT, output.mark_cut(epoch));
+                    let share_pages = |index: &mut PackingIndex| {
+                        let pages = self.predictor.choose_shared_pages(
+                            &memory.space,
+                            index,
+                            min_unchanged_time,
+                        );
+                        index.set_shared_pages(pages.unwrap_or_default());
+                        if !index.get_shared_pages().is_empty() {
+                            // After a failure the agent finds the socket closed.
+                            let _ = start_holder(socket, memory.space.list_shared_blocks(index));
+                        }
+                    };
+                    self.link.send(&image.describe_live_memory(true, share_pages, started_at));
                 }
                 (message, _) => unreachable!("{message:?} is no answer in a cut"),
             }
         }
         require_success(STAGE_OUTPUT, output.finish_cut());
         require_success(STAGE_OUTPUT, output.wait_for_files());
+        self.predictor.resume_clock();
     }
 
     /// Takes the part in a cut of a rank that saves no image.
@@ -227,9 +249,9 @@ impl Imager {
         // SAFETY: the caller's obligation is the same.
         let restorer = unsafe { MemoryRestorer::new(output.list_mappings()) }
             .unwrap_or_else(|error| fail_restore(&format!("cannot clear its memory: {error}")));
-        let Self { link, audit, catalog, buffers, launch, tree, mpi, .. } = self;
+        let Self { link, audit, catalog, buffers, predictor, launch, tree, mpi, .. } = self;
         let mut restore_memory = || {
-            let mut description = receive_memory(link, &restorer, catalog, buffers);
+            let mut description = receive_memory(link, &restorer, catalog, buffers, predictor);
             description
                 .kernel_state
                 .keep_files(&require_success(STAGE_OUTPUT, output.list_kept_paths()));
@@ -317,12 +339,35 @@ fn report_referenced_files(link: &AgentLink, space: &AddressSpace, kernel_state:
     link.send(&RankMessage::FilesReferenced(files.collect()));
 }
 
+/// Lets a new holder replace the shared segments of the snapshot, which leaves room for the other pages.
+fn share_restored_pages(
+    link: &AgentLink,
+    space: &AddressSpace,
+    index: &PackingIndex,
+    predictor: &mut WritePredictor,
+) {
+    let blocks = space.list_shared_blocks(index);
+    predictor.inherit_blocks(&blocks);
+    link.send(&RankMessage::SharedPagesRestored(space.extents.clone(), index.clone().into()));
+    loop {
+        match link.receive() {
+            (SupervisorMessage::Continue { .. }, _) => return,
+            // After a failure the agent finds the socket closed.
+            (SupervisorMessage::StartHolder, Some(socket)) => {
+                drop(start_holder(socket, blocks.clone()))
+            }
+            (message, _) => unreachable!("{message:?} is no answer in a restore"),
+        }
+    }
+}
+
 /// Waits for an intact image, and fills the upper half from it.
 fn receive_memory(
     link: &AgentLink,
     restorer: &MemoryRestorer,
     catalog: &FileCatalog,
     buffers: &mut MappingCache,
+    predictor: &mut WritePredictor,
 ) -> ProcessDescription<AddressSpace, MpiInputs> {
     loop {
         let reserve =
@@ -339,7 +384,17 @@ fn receive_memory(
                 .create_mappings(space, catalog, reserve)
                 .unwrap_or_else(|cause| fail_restore(&cause));
             let thread_count = choose_copy_thread_count(source.snapshot_bytes, source.thread_count);
-            if restorer.fill_mappings(space, &image, packing.as_ref(), thread_count).is_ok() {
+            let fill_mappings = |selection| {
+                let packing = packing.as_ref().map(|index| (index, selection));
+                restorer.fill_mappings(space, &image, packing, thread_count)
+            };
+            let result = match packing.as_ref().filter(|index| !index.get_shared_pages().is_empty())
+            {
+                Some(index) => fill_mappings(PageSelection::Shared)
+                    .map(|()| share_restored_pages(link, space, index, predictor)),
+                None => Ok(()),
+            };
+            if result.and_then(|()| fill_mappings(PageSelection::Unshared)).is_ok() {
                 if let Some(index) = packing {
                     link.send(&RankMessage::ImageUnpacked {
                         page_bytes: index.get_unpacked_bytes(),

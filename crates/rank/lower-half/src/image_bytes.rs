@@ -24,16 +24,19 @@ impl<'a> ImageBytes<'a> {
         self.memory.iterate_pieces().chain([&self.trailer[..]])
     }
 
-    /// Returns the message from which the agent reads the image, for as long as `self` exists.
+    /// Returns the message from which the agent reads the image, for as long as `self` exists. If the
+    /// image is packed, `share_pages` can add shared pages to its index.
     pub fn describe_live_memory(
         &mut self,
         may_pack: bool,
+        share_pages: impl FnOnce(&mut PackingIndex),
         started_at: MonotonicTime,
     ) -> RankMessage {
         let (pages, mut hasher) =
             (PageList::new(self.memory.iterate_pieces()), SegmentHasher::default());
         if may_pack && pages.is_packable() {
             let index = self.packing.insert(pages.build_index(&mut hasher));
+            share_pages(index);
             ImageTrailer::append_packing(&mut self.trailer, index);
             hasher.update(&self.trailer);
         } else {

@@ -102,6 +102,7 @@ fn join_agent(handshake: &Handshake<'_>, catalog: FileCatalog, links: &[RawFd]) 
             audit,
             catalog,
             buffers,
+            predictor: Default::default(),
             placement,
             launch,
             tree,

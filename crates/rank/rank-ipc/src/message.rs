@@ -130,6 +130,9 @@ pub enum RankMessage {
     ImageUnpacked {
         page_bytes: usize,
     },
+    /// Images: the rank has restored the shared pages of its image, whose pages have these addresses. It
+    /// waits for `StartHolder` or `Continue`.
+    SharedPagesRestored(Vec<Range<usize>>, Box<PackingIndex>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -180,6 +183,14 @@ pub enum SupervisorMessage {
     Relaunch(LaunchRecord),
     /// Follows `StartGeneration` for a rank with images.
     Settings(crate::process_tree::LaunchSettings),
+    /// Images: like `DescribePackedSnapshot`. The rank also starts a holder on the carried socket, if it
+    /// has pages that have not changed while it ran for `min_unchanged_time`.
+    DescribeSharedSnapshot {
+        epoch: Epoch,
+        min_unchanged_time: Duration,
+    },
+    /// Images: carries the socket for the holder of the restored pages. The rank waits for `Continue`.
+    StartHolder,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -67,6 +67,7 @@ pub fn divide_host(options: &JobOptions, load: &HostLoad) -> anyhow::Result<Host
     let choose_thread_count = |default| options.transfer_threads.map_or(default, usize::from);
     Ok(HostResources {
         memory_budget_bytes: options.node_memory.unwrap_or((usable_bytes / share_count) as u64),
+        shares_pages: options.share_unwritten_pages,
         cpu_share,
         is_oversubscribed: load.rank_count as usize > cpu_count,
         rank_niceness: compute_rank_niceness(

@@ -144,6 +144,12 @@ pub struct JobOptions {
     /// The memory for the state and snapshots of one node [default: its share of what is available].
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub node_memory: Option<u64>,
+    /// Keep the pages that a rank does not write only once, if its image is packed. Use it if the state
+    /// does not fit otherwise.
+    // It lowers a worker's memory from (1 + c) S to (1 + c f) S. It is off because a program that
+    // starts to write such pages can exceed the node's memory; see journal/packed-images.md.
+    #[arg(long)]
+    pub share_unwritten_pages: bool,
     /// The data-plane threads of one node [default: its CPUs; at most 12 for a rebuild].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub transfer_threads: Option<u16>,

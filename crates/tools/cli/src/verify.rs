@@ -233,6 +233,7 @@ fn create_supervisor_config(
         failure_timeout: options.failure_timeout,
         step_timeout: options.step_timeout,
         memory_budget_bytes: resources.memory_budget_bytes,
+        shares_pages: false,
         has_memory_kill: Default::default(),
         checkpoint_mode: None,
         snapshot: Some(SnapshotKind::Regions),

@@ -6,6 +6,7 @@
 
 mod codec;
 mod page;
+mod sharing;
 #[cfg(test)]
 mod tests;
 #[cfg(target_arch = "x86_64")]
@@ -19,10 +20,11 @@ use serde::{Deserialize, Serialize};
 use self::codec::FASTEST_CODEC;
 pub use self::page::{PAGE_BYTES, Page};
 use self::page::{RECORD_CAPACITY, Record};
+pub use self::sharing::PageSelection;
 use crate::parallel::{BATCH_SEGMENTS, run_on_threads};
 use crate::{
     ChecksumMismatch, SEGMENT_BYTES, SegmentHasher, SegmentTable, SlotOffer, SnapshotView,
-    gather_with_checksums,
+    compute_checksum, gather_with_checksums,
 };
 
 /// One in this many pages shows whether packing is worthwhile. It is prime, unlike array strides.
@@ -43,6 +45,8 @@ pub struct PackingIndex {
     starts: Vec<RecordStart>,
     /// Where a further record would start.
     end: RecordStart,
+    /// The sorted indexes of the pages that a holder process shares with the rank.
+    shared_pages: Vec<Range<usize>>,
 }
 
 /// Consecutive pages that need not be adjacent in memory.
@@ -95,7 +99,7 @@ impl<'a> PageList<'a> {
     }
 
     /// Like `gather_into_slots` for the packed stream of `index`, followed by `trailer`. If a page has
-    /// changed since `build_index`, so has a checksum.
+    /// changed since `build_index`, so has a checksum. The slots of shared segments are not accessed.
     pub fn pack_into_slots(
         &self,
         index: &PackingIndex,
@@ -123,7 +127,10 @@ impl<'a> PageList<'a> {
                     .for_each(|page| packer.add_page(page));
                 let trailer_offset = offset.saturating_sub(index.get_packed_bytes());
                 rest.copy_from_slice(&trailer[trailer_offset..][..rest.len()]);
-                *checksum = gather_with_checksums([&*segment], slot)[0];
+                *checksum = match index.is_segment_shared(offset / SEGMENT_BYTES) {
+                    true => compute_checksum(segment),
+                    false => gather_with_checksums([&*segment], slot)[0],
+                };
             }
         });
         SegmentTable {
@@ -166,12 +173,14 @@ impl PackingIndex {
 
     /// Verifies the stream at the start of `snapshot`, and unpacks it into `regions`, on up to
     /// `thread_count` threads. Each calls `prepare` for a piece of at most 2 MiB before it fills
-    /// that piece. After an error the contents of `regions` are unspecified.
+    /// that piece. After an error the contents of `regions` are unspecified. It fills only the pages
+    /// of `selection`.
     ///
     /// # Panics
     /// Unless `regions` consist of exactly the pages of the stream.
     pub fn unpack_verified<'r>(
         &self,
+        selection: PageSelection,
         snapshot: &SnapshotView,
         regions: impl IntoIterator<Item = &'r mut [u8]>,
         thread_count: usize,
@@ -179,9 +188,14 @@ impl PackingIndex {
     ) -> Result<(), ChecksumMismatch> {
         let mut regions = regions.into_iter().map(|region| region.as_chunks_mut().0);
         let (mut region, mut batches): (&mut [Page], _) = (&mut [], Vec::new());
-        for first_index in (0..self.starts.len()).step_by(BATCH_SEGMENTS) {
-            let (start, end) =
-                (self.starts[first_index], self.get_start(first_index + BATCH_SEGMENTS));
+        let selections =
+            Vec::from_iter((0..self.starts.len()).map(|index| self.select_records(index)));
+        let runs = selections.chunk_by(|left, right| left == right);
+        let mut end_index = 0;
+        for batch in runs.flat_map(|run| run.chunks(BATCH_SEGMENTS)) {
+            let start = self.starts[end_index];
+            end_index += batch.len();
+            let end = self.get_start(end_index);
             let (mut missing_count, mut pieces) = (end.page_index - start.page_index, Vec::new());
             while missing_count > 0 {
                 if region.is_empty() {
@@ -192,7 +206,9 @@ impl PackingIndex {
                 pieces.extend(pages.chunks_mut(BATCH_SEGMENTS * SEGMENT_BYTES / PAGE_BYTES));
                 missing_count -= count;
             }
-            batches.push((start.offset..end.offset, pieces));
+            if batch[0] == selection {
+                batches.push((start.offset..end.offset, pieces));
+            }
         }
         assert!(
             region.is_empty() && regions.all(|region| region.is_empty()),

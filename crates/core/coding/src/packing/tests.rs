@@ -103,6 +103,53 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
     #[test]
+    fn restore_reads_no_shared_segment_after_the_shared_pages(
+        runs in prop::collection::vec((0..KIND_COUNT, 1..200usize, any::<bool>()), 1..12),
+        seed: u64,
+    ) {
+        let (mut generator, mut bytes) = (StdRng::seed_from_u64(seed), Vec::new());
+        let mut shared_pages = Vec::<Range<usize>>::new();
+        for &(kind, count, is_shared) in &runs {
+            let start = bytes.len() / PAGE_BYTES;
+            bytes.extend((0..count).flat_map(|_| create_page(kind, generator.random())));
+            if is_shared && shared_pages.last().is_none_or(|last| last.end < start) {
+                shared_pages.push(start..start + count);
+            }
+        }
+        let (pages, mut hasher) = (PageList::new([&bytes[..]]), SegmentHasher::default());
+        let mut index = pages.build_index(&mut hasher);
+        let checksums = hasher.finish();
+        let offer = SlotOffer { base_slots: Vec::new(), free_slots: (0..checksums.len() as u32).collect() };
+        let pack_stream = |index: &PackingIndex| {
+            let mut store = vec![0xa5; checksums.len() * SEGMENT_BYTES];
+            assert_eq!(pages.pack_into_slots(index, &[], &mut store, &offer, 2).checksums, checksums);
+            store.truncate(index.get_packed_bytes());
+            store
+        };
+        let whole_stream = pack_stream(&index);
+        index.set_shared_pages(shared_pages.clone());
+        let sparse_stream = pack_stream(&index);
+        for range in index.list_byte_ranges(checksums.len(), true) {
+            prop_assert!(sparse_stream[range.clone()].iter().all(|&byte| byte == 0xa5));
+            let mut segment = vec![0; range.len()];
+            let needed = index.create_packer(range.start, &mut segment).0.page_indexes;
+            prop_assert!(needed.into_iter().all(|page| shared_pages.iter().any(|pages| pages.contains(&page))));
+        }
+        let shared_bytes: usize = shared_pages.iter().map(|pages| index.estimate_packed_bytes(pages.clone())).sum();
+        prop_assert!(index.count_shared_bytes() + 2 * shared_pages.len() * SEGMENT_BYTES >= shared_bytes);
+
+        let mut unpacked = vec![0xa5; bytes.len()];
+        for (selection, stream) in [(PageSelection::Shared, whole_stream), (PageSelection::Unshared, sparse_stream)] {
+            let view = SnapshotView::from_bytes(&stream, &checksums);
+            prop_assert_eq!(index.unpack_verified(selection, &view, [&mut unpacked[..]], 2, |_| {}), Ok(()));
+            for range in shared_pages.iter().map(|pages| pages.start * PAGE_BYTES..pages.end * PAGE_BYTES) {
+                prop_assert!(unpacked[range.clone()] == bytes[range]);
+            }
+        }
+        prop_assert!(unpacked == bytes);
+    }
+
+    #[test]
     fn stream_is_the_same_however_it_is_produced(
         runs in prop::collection::vec((0..KIND_COUNT, 1..500usize), 1..8),
         trailer_bytes in 1..2 * SEGMENT_BYTES,
@@ -136,7 +183,7 @@ proptest! {
         let mut unpacked = Vec::from_iter(regions.iter().map(|region| vec![0xa5; region.len()]));
         let mut unpack_stream = |stream: &[u8]| {
             let view = SnapshotView::from_bytes(stream, &checksums);
-            index.unpack_verified(&view, unpacked.iter_mut().map(Vec::as_mut_slice), 2, |_| {})
+            index.unpack_verified(PageSelection::Unshared, &view, unpacked.iter_mut().map(Vec::as_mut_slice), 2, |_| {})
         };
         let corrupt_offset = generator.random_range(0..packed_bytes);
         store[corrupt_offset] ^= 1;

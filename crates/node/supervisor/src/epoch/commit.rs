@@ -1,12 +1,15 @@
 //! Ends an epoch that the log has saved.
 
-use respare_shard::{Part, PartLabel};
+use std::ops::Range;
+
+use respare_shard::{Part, PartLabel, Storage};
 use respare_types::Epoch;
 use respare_types::ranks::{CheckpointMode, RankEvent};
 
 use super::{CutProgress, Phase};
 use crate::generation::Worker;
 use crate::rank::Stage;
+use crate::sharing::HolderProgress;
 
 impl Worker {
     pub(crate) fn commit_snapshot(&mut self, epoch: Epoch, is_stop_requested: bool) {
@@ -14,7 +17,7 @@ impl Worker {
         let Phase::Ready(shard) = &open.phase else { return };
         let (shard, is_requested) = (shard.clone(), open.is_requested);
         self.checkpoints.record_saved_shard(&shard);
-        self.checkpoints.has_memory_shortage = false;
+        self.checkpoints.shortage_count = 0;
         self.checkpoints.saved_state_bytes = Some(self.sum_state_bytes());
         self.record_commit(is_requested);
         let open = self.get_open_epoch();
@@ -52,6 +55,18 @@ impl Worker {
         live.map_or(self.ranks[index].size.total_bytes, |part| part.get_manifest().length)
     }
 
+    /// Returns the bytes of the rank's copy that need pages, unless all do.
+    pub(crate) fn find_unshared_ranges(&self, index: usize) -> Option<Vec<Range<usize>>> {
+        let cut = &self.checkpoints.open.as_ref()?.ranks[index];
+        let part = cut.snapshot.as_ref()?;
+        let (HolderProgress::Verified(_), Storage::Live(memory)) =
+            (&cut.holder, part.get_storage())
+        else {
+            return None;
+        };
+        Some(memory.get_packing().list_byte_ranges(part.get_manifest().checksums.len(), false))
+    }
+
     /// Replaces a snapshot in live memory by its copy.
     pub(super) fn finish_commit_copy(&mut self, index: usize, copy: Part) {
         let open = self.get_open_epoch();
@@ -61,6 +76,9 @@ impl Worker {
         let cut = &mut open.ranks[index];
         // Another thread of the program has changed a region since parity was computed.
         *is_lost |= cut.snapshot.as_ref().map(Part::get_manifest) != Some(copy.get_manifest());
+        if let HolderProgress::Verified(holder) = std::mem::take(&mut cut.holder) {
+            copy.get_slot_list().expect("a copy is in slots").attach_holder(holder);
+        }
         cut.snapshot = Some(copy);
         cut.progress = CutProgress::Waiting;
     }

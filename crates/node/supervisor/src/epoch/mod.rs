@@ -20,6 +20,7 @@ pub(crate) use self::cut::CutVote;
 use crate::SharedShard;
 use crate::budget::MemoryUsage;
 use crate::generation::Worker;
+use crate::sharing::{HolderProgress, PageSharing};
 
 /// The assumed time from `CallLimit` to `TakeSnapshot` until it has been measured.
 const INITIAL_DECISION_DELAY: Duration = Duration::from_millis(2);
@@ -45,8 +46,9 @@ pub(crate) struct Checkpoints {
     pub memory: MemoryUsage,
     /// The length of the saved snapshots before packing, if this generation has saved them.
     pub saved_state_bytes: Option<u64>,
-    /// Whether an epoch has lacked memory since the last saved one.
-    has_memory_shortage: bool,
+    /// The epochs that have lacked memory since the last saved one.
+    shortage_count: u32,
+    pub sharing: PageSharing,
     refusals: Option<image_cut::Refusals>,
     /// Whether the agent has stopped running ranks. No further snapshot is then reported.
     pub was_paused: bool,
@@ -67,7 +69,8 @@ impl Checkpoints {
             has_useful_epoch: plan.resume.is_some(),
             memory: MemoryUsage::UNMEASURED,
             saved_state_bytes: None,
-            has_memory_shortage: false,
+            shortage_count: 0,
+            sharing: PageSharing::default(),
             refusals: None,
             was_paused: false,
         }
@@ -170,6 +173,7 @@ enum Phase {
 struct RankCut {
     progress: CutProgress,
     snapshot: Option<Part>,
+    holder: HolderProgress,
     /// `None` while they are checksummed.
     restart_files: Option<Vec<Part>>,
     /// The stall so far, without the time since `held_since`.

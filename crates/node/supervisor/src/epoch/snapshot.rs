@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use respare_coding::{PackingIndex, SegmentTable};
 use respare_rank_ipc::{LiveSnapshot, MonotonicTime, SupervisorMessage};
-use respare_shard::{AllocationError, LiveMemory, Manifest, Part, PartLabel, Shard};
+use respare_shard::{AllocationError, LiveMemory, Manifest, PageHolder, Part, PartLabel, Shard};
 use respare_types::ranks::{
     CheckpointMode, MemoryShortage, RankEvent, RankFailureKind, SnapshotKind, SnapshotSummary,
 };
@@ -18,8 +18,11 @@ use crate::buffers::share_store;
 use crate::event_loop::TaskResult;
 use crate::generation::Worker;
 use crate::restart_files;
+use crate::sharing::{HolderProgress, SharingResult};
 use crate::signals::create_counts_part;
 
+/// The coordinator repeats this many refused epochs at once, and the next one after an interval.
+const MAX_OBSERVING_EPOCH_COUNT: u32 = 3;
 const OUTGROWN_REASON: &str = "the state has outgrown background mode";
 
 impl Worker {
@@ -39,7 +42,11 @@ impl Worker {
             }
         }
         let open = self.get_open_epoch();
-        let is_complete = |cut: &RankCut| cut.snapshot.is_some() && cut.restart_files.is_some();
+        let is_complete = |cut: &RankCut| {
+            cut.snapshot.is_some()
+                && cut.restart_files.is_some()
+                && !matches!(cut.holder, HolderProgress::Verifying)
+        };
         if !matches!(open.phase, Phase::Snapshotting) || !open.ranks.iter().all(is_complete) {
             return;
         }
@@ -202,11 +209,15 @@ impl Worker {
             self.needs_packing()
         });
         self.get_open_epoch().is_packed = Some(is_packed);
+        self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
+        if is_packed && let Some(socket) = self.request_shared_snapshot(index, epoch) {
+            self.get_open_epoch().ranks[index].holder = HolderProgress::Offered(socket);
+            return;
+        }
         let message = match is_packed {
             true => SupervisorMessage::DescribePackedSnapshot { epoch },
             false => SupervisorMessage::DescribeSnapshot { epoch },
         };
-        self.get_open_epoch().ranks[index].progress = CutProgress::Busy;
         self.ranks[index].send(&message, None);
     }
 
@@ -216,6 +227,7 @@ impl Worker {
         let open =
             Some(self.get_open_epoch()).filter(|open| open.mode == CheckpointMode::Blocking)?;
         let snapshots = open.ranks.iter().flat_map(|cut| &cut.snapshot);
+        let stored_bytes = snapshots.clone().map(Part::count_stored_bytes).sum::<usize>() as u64;
         let lengths = Vec::from_iter(snapshots.map(|part| part.get_manifest().length));
         self.measure_memory();
         let shard_bytes = lengths.iter().sum::<usize>() as u64;
@@ -224,7 +236,8 @@ impl Worker {
             shard_bytes,
             saved_parts.map(|part| part.length as u64).sum(),
         )
-        .or_else(|| self.find_shortage(CheckpointMode::Blocking, shard_bytes))
+        .or_else(|| self.find_shortage(CheckpointMode::Blocking, stored_bytes))
+        .or_else(|| self.find_parity_shortage(shard_bytes).filter(|_| stored_bytes < shard_bytes))
         .or_else(|| self.find_file_size_shortage(*lengths.iter().max()?))
         .or_else(|| {
             let mut requests = self.ranks.iter().zip(lengths);
@@ -241,10 +254,16 @@ impl Worker {
         }
     }
 
-    fn refuse_for_memory(&mut self, shortage: MemoryShortage) {
-        let reason = format!("node {}: {}", self.context.config.node, shortage.reason);
-        if !std::mem::replace(&mut self.checkpoints.has_memory_shortage, true) && !shortage.is_fatal
+    fn refuse_for_memory(&mut self, mut shortage: MemoryShortage) {
+        self.checkpoints.shortage_count += 1;
+        // The ranks find their unwritten pages in the interval that follows the prompt attempts.
+        if self.find_min_unchanged_time().is_some()
+            && self.checkpoints.shortage_count <= MAX_OBSERVING_EPOCH_COUNT
         {
+            shortage.is_fatal = false;
+        }
+        let reason = format!("node {}: {}", self.context.config.node, shortage.reason);
+        if self.checkpoints.shortage_count == 1 && !shortage.is_fatal {
             (self.context.config.stderr_sink)(format!(
                 "respare: WARNING: protection is aging; a failure would repeat all work since the \
                  last saved epoch, and the program is asked to stop if this lasts: {reason}"
@@ -320,9 +339,25 @@ impl Worker {
         packing: PackingIndex,
     ) {
         let LiveSnapshot { header, ranges, checksums, started_at } = snapshot;
+        if let HolderProgress::Offered(socket) =
+            std::mem::take(&mut self.get_open_epoch().ranks[index].holder)
+            && !packing.get_shared_pages().is_empty()
+        {
+            let (ranges, packing, checksums) = (ranges.clone(), packing.clone(), checksums.clone());
+            let (epoch, rank) = (self.get_open_epoch().epoch, self.ranks[index].rank);
+            self.get_open_epoch().ranks[index].holder = HolderProgress::Verifying;
+            self.spawn_blocking_task(move || {
+                let result = PageHolder::connect(socket, ranges, packing, &checksums);
+                TaskResult::Sharing(SharingResult::HolderVerified(epoch, rank, result))
+            });
+        }
         let rank = &self.ranks[index];
         let pid = rank.process.as_ref().expect("the rank runs").get_rank_pid();
-        let memory = LiveMemory::new(pid, header, ranges).with_packing(packing);
+        let mut memory = LiveMemory::new(pid, header, ranges).with_packing(packing);
+        // If the rank has died or denies the access, so will every read.
+        if self.context.config.shares_pages {
+            memory.open_memory_file().ok();
+        }
         let part = Part::from_live_memory(PartLabel::Snapshot(rank.rank), memory, checksums);
         // Otherwise every epoch would fail in its transfer, with no hint at the cause.
         let last_byte = part.get_manifest().length - 1..part.get_manifest().length;
@@ -338,6 +373,27 @@ impl Worker {
             ));
         }
         self.store_snapshot(index, part, started_at);
+    }
+
+    pub(crate) fn store_holder(
+        &mut self,
+        epoch: Epoch,
+        rank: Rank,
+        result: io::Result<PageHolder>,
+    ) {
+        let index = self.find_index(rank).expect("the rank is local");
+        match (self.checkpoints.find_open_epoch(epoch), result) {
+            (Some(open @ OpenEpoch { phase: Phase::Snapshotting, .. }), Ok(holder)) => {
+                open.ranks[index].holder = HolderProgress::Verified(holder);
+            }
+            (Some(OpenEpoch { phase: Phase::Snapshotting, .. }), Err(error)) => {
+                self.record_holder_failure(rank, &error);
+                self.refuse_snapshot(format!(
+                    "a fork of rank {rank} cannot hold its pages: {error}"
+                ));
+            }
+            _ => {}
+        }
     }
 
     fn store_snapshot(&mut self, index: usize, snapshot: Part, started_at: MonotonicTime) {

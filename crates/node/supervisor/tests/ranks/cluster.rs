@@ -111,6 +111,7 @@ impl Cluster {
             failure_timeout: TIMEOUT,
             step_timeout: None,
             memory_budget_bytes: u64::MAX,
+            shares_pages: false,
             has_memory_kill: Default::default(),
             checkpoint_mode: None,
             snapshot: Some(respare_types::ranks::SnapshotKind::Regions),

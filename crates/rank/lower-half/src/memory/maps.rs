@@ -13,6 +13,7 @@ pub(super) use respare_output_client::maps::{MapsEntry, iterate_entries};
 const PAGE_IS_PRESENT_OR_SWAPPED: u64 = 3 << 62;
 const PAGE_IS_FILE_BACKED: u64 = 1 << 61;
 const PAGE_IS_SWAPPED: u64 = 1 << 62;
+const PAGE_IS_EXCLUSIVE: u64 = 1 << 56;
 const PAGE_IS_GUARD: u64 = 1 << 58;
 /// These releases have `MADV_GUARD_INSTALL`, and show its pages only as swapped.
 const RELEASES_WITHOUT_GUARD_FLAG: [&[u8]; 2] = [b"6.13.", b"6.14."];
@@ -102,6 +103,17 @@ impl PageMap {
             memory: lacks_guard_flag.then(|| File::open("/proc/self/mem")).transpose()?,
             entries: vec![0; 8 * PAGES_PER_READ],
         })
+    }
+
+    /// Returns whether no other process maps one of the pages in `range`, which has at most `PAGES_PER_READ`.
+    pub fn has_exclusive_page(&mut self, range: Range<usize>) -> io::Result<bool> {
+        let entries = &mut self.entries[..range.len() / PAGE_BYTES * 8];
+        self.file.read_exact_at(entries, (range.start / PAGE_BYTES * 8) as u64)?;
+        Ok(entries
+            .as_chunks()
+            .0
+            .iter()
+            .any(|&entry| u64::from_ne_bytes(entry) & PAGE_IS_EXCLUSIVE != 0))
     }
 
     pub fn classify_pages(&mut self, range: Range<usize>) -> io::Result<PageRanges> {

@@ -1,22 +1,26 @@
 //! The upper half's address space: what an image records of it, and how it is rebuilt.
 
 mod capture;
+mod holder;
 mod mapped_file;
 mod maps;
 mod name_service;
 mod page_reserve;
 mod process_layout;
 mod restore;
+mod sharing;
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use capture::{CapturedMemory, capture_memory};
+pub(crate) use holder::start_holder;
 pub(crate) use mapped_file::{FileCatalog, find_held_path, is_scratch_file};
 pub(crate) use maps::list_lower_files;
 pub(crate) use page_reserve::PageReserve;
 pub(crate) use restore::MemoryRestorer;
+pub(crate) use sharing::WritePredictor;
 
 /// Everything but the bytes.
 #[derive(Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use libc::{MAP_ANONYMOUS, MAP_FIXED_NOREPLACE, MAP_NORESERVE, MAP_PRIVATE, PROT_READ, PROT_WRITE};
-use respare_coding::{ChecksumMismatch, PackingIndex, SnapshotView};
+use respare_coding::{ChecksumMismatch, PackingIndex, PageSelection, SnapshotView};
 use respare_image_abi::WINDOW;
 use respare_image_abi::layout_addresses::write_layout_addresses;
 use respare_image_abi::system_call::{check_result, invoke};
@@ -85,7 +85,7 @@ impl MemoryRestorer {
         &self,
         space: &AddressSpace,
         image: &SnapshotView,
-        packing: Option<&PackingIndex>,
+        packing: Option<(&PackingIndex, PageSelection)>,
         thread_count: usize,
     ) -> Result<(), ChecksumMismatch> {
         // SAFETY: the pages are mapped for writing, extents are disjoint, and nothing else refers
@@ -97,8 +97,8 @@ impl MemoryRestorer {
             let start = piece.as_ptr().addr();
             advise_range(&(start..start + piece.len()), libc::MADV_POPULATE_WRITE);
         };
-        if let Some(index) = packing {
-            return index.unpack_verified(image, pieces, thread_count, populate_pages);
+        if let Some((index, selection)) = packing {
+            return index.unpack_verified(selection, image, pieces, thread_count, populate_pages);
         }
         let page_bytes: usize = space.extents.iter().map(Range::len).sum();
         let mut trailer = vec![0; image.get_length() - page_bytes];
