@@ -89,6 +89,9 @@ impl SlotList {
         if !self.is_current(ticket) {
             return Ok(());
         }
+        if self.get_contiguous_buffer().is_none() {
+            return Err(io::Error::other("the snapshot's store has been extended"));
+        }
         let ranges = holder.get_packing().list_byte_ranges(self.slots.len(), true);
         self.attach_holder(holder);
         ranges.into_iter().try_for_each(|range| {

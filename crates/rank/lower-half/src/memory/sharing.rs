@@ -32,6 +32,37 @@ struct BlockHistory {
     is_shared: bool,
 }
 
+impl BlockHistory {
+    fn new(checksum: u64, now: Duration) -> Self {
+        Self {
+            checksum,
+            changed_at: now,
+            observed_at: now,
+            required_time: Duration::ZERO,
+            is_shared: false,
+        }
+    }
+
+    fn record_checksum(&mut self, checksum: u64, now: Duration) {
+        if self.checksum != checksum {
+            let required_time = self.required_time.max(2 * (self.observed_at - self.changed_at));
+            *self = Self { required_time, ..Self::new(checksum, now) };
+        }
+        self.observed_at = now;
+    }
+
+    fn exclude_permanently(&mut self) {
+        self.required_time = Duration::MAX;
+        self.is_shared = false;
+    }
+
+    /// A shared block stays so when `min_unchanged_time` grows, since the state may not fit without it.
+    fn is_stable(&self, min_unchanged_time: Duration) -> bool {
+        self.is_shared
+            || self.observed_at - self.changed_at > min_unchanged_time.max(self.required_time)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct WritePredictor {
     /// By address.
@@ -91,21 +122,9 @@ impl WritePredictor {
 
     /// Starts the history of a restored rank from the `blocks` that its image has shared.
     pub fn inherit_blocks(&mut self, blocks: &[Range<usize>]) {
-        // They have already stayed unchanged for the required time, and a change ends their sharing for good.
-        self.run_time = Duration::from_secs(u32::MAX.into());
         let histories = blocks.iter().map(|block| {
-            let (changed_at, required_time) = Default::default();
-            let checksum = compute_block_checksum(block.start);
-            (
-                block.start,
-                BlockHistory {
-                    checksum,
-                    changed_at,
-                    observed_at: self.run_time,
-                    required_time,
-                    is_shared: true,
-                },
-            )
+            let history = BlockHistory::new(compute_block_checksum(block.start), self.run_time);
+            (block.start, BlockHistory { is_shared: true, ..history })
         });
         self.blocks = histories.collect();
     }
@@ -114,7 +133,7 @@ impl WritePredictor {
     fn exclude_copied_blocks(&mut self) -> io::Result<()> {
         let (mut page_map, mut copied, mut has_holder) = (PageMap::open()?, Vec::new(), false);
         for (&start, history) in &mut self.blocks {
-            if std::mem::take(&mut history.is_shared) {
+            if history.is_shared {
                 match page_map.has_exclusive_page(start..start + BLOCK_BYTES)? {
                     true => copied.push(history),
                     false => has_holder = true,
@@ -123,7 +142,7 @@ impl WritePredictor {
         }
         // The holder of an aborted epoch has exited, which leaves all its pages exclusive.
         if has_holder {
-            copied.into_iter().for_each(|history| history.required_time = Duration::MAX);
+            copied.into_iter().for_each(BlockHistory::exclude_permanently);
         }
         Ok(())
     }
@@ -141,22 +160,11 @@ impl WritePredictor {
         let mut shared_pages = Vec::<Range<usize>>::new();
         for (start, page_index) in space.iterate_blocks() {
             let checksum = compute_block_checksum(start);
-            let mut history = old_blocks.remove(&start).unwrap_or(BlockHistory {
-                checksum,
-                changed_at: now,
-                observed_at: now,
-                required_time: Duration::ZERO,
-                is_shared: false,
-            });
-            if history.checksum != checksum {
-                history.required_time =
-                    history.required_time.max(2 * (history.observed_at - history.changed_at));
-                (history.checksum, history.changed_at) = (checksum, now);
-            }
-            history.observed_at = now;
+            let mut history = old_blocks.remove(&start).unwrap_or(BlockHistory::new(checksum, now));
+            history.record_checksum(checksum, now);
             let pages = page_index..page_index + BLOCK_PAGE_COUNT;
             history.is_shared = free_count > 0
-                && now - history.changed_at > min_unchanged_time.max(history.required_time)
+                && history.is_stable(min_unchanged_time)
                 && index.estimate_packed_bytes(pages.clone()) >= MIN_PACKED_BLOCK_BYTES;
             if history.is_shared {
                 free_count -= 1;
@@ -168,5 +176,27 @@ impl WritePredictor {
             self.blocks.insert(start, history);
         }
         Ok(shared_pages)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn block_that_changes_periodically_is_stable_only_before_its_first_change() {
+        let (mut history, min_time) =
+            (BlockHistory::new(0, Duration::ZERO), Duration::from_millis(500));
+        let stable_seconds = (1..40).filter(|&second| {
+            history.record_checksum(second / 4, Duration::from_secs(second));
+            history.is_stable(min_time)
+        });
+        assert_eq!(Vec::from_iter(stable_seconds), [1, 2, 3]);
+        history.record_checksum(9, Duration::from_secs(43));
+        assert!(history.is_stable(min_time) && !history.is_stable(Duration::from_secs(60)));
+        history.is_shared = true;
+        assert!(history.is_stable(Duration::from_secs(60)));
+        history.exclude_permanently();
+        assert!(!history.is_stable(min_time));
     }
 }
