@@ -440,11 +440,12 @@ impl JobOptions {
             let outside_path = Some(&**path).filter(|path| !path.starts_with(std::env::temp_dir()));
             path.strip_prefix(&launch_directory).ok().or(outside_path)
         });
-        let bytes = postcard::to_stdvec(&(
+        let mut bytes = postcard::to_stdvec(&(
             (job, self.snapshot, self.step_timeout, &self.command[1..]),
             (&self.mpi_launcher, self.no_stage_relative_paths),
             BTreeSet::from_iter(unprotected_names.map(|path| path.components().as_path())),
         ))?;
+        bytes.extend(self.share_unwritten_pages.then_some(1));
         Ok(truncate_digest(blake3::hash(&bytes)))
     }
 
