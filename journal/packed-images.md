@@ -7,7 +7,7 @@ memory, and a state that outgrew it fenced one equal node after another.
 
 ## Options
 
-c is the packed size, and f the changed fraction, about 0.8 in real models. Only the last row was built; the others are projections.
+c is the packed size, and f the changed fraction, about 0.8 in real models. The last row was built first, and the first row [later](#shared-pages); the others are projections.
 
 | Option | Worker | Parity node | Verdict |
 |---|---|---|---|
@@ -114,9 +114,40 @@ docs/data-plane.md has the table. Its jobs had two workers of two ranks and two 
   The run was ended after 25 minutes and 5 of 8 steps, whose output equalled `mpiexec`'s.
 - A cgroup of 400 MiB leaves 351 MiB to the state and its copy, so 60% of it needs c below 0.46. Most of the rest is a fixed cost.
 
+## Shared pages
+
+With packing alone, 60% of a node needs c of at most 0.58. Keeping the unwritten pages only once needs a process that has them.
+
+| Question | Rejected, none built | Chosen |
+|---|---|---|
+| Who keeps them? | `MAP_PRIVATE` over the store loses a device's writes to pinned pages. The rank itself dies in every rollback. | A fork that unmaps all else. It has no tag, session or signal of the rank, and exits when its socket to the agent closes. |
+| What does the stripe encode? | A stream without those pages would need a second format, on all nodes. | The same packed stream. A segment that depends only on shared pages is a hole in the store, and is packed from the holder when it is read. |
+| When does it fork? | After the commit, a failed `fork` would lose the shard on all workers. | Before the encoding. The agent verifies every shared segment, so a program's fork advice cannot corrupt one. |
+| Which pages? | Soft-dirty bits: the test kernel lacks `CONFIG_MEM_SOFT_DIRTY`, and `brk` marks the whole heap. Single pages: a write splits a huge page. | Aligned blocks of 2 MiB whose checksum has stayed for half an interval. The page map then shows those that were written with the same bytes. |
+| How does a restore fit? | Unpacking all before the fork needs (1 + c) S again. | The shared segments return to the store, and the old holder exits. The rank unpacks those pages and forks, the agent punches the holes, and the rank unpacks the rest. Survivors and spares do the same. |
+
+With a shared fraction h, the restore's first half needs (c + h) S, which is below the steady state for h up to a half. So h is capped there, and no finer chunks are needed.
+
+One host, two workers of two ranks, two parity nodes and a spare. The workers were killed between epochs, in the cut, in the encoding,
+just after the commit and during a restore. All ranks were killed at once, and a parity node became a worker. Peaks are sampled from outside.
+
+| Program | S; `--node-memory` | c; f | Worker: first epochs, steady, faults | Former spare; former parity node | Parity node | 1.05 + c f |
+|---|---|---|---|---|---|---|
+| 41 random bits per word | 599; 950 MiB | 0.71; 0.78 | 1.61, 1.61, 1.61 | 1.61; 1.61 | 1.44 | 1.60 |
+| LAMMPS, 2,048,000 atoms | 337; 540 MiB | 0.49; 0.8 | 1.54, 1.53, 1.56 | 1.58; 1.58 | 0.99 | 1.44 |
+
+The first row is 60% of a node of 1,000 MiB. Without the holders the same epoch was refused, since it needs 1,023 MiB; the earlier peak of that program was 1.76 S.
+So they gain 0.15 S there. For LAMMPS they gain under 0.02 S: each rank shared 4 MiB. My guess had been 0.1 S. I did not find out whether its other unchanged pages
+are scattered or pack to less than a quarter. The two halves of the restore gain nothing by themselves; without them a restore needs (1 + c) S.
+
+The option is off by default. A wrong prediction costs a whole block where the store costs c of it, and no check at a cut foresees it. A job that outgrows
+its node is today asked to write its restart and stop; with holders it could instead be killed for memory after every restore, and lose its work.
+
 ## Open
 
 - The checkpoint cost was not compared with 64bc346's, nor that of a packed epoch with an unpacked one.
-- Unwritten pages are held twice, so a worker needs (1 + c) S and not (1 + c f) S. 60% at c = 0.68, and 52% without packing, need the
-  idle fork of the first option, and parity nodes that share unchanged segments. Neither is built.
+- Incompressible state still ends at 47.5% of a node instead of 52%. A parity node holds 2 c S, and one that becomes a worker decodes beside its parity. Sharing
+  its unchanged segments, and decoding in place, are not built. A packed stream also shifts, so few of its segments stay unchanged.
+- Background mode needs (2 + f) S and packs nothing, against a target of (1.05 + 2 c f) S. Regions share no pages, and restart files are not packed.
+- Holders have not run with an RDMA adapter or with ROMS, and `respare plan` does not model them.
 - The checksum pass does not overlap the transfer. `respare plan` projects the cost of packing from the rate of one thread.
