@@ -102,6 +102,7 @@ fn join_agent(handshake: &Handshake<'_>, catalog: FileCatalog, links: &[RawFd]) 
             audit,
             catalog,
             buffers,
+            predictor: Default::default(),
             placement,
             launch,
             tree,
@@ -124,7 +125,7 @@ fn require_audit<T>(result: Result<T, respare_kernel_state::Error>) -> T {
     result.unwrap_or_else(|error| fail_unsupported(&error.to_string()))
 }
 
-fn list_variables() -> Vec<CString> {
+pub(crate) fn list_variables() -> Vec<CString> {
     let variables = std::env::vars_os();
     variables
         .flat_map(|(name, value)| CString::new([name.as_bytes(), value.as_bytes()].join(&b'=')))

@@ -62,6 +62,10 @@ pub enum Greeting {
         identity: RankIdentity,
         cause: String,
     },
+    /// The connection is that of the rank's tree manager, and carries `TreeRequest` and `TreeReply`.
+    ManageTree {
+        identity: RankIdentity,
+    },
 }
 
 impl Greeting {
@@ -71,6 +75,7 @@ impl Greeting {
         | Self::JoinWithImage { identity, .. }
         | Self::Unsupported { identity, .. }
         | Self::Crashed { identity, .. }
+        | Self::ManageTree { identity }
         | Self::CannotRestore { identity, .. }) = self;
         *identity
     }
@@ -130,6 +135,9 @@ pub enum RankMessage {
     ImageUnpacked {
         page_bytes: usize,
     },
+    /// Images: the rank has restored the shared pages of its image, whose pages have these addresses. It
+    /// waits for `StartHolder` or `Continue`.
+    SharedPagesRestored(Vec<Range<usize>>, Box<PackingIndex>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -180,6 +188,14 @@ pub enum SupervisorMessage {
     Relaunch(LaunchRecord),
     /// Follows `StartGeneration` for a rank with images.
     Settings(crate::process_tree::LaunchSettings),
+    /// Images: like `DescribePackedSnapshot`. The rank also starts a holder on the carried socket, if it
+    /// has pages that have not changed while it ran for `min_unchanged_time`.
+    DescribeSharedSnapshot {
+        epoch: Epoch,
+        min_unchanged_time: Duration,
+    },
+    /// Images: carries the socket for the holder of the restored pages. The rank waits for `Continue`.
+    StartHolder,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
