@@ -7,6 +7,8 @@ mod order;
 mod other_writers;
 mod overlay;
 mod resolution;
+mod static_tools;
+mod temporary_files;
 mod write_log;
 
 use std::fs;
@@ -51,7 +53,7 @@ impl Node {
             output_directory: output_directory.clone(),
             job_id,
             launch_directory: Some(launch_directory.path().into()),
-            unprotected_directories: Vec::new(),
+            unprotected_directories: vec![static_tools::TOOL_DIRECTORY.clone()],
             stdout_sink,
         };
         let (sender, events) = mpsc::channel();
