@@ -22,6 +22,10 @@ Left: a job that has moved to nodes which joined after the seed's death. To the 
 killed one, which the next job must be able to replace. A node normally joins through a seed, so requiring all seeds after an unfinished job would nearly
 close the gap. It would also refuse the ordinary job that follows the crash of a seed, and the two runs share no file.
 
+No rule at the seed can close it. Take a job whose recorded members are all gone except one silent host X. In one history X has crashed, the job is
+dead, and the restart must run. In the other X is cut off, has admitted new nodes, and the job runs on them. The seed's disk and every message that it
+gets are the same in both. A rule at the old job would have to refuse new nodes once most seeds are dead, and so end a job that is within its tolerance.
+
 ## Cost
 
 After a kill, as many unreachable hosts as the job had workers make the next job exit with status 2 until the user
