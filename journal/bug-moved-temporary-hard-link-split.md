@@ -28,6 +28,9 @@ directory. The staged side is known by its identity, which survives renames, pub
 It also stops a program that writes one name and later removes the other without reading it. Left: a file that is open for writing at the
 rename is not copied and not recorded, and neither is a later rename of a directory that holds a recorded staged name.
 
+The first version knew the unstaged names only by path, from a search below the source's directory. A write through a name elsewhere, a new link or a renamed
+directory was missed, and the removal of a name elsewhere did not end the stop. The original's inode number and creation time now identify such a name when a call uses it.
+
 It needs a temporary directory on the file system of the output. Otherwise the rename fails with `EXDEV`, as in a plain run.
 
 ## Test

@@ -3,7 +3,8 @@
 //!
 //! ```text
 //! split-links/INODE/staged/KEY      a link to each staged name that the copy has had; INODE is its identity
-//!     unstaged/KEY                  a link to each remaining name, or to `/` for those that were not found
+//!     unstaged/KEY                  a link to each remaining name, or to a number for each that was not found yet
+//!     original/KEY                  identifies the file that has those names
 //! ```
 //!
 //! A rollback changes no marker. A staged name counts only while it has that identity, and the repeated steps have
@@ -13,7 +14,7 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use respare_coding::compute_checksum;
 use respare_output_client::open_files::HIDDEN_DIRECTORY;
@@ -35,11 +36,19 @@ use crate::workspace::Workspace;
 const SPLIT_LINKS_DIRECTORY: &str = "split-links";
 const STAGED_NAME: &str = "staged";
 const UNSTAGED_NAME: &str = "unstaged";
+const ORIGINAL_NAME: &str = "original";
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct SplitLink {
     name: OutputName,
     other_names: Vec<PathBuf>,
+    original_id: PathBuf,
+}
+
+/// Returns a marker's value for `file`. Its creation time tells it from a later file with its inode number.
+fn format_file_id(file: &fs::Metadata) -> PathBuf {
+    let age = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    format!("{}-{}-{}", file.dev(), file.ino(), age.unwrap_or_default().as_nanos()).into()
 }
 
 /// Returns the marker of `location` in the directory `group`, and its value.
@@ -55,7 +64,7 @@ fn get_marker_path(group: &Path, kind: &str, path: &Path) -> PathBuf {
     group.join(kind).join(format!("{:016x}", compute_checksum(path.as_os_str().as_bytes())))
 }
 
-/// Lists the other names of `file` in the directory of `path` and below it. `/` stands for any that are elsewhere.
+/// Lists the other names of `file` in the directory of `path` and below it. A number stands for each that is elsewhere.
 fn search_other_names(path: &Path, file: &fs::Metadata) -> Vec<PathBuf> {
     let (deadline, name_count) = (Instant::now() + SEARCH_TIMEOUT, file.nlink() as usize - 1);
     let parent = path.parent().unwrap_or(path);
@@ -69,9 +78,7 @@ fn search_other_names(path: &Path, file: &fs::Metadata) -> Vec<PathBuf> {
     let is_link = |other: fs::Metadata| (other.dev(), other.ino()) == (file.dev(), file.ino());
     let links = entries.filter(|it| it.path() != path && it.metadata().is_ok_and(is_link));
     let mut names = Vec::from_iter(links.take(name_count).map(walkdir::DirEntry::into_path));
-    if names.len() < name_count {
-        names.push("/".into());
-    }
+    names.extend((names.len()..name_count).map(|index| index.to_string().into()));
     names
 }
 
@@ -107,6 +114,11 @@ impl Workspace {
         }
         let directory = self.directory.staging.join(SPLIT_LINKS_DIRECTORY);
         for group in list_directory(&directory)? {
+            if is_write || may_use_files {
+                for end in source.iter().chain([target]) {
+                    self.record_found_name(&group, &end.location, may_use_files)?;
+                }
+            }
             let (marker, path) = get_marker(&group, &target.location);
             if !is_write {
                 self.follow_name_change(
@@ -140,18 +152,50 @@ impl Workspace {
             return None;
         };
         let name = located.target.location.get_name().filter(|_| self.needs_import_copy(path))?;
-        let other_names = search_other_names(path, &path.symlink_metadata().ok()?);
-        Some(SplitLink { name: name.clone(), other_names })
+        let file = path.symlink_metadata().ok()?;
+        let other_names = search_other_names(path, &file);
+        Some(SplitLink { name: name.clone(), other_names, original_id: format_file_id(&file) })
     }
 
     /// Runs after the rename.
-    pub fn record_split_link(&self, SplitLink { name, other_names }: &SplitLink) -> Result<()> {
+    pub fn record_split_link(
+        &self,
+        SplitLink { name, other_names, original_id }: &SplitLink,
+    ) -> Result<()> {
         let inode = self.assign_identity(name)?.inode;
         let group = self.directory.staging.join(SPLIT_LINKS_DIRECTORY).join(inode.to_string());
+        self.create_marker(&get_marker_path(&group, ORIGINAL_NAME, original_id), original_id)?;
         for path in other_names {
             self.create_marker(&get_marker_path(&group, UNSTAGED_NAME, path), path)?;
         }
         self.create_marker(&get_marker_path(&group, STAGED_NAME, name.as_path()), name.as_path())
+    }
+
+    /// Adds `location` to `group` if it is a name of the original that the search has missed, or a later one.
+    fn record_found_name(
+        &self,
+        group: &Path,
+        location: &Location,
+        may_use_files: bool,
+    ) -> Result<()> {
+        let Location::Unstaged(path, _) = location else { return Ok(()) };
+        let Ok(file) = path.symlink_metadata() else { return Ok(()) };
+        let marker = get_marker_path(group, UNSTAGED_NAME, path);
+        // After a rollback, the original can have its first name again, and no copy.
+        if read_marker(&get_marker_path(group, ORIGINAL_NAME, &format_file_id(&file)))?.is_none()
+            || read_marker(&marker)?.is_some()
+            || self.find_split_copy(group, location, may_use_files)?.is_none()
+        {
+            return Ok(());
+        }
+        self.create_marker(&marker, path)?;
+        for other in list_directory(&group.join(UNSTAGED_NAME))? {
+            if read_marker(&other)?.is_some_and(|name| name.is_relative()) {
+                remove_file_if_present(&other)?;
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Runs before the removal of `target`, or the rename of `source` to it.

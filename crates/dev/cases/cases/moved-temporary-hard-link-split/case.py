@@ -14,4 +14,15 @@ else:
     if lines[0] != "exit status 2" or "the other name would miss the write" not in stderr:
         print("write: WRONG:", *lines, stderr, sep="\n")
         mismatch_labels.append("write")
+    # The search for the other name does not reach its directory.
+    DISTANT_SETUP = f"mkdir -p {DIRECTORY}/a {DIRECTORY}/b; echo old > {DIRECTORY}/a/first; ln {DIRECTORY}/a/first {DIRECTORY}/b/second"
+    DISTANT_RENAME = f"0 rename {DIRECTORY}/a/first result"
+    compare_launchers("removed", DISTANT_SETUP, f"{DISTANT_RENAME}\n0 sh rm {DIRECTORY}/b/second; echo new >> result\n0 get result")
+    for label, command in [("distant", "echo new > b/second"), ("linked", "ln b/second third; echo new > third"),
+                           ("renamed", "mv b c; echo new > c/second")]:
+        lines, stderr = run_job(work_directory / label, True, DISTANT_SETUP, f"{DISTANT_RENAME}\n0 sh cd {DIRECTORY}; {command}", [],
+                                "100ms", ["--parity", "1", "--spares", "0"], None)
+        if lines[0] != "exit status 2" or "the other name would miss the write" not in stderr:
+            print(f"{label}: WRONG:", *lines, stderr, sep="\n")
+            mismatch_labels.append(label)
 exit_with_result()
