@@ -140,6 +140,11 @@ The first row is 60% of a node of 1,000 MiB. Without the holders the same epoch 
 So they gain 0.15 S there. For LAMMPS they gain under 0.02 S: each rank shared 4 MiB. My guess had been 0.1 S. I did not find out whether its other unchanged pages
 are scattered or pack to less than a quarter. The two halves of the restore gain nothing by themselves; without them a restore needs (1 + c) S.
 
+LAMMPS ran out of the script's time after all its faults and 170 of 200 steps. Its 35 lines of energies equalled `mpiexec`'s.
+
+In an emulated guest with Linux 6.1, each node had a cgroup of 400 MiB. The first program filled 59.6% of it, with c = 0.71 and 42% unwritten. A spare and then a parity node replaced a worker,
+and it ended with every word right and no OOM kill. Workers peaked at 1.62 S, socket buffers included. The fixed costs of so small a node need that larger unwritten share.
+
 The option is off by default. A wrong prediction costs a whole block where the store costs c of it, and no check at a cut foresees it. A job that outgrows
 its node is today asked to write its restart and stop; with holders it could instead be killed for memory after every restore, and lose its work.
 

@@ -1,4 +1,11 @@
-from compare_file_operations import IS_CONTROL, compare_launchers, exit_with_result, mismatch_labels, run_job, work_directory
+from compare_file_operations import (
+    IS_CONTROL,
+    compare_launchers,
+    exit_with_result,
+    mismatch_labels,
+    run_job,
+    work_directory,
+)
 
 DIRECTORY = "scratch" if IS_CONTROL else "../../scratch"
 SETUP = f"mkdir {DIRECTORY}; echo old > {DIRECTORY}/first; ln {DIRECTORY}/first {DIRECTORY}/second"
