@@ -14,7 +14,7 @@ The listing was updated only at an `open`.
 
 ## Fix
 
-`fdopendir`, `rewinddir` and `seekdir` to 0 update it too (`preload/listings.c`).
+`fdopendir`, `rewinddir` and `seekdir` to 0 update it too (`crates/preload/staging/src/functions/listings.rs`).
 
 ## Cost
 

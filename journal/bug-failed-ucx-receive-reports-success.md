@@ -18,7 +18,7 @@ MPICH's completion callbacks treat every status of UCX as success, except cancel
 
 ## Fix
 
-Those callbacks call `ucp_request_release`, which `process-manager/preload/ucx_errors.c` intercepts. After any other error the rank waits 10 s
+Those callbacks call `ucp_request_release`, which `crates/preload/ucx/src/errors.rs` intercepts. After any other error the rank waits 10 s
 and aborts, which causes a rollback. The delay lets a peer's own failure or exit be reported first. The check is off with other
 libraries, and from the first disconnection on, since `MPI_Finalize` also releases failed disconnections.
 

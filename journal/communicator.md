@@ -2,7 +2,7 @@
 
 Goal: halo exchange and allreduce within 1.5 times Open MPI's time on the same transport, with no
 thread in the rank, and usable with 30 ranks per core. Commands: `respare-bench communicator --ranks 16
---ranks-per-node 16` (or 1 for TCP), and `crates/bench/mpi/communicator.c` under Open MPI 4.1.4 (ob1
+--ranks-per-node 16` (or 1 for TCP), and `crates/dev/bench/mpi/communicator.c` under Open MPI 4.1.4 (ob1
 with vader or tcp, unbound). Host: 32 AMD EPYC cores, otherwise idle unless stated.
 
 ## Sends without a queue

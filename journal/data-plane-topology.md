@@ -7,7 +7,7 @@ All figures: a quiet 32-core AMD EPYC virtual machine, k = 16, m = 2, one thread
 milliseconds as median (range) of 3 or 5 runs. Every result was compared byte for byte. Limited links
 are network namespaces on a bridge, with `tbf` in both directions. Command:
 `data_path encode rebuild topologies [--link-rate R] [--slow-link-rate R] [--first-shard-size S]`
-(`crates/transfer/examples/data_path`, which also holds the two losing designs).
+(`crates/node/transfer/examples/data_path`, which also holds the two losing designs).
 
 ## Options
 

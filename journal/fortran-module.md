@@ -28,5 +28,5 @@ descriptor. The standard fixes the order of its first members, so no compiler's 
   passed by descriptor too.
 
 A call of `respare_checkpoint` with no epoch due takes 23-24 ns from C and 23-26 ns from Fortran on
-a quiet 32-core AMD EPYC host (`crates/ffi/benches`), with the mutex and `catch_unwind`. The target is
+a quiet 32-core AMD EPYC host (`crates/rank/ffi/benches`), with the mutex and `catch_unwind`. The target is
 100 ns, so the mutex stays.

@@ -14,7 +14,7 @@ Only the last option was built; the others were weighed by argument.
 | Move such memory into the range that the first filter traps | `mprotect` comes after the address is chosen, and a compiler may rely on the distance to its own code. |
 | Trust only glibc and the loader | A child has them elsewhere, and its loader reads files before a handler exists. |
 | A filter for each mapping | All filters together have at most 32,768 instructions. |
-| **Filters for ranges that grow** | Chosen; `preload/generated_code.c`. |
+| **Filters for ranges that grow** | Chosen; `crates/preload/staging/src/filter/generated_code.rs`. |
 
 `mmap`, `mprotect` and `pkey_mprotect` with `PROT_EXEC` add a range, whether they come from glibc, `syscall` or inline
 code. So does `mremap` of a part of a range. `shmat` with `SHM_EXEC` ends the job. A call inside a known range costs a

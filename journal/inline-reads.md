@@ -17,7 +17,7 @@ Only the last was built; the others were weighed by argument.
 | Trap all reads, except at the page offsets of the loader's calls | It kills every child with another loader, as in Gentoo Prefix or Nix, and one site in 4096 passes by chance. |
 | Turn off randomization, and allow the loader's addresses | They depend on `ulimit -s`. |
 | Trap the address ranges of the process's libraries | A child's loader lands there now and then. Static children always overlap a `-no-pie` parent. |
-| **Trap the single addresses that follow the bytes `0f 05`** | Chosen; `preload/call_sites.c`. |
+| **Trap the single addresses that follow the bytes `0f 05`** | Chosen; `crates/preload/staging/src/filter/call_sites.rs`. |
 
 This searches code, as release 0.2 did, but it decides nothing. The old scanner had to trace a call's number and flags,
 and missed what it could not trace. Every `syscall` instruction contains these two bytes, and the kernel reads the number.
@@ -44,7 +44,7 @@ during garbage collections.
 | `-buildmode=pie` without cgo | refused at its first trapped call | the same |
 | cgo, with and without `-buildmode=pie`; external linker; `c-shared` | stdout equals that of `mpiexec` | refused before the call |
 
-| Habit of Go | Answer in `preload/inline_calls.c` |
+| Habit of Go | Answer in `crates/preload/staging/src/filter/inline_calls.rs` |
 |---|---|
 | It blocks all signals inline, also in the masks of handlers. | `rt_sigprocmask` and `rt_sigaction` are trapped, and SIGSYS is removed. |
 | A goroutine's stack has no room for a signal frame, and a library never asks for `SA_ONSTACK`. | The handler always has that flag. |

@@ -6,9 +6,9 @@ The first design moved the readers that the initialization had opened, and docum
 program's task. Those cases gave wrong data with exit status 0: late opens, MPI-IO, gzip, unknown
 buffers, pipes, a second skip, changed inputs, end-of-file state, and more than 96 KiB of records.
 
-The tests in `crates/ffi/tests/c_api/input.rs` restore chosen steps: a shim repeats one checkpoint
+The tests in `crates/rank/ffi/tests/c_api/input.rs` restore chosen steps: a shim repeats one checkpoint
 call until the kill. On the commit before the change, all 17 tests of that time failed, as did
-`crates/respare/tests/input.rs`. They also showed two cases that no page listed, in which the first
+`crates/rank/respare/tests/input.rs`. They also showed two cases that no page listed, in which the first
 design broke a correct program:
 
 - It moved a reader whose initialization had sought the current period's record, to read it again.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The brief asks for Rust, but the libraries that are preloaded into ranks were 6,400 lines of C: staging, the segment and
+respare is a Rust project, but the libraries that are preloaded into ranks were 6,400 lines of C: staging, the segment and
 listener markers, the UCX hooks, the PMIx peer check and the loader's audit library. The image library had its own macro
 for replacing libc's functions, and the C had two more.
 

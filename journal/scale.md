@@ -35,7 +35,7 @@ advances about 4 steps per failure. The message said "did not end within 0ns", a
 ## Communicator
 
 `respare-bench communicator --ranks 16 --ranks-per-node 16` (1 for TCP), and
-`crates/bench/mpi/communicator.c` under Open MPI 4.1.4 (ob1 with vader or tcp, unbound) on the same
+`crates/dev/bench/mpi/communicator.c` under Open MPI 4.1.4 (ob1 with vader or tcp, unbound) on the same
 machine. Microseconds, median of 3.
 
 | Operation | Shared memory | Open MPI | TCP | Open MPI |

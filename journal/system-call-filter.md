@@ -17,7 +17,7 @@ All were weighed by argument and by reading the kernel's and glibc's behaviour; 
 | A filter that allows the addresses of libc | A child inherits it, and has libc elsewhere. |
 | A filter that allows paths in a fixed buffer | glibc copies the paths of `posix_spawn` actions, `ftruncate` has no path, and the sanitizers' shadow takes any convenient address. |
 | Trap all of libc's calls too | The kernel kills a thread that has SIGSYS blocked. glibc blocks all signals in the child of `posix_spawn` and in timer threads, and gdb stops at every `fopen`. |
-| **A mark in an unused argument, and glibc's entries redirected** | Chosen; `preload/filter.c`, `filter_signal.c`, `libc_entries.c`. |
+| **A mark in an unused argument, and glibc's entries redirected** | Chosen; `programs.rs`, `signals.rs` and `libc_entries.rs` in `crates/preload/staging/src/filter`. |
 
 The filter traps 46 system calls unless the unused upper half of one argument holds a constant. No rule names
 an address of one process, so the first process of a rank installs it and all descendants keep it. It guards
@@ -90,7 +90,7 @@ Only a stand-in was tested.
 | Guard | Fault | Now |
 |---|---|---|
 | Mapped inputs | The check ran only when the same process made the first copy, so `chmod`, a rename or another process passed. A mapped path that is not UTF-8 made the parser fail, which counted as no mapping. | Mappings are checked like read-only descriptors: at cuts, at `munmap` and at exit. Markers follow renames. |
-| Links in `/proc` | No path in `/proc` or `/dev` was sent to the agent, so `/dev/fd/3` and `/proc/self/cwd/NAME` changed inputs. | `process_links.c` follows them first. |
+| Links in `/proc` | No path in `/proc` or `/dev` was sent to the agent, so `/dev/fd/3` and `/proc/self/cwd/NAME` changed inputs. | `process_links.rs` follows them first. |
 | `/proc/PID/fd` | An unreadable list counted as empty. | Only for a process that has exited. |
 | Dependencies of `dlopen` | Checked at the next call of the loader, perhaps after wrong results were published. | Also at each cut and in `_exit`. |
 | Undo log | Any error of `lstat` counted as absent, so a rollback deleted the file. | `path_status.rs` lists the errors that mean something. |

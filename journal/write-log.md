@@ -120,4 +120,4 @@ since I saw MPI's socket writes in progress; I did not measure that change by it
 ## The identity of an opened output
 `cp` requires `stat` and `open` to give one inode, but opening a published file makes a working copy.
 Copying at `stat` is exact, and made `ls -l` or `INQUIRE` copy every old output (commit e078ad1). Now the
-preload reports the earlier inode number while that descriptor is open; `preload/identity.c`.
+preload reports the earlier inode number while that descriptor is open; `crates/preload/staging/src/identity`.
