@@ -280,9 +280,15 @@ impl Workspace {
         for mapping in tolerate_exit(list_file_mappings(process_id), process_id)? {
             if let Some(file) = parse_path(mapping.path.as_os_str().as_bytes(), None, false)
                 && let Some(name) = OutputName::from_path(&file.name)
-                && self.find_staged(&name)?.is_some_and(|it| it.metadata.ino() == mapping.inode)
+                && let Some(copy) = self.find_staged(&name)?
+                && copy.metadata.ino() == mapping.inode
+                && let Err(error) = self.check_held_copy(&name)
+                // An append changes no byte that the process has mapped.
+                && !self.find_lower(&name)?.is_some_and(|original| {
+                    compare_files(&copy.path, &original.path).unwrap_or(false)
+                })
             {
-                self.check_held_copy(&name)?;
+                return Err(error);
             }
         }
         Ok(())
@@ -345,7 +351,7 @@ pub fn check_unmapped(original: &Entry, process_id: u32) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether the working copy `left` has the bytes of `right`, which has the same length.
+/// Returns whether the working copy `left` has the bytes with which `right` starts.
 pub fn compare_files(left: &Path, right: &Path) -> io::Result<bool> {
     let left = open_for_reading(left)?;
     nfs::bypass_page_cache(&left)?;
