@@ -128,9 +128,11 @@ impl Workspace {
             };
             // Another worker can evict that working copy meanwhile, and then it is published.
             let compare = |path: &Path| {
-                compare_files(&member.entry.path, path)
-                    .tolerate(ErrorKind::NotFound)
-                    .context("read", path)
+                let result = path.metadata().and_then(|other| {
+                    Ok(other.len() == member.entry.metadata.len()
+                        && compare_files(&member.entry.path, path)?)
+                });
+                result.tolerate(ErrorKind::NotFound).context("read", path)
             };
             let is_equal = match compare(&path)? {
                 None => self

@@ -26,6 +26,7 @@ compare_launchers("equal", "echo old > input", """
 
 DIVERGING_OPERATIONS = {
     "temporary": ("0 link log ../log\n0 put log wa 0 10 2", [], 1),
+    "truncated": ("0 link log other\n0 truncate log 1", [], 1),
     "removed": ("0 link log other\n0 put log wa 0 10 2\n1 unlink log", [], 2),
     "restored": ("0 link log other\n1 rename other last\nawait 1\n0 rename log first\n1 put last wa 0 10 2", ACTIONS, 1),
 }
