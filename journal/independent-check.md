@@ -1,6 +1,7 @@
 # The independent check
 
-The promises were checked with `respare-soak` by someone who had written none of the product. The runs
+The promises were checked with `respare-soak` by a checker that had written none of the product. Every checker, tester and
+reviewer in this journal is a separate run of a language model, not a person. The runs
 used virtual machines with 8 cores and up to 11 concurrent jobs, mostly at load averages of 30-60. Each
 job ran within one machine. The simulated schedules are in [simulator.md](simulator.md).
 
