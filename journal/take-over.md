@@ -61,7 +61,8 @@ A campaign lasts for days, in which users rebuild their model. A joining agent i
 | Ask a voter, which stores the copies and then returns its own description of the program | Chosen. Spares that join do the same, so the copies now exist before a new node can get ranks. |
 
 I had assumed that the stored copy runs like the held file. Its `$ORIGIN` differs, so the first test lost the job after the switch. An executable
-that contains that word is now copied to an unnamed file in its former directory, and the agent is refused if that fails.
+that contains that word is now copied to an unnamed file in its former directory, and the agent is refused if that fails for the command's own executable.
+That copy was first made only for the command's executables; a tester lost the job with a wrapped program under regions, which my test had run as an image.
 Test: `take-over-after-rebuild`.
 
 ## Bugs

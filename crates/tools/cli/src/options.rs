@@ -307,7 +307,6 @@ impl JobOptions {
         let snapshot = self.select_snapshot(&binary, libraries.is_some())?;
         let digest = compute_digest(&binary);
         let executables = vec![Executable {
-            directory: path.canonicalize()?.with_file_name(""),
             path: std::path::absolute(path)?,
             rank_ranges,
             digest,

@@ -5,11 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{File, Permissions};
-use std::io::Write;
+use std::fs::File;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
@@ -26,8 +23,6 @@ use crate::options::JobOptions;
 pub struct Executable {
     /// An absolute path.
     pub path: PathBuf,
-    /// `$ORIGIN`.
-    pub directory: PathBuf,
     pub rank_ranges: Vec<Range<u32>>,
     pub digest: u64,
     /// False for a script.
@@ -105,18 +100,6 @@ impl ProgramDescription {
     }
 }
 
-fn get_descriptor_path(file: &File) -> PathBuf {
-    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
-}
-
-/// The loader searches the libraries of the result as it does for a removed executable of `directory`.
-fn create_unnamed_copy(directory: &Path, bytes: &[u8]) -> std::io::Result<File> {
-    let mut file = tempfile::tempfile_in(directory)?;
-    file.write_all(bytes)?;
-    file.set_permissions(Permissions::from_mode(0o700))?;
-    Ok(file)
-}
-
 impl JobOptions {
     /// Like `inspect_programs`, for an agent that joins the running job. `secret_file` replaces the job's own.
     pub fn inspect_running_programs(
@@ -151,12 +134,10 @@ impl JobOptions {
         let paths = description.executables.iter().flat_map(|executable| {
             executable.libraries.iter().flatten().chain([&executable.path]).map(PathBuf::as_path)
         });
-        let mut first_versions =
+        let first_versions =
             respare_supervisor::find_first_versions(&self.output_directory, view.state.job, paths)?;
         let Some(replaced_path) = first_versions.keys().next().cloned() else { return Ok(None) };
-        // They stay open until `open_files` has its own descriptors.
-        let mut copies = Vec::new();
-        for Executable { path, directory, digest, is_binary, .. } in &description.executables {
+        for Executable { path, digest, is_binary, .. } in &description.executables {
             let source: &Path = first_versions.get(path).unwrap_or(path);
             let bytes =
                 std::fs::read(source).with_context(|| format!("cannot read {}", path.display()))?;
@@ -170,13 +151,6 @@ impl JobOptions {
                 "the script {} is removed; create it again",
                 path.display()
             );
-            if *is_binary && source != path && memchr::memmem::find(&bytes, b"ORIGIN").is_some() {
-                let copy = create_unnamed_copy(directory, &bytes).with_context(|| {
-                    format!("cannot copy the program to its $ORIGIN, {}", directory.display())
-                })?;
-                first_versions.insert(path.clone(), get_descriptor_path(&copy));
-                copies.push(copy);
-            }
         }
         crate::console::print_diagnostic(&format!(
             "{} has changed since the job started; the ranks keep the first version",

@@ -18,7 +18,7 @@ done
 # start_job NAME [OPTION...]
 start_job() {
     "$respare" run --ranks 2 --parity 1 --spares 0 --checkpoint-interval 1h --failure-timeout 5s --events "$1.jsonl" \
-        "${@:2}" -- "$program" > "$1.out" 2> "$1.err" < /dev/null &
+        --snapshot "$snapshot" "${@:2}" -- "$program" > "$1.out" 2> "$1.err" < /dev/null &
 }
 check_status() {
     local status=0
@@ -28,8 +28,9 @@ check_status() {
 # shellcheck disable=SC2317
 has_recovered_or_ended() { has_event_count "$1.jsonl" recovery_completed 1 || ! kill -0 "$2" 2> /dev/null; }
 
-for variant in ${VARIANTS:-model:install model:remove model.sh:install regions:install}; do
+for variant in ${VARIANTS:-model:install model:remove model.sh:install regions:install regions.sh:install}; do
     cp -r "$work_directory/1" "$work_directory/${variant/:/-}" && cd "$work_directory/${variant/:/-}"
+    [[ $variant = regions* ]] && snapshot=regions || snapshot=image
     program=./${variant%:*}
     expected=$(STEP_MICROSECONDS=0 "${mpiexec[@]}" -n 2 "$program" < /dev/null | sort)
     close_gate 10

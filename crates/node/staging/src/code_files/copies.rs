@@ -1,9 +1,10 @@
 //! Passes the first version of a replaced code file to a node that joins later, through the staging directory.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 
 use respare_coding::compute_checksum;
 use respare_publisher::directory::{
@@ -11,7 +12,7 @@ use respare_publisher::directory::{
 };
 use respare_publisher::error::{IoContext, Result};
 
-use super::held::{FileVersion, HeldFile, open_version};
+use super::held::{CodeFile, FileVersion, HeldFile, open_version};
 
 const COPIES_DIRECTORY: &str = "code-copies";
 
@@ -24,6 +25,27 @@ fn get_copy_path(directory: &OutputDirectory, version: FileVersion) -> PathBuf {
 pub fn open_copy(directory: &OutputDirectory, version: FileVersion) -> Option<File> {
     let (file, actual_version) = open_version(&get_copy_path(directory, version))?;
     (actual_version == version).then_some(file)
+}
+
+/// If `copy` is an executable that uses `$ORIGIN`, returns an unnamed copy in its first directory. The loader
+/// searches the libraries of that as it does for a removed executable.
+pub fn copy_to_origin(copy: &File, description: &CodeFile) -> io::Result<Option<File>> {
+    if description.is_library {
+        return Ok(None);
+    }
+    let metadata = copy.metadata()?;
+    let mut bytes = vec![0; metadata.len() as usize];
+    copy.read_exact_at(&mut bytes, 0)?;
+    if !bytes.starts_with(b"\x7fELF") || memchr::memmem::find(&bytes, b"ORIGIN").is_none() {
+        return Ok(None);
+    }
+    let mut file =
+        tempfile::tempfile_in(Path::new(&description.canonical_path).with_file_name(""))?;
+    file.write_all(&bytes)?;
+    file.set_permissions(metadata.permissions())?;
+    file.set_modified(metadata.modified()?)?;
+    // No process can execute a file that is open for writing.
+    File::open(format!("/proc/self/fd/{}", file.as_raw_fd())).map(Some)
 }
 
 /// Does nothing unless this agent holds the file, and the user has replaced it. Other agents can do the same meanwhile.

@@ -20,7 +20,7 @@ use respare_types::JobId;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
-use super::copies::{open_copy, store_copy};
+use super::copies::{copy_to_origin, open_copy, store_copy};
 
 pub const LISTS_DIRECTORY: &str = "code";
 /// Limits the descriptors of an agent. A change of a further file is only detected.
@@ -79,6 +79,8 @@ pub struct HeldFile {
     pub description: CodeFile,
     /// `None` if this agent has not found that version.
     pub file: Option<Arc<File>>,
+    /// Whether `file` is an executable that uses `$ORIGIN`, and could not be put in its directory.
+    has_lost_origin: bool,
 }
 
 impl HeldFile {
@@ -139,7 +141,7 @@ pub fn get_held_files(directory: &OutputDirectory) -> Result<Arc<[HeldFile]>> {
     descriptions.sort_by_key(CodeFile::is_python_module);
     let files = descriptions.into_iter().enumerate().map(|(index, description)| {
         let file = (index < MAX_HELD_FILE_COUNT).then(|| HeldFile::open(&description)).flatten();
-        HeldFile { description, file: file.map(Arc::new) }
+        HeldFile { description, file: file.map(Arc::new), has_lost_origin: false }
     });
     let files = entry.insert(files.collect());
     add_copies(directory, files);
@@ -154,9 +156,15 @@ fn add_copies(directory: &OutputDirectory, files: &mut Arc<[HeldFile]>) {
     };
     let copies = Vec::from_iter(files.iter().enumerate().map(open_missing));
     if copies.iter().any(Option::is_some) {
-        let add_copy = |(held, copy): (&HeldFile, Option<File>)| HeldFile {
-            description: held.description.clone(),
-            file: held.file.clone().or(copy.map(Arc::new)),
+        let add_copy = |(held, copy): (&HeldFile, Option<File>)| {
+            let description = held.description.clone();
+            let Some(copy) = copy else {
+                return HeldFile { description, file: held.file.clone(), ..*held };
+            };
+            let result = copy_to_origin(&copy, &description);
+            let has_lost_origin = result.is_err();
+            let file = Some(Arc::new(result.ok().flatten().unwrap_or(copy)));
+            HeldFile { description, file, has_lost_origin }
         };
         *files = files.iter().zip(copies).map(add_copy).collect();
     }
@@ -183,7 +191,8 @@ pub fn find_first_versions<'a>(
     paths: impl Iterator<Item = &'a Path>,
 ) -> Result<BTreeMap<PathBuf, PathBuf>> {
     let files = get_held_files(&OutputDirectory::new(output_directory, job_id))?;
-    let replaced_files = Vec::from_iter(files.iter().filter(|file| file.is_replaced()));
+    let replaced_files =
+        Vec::from_iter(files.iter().filter(|file| file.is_replaced() && !file.has_lost_origin));
     let find_version = |path: &Path| {
         let resolved_path = path
             .canonicalize()
