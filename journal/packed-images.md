@@ -137,10 +137,11 @@ just after the commit and during a restore. All ranks were killed at once, and a
 | LAMMPS, 2,048,000 atoms | 337; 540 MiB | 0.49; 0.8 | 1.54, 1.53, 1.56 | 1.58; 1.58 | 0.99 | 1.44 |
 
 The first row is 60% of a node of 1,000 MiB. Without the holders the same epoch was refused, since it needs 1,023 MiB; the earlier peak of that program was 1.76 S.
-So they gain 0.15 S there. For LAMMPS they gain under 0.02 S: each rank shared 4 MiB. My guess had been 0.1 S. I did not find out whether its other unchanged pages
+So they gain 0.15 S there. For LAMMPS they gain nothing measurable: in one sample, each rank shared 4 MiB. My guess had been 0.1 S. I did not find out whether its other unchanged pages
 are scattered or pack to less than a quarter. The two halves of the restore gain nothing by themselves; without them a restore needs (1 + c) S.
 
-LAMMPS ran out of the script's time after all its faults and 170 of 200 steps. Its 35 lines of energies equalled `mpiexec`'s.
+That LAMMPS run reached the script's timeout after all its faults and 170 of 200 steps, with `mpiexec`'s energies so far. Two runs of 100 steps, with and without the option, each lost
+seven nodes and ended with `mpiexec`'s energies. Both peaked at 1.58 S. On a loaded host an epoch cost 0.70 s with the option and 0.55 s without, in one run each.
 
 In an emulated guest with Linux 6.1, each node had a cgroup of 400 MiB. The first program filled 59.6% of it, with c = 0.71 and 42% unwritten. A spare and then a parity node replaced a worker,
 and it ended with every word right and no OOM kill. Workers peaked at 1.62 S, socket buffers included. The fixed costs of so small a node need that larger unwritten share.
