@@ -66,3 +66,8 @@ Both were found by reading the port against the C, before any test had run.
   `dlsym`, which the C never did when the agent served the call.
 - It took the name of `dlopen`'s caller from the loader's list. For the executable that name is empty, while `dladdr` gives its first
   argument, by which the lower half is recognized as respare's own code.
+
+## A bug of the shared macros
+With a preloaded `clock_gettime` that makes a file call, every rank overflowed its stack. The image library's `send` reads the clock, and staging sends
+a request for each file call. The compiler had inlined the library's own `clock_gettime` there; the shared macros forbid that, so the call went to the user's
+definition. `read_clock` now calls the next definition itself. `panic_of_an_agent_thread_fences_only_its_node` failed before and passes now.

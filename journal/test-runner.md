@@ -112,3 +112,4 @@ needs less work, not a better schedule. Reservations from that run's own loads p
 | Run | Commit | Host | Result |
 |---|---|---|---|
 | 23 | a893a3ce, the port to Rust | Load of 120 to 240 | Cancelled after about 1,200 tests for a newer commit. `thousand-ranks-save-no-epoch` had two rollbacks. `rank-of-paused-agent-runs-beside-successor` relied on `pwritev2` to skip the lease, which it no longer does. |
+| 24 | 4d157a45 | Load of 100 to 290 | 2 of 2,087 tests and Ruff failed, in 1,714 s. `panic_of_an_agent_thread_fences_only_its_node` found a bug ([preloaded-libraries.md](preloaded-libraries.md)). `mpi_writes_in_the_spool_directory_of_the_launcher` counts the runs of a wrapper under regions, which now runs once; it gets a pipe that makes it start again. |

@@ -113,6 +113,10 @@ fn mpi_writes_in_the_spool_directory_of_the_launcher() -> Result<()> {
     let spools = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
     let (workspace, mut command) = create_job(Family::OpenMpi)?;
     let script = r#"set -e; cd "$PALS_SPOOL_DIR"; echo $$ > new.$$; mv new.$$ pmi_attribs; cd "$OLDPWD"
+                    # With this pipe, a restore repeats the script.
+                    [ "$SNAPSHOT" != regions ] || exec 9<<END
+
+END
                     OMPI_MCA_btl_vader_backing_directory=$PALS_SPOOL_DIR exec "$@""#;
     command.program.insert(0, workspace.write_script(script)?.into());
     let launcher = format!(
@@ -124,6 +128,7 @@ fn mpi_writes_in_the_spool_directory_of_the_launcher() -> Result<()> {
     let reference = command.clone().with_option("--checkpoint-interval", "never").run(TIMEOUT)?;
     for snapshot in ["image", "regions"] {
         let command = command.clone().with_option("--snapshot", snapshot);
+        let command = command.with_variable("SNAPSHOT", snapshot);
         workspace.run_under_kills(&command)?.check_identical(&reference)?;
     }
     // Only regions repeat the script. A staged file of a restored generation would not be there.

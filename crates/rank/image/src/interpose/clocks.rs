@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use libc::{clock_t, clockid_t, rusage, timespec, timeval};
 use respare_image_abi::system_call::invoke;
+use respare_interpose::NextFunction;
 use respare_rank_ipc::MonotonicTime;
 
 use super::{get_record, read_adjusted};
@@ -131,11 +132,23 @@ fn read_kernel_clock(clock: clockid_t) -> i64 {
     convert_timespec(time)
 }
 
-/// Returns the application's value of `clock`.
+type ClockFunction = unsafe extern "C" fn(clockid_t, *mut timespec) -> c_int;
+// SAFETY: the function has this signature.
+static NEXT_CLOCK_GETTIME: NextFunction<ClockFunction> =
+    unsafe { NextFunction::new("clock_gettime\0") };
+
+/// Runs before `main`, since the loader cannot be called in a signal handler.
+pub(super) fn resolve_next_clock() {
+    NEXT_CLOCK_GETTIME.get_function();
+}
+
+/// Returns the application's value of `clock`. It bypasses a preloaded `clock_gettime`, which may
+/// make file calls, and so call this function again.
 pub fn read_clock(clock: clockid_t) -> i64 {
-    let mut time = create_timespec(0);
+    let (mut time, next) = (create_timespec(0), NEXT_CLOCK_GETTIME.get_function());
+    let pointer = &raw mut time;
     // SAFETY: the call writes only to `time`.
-    unsafe { clock_gettime(clock, &mut time) };
+    unsafe { read_application_time(clock, pointer, || next(clock, pointer)) };
     convert_timespec(time)
 }
 

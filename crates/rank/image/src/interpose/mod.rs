@@ -88,6 +88,7 @@ fn find_libc_entry(name: &std::ffi::CStr) -> usize {
 
 /// Runs once before `main`.
 pub(crate) fn initialize() {
+    clocks::resolve_next_clock();
     identity::inherit_process_ids();
     lock_owners::find_loader_state();
     if inodes::find_library().is_none() {
