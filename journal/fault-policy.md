@@ -145,6 +145,17 @@ The simulator had excused such fences, since a partition impairs its hosts.
 
 A node that has died silently during the outage is replaced that much later. An agent that has exited is not affected. Tests: `network_outage` in the protocol.
 
+## Schedules with these faults
+
+| First seed of `--focus outages` | Schedules | Code | Violations |
+|---|---|---|---|
+| 2,100,000,000 | 425,000 | With the rule for the last port | 15, which pass after the fixes under "Related bugs" |
+| 2,200,000,000 | 325,000 | With those fixes, but not that for the file system | 1, which that fix addresses |
+| 2,300,000,000 | 75,000 | With the grace period too | 0 |
+| 2,400,000,000 | 150,000 | 019a259b | 0 |
+
+No million has run on one commit: it takes about 10 CPU-hours.
+
 ## Many replacements
 
 `--replacements 2000`, at 65,536 ranks on 512 workers, ended without a violation after 31 CPU-minutes, in a build with link-time optimization and with mimalloc. The job state then had 59,210 bytes, against 29 KB after 16.
