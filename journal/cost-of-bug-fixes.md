@@ -79,3 +79,13 @@ that call on a staged directory waited for the rebuilt output record. The tempor
 The rank now skips the call if it is there already. A program that has entered another directory before `MPI_Init` still waits.
 
 With three ranks of 16 MiB, links of 4 MB/s and `strace` on a loaded host, one run each, the time after the rebuild of 8.9 s fell from 2.54 s to 0.15 s.
+
+At cdd569ae, on an undisturbed host with 32 EPYC cores and three alternating runs:
+
+| Seconds | 64bc346 | cdd569ae |
+|---|---|---|
+| Recovery | 0.95, 1.02, 0.99 | 1.00, 1.05, 0.98 |
+| Initialization and restore after the rebuild | 0.068, 0.074, 0.074 | 0.085, 0.093, 0.081 |
+| 10 steps with 96 ranks, over `mpiexec` | 1.55, 1.65, 1.58 | 1.74, 1.61, 1.57 |
+
+About 0.012 s of the regression remains, and is not attributed.

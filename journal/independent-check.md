@@ -423,3 +423,21 @@ cover each row; the first six fail with the reviewed code.
 The same cut can cause a false alarm in another rule, which was found by reading and has not occurred. If a rank is cut after it
 has flushed the line of step N and before it reports step N + 1, a rollback to that epoch counts as a repetition of published
 output. Only workloads with a listener thread can do that, which are one in eight. The phase tests' workload has none.
+
+## The check after wrapper images under regions and the port to Rust
+
+A checker that wrote none of the product recorded stdout, files, events and exit statuses over time, with Open MPI, MPICH and regions, mostly behind a
+wrapper. Its jobs had 6 ranks of about 3 MB. The faults were kills in an epoch, in a recovery and near the end, restarts, pauses of up to 30 s, full and one-way cuts, outages, and more
+than M losses. It rejected 11 of 11 corrupted records.
+
+| Commit | Jobs | Faults | Violations of P1 to P5, of the order, of durability, of the statuses or of the cleanup |
+|---|---|---|---|
+| 4d157a45, at a load of 200 | 66 | 303 | 0 |
+| 0fbabfdd, the last change of the product | 14 | 33 | 0 |
+
+It did not check bit flips, authentication, a missing program, memory limits, faulty nodes, file-system outages, Slurm or jobs without a shared file system;
+those have only their own tests. At 0fbabfdd, ROMS and MITgcm gave `mpiexec`'s data files after four kills, apart from a date.
+
+Stored files were opened with 4d157a45. From each of 0ff85c6 and 64bc346, 2 finished jobs and 6 that were killed with SIGKILL during a publication were
+continued, half of them with `--output-directory`; the program verified every file up to its pointer, and `report` read every event log. A finished job of 343519b
+opened too. Its killed job is refused until the user creates the lock file that the message names, as under 64bc346, and then opens with its files unchanged.
