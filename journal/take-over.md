@@ -105,6 +105,9 @@ namespaces, 6 nodes per job, a time limit of 1 minute, and each successor after 
   bytes of an uninitialized array: `MALLOC_PERTURB_` fills those bytes under `mpiexec`.
 - The concatenated stdout has the same 16,467 lines, when sorted and without their numbers, which include timings.
 
+With the switch in one log entry (0fbabfdd), 4 model days went through 9 such jobs in 224 s, with kills of an old worker, two new nodes, the old batch host and an old
+parity node. All 107 netCDF files equal those of one `srun`. The four files with timings differ, and so do 2 bytes of the same binary restart.
+
 **Cancellation.** On one host, 17 take-overs got SIGTERM, SIGINT or SIGKILL at random moments, and 7 lost two random nodes. All but one
 gave the reference's output; that one was a SIGKILL while the votes moved. Under Slurm, `scancel` within 40 ms of the epoch's start or commit left the first
 job running 12 times, 4 of them after votes had moved. Twice it came after the switch, and cancelled the program.

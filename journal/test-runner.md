@@ -113,3 +113,7 @@ needs less work, not a better schedule. Reservations from that run's own loads p
 |---|---|---|---|
 | 23 | a893a3ce, the port to Rust | Load of 120 to 240 | Cancelled after about 1,200 tests for a newer commit. `thousand-ranks-save-no-epoch` had two rollbacks. `rank-of-paused-agent-runs-beside-successor` relied on `pwritev2` to skip the lease, which it no longer does. |
 | 24 | 4d157a45 | Load of 100 to 290 | 2 of 2,087 tests and Ruff failed, in 1,714 s. `panic_of_an_agent_thread_fences_only_its_node` found a bug ([preloaded-libraries.md](preloaded-libraries.md)). `mpi_writes_in_the_spool_directory_of_the_launcher` counts the runs of a wrapper under regions, which now runs once; it gets a pipe that makes it start again. |
+| 25 | 0fbabfdd | Beside real models and a Slurm campaign | 1 of 2,091 failed, in 1,216 s: `second-mount-epochs-grow-without-bound` saved 8 epochs. |
+
+That case was a timed test: it asked for 10 epochs within 12 s, with about 8,600 syncs. Beside three writers that sync, eac9c6ff and 0fbabfdd both saved 4; beside
+busy loops both saved 22 to 23. The program now runs until the tenth epoch is saved, within the same timeout of 50 s, which epochs that grow several times each cannot meet.

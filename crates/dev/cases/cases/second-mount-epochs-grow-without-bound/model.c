@@ -1,4 +1,4 @@
-/* For 12 s, appends to a log and replaces a status file in each step. It syncs nothing. */
+/* Appends to a log and replaces a status file in each step, until $STOP_FILE exists. It syncs nothing. */
 #include "unmodified.h"
 
 static void write_step(const char *path, const char *mode, int step) {
@@ -14,13 +14,12 @@ int main(int argc, char **argv) {
     snprintf(log_path, sizeof log_path, "results/log.%d", rank);
     snprintf(temporary_path, sizeof temporary_path, "results/temporary.%d", rank);
     snprintf(status_path, sizeof status_path, "results/status.%d", rank);
-    double deadline = MPI_Wtime() + 12;
     for (int step = 0, is_finished = 0; !is_finished; step++) {
         write_step(log_path, "a", step);
         write_step(temporary_path, "w", step);
         REQUIRE(rename(temporary_path, status_path) == 0);
         usleep(4000);
-        is_finished = MPI_Wtime() > deadline;
+        is_finished = access(getenv("STOP_FILE"), F_OK) == 0;
         MPI_Allreduce(MPI_IN_PLACE, &is_finished, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     }
     return MPI_Finalize();

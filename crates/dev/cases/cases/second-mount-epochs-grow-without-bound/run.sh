@@ -14,8 +14,15 @@ fi
 cd run || exit 2
 ln -s ../second results
 status=0
+touch ../events
+export STOP_FILE=$work_directory/stop
+# With the bug, each epoch takes several times as long as the one before, so the job reaches its timeout.
 timeout 50 "$respare" run --ranks 3 --spares 0 --checkpoint-interval 300ms --events ../events -- "$model" \
-    < /dev/null 2> ../stderr || status=$?
+    < /dev/null 2> ../stderr &
+job_pid=$!
+while kill -0 "$job_pid" 2> /dev/null && [ "$(grep -sc epoch_saved ../events)" -lt 10 ]; do sleep 0.1; done
+touch "$STOP_FILE"
+wait "$job_pid" || status=$?
 epoch_count=$(grep -c epoch_saved ../events || true)
 echo "expected status=0 and epoch_count>=10, got status=$status and epoch_count=$epoch_count after $SECONDS s"
 [ "$status" = 0 ] && [ "$epoch_count" -ge 10 ]
