@@ -117,3 +117,7 @@ needs less work, not a better schedule. Reservations from that run's own loads p
 
 That case was a timed test: it asked for 10 epochs within 12 s, with about 8,600 syncs. Beside three writers that sync, eac9c6ff and 0fbabfdd both saved 4; beside
 busy loops both saved 22 to 23. The program now runs until the tenth epoch is saved, within the same timeout of 50 s, which epochs that grow several times each cannot meet.
+
+| Run | Commit | Host | Result |
+|---|---|---|---|
+| 26 | 0c843f44 | A warm build; idle | Cancelled after about 1,500 tests. `reader-republishes-outside-file` had failed ([its file](bug-reader-republishes-outside-file.md)). |

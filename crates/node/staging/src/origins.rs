@@ -349,7 +349,9 @@ impl Workspace {
             Some(_) if !may_use_files => Err(OutputError::Frozen),
             Some(copy) => self.refresh_entry(name, Some(&copy), true).map(drop),
             // No call has seen the published inode, so an edit cannot be told from a replacement.
-            None => self.check_held_copy(name),
+            None if origin.is_superseded => self.check_held_copy(name),
+            // The file was replaced. A second lookup could find its inode number on a later replacement.
+            None => Ok(()),
         }
     }
 
