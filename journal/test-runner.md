@@ -116,7 +116,8 @@ needs less work, not a better schedule. Reservations from that run's own loads p
 | 25 | 0fbabfdd | Beside real models and a Slurm campaign | 1 of 2,091 failed, in 1,216 s: `second-mount-epochs-grow-without-bound` saved 8 epochs. |
 
 That case was a timed test: it asked for 10 epochs within 12 s, with about 8,600 syncs. Beside three writers that sync, eac9c6ff and 0fbabfdd both saved 4; beside
-busy loops both saved 22 to 23. The program now runs until the tenth epoch is saved, within the same timeout of 50 s, which epochs that grow several times each cannot meet.
+busy loops both saved 22 to 23. The program now runs until 20 epochs are saved, within the same timeout of 50 s. That rejects a growth of over 1.2 times per epoch; the old form
+rejected 1.3. A reviewer found a first replacement with 10 epochs weaker, and proposed that count.
 
 | Run | Commit | Host | Result |
 |---|---|---|---|

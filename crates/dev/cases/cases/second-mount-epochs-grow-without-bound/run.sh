@@ -20,9 +20,9 @@ export STOP_FILE=$work_directory/stop
 timeout 50 "$respare" run --ranks 3 --spares 0 --checkpoint-interval 300ms --events ../events -- "$model" \
     < /dev/null 2> ../stderr &
 job_pid=$!
-while kill -0 "$job_pid" 2> /dev/null && [ "$(grep -sc epoch_saved ../events)" -lt 10 ]; do sleep 0.1; done
+while kill -0 "$job_pid" 2> /dev/null && [ "$(grep -sc epoch_saved ../events)" -lt 20 ]; do sleep 0.1; done
 touch "$STOP_FILE"
 wait "$job_pid" || status=$?
 epoch_count=$(grep -c epoch_saved ../events || true)
-echo "expected status=0 and epoch_count>=10, got status=$status and epoch_count=$epoch_count after $SECONDS s"
-[ "$status" = 0 ] && [ "$epoch_count" -ge 10 ]
+echo "expected status=0 and epoch_count>=20, got status=$status and epoch_count=$epoch_count after $SECONDS s"
+[ "$status" = 0 ] && [ "$epoch_count" -ge 20 ]
