@@ -122,3 +122,7 @@ rejected 1.3. A reviewer found a first replacement with 10 epochs weaker, and pr
 | Run | Commit | Host | Result |
 |---|---|---|---|
 | 26 | 0c843f44 | A warm build; idle | Cancelled after about 1,500 tests. `reader-republishes-outside-file` had failed ([its file](bug-reader-republishes-outside-file.md)). |
+| 27 | b5d27181 | A warm build; one low-priority build beside it | All 2,091 passed, in 1,036 s. |
+
+With 20 epochs, the case of growing epochs fails on a build that has its bug, with 7 epochs at the timeout. On b5d27181 it passed 20 of 20 runs, five at a time, in 8 to 46 s.
+Beside that build and 24 jobs whose inputs are replaced 1,000 times a second, 4 of 8 runs reached the timeout, so it still depends on the disk.
