@@ -1,0 +1,31 @@
+# Chmod of archived output hides its move
+
+## Found by
+
+Tester of files.
+
+## Symptom
+
+A consumer moves a closed, published output of over 16 KiB to an archive on the same file system, and runs chmod on the
+archived file, before the next epoch. The program then opens the old name for appending.
+
+Expected: the program starts a new file, status 0. Got: it appends to the old content, and the job ends with status 1,
+"cannot open the published file chunk.txt".
+
+Frequency on 4d09dfa5: 4 of 4; control 0 of 3.
+
+## Cause
+
+The working copy is still a hard link of the published inode (sealed_copies.rs), so the user's chmod changes it too.
+`apply_edit` in crates/node/staging/src/origins.rs takes `!origin.matches(&copy)` for an unpublished change of the
+program, and keeps the copy. The sealer then makes a patch for a file that is gone.
+
+## Fix
+
+Open. The finder proposes: A copy for which `is_sealed_copy` holds has no change of the program, whatever its mode,
+length and time; or evict it as soon as it is published. By the code, `touch` or an edit in place before or after the
+move has the same effect, and `is_outdated_copy` has the same test.
+
+## Test
+
+Case `chmod-of-archived-output-hides-its-move`, which is expected to fail.

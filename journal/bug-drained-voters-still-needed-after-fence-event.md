@@ -1,0 +1,29 @@
+# Drained voters still needed after fence event
+
+## Found by
+
+Tester of the core.
+
+## Symptom
+
+With `--parity 1`, two of the three voters are drained over lossy links, and are killed as soon as the event log has
+`node_fenced` with the reason "drained" for both.
+
+Expected: the job continues, as it does if they are killed once their agents have exited. Got: status 3, "stripe 0 lost
+nodes  and tolerates 1 (they have exited just after the switch ...)", which also names no node.
+
+Frequency on 4d09dfa5: 5 of 5; control 0 of 2.
+
+## Cause
+
+`complete_handover` (state/handover.rs) emits that event in the entry that starts the joint consensus, which still needs
+a majority of the previous voters.
+
+## Fix
+
+Open. The finder proposes: Emit `node_fenced` for an outgoing voter at `ReleaseOutgoingVoters`, or move the votes before
+the roles.
+
+## Test
+
+Case `drained-voters-still-needed-after-fence-event`, which is expected to fail.

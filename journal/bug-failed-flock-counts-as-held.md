@@ -1,0 +1,28 @@
+# Failed flock counts as held
+
+## Found by
+
+Design review, then a tester.
+
+## Symptom
+
+The agent's `flock` of the published file fails once with `ENOLCK`, which a seccomp listener injects.
+
+Expected: the program's call fails or is repeated, or the job stops. Got: it returns 0, and three epochs later another
+process gets the same exclusive lock.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+
+## Cause
+
+`LockedFile::acquire_lock` in staging/src/file_locks/proxy.rs records every error other than a conflict as a held lock,
+so no later update tries again.
+
+## Fix
+
+Open. The finder proposes: Accept only `ENOSYS` and `EOPNOTSUPP`, and pass other errors to the program or treat them as
+an outage. Record locks take the same path.
+
+## Test
+
+Case `failed-flock-counts-as-held`, which is expected to fail.

@@ -1,0 +1,29 @@
+# Fatal signal in cut is saved
+
+## Found by
+
+Tester of the core.
+
+## Symptom
+
+With images, one rank gets a fatal signal from another process, here SIGTERM from `kill`, between the start of its cut
+and the capture of its pending signals. The campaign hit it with SIGSEGV.
+
+Expected: one rollback, as for the same signal at any other time. Got: the epoch is saved with the pending signal, every
+restore dies of it, a healthy worker is replaced, and the job fails "after 4 restarts without a newly saved step".
+
+Frequency on 4d09dfa5: 4 of 4; control 0 of 2.
+
+## Cause
+
+The cut blocks all signals, and `SignalSources::capture` (kernel-state/src/pending_signals.rs) saves every pending one,
+also one that the program neither blocks nor handles. `signal-probe` notices only signals that reach it too.
+
+## Fix
+
+Open. The finder proposes: Refuse the cut if a pending signal is unblocked in the program's own mask and has a
+terminating default action, or is SIGSEGV, SIGBUS or SIGABRT.
+
+## Test
+
+Case `fatal-signal-in-cut-is-saved`, which is expected to fail.

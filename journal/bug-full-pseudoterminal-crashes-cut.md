@@ -1,0 +1,32 @@
+# Full pseudoterminal crashes cut
+
+## Found by
+
+Tester of wrappers and APIs.
+
+## Symptom
+
+a wrapper runs its model under `script`, `unbuffer` or Python's `pty` for unbuffered lines. The model prints more than
+the terminal holds (18 kB per step) shortly before a cut. No fault is needed.
+
+Expected: an epoch, or a refused cut. Got: the rank panics in the cut, and the job rolls back with "ended inside its
+wrapper without calling exit"; after a second crash its healthy node is fenced. If the rank's stderr is that terminal,
+as under `script`, the job can instead hang without a warning (still after 80 s, with `--failure-timeout 5s`).
+
+Frequency on 4d09dfa5: 5 of 5 (4 rollbacks, 1 hang), and also with `unbuffer` and `pty`; control 0 of 2.
+
+## Cause
+
+`kernel-state/src/descriptors/terminal.rs` `copy_output` reads the master and writes the bytes back through a
+nonblocking slave with `expect("a terminal takes the bytes that it has just held")`, which gets `EAGAIN`. In the hang,
+the rank blocks in a `write` of that message to descriptor 2 while the terminal's reader is suspended.
+
+## Fix
+
+Open. The finder proposes: poll until the slave has taken all bytes, since the kernel moves them to the line discipline
+asynchronously, or keep the rest for the master's reader. `Terminal::restore` has the same `write_output`. Report a
+panic in a cut through the agent instead of descriptor 2, and detect a hang there.
+
+## Test
+
+Case `full-pseudoterminal-crashes-cut`, which is expected to fail.

@@ -1,0 +1,29 @@
+# Mapping at hinted address is not saved
+
+## Found by
+
+Tester of memory.
+
+## Symptom
+
+The program or its allocator passes mmap an address hint between 8 and 16 TiB, without MAP_FIXED, and one worker is
+killed. The manual names no reserved addresses.
+
+Expected: one recovery, or a refused cut. Got: epochs are saved without that memory and without a warning. Every
+restored rank dies of SIGSEGV, nodes are replaced, and the job ends with status 139.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+
+## Cause
+
+`WINDOW` (image-abi/src/layout.rs) is not reserved, so the kernel honors the hint. lower-half/src/memory/capture.rs
+`capture_memory` takes every mapping in it for the lower half's.
+
+## Fix
+
+Open. The finder proposes: drop a hint in `WINDOW` (and `VDSO_REGION`) in the upper half's `mmap`, and refuse the cut
+after MAP_FIXED, `mremap` or `shmat` there.
+
+## Test
+
+Case `mapping-at-hinted-address-is-not-saved`, which is expected to fail.

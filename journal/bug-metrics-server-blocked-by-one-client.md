@@ -1,0 +1,29 @@
+# Metrics server blocked by one client
+
+## Found by
+
+Tester of outside interfaces and permissions.
+
+## Symptom
+
+another user connects to `respare metrics --listen`, and either announces a request body that it never sends, or opens
+600 idle connections under `ulimit -n 1024` and closes them again.
+
+Expected: the next scrape gets HTTP 200. Got: in the first variant no scrape is answered while that one connection stays
+open. In the second, the server exits with status 0 and no message. The job is not affected, but its alerts are lost.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 3.
+
+## Cause
+
+tools/cli/src/monitor/mod.rs, serve_metrics. Its only thread drains each request's body without a timeout, and
+incoming_requests ends at tiny_http's first accept error (EMFILE).
+
+## Fix
+
+Open. The finder proposes: serve each connection with a deadline, bound their number, and retry a failed accept, as
+net/src/endpoint.rs does.
+
+## Test
+
+Case `metrics-server-blocked-by-one-client`, which is expected to fail.

@@ -1,0 +1,27 @@
+# Path call hides missed edit of mapping
+
+## Found by
+
+Design review, then a tester.
+
+## Symptom
+
+A rank maps an input through `O_RDWR`, the user edits it, and the rank reads the mapping and then calls `stat` on the
+file.
+
+Expected: the new bytes, or a stop, as without the `stat`. Got: the old bytes and status 0.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+
+## Cause
+
+`apply_edit` in staging/src/origins.rs refreshes the working copy, which removes the difference that
+`check_mapped_copies` needs (by reading).
+
+## Fix
+
+Open. The finder proposes: Check for mappings of a copy before it is refreshed, and stop.
+
+## Test
+
+Case `path-call-hides-missed-edit-of-mapping`, which is expected to fail.

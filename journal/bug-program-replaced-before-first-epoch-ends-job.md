@@ -1,0 +1,27 @@
+# Program replaced before first epoch ends job
+
+## Found by
+
+Design review, then a tester.
+
+## Symptom
+
+With regions, the user rebuilds a program behind `env` during its initialization. A worker dies after later epochs.
+
+Expected: the restore runs the first version. Got: status 2, "differs from the file with which the job started". A
+replaced wrapper script does the same (1 of 1). An unwrapped program, and all three with images, survived.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+
+## Cause
+
+`get_held_files` in staging/src/code_files/held.rs opens the files by name only at the first saved epoch.
+
+## Fix
+
+Open. The finder proposes: Hold or store each file when a rank first reports it. A copy by name at the first seal would
+be too late for this case.
+
+## Test
+
+Case `program-replaced-before-first-epoch-ends-job`, which is expected to fail.

@@ -1,0 +1,29 @@
+# Renamed directory abandons saved epoch
+
+## Found by
+
+Tester of upgrades and verify.
+
+## Symptom
+
+A job that writes its restarts to an absolute path is killed during a publication. The user renames the launch
+directory, and runs the next job there.
+
+Expected: pointer 3 and three restarts. Got: pointer 1 and one restart, with only a warning. The epoch is marked as
+abandoned for good.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 3.
+
+## Cause
+
+node/publisher/src/late_publication.rs, abandon_relocated_epoch does not tell a rename from a copy, nor an absolute path
+from a relative one that leaves the directory.
+
+## Fix
+
+Open. The finder proposes: Complete the epoch if the directory has kept its inode, and the outside files still have
+their predecessors' revisions.
+
+## Test
+
+Case `renamed-directory-abandons-saved-epoch`, which is expected to fail.

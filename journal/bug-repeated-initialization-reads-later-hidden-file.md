@@ -1,0 +1,27 @@
+# Repeated initialization reads later hidden file
+
+## Found by
+
+Design review, then a tester.
+
+## Symptom
+
+With regions, the initialization reads a hidden file of 2 MiB with mode 600 outside the launch directory. A step appends
+to it, and a worker dies.
+
+Expected: the first length, as for a name without a dot, or a stop. Got: the later length and status 0.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+
+## Cause
+
+The filter `is_input` of `record_outside_input` (staging/src/initialization/outside_inputs.rs) drops the read, so no
+original is kept.
+
+## Fix
+
+Open. The finder proposes: Always record the read, and apply the filter only to the copy at the first cut.
+
+## Test
+
+Case `repeated-initialization-reads-later-hidden-file`, which is expected to fail.

@@ -1,0 +1,29 @@
+# Restore fills sparse mapping
+
+## Found by
+
+Tester of memory.
+
+## Symptom
+
+Transparent huge pages are `always`, the kernel's default in Debian. The program keeps a sparse table small with
+MADV_NOHUGEPAGE, so its state is 6% of the node. One worker is killed.
+
+Expected: one recovery. Got: the restore allocates a huge page around every saved page, the OOM killer ends the rank
+after every restore, and the job ends with status 2.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+
+## Cause
+
+lower-half/src/memory/restore.rs `create_mappings` creates the mapping with the host's default, and `fill_mappings`
+populates it. `release_holes` handles only mappings that `is_dense`.
+
+## Fix
+
+Open. The finder proposes: fill every mapping that is not dense under MADV_NOHUGEPAGE, and restore the program's own
+advice. Pages that the program has discarded, as with malloc_trim, are filled in the same way (not run).
+
+## Test
+
+None yet.

@@ -1,0 +1,28 @@
+# Rollback splits large temporary hard link
+
+## Found by
+
+Design review, then a tester.
+
+## Symptom
+
+A temporary file has two names before the job, and over an eighth of the free space. A rank appends to one name, and its
+node dies.
+
+Expected: 60 lines under both names, or a stop. Got: status 0 and a warning; the other name has 40 lines, of which 20
+are from the lost steps.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+
+## Cause
+
+`apply_history` in staging/src/undo_log/in_place.rs falls back to a restore by name if the file has no saved version.
+
+## Fix
+
+Open. The finder proposes: Stop if the job has changed the file since the epoch and it has several links. An append
+could be undone by a truncation, without a copy.
+
+## Test
+
+Case `rollback-splits-large-temporary-hard-link`, which is expected to fail.

@@ -1,0 +1,28 @@
+# Site write errors fence only writer
+
+## Found by
+
+Tester of the core.
+
+## Symptom
+
+Every write to the shared file system fails with EIO on all hosts for 40 failure timeouts, while metadata operations
+work. Only rank 0 writes files.
+
+Expected: the job waits, and fences no node. Got: rank 0's healthy worker is fenced because "the file system fails only
+for this node", and a spare is used. The result is right.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+
+## Cause
+
+`replace_failing_writer` (coordinator/mounts.rs) takes the silence of nodes that have not written for proof that they
+can.
+
+## Fix
+
+Open. The finder proposes: Let a spare write a test file before that fence.
+
+## Test
+
+Case `site-write-errors-fence-only-writer`, which is expected to fail.

@@ -1,0 +1,29 @@
+# Slurm on finish skipped without quorum
+
+## Found by
+
+Tester of Slurm.
+
+## Symptom
+
+The batch host is lost, and the job cannot recover because it has lost its quorum: two of three members crash.
+
+Expected: as with a live batch host, `--on-finish` runs with `RESPARE_EXIT_STATUS=3`, and the log has `job_finished`.
+Got: neither; the Slurm job is `CANCELLED`, and no file says that the run has failed. A script that resubmits from the
+last restart never runs.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 3.
+
+## Cause
+
+tools/cli/src/agent/ending.rs, end_agent: `on_finish.filter(|_| has_job_ended)` omits `AgentExit::GaveUp`, for which
+only the launcher writes the event.
+
+## Fix
+
+Open. The finder proposes: Let the watcher, which already decides that no agent is alive before it cancels the job, mark
+the job as finished, write the event and claim the command.
+
+## Test
+
+Case `slurm-on-finish-skipped-without-quorum`, which is expected to fail.

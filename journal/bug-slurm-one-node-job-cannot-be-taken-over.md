@@ -1,0 +1,29 @@
+# Slurm one node job cannot be taken over
+
+## Found by
+
+Tester of Slurm.
+
+## Symptom
+
+The same script with `--nodes=1` runs twice, the second time with `--take-over` on another node. No fault.
+
+Expected: the second job takes the program over. Got: it waits for 120 s (15 s here), and exits with 2: "127.0.0.1:PORT:
+Connection refused". The manual's campaign script then cancels its successor, so the run ends at the first job's time
+limit. `respare status` from another host fails with the same error.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 3.
+
+## Cause
+
+tools/cli/src/run/launcher.rs, Launcher::new: the agents of a one-node allocation listen on loopback, and record those
+addresses.
+
+## Fix
+
+Open. The finder proposes: In a one-node allocation, listen on the node's address. Otherwise state the limit in the
+manual, and name it in the error; the case then has to accept that refusal.
+
+## Test
+
+Case `slurm-one-node-job-cannot-be-taken-over`, which is expected to fail.

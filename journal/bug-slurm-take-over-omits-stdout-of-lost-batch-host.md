@@ -1,0 +1,27 @@
+# Slurm take over omits stdout of lost batch host
+
+## Found by
+
+Tester of Slurm.
+
+## Symptom
+
+The first job's batch host crashes, and a second job takes the program over.
+
+Expected: `cat slurm-*.out` is the program's stdout. Got: status 0, but a line of rank 1 is missing, and two others lack
+their beginnings.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 3.
+
+## Cause
+
+The lost launcher had acknowledged text that its merger still held. tools/cli/src/run/printer.rs, resume_merger then
+starts after the gap (StdoutMerger::resume_after_gaps).
+
+## Fix
+
+Open. The finder proposes: Record the printed position in the job directory, and fill the gap from the saved stdout.
+
+## Test
+
+Case `slurm-take-over-omits-stdout-of-lost-batch-host`, which is expected to fail.

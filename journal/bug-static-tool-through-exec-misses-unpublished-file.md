@@ -1,0 +1,27 @@
+# Static tool through exec misses unpublished file
+
+## Found by
+
+Design review, then a tester.
+
+## Symptom
+
+A wrapper ends with `exec` of a static tool in an `--unprotected-directory`, which reads the file that the program has
+rewritten.
+
+Expected: the new content, as when the tool is a child, or a stop. Got: the old content and status 0.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
+
+## Cause
+
+`trace_process` in staging/src/static_tools.rs skips the agent's own child.
+
+## Fix
+
+Open. The finder proposes: Let the supervisor's wait tell a ptrace stop from an exit, and trace that process too; or
+refuse the `exec`.
+
+## Test
+
+Case `static-tool-through-exec-misses-unpublished-file`, which is expected to fail.

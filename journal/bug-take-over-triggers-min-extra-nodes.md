@@ -1,0 +1,29 @@
+# Take over triggers min extra nodes
+
+## Found by
+
+Tester of Slurm.
+
+## Symptom
+
+`--min-extra-nodes` above the number of parity nodes, and a take-over in which one agent joins after the switch. No node
+is lost. The case delays that agent by 3 s; without any delay it happened in 1 of 5 runs.
+
+Expected: the program runs its 100 steps. Got: SIGUSR1 directly after `job_taken_over`; the program stops at step 21
+with status 0, although the missing spare joins moments later. The campaign script then cancels its successor.
+
+Frequency on 4d09dfa5: 3 of 3; control 0 of 3.
+
+## Cause
+
+core/protocol/src/coordinator/spares.rs, decide_node_shortage takes a non-empty `state.fenced` for a loss, and the
+switch fences all previous nodes. find_due_take_over in handover.rs does not wait for the spares.
+
+## Fix
+
+Open. The finder proposes: Let a take-over wait for `min_extra_node_count` nodes as it does for the parity nodes, or
+count only losses since the switch.
+
+## Test
+
+Case `take-over-triggers-min-extra-nodes`, which is expected to fail.

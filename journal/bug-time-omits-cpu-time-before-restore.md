@@ -1,0 +1,31 @@
+# Time omits cpu time before restore
+
+## Found by
+
+Tester of wrappers and APIs.
+
+## Symptom
+
+a wrapper measures its model with bash's `time` or `/usr/bin/time`, as accounting and benchmark scripts do, and a node
+dies.
+
+Expected: the CPU time of the whole run, which the model's own `clock()` shows (2.0 s). Got: only the time since the
+last restore (0.1 to 0.2 s), beside a wall time of the whole run, with status 0 and no warning. The model's results are
+right.
+
+Frequency on 4d09dfa5: 3 of 3 for each of the two; control 0 of 1.
+
+## Cause
+
+`image/src/interpose/children.rs` `wait4` and `wait3` return the kernel's `rusage` of the new process. `clocks.rs`
+`adjust_usage` adds to `RUSAGE_CHILDREN` only the children that were awaited before the cut, and a child's own offsets
+are in its memory.
+
+## Fix
+
+Open. The finder proposes: save each member's and the rank's usage at the cut with the table of process ids, and add it
+when the parent awaits that process. By reading, `ru_maxrss` is too low in the same way.
+
+## Test
+
+Case `time-omits-cpu-time-before-restore`, which is expected to fail.
