@@ -5,16 +5,25 @@
 use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use respare_protocol::JobState;
 use respare_publisher::claim::list_claiming_jobs;
 use respare_publisher::directory::OutputDirectory;
 use respare_publisher::liveness::{JobLock, revive_released_job};
 use respare_publisher::{OutputError, claim_output_directory};
-use respare_types::JobId;
+use respare_types::event::{OutageCause, Role};
+use respare_types::{Incarnation, JobId};
 
 use crate::config::AgentConfig;
 use crate::earlier_job::get_voters_path;
+
+/// The failure timeouts for which a node with a role repeats its claim. The job records an outage of the
+/// whole site sooner.
+const AWAITED_CLAIM_FACTOR: u32 = 5;
 
 #[derive(Clone)]
 pub(crate) struct Claimant {
@@ -27,6 +36,10 @@ pub(crate) struct Claimant {
     earlier_jobs: Vec<JobId>,
     /// They keep other commands from taking the jobs of this process for killed.
     locks: Arc<Mutex<HashMap<JobId, JobLock>>>,
+    /// Whether this node has a role, for which the job could use another node.
+    is_awaited: Arc<AtomicBool>,
+    failure_timeout: Duration,
+    unrecoverable_timeout: Duration,
 }
 
 impl Claimant {
@@ -41,31 +54,64 @@ impl Claimant {
             unprotected_directories: config.unprotected_directories.clone(),
             earlier_jobs,
             locks: Arc::default(),
+            is_awaited: Arc::default(),
+            failure_timeout: config.job.failure_timeout,
+            unrecoverable_timeout: config.job.unrecoverable_timeout,
         })
     }
 
-    /// Returns the directory's token. With `is_shared`, the other agents have claimed one directory.
-    pub fn claim_directory(&self, job: JobId, is_shared: bool) -> Result<u64, String> {
+    /// Returns the directory's token. With `is_shared`, the other agents have claimed one directory, and an
+    /// outage is waited for: up to the unrecoverable timeout, but only briefly while the job waits for this
+    /// node, and not once `is_cancelled`.
+    pub fn claim_directory(
+        &self,
+        job: JobId,
+        is_shared: bool,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Result<u64, String> {
+        let (start, mut dispensable_at) = (Instant::now(), Instant::now());
+        loop {
+            let result = self.attempt_claim(job, is_shared);
+            if !self.is_awaited.load(Relaxed) {
+                dispensable_at = Instant::now();
+            }
+            if !(is_shared && result.as_ref().is_err_and(OutputError::is_outage))
+                || start.elapsed() >= self.unrecoverable_timeout
+                || dispensable_at.elapsed() >= AWAITED_CLAIM_FACTOR * self.failure_timeout
+                || is_cancelled()
+            {
+                return result.map_err(|error| error.to_string());
+            }
+            std::thread::sleep(self.failure_timeout / 2);
+        }
+    }
+
+    /// Call it with each new state of the job. `own` is this node's incarnation.
+    pub fn observe_state(&self, state: &JobState, own: Incarnation) {
+        let has_role = state.members.get(&own).is_some_and(|member| member.role != Role::Spare);
+        let is_outage = state.get_outage_cause() == Some(OutageCause::FileSystemErrors);
+        self.is_awaited.store(has_role && !is_outage, Relaxed);
+    }
+
+    fn attempt_claim(&self, job: JobId, is_shared: bool) -> Result<u64, OutputError> {
         self.check_other_jobs(job)?;
         // Nobody would release the claim of another directory.
-        if is_shared && !self.list_jobs()?.contains(&job) {
-            return Err(format!(
+        if is_shared && !list_claiming_jobs(&self.path)?.contains(&job) {
+            return Err(OutputError::Other(format!(
                 "this node does not see the output directory that all nodes of the job share in {}",
                 self.path.display()
-            ));
+            )));
         }
-        let lock = JobLock::acquire(&self.path, job, self.node_count)
-            .map_err(|error| error.to_string())?;
+        let lock = JobLock::acquire(&self.path, job, self.node_count)?;
         self.locks.lock().expect("no claimant panics").insert(job, lock);
         // The voters that an earlier agent of this host knew may all have been replaced.
         if get_voters_path(&self.path, job).exists() {
-            revive_released_job(&self.path, job).map_err(|error| error.to_string())?;
+            revive_released_job(&self.path, job)?;
         }
         let token = claim_output_directory(&self.path, job, self.allow_continuation);
         // This process can pause for a whole job after the first check.
         self.check_other_jobs(job)?;
-        let token = token.and_then(|token| self.check_launch(job).map(|()| token));
-        token.map_err(|error| error.to_string())
+        token.and_then(|token| self.check_launch(job).map(|()| token))
     }
 
     /// Stops showing that this agent is alive.
@@ -80,19 +126,15 @@ impl Claimant {
         self.launch_directory.iter().try_for_each(|path| directory.check_launch_directory(path))
     }
 
-    fn list_jobs(&self) -> Result<Vec<JobId>, String> {
-        list_claiming_jobs(&self.path).map_err(|error| error.to_string())
-    }
-
-    fn check_other_jobs(&self, job: JobId) -> Result<(), String> {
-        let jobs = self.list_jobs()?;
+    fn check_other_jobs(&self, job: JobId) -> Result<(), OutputError> {
+        let jobs = list_claiming_jobs(&self.path)?;
         let mut predecessors = jobs.into_iter().take_while(|&other| other != job);
         match predecessors.find(|other| !self.earlier_jobs.contains(other)) {
-            Some(other) => Err(format!(
+            Some(other) => Err(OutputError::Other(format!(
                 "job {other} has claimed {} since this agent started, so the job has run or is \
                  running without this agent",
                 self.path.display()
-            )),
+            ))),
             None => Ok(()),
         }
     }

@@ -267,6 +267,7 @@ impl<'a> Components<'a> {
         };
         let (inbox, pool, dialer) = (self.inbox.clone(), self.pool.clone(), self.dialer.clone());
         let (event_inbox, mount_probe) = (inbox.clone(), self.mount_probe.clone());
+        let start_probe = mount_probe.clone();
         let memory_kills = Mutex::new(MemoryKillMonitor::new(&supervisor_config.has_memory_kill));
         let on_event = move |event| {
             if let Some(shortage) =
@@ -296,12 +297,11 @@ impl<'a> Components<'a> {
             })
         };
         run_with_niceness(supervisor_niceness, move || {
-            inbox.deliver_input(Received::Supervisor(Supervisor::spawn(
-                supervisor_config,
-                pool,
-                dialer,
-                on_event,
-            )));
+            let on_event = Arc::new(on_event);
+            inbox.deliver_input(Received::Supervisor(start_probe.repeat_during_outage(|| {
+                let (config, on_event) = (supervisor_config.clone(), on_event.clone());
+                Supervisor::spawn(config, pool.clone(), dialer.clone(), move |it| on_event(it))
+            })));
         });
     }
 }

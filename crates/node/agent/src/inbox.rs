@@ -44,4 +44,8 @@ impl Inbox {
     pub fn deliver_input(&self, received: Received) {
         let _ = self.0.send(received);
     }
+
+    pub fn has_incarnation_ended(&self) -> bool {
+        self.0.is_closed()
+    }
 }

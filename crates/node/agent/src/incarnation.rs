@@ -561,6 +561,8 @@ impl EventLoop<'_> {
         self.dialer.set_job(state.job);
         self.components.reserve_buffers(state);
         self.components.hold_code_files(state);
+        self.history.claimant.observe_state(state, self.dialer.get_local_peer().incarnation);
+        self.components.mount_probe.observe_epochs(state);
         let is_shared = state.phase == Phase::Running && state.output_token.is_some();
         self.components.mount_probe.set_target(
             is_shared.then(|| {
@@ -659,8 +661,8 @@ impl EventLoop<'_> {
         let inbox = self.inbox.clone();
         let is_shared = self.node.get_state().is_some_and(|state| state.output_token.is_some());
         run_in_background(move || {
-            let result =
-                claimant.claim_directory(job, is_shared).inspect(|_| reporter.report_claim(job));
+            let result = claimant.claim_directory(job, is_shared, || inbox.has_incarnation_ended());
+            let result = result.inspect(|_| reporter.report_claim(job));
             inbox.deliver_input(Received::Input(Input::OutputClaimed(result)));
         });
     }

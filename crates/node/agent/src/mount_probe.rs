@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use respare_protocol::{Input, MountFault};
+use respare_protocol::{Input, JobState, MountFault};
 use respare_publisher::directory::get_staging_path;
 use respare_publisher::error::{is_disk_full, is_outage_error};
 use respare_shard::run_in_background;
@@ -23,6 +23,10 @@ const INTERVAL_FACTOR: u64 = 8;
 /// The failure timeouts for which a fault that has caused an error stays reported. The coordinator needs 3.
 const RETENTION_FACTOR: u32 = 5;
 const TEST_FILE_BYTES: usize = 1 << 20;
+/// The failure timeouts by which an epoch must be late for the probes to write a file too, and for which
+/// that write must then block. A client can lose a storage server, and still reach that of the metadata.
+const BLOCKED_WRITE_FACTOR: u32 = 10;
+const SMALL_FILE_BYTES: usize = 4096;
 
 /// No client can answer a change from its cache.
 fn touch_directory(directory: &Path) -> Result<(), Errno> {
@@ -32,8 +36,8 @@ fn touch_directory(directory: &Path) -> Result<(), Errno> {
 }
 
 /// `statvfs` does not show a quota. The bytes are random, since a file system can compress them.
-fn write_test_file(directory: &Path) -> io::Result<()> {
-    let mut bytes = vec![0_u8; TEST_FILE_BYTES];
+fn write_test_file(directory: &Path, byte_count: usize) -> io::Result<()> {
+    let mut bytes = vec![0_u8; byte_count];
     rand::fill(&mut bytes[..]);
     let mut file = tempfile::tempfile_in(directory)?;
     file.write_all(&bytes).and_then(|()| file.sync_data())
@@ -61,6 +65,11 @@ struct ProbeState {
     retained_until: Option<Instant>,
     /// The time of the last error, until a test write has found space.
     full_disk_suspected_at: Option<Instant>,
+    saved_epoch: Option<Epoch>,
+    /// When the epoch after `saved_epoch` should begin.
+    epoch_due_at: Option<Instant>,
+    /// The start of the test write that has yet to return.
+    write_started_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -87,8 +96,46 @@ impl MountProbe {
         (state.directory, state.is_urgent) = (directory, is_urgent);
     }
 
+    /// Call it with each new state of the job.
+    pub fn observe_epochs(&self, job: &JobState) {
+        let mut state = self.lock_state();
+        if std::mem::replace(&mut state.saved_epoch, job.get_saved_epoch()) != state.saved_epoch {
+            state.epoch_due_at = None;
+        }
+        let delay = match job.open.is_some() || job.recovery.is_some() || job.is_finished() {
+            true => Some(Duration::ZERO),
+            false => job.get_checkpoint_interval(Duration::ZERO),
+        };
+        let due_at = delay.and_then(|delay| Instant::now().checked_add(delay));
+        state.epoch_due_at = state.epoch_due_at.into_iter().chain(due_at).min();
+    }
+
+    fn has_write_timeout_passed(&self, start: Option<Instant>) -> bool {
+        start.is_some_and(|time| time.elapsed() >= BLOCKED_WRITE_FACTOR * self.failure_timeout)
+    }
+
+    /// Starts a test write if an epoch is late. All nodes do, so that the voters show a fault of the site.
+    fn start_write_test(&self) {
+        let mut state = self.lock_state();
+        if state.write_started_at.is_none()
+            && self.has_write_timeout_passed(state.epoch_due_at)
+            && let Some(directory) = state.directory.clone()
+        {
+            state.write_started_at = Some(Instant::now());
+            drop(state);
+            let probe = self.clone();
+            run_in_background(move || {
+                // A seal or a publication reports an error itself.
+                let _ = write_test_file(&directory, SMALL_FILE_BYTES);
+                probe.lock_state().write_started_at = None;
+            });
+        }
+    }
+
     fn report_fault(&self, fault: Option<MountFault>) {
         let mut state = self.lock_state();
+        let is_write_blocked = self.has_write_timeout_passed(state.write_started_at);
+        let fault = fault.or(is_write_blocked.then_some(MountFault::Unresponsive));
         if state.fault != fault && state.retained_until.is_none_or(|time| time < Instant::now()) {
             state.fault.clone_from(&fault);
             self.inbox.deliver_input(Received::Input(Input::MountProbed(fault)));
@@ -118,7 +165,9 @@ impl MountProbe {
 
     fn find_full_disk(&self, directory: &Path) -> Option<MountFault> {
         let suspected_at = self.lock_state().full_disk_suspected_at?;
-        let error = write_test_file(directory).err().filter(|error| is_disk_full(error.kind()));
+        let error = write_test_file(directory, TEST_FILE_BYTES)
+            .err()
+            .filter(|error| is_disk_full(error.kind()));
         self.lock_state()
             .full_disk_suspected_at
             .take_if(|time| error.is_none() && *time == suspected_at);
@@ -135,6 +184,31 @@ impl MountProbe {
         let mut state = self.lock_state();
         if matches!(state.fault, Some(MountFault::Failed { .. })) {
             state.retained_until = Some(Instant::now() + RETENTION_FACTOR * self.failure_timeout);
+        }
+    }
+
+    /// Returns the first result of `work` that an outage cannot explain. The coordinator learns of the
+    /// outage from the probes, and decides whether to wait or to replace this node. It blocks.
+    pub fn repeat_during_outage<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        // An outage can end between an attempt and its probe.
+        let mut was_healthy = false;
+        loop {
+            let result = work();
+            if result.is_ok() || self.inbox.has_incarnation_ended() {
+                return result;
+            }
+            self.probe_before_error();
+            let is_healthy = matches!(
+                self.lock_state().fault,
+                None | Some(MountFault::Failed { is_transient: false, .. })
+            );
+            if is_healthy && was_healthy {
+                return result;
+            }
+            was_healthy = is_healthy;
+            if !is_healthy {
+                std::thread::sleep(self.failure_timeout / 2);
+            }
         }
     }
 
@@ -161,10 +235,11 @@ impl MountProbe {
             sleep(self.failure_timeout).await;
             let is_urgent = {
                 let state = self.lock_state();
-                state.is_urgent || state.fault.is_some()
+                state.is_urgent || state.fault.is_some() || state.write_started_at.is_some()
             };
             if is_urgent || tick.is_multiple_of(INTERVAL_FACTOR) {
                 self.wait_for_answer().await;
+                self.start_write_test();
             }
         }
     }

@@ -29,7 +29,7 @@ use crate::order::FileTime;
 use crate::plans::PLANS_DIRECTORY;
 use crate::plans::list_plans;
 use crate::plans::unconfirmed::{commit_unconfirmed_epochs, list_unconfirmed_epochs};
-use crate::publisher::complete_publication;
+use crate::publisher::{complete_publication, has_pending_plans};
 use crate::publishing_lock::LOCK_DIRECTORY;
 use crate::remote::{list_linked_stagings, remove_remote_stagings};
 
@@ -133,6 +133,9 @@ fn write_claim(directory: &OutputDirectory, claim_path: &Path) -> Result<()> {
 ///
 /// After a failure, the staged logs and the files of the last generation move to
 /// `.respare/unpublished`. What an earlier job has left there becomes `unpublished-before-JOB`.
+///
+/// If an outage or a full disk stops that publication, it records the end, keeps the staging directory for
+/// the next command, and fails.
 pub fn mark_job_finished(path: &Path, job_id: JobId, outcome: &Outcome) -> Result<()> {
     let directory = OutputDirectory::new(path, job_id);
     retire_job(&directory, outcome, None).map(|()| remove_discarded_staging(&directory))
@@ -145,7 +148,23 @@ pub(crate) fn retire_job(
     outcome: &Outcome,
     end_time: Option<SystemTime>,
 ) -> Result<()> {
-    complete_publication(directory).unwrap_or_else(|error| tracing::warn!("{error}"));
+    if let Err(error) = complete_publication(directory) {
+        // The staging directory has the only copy of that epoch's files.
+        if error.is_outage()
+            && !outcome.has_complete_output()
+            && has_pending_plans(directory).unwrap_or(true)
+        {
+            // Without the marker, the job counts as killed.
+            write_finished_marker(directory, outcome, end_time)
+                .unwrap_or_else(|error| tracing::debug!("{error}"));
+            return Err(OutputError::Other(format!(
+                "the files of the last saved epoch stay in {} until the next respare command in this \
+                 directory can publish them: {error}",
+                directory.staging.display()
+            )));
+        }
+        tracing::warn!("{error}");
+    }
     let mut results =
         (0..MAX_FINISH_ATTEMPT_COUNT).map(|_| retire_staging(directory, outcome, end_time));
     // A concurrent caller can remove what an attempt is using.
@@ -155,12 +174,11 @@ pub(crate) fn retire_job(
         .or_else(|error| results.find(Result::is_ok).unwrap_or(Err(error)))
 }
 
-fn retire_staging(
+fn write_finished_marker(
     directory: &OutputDirectory,
     outcome: &Outcome,
     end_time: Option<SystemTime>,
 ) -> Result<()> {
-    let (path, job_id) = (&directory.state_root, directory.job_id);
     let content = match outcome {
         Outcome::Succeeded => SUCCEEDED_MARKER.to_owned(),
         Outcome::Exited { exit_status, reason } => {
@@ -181,7 +199,16 @@ fn retire_staging(
     });
     let result = result
         .and_then(|()| nfs::use_current_entry(&marker, || fs::rename(&marker, &finished_path)));
-    result.tolerate(ErrorKind::NotFound).context("write", &finished_path)?;
+    result.tolerate(ErrorKind::NotFound).map(drop).context("write", &finished_path)
+}
+
+fn retire_staging(
+    directory: &OutputDirectory,
+    outcome: &Outcome,
+    end_time: Option<SystemTime>,
+) -> Result<()> {
+    let (path, job_id) = (&directory.state_root, directory.job_id);
+    write_finished_marker(directory, outcome, end_time)?;
     // Another user's directory can be renamed only within its parent.
     let kept_output = directory.get_hidden_path(format!("{UNPUBLISHED_DIRECTORY}-before-{job_id}"));
     if find_metadata(&directory.staging)?.is_some() {
@@ -252,9 +279,17 @@ pub fn complete_last_publication(path: &Path) -> Result<()> {
     complete().or_else(|error| if is_absent(&directory.staging) { Ok(()) } else { Err(error) })
 }
 
-/// Returns whether [`mark_job_finished`] has work left to do for `job_id`.
+/// Returns whether [`mark_job_finished`] has work left to do for `job_id`, other than what it has left to the
+/// next command.
 pub fn has_staged_output(path: &Path, job_id: JobId) -> bool {
-    list_staging_paths(&OutputDirectory::new(path, job_id)).iter().any(|path| !is_absent(path))
+    let directory = OutputDirectory::new(path, job_id);
+    !is_retired(&directory)
+        && !(has_job_ended(path, job_id) && has_pending_plans(&directory).unwrap_or(false))
+}
+
+/// Returns whether the staging directory is known to be gone, under all of its names.
+pub(crate) fn is_retired(directory: &OutputDirectory) -> bool {
+    list_staging_paths(directory).iter().all(|path| is_absent(path))
 }
 
 /// Returns the successive paths of the staging directory.
@@ -391,10 +426,21 @@ fn read_claims(path: &Path) -> Result<Vec<Claim>> {
 
 fn check_last_claim(path: &Path, claim: Option<&Claim>, allow_continuation: bool) -> Result<()> {
     let Some(&Claim { job_id, .. }) = claim else { return Ok(()) };
-    let finished_path = OutputDirectory::new(path, job_id).get_finished_path();
-    match find_metadata(&finished_path)? {
-        None => Err(OutputError::UnfinishedJob { path: path.into(), job_id, allow_continuation }),
-        Some(_) if allow_continuation => Ok(()),
-        Some(_) => Err(OutputError::FinishedJob { path: path.into(), job_id }),
+    let directory = OutputDirectory::new(path, job_id);
+    // Only the publication of the last claim is ever completed.
+    let has_ended = find_metadata(&directory.get_finished_path())?.is_some()
+        && !(allow_continuation && has_deferred_publication(&directory)?);
+    match has_ended {
+        false => Err(OutputError::UnfinishedJob { path: path.into(), job_id, allow_continuation }),
+        true if allow_continuation => Ok(()),
+        true => Err(OutputError::FinishedJob { path: path.into(), job_id }),
+    }
+}
+
+/// Call it for a job that has ended. Its staging directory can be another user's, or be retired meanwhile.
+fn has_deferred_publication(directory: &OutputDirectory) -> Result<bool> {
+    match has_pending_plans(directory) {
+        Err(error) if !error.is_outage() || is_absent(&directory.staging) => Ok(false),
+        result => result.map(|is_pending| is_pending && !is_absent(&directory.staging)),
     }
 }

@@ -64,9 +64,13 @@ impl OutputError {
             || matches!(self, Self::Io { cause, .. } if cause.raw_os_error() == Some(libc::EEXIST))
     }
 
-    /// Returns whether the job waits for this error to end. The user can free space meanwhile.
+    /// Returns whether the job waits for this error to end, or replaces the only node that has it. The user
+    /// can free space or descriptors meanwhile.
     pub fn is_outage(&self) -> bool {
-        matches!(self, Self::Io { cause, .. } if is_outage_error(cause) || is_disk_full(cause.kind()))
+        let Self::Io { cause, .. } = self else { return false };
+        is_outage_error(cause)
+            || is_disk_full(cause.kind())
+            || matches!(cause.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
     }
 }
 

@@ -20,7 +20,7 @@ use respare_types::event::Outcome;
 
 use crate::attributes::open_for_reading;
 use crate::claim::{
-    create_staging, get_claim_path, has_job_ended, has_staged_output, list_claiming_jobs,
+    create_staging, get_claim_path, has_job_ended, is_retired, list_claiming_jobs,
     read_complete_outcome, remove_discarded_lock, remove_discarded_staging, retire_job,
 };
 use crate::directory::{OutputDirectory, find_metadata, remove_file_if_present};
@@ -212,7 +212,8 @@ pub fn release_killed_job(path: &Path, exit_timeout: Duration) -> Result<()> {
     nfs::detect_mount(path);
     let mut job_ids = list_claiming_jobs(path)?;
     let Some(&job_id) = job_ids.last() else { return Ok(()) };
-    let is_finished = has_job_ended(path, job_id) && !has_staged_output(path, job_id);
+    let is_finished =
+        has_job_ended(path, job_id) && is_retired(&OutputDirectory::new(path, job_id));
     if is_finished || !is_job_dead(path, job_id, exit_timeout)? {
         job_ids.pop();
     } else {

@@ -3,10 +3,10 @@
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use respare_output_client::protocol::{MAX_MESSAGE_BYTES, Operation, Reply, Request};
-use respare_publisher::error::{OutputError, Result};
+use respare_publisher::error::{IoContext, Result};
 use respare_publisher::record::encode;
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
@@ -17,12 +17,17 @@ use rustix::net::{
 
 const SOCKET_FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
 const BACKLOG: i32 = 4096;
+const SHORTAGE_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// A lack of descriptors that lasts longer ends the generation.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Listener {
     socket: OwnedFd,
     /// Connections whose request has not arrived, with the process that made each.
     connections: Vec<(OwnedFd, u32)>,
     buffer: Vec<u8>,
+    /// Since when this process has had no descriptor for a new connection.
+    shortage_start: Option<Instant>,
 }
 
 pub struct Call {
@@ -40,11 +45,20 @@ impl Listener {
             net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, SOCKET_FLAGS, None)?;
         net::bind(&socket, &SocketAddrUnix::new_abstract_name(abstract_name.as_bytes())?)?;
         net::listen(&socket, BACKLOG)?;
-        Ok(Self { socket, connections: Vec::new(), buffer: Vec::with_capacity(MAX_MESSAGE_BYTES) })
+        Ok(Self {
+            socket,
+            connections: Vec::new(),
+            buffer: Vec::with_capacity(MAX_MESSAGE_BYTES),
+            shortage_start: None,
+        })
     }
 
     pub fn get_descriptors(&self) -> impl Iterator<Item = &OwnedFd> {
         self.connections.iter().map(|(connection, _)| connection).chain([&self.socket])
+    }
+
+    fn is_shortage_permanent(&mut self) -> bool {
+        self.shortage_start.get_or_insert_with(Instant::now).elapsed() >= SHORTAGE_TIMEOUT
     }
 
     /// Adds the requests that have arrived to `calls`. Drops malformed ones and other users'.
@@ -53,12 +67,18 @@ impl Listener {
             let connection = match net::accept_with(&self.socket, SOCKET_FLAGS) {
                 Ok(connection) => connection,
                 Err(Errno::AGAIN | Errno::INTR | Errno::CONNABORTED) => break,
+                // The socket stays readable, and the replies to other requests free descriptors.
+                Err(Errno::MFILE | Errno::NFILE) if !self.is_shortage_permanent() => {
+                    std::thread::sleep(SHORTAGE_RETRY_DELAY);
+                    break;
+                }
                 Err(error) => {
-                    return Err(OutputError::Other(format!(
-                        "cannot accept a rank's output request: {error}"
-                    )));
+                    self.shortage_start = None;
+                    return Err(io::Error::from(error))
+                        .context("accept", "a rank's request".as_ref());
                 }
             };
+            self.shortage_start = None;
             let credentials = net::sockopt::socket_peercred(&connection).ok();
             if let Some(peer) = credentials.filter(|peer| peer.uid == rustix::process::geteuid()) {
                 self.connections.push((connection, peer.pid.as_raw_nonzero().get() as u32));

@@ -18,6 +18,7 @@ use rustix::fs::{Access as Permission, access};
 use rustix::io::Errno;
 
 use crate::location::{Location, Policy};
+use crate::path_status::{is_writable, tolerate_unreachable};
 use crate::workspace::{Entry, Layer, Workspace};
 
 /// They are never staged, so reading them needs no request. The preloaded `locations.rs` has the same list.
@@ -91,11 +92,16 @@ impl Workspace {
         let Some(parent) = name.get_parent() else { return Ok(false) };
         let is_result = usage.is_last && policy == Policy::ReadOnly;
         // A file is published by a rename, which needs a writable directory.
-        if is_result
-            && usage.is_change
-            && matches!(access(parent.as_path(), Permission::WRITE_OK), Ok(()) | Err(Errno::NOENT))
-        {
-            return Ok(true);
+        if is_result && usage.is_change {
+            let path = parent.as_path();
+            let result = access(path, Permission::WRITE_OK);
+            if result == Err(Errno::NOENT)
+                || tolerate_unreachable(result.map_err(Into::into))
+                    .context("inspect", path)?
+                    .is_some()
+            {
+                return Ok(true);
+            }
         }
         if is_result && !usage.is_change && self.has_initial_view(name)? {
             return Ok(true);
@@ -181,7 +187,7 @@ impl Workspace {
         let is_anchor = entry.layer == Layer::Published
             && (is_used || entry.metadata.uid() == rustix::process::geteuid().as_raw())
             && find_mount(&entry.path)? != find_mount(staged_parent)?
-            && access(&entry.path, Permission::WRITE_OK).is_ok()
+            && is_writable(&entry.path).context("inspect", &entry.path)?
             && check_shared_directory(&self.directory, &entry.path).is_ok();
         if !is_anchor {
             return Ok(None);

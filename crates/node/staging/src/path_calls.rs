@@ -24,6 +24,7 @@ use crate::journal::get_file_status;
 use crate::location::{LocatedCall, Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
 use crate::name_locks::{hold_name_lock, hold_original};
 use crate::other_jobs::is_exclusive_creation;
+use crate::path_status::{self, is_writable};
 use crate::readers::check_unmapped;
 use crate::unstaged::refuse_static_program;
 use crate::workspace::{Access, Entry, Layer, Workspace, forget_cached_content};
@@ -306,7 +307,7 @@ impl Workspace {
             {
                 return Err(refuse(libc::EROFS));
             }
-            Some(entry) if rustix::fs::access(&entry.path, Permission::WRITE_OK).is_err() => {
+            Some(entry) if !is_writable(&entry.path).context("inspect", &entry.path)? => {
                 return Err(refuse(libc::EACCES));
             }
             Some(entry) => {
@@ -520,7 +521,9 @@ impl Workspace {
         }
         let target_exists = match target {
             Location::Staged { name, .. } => self.find_entry(name)?.is_some(),
-            Location::Unstaged(path, _) => path.symlink_metadata().is_ok(),
+            Location::Unstaged(path, _) => {
+                path_status::find_entry(path).context("inspect", path)?.is_some()
+            }
         };
         if target_exists && !may_replace {
             return Err(refuse(libc::EEXIST));
@@ -618,7 +621,7 @@ impl Workspace {
             Location::Unstaged(path, _) => {
                 let parent = path.parent().unwrap_or(path);
                 let result = rustix::fs::access(parent, Permission::WRITE_OK);
-                result.map_err(|error| refuse(error.raw_os_error()))?;
+                result.map_err(std::io::Error::from).context("inspect", parent)?;
                 Ok((parent.into(), find_metadata(path)?.map(|metadata| metadata.is_dir())))
             }
         };

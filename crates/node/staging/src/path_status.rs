@@ -6,6 +6,7 @@ use std::io;
 use std::path::Path;
 
 use rustix::fs::{Access, access};
+use rustix::io::Errno;
 
 /// Turns into `None` an error with which the program's own call on the path would fail too.
 pub fn tolerate_unreachable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -37,6 +38,13 @@ pub fn is_absent(path: &Path) -> bool {
     matches!(find_entry(path), Ok(None))
 }
 
+pub fn is_writable(path: &Path) -> io::Result<bool> {
+    match access(path, Access::WRITE_OK) {
+        Err(Errno::TXTBSY) => Ok(false),
+        result => tolerate_unreachable(result.map_err(Into::into)).map(|it| it.is_some()),
+    }
+}
+
 pub fn may_be_writable(path: &Path) -> bool {
-    !matches!(tolerate_unreachable(access(path, Access::WRITE_OK).map_err(Into::into)), Ok(None))
+    is_writable(path).unwrap_or(true)
 }

@@ -1,5 +1,7 @@
 //! The output thread: drains stdout, answers the ranks' requests and executes commands.
 
+mod call_errors;
+
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
@@ -27,6 +29,7 @@ use respare_types::ranks::{GenerationPlan, RankFailureKind};
 use respare_types::{Epoch, Generation, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
+use self::call_errors::{is_program_error, should_repeat_call};
 use crate::append_log::{AppendLogs, Opener, is_append_open};
 use crate::background::{Background, PublishResult};
 use crate::client::{Client, list_written_names};
@@ -200,18 +203,19 @@ impl Server {
     }
 
     fn report_round_failure(&mut self, result: Result<()>) {
-        let Some((error, timeline)) = result.err().zip(self.timeline.as_ref()) else { return };
+        let Err(error) = result else { return };
+        let kind = match error.may_be_transient() {
+            true if error.is_outage() => RankFailureKind::OutputFailed,
+            true => RankFailureKind::Crashed,
+            false => RankFailureKind::Errored,
+        };
+        self.fail_round(error.to_string(), kind);
+    }
+
+    fn fail_round(&mut self, message: String, kind: RankFailureKind) {
+        let Some(Timeline { generation, .. }) = self.timeline else { return };
         self.has_round_failed = true;
-        let (generation, message) = (timeline.generation, error.to_string());
-        (self.on_event)(OutputEvent::RoundFailed {
-            generation,
-            message,
-            kind: match error.may_be_transient() {
-                true if error.is_outage() => RankFailureKind::OutputFailed,
-                true => RankFailureKind::Crashed,
-                false => RankFailureKind::Errored,
-            },
-        });
+        (self.on_event)(OutputEvent::RoundFailed { generation, message, kind });
     }
 
     fn wait_for_input(&mut self) -> Result<()> {
@@ -255,7 +259,7 @@ impl Server {
             Command::Discard { epoch } => seal.epoch <= epoch,
             _ => matches!(command, Command::Seal { .. } | Command::StartGeneration { .. }),
         });
-        if matches!(command, Command::Seal { is_final: false, .. }) && self.check_mount().is_err() {
+        if matches!(command, Command::Seal { .. }) && self.check_mount().is_err() {
             return Ok(());
         }
         match (command, &mut self.timeline) {
@@ -453,8 +457,10 @@ impl Server {
             .iter_mut()
             .for_each(|timeline| timeline.workspace.histories.current_stamp = None);
         for call in std::mem::take(&mut self.calls) {
-            let result = self.serve_call(&call);
-            self.timeline.iter_mut().for_each(|it| it.workspace.initialization.select_view(None));
+            let mut result = self.attempt_call(&call);
+            if should_repeat_call(&call.request.operation, &result) {
+                result = self.attempt_call(&call);
+            }
             let (errno, error) = match result {
                 Ok(()) => continue,
                 Err(error @ (OutputError::Frozen | OutputError::Locked)) => {
@@ -474,24 +480,38 @@ impl Server {
                 ),
                 Err(error) => (libc::EIO, error),
             };
-            // A plain run gets `ESTALE` too if another host removes the file during the call.
-            let may_be_removal = errno == libc::ESTALE
-                && !matches!(
-                    call.request.operation,
-                    Operation::Path(PathCall::ReportFailedWrite { .. })
-                );
-            let is_fatal = error.is_outage() && !may_be_removal
-                || !matches!(error, OutputError::Refused { .. } | OutputError::Io { .. });
             // For a forwarded call, the program itself reports an ordinary `errno`.
             let is_ordinary = matches!(
                 (&call.request.operation, &error),
                 (Operation::Path(_), OutputError::Io { .. })
             );
             let message = if is_ordinary { String::new() } else { error.to_string() };
-            if is_fatal {
-                self.report_failure(Err(error));
-            }
+            self.report_call_error(&call, error);
             call.reply(&Reply::Error { errno: errno as u32, message }, &[]);
+        }
+    }
+
+    fn attempt_call(&mut self, call: &Call) -> Result<()> {
+        let result = self.serve_call(call);
+        self.timeline.iter_mut().for_each(|it| it.workspace.initialization.select_view(None));
+        result
+    }
+
+    /// Ends the generation or the job, unless `error` is only the program's business.
+    fn report_call_error(&mut self, call: &Call, error: OutputError) {
+        let rank = self.ranks_by_client_id.get(&call.request.client_id);
+        let generation = rank.and_then(|rank| self.clients.get(rank)).map(Client::get_generation);
+        let is_current = generation == self.timeline.as_ref().map(|it| it.generation);
+        match &error {
+            OutputError::Refused { .. } => {}
+            OutputError::Io { cause, .. }
+                if is_program_error(&call.request.operation, cause, &self.directory.staging)
+                    // The directory of an earlier generation is being removed.
+                    || !is_current && cause.kind() == io::ErrorKind::StaleNetworkFileHandle => {}
+            OutputError::Io { .. } if !error.is_outage() => {
+                self.fail_round(error.to_string(), RankFailureKind::Crashed)
+            }
+            _ => self.report_failure(Err(error)),
         }
     }
 
@@ -706,9 +726,10 @@ impl Server {
             Operation::Path(PathCall::ReportFailedWrite { .. }) if !is_current => Reply::Unchanged,
             Operation::Path(PathCall::ReportFailedWrite { path, errno }) => {
                 let file = parse_path(&path.path, None, true);
+                let action = if file.is_some() { "write" } else { "access" };
                 let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
                 let cause = io::Error::from_raw_os_error(*errno as i32);
-                return Err(OutputError::Io { action: "write", path, cause });
+                return Err(OutputError::Io { action, path, cause });
             }
             Operation::Path(PathCall::RefreshCopy { path }) => {
                 let name = parse_path(&path.path, None, false)

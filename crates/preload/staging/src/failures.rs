@@ -1,23 +1,19 @@
-//! Reports failed changes of files. For a working copy on a full or failing file system the job rolls
-//! back, since the program may ignore the error. For a protected input it ends.
+//! Reports failed calls on files. For a staged file on a full or failing file system the job rolls
+//! back, since the program may ignore the error. For a change of a protected input it ends.
 
 use core::ffi::{CStr, c_int};
 
 use libc::{EDQUOT, EHOSTDOWN, EIO, ENOSPC, ENOTCONN, ESHUTDOWN, ESTALE, ETIMEDOUT};
-use respare_interpose::{Errno, PathBuffer, SavedErrno, get_errno};
+use respare_interpose::{Errno, PathBuffer, ReturnValue, SavedErrno, get_errno, set_errno};
 
-use crate::agent::CallKind;
+use crate::agent::{CallKind, PathCall};
 use crate::descriptors::{INPUT_FLAG, report_path};
 use crate::kernel;
-use crate::locations::split_staging_path;
+use crate::locations::{is_staging_path, split_staging_path};
 
 /// The errors of `OutputError::is_outage`.
 fn is_outage_error(error: Errno) -> bool {
     matches!(error.0, ENOSPC | EDQUOT | EIO | ESTALE | ETIMEDOUT | ENOTCONN | ESHUTDOWN | EHOSTDOWN)
-}
-
-fn is_disk_full() -> bool {
-    matches!(get_errno(), ENOSPC | EDQUOT)
 }
 
 /// Returns whether `descriptor` is stale or closed, while `launch_directory` works. Another host has
@@ -53,12 +49,37 @@ pub(crate) fn check_failed_path(path: &CStr, error: Errno) {
     }
 }
 
-/// Returns `result`, that of a call that creates `path`.
-pub(crate) fn check_creation<T: Default + PartialOrd>(path: &CStr, result: T) -> T {
-    if result < T::default() && is_disk_full() {
-        check_failed_path(path, Errno::get_last());
+/// Returns the result of `proceed`, which makes `call`. `actual_path` is the path that the agent has
+/// put in place of the program's, if any: a working copy, a published file or an input.
+pub(crate) fn check_path_call<T: ReturnValue>(
+    call: PathCall,
+    actual_path: Option<&CStr>,
+    proceed: impl FnOnce() -> T,
+) -> T {
+    // `pathconf` returns -1 without an error, and leaves `errno` unchanged.
+    let previous_errno = get_errno();
+    set_errno(0);
+    let result = proceed();
+    if get_errno() == 0 {
+        set_errno(previous_errno);
+    } else if let Some(path) = actual_path.filter(|_| result == T::FAILURE) {
+        report_failed_call(call, path);
     }
     result
+}
+
+/// The kernel repeats a lookup after `ESTALE`, so a file that another host has removed gives `ENOENT`.
+#[cold]
+#[inline(never)]
+fn report_failed_call(call: PathCall, path: &CStr) {
+    let _errno = SavedErrno::save();
+    let error = Errno::get_last();
+    // `inotify_add_watch` has its own meaning for `ENOSPC`, and a temporary directory can be full.
+    let is_ordinary =
+        matches!(error.0, ENOSPC | EDQUOT) && (call.is_read() || !is_staging_path(path.to_bytes()));
+    if is_outage_error(error) && !is_ordinary {
+        report_path(CallKind::ReportFailedWrite, error.0, path);
+    }
 }
 
 /// Call it if a change through `descriptor` has failed and set `errno`.
@@ -74,17 +95,10 @@ pub(crate) fn check_failed_change(descriptor: c_int) {
     }
 }
 
-/// Returns the `result` of a sync, which can be the error of an earlier write.
-pub(crate) fn check_sync_result(descriptor: c_int, result: c_int) -> c_int {
-    if result != 0 && is_outage_error(Errno::get_last()) {
-        check_failed_change(descriptor);
-    }
-    result
-}
-
-/// Returns `result`, that of a write to `descriptor`. Any other error of a copy can be its source's.
-pub(crate) fn report_full_disk<T: Default + PartialOrd>(descriptor: c_int, result: T) -> T {
-    if result < T::default() && is_disk_full() {
+/// Returns `result`, that of a write, a copy or a sync of `descriptor`. The error of a copy can be its
+/// source's, so only an outage is reported.
+pub(crate) fn check_write_result<T: ReturnValue>(descriptor: c_int, result: T) -> T {
+    if result == T::FAILURE && is_outage_error(Errno::get_last()) {
         check_failed_change(descriptor);
     }
     result
@@ -99,5 +113,19 @@ pub(crate) fn check_short_write(descriptor: c_int) {
         with_descriptor_path(descriptor, |path| {
             report_failed_write(descriptor, path, Errno(ENOSPC))
         });
+    }
+}
+
+/// Call it after a preallocation for `descriptor` has ended with `error`, which can be 0.
+pub(crate) fn check_preallocation(descriptor: c_int, error: Errno) {
+    let _errno = SavedErrno::save();
+    match error.0 {
+        // It can ask for more than a disk that is not full has.
+        ENOSPC => check_short_write(descriptor),
+        EDQUOT => {}
+        _ if is_outage_error(error) => {
+            with_descriptor_path(descriptor, |path| report_failed_write(descriptor, path, error))
+        }
+        _ => {}
     }
 }

@@ -23,6 +23,8 @@ mod call_state;
 #[cfg(feature = "staging")]
 mod code_files;
 #[cfg(feature = "staging")]
+mod deferred_errors;
+#[cfg(feature = "staging")]
 mod descriptors;
 #[cfg(feature = "staging")]
 mod environment;

@@ -118,7 +118,8 @@ export! {
     };
 
     // It runs no destructors.
-    fn _exit(status: c_int) -> () = {
+    fn _exit | _Exit(status: c_int) -> () = {
+        crate::deferred_errors::check_deferred_errors(|_| true);
         check_read_only_mappings();
         libraries::check_new_libraries();
         NEXT_EXIT.get_function()(status)

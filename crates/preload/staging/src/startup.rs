@@ -5,7 +5,10 @@ use core::ffi::c_int;
 use respare_interpose::SavedErrno;
 
 use crate::environment::{StringList, has_agent};
-use crate::{code_files, descriptors, file_locks, filter, libraries, mappings, reads, writes};
+use crate::{
+    code_files, deferred_errors, descriptors, file_locks, filter, libraries, mappings, reads,
+    writes,
+};
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -29,6 +32,7 @@ extern "C" fn start_process(_argument_count: c_int, arguments: StringList) {
 }
 
 extern "C" fn finish_process() {
+    deferred_errors::begin_exit();
     descriptors::report_open_files();
     mappings::check_read_only_mappings();
     libraries::check_dependencies();

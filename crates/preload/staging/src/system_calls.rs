@@ -16,7 +16,7 @@ use crate::call_state::{ForwardedCall, has_staged_paths};
 use crate::environment::{StringList, has_agent};
 use crate::kernel::Arguments;
 use crate::writes::{self, appends};
-use crate::{Result, Text, descriptors, failures, filter, functions, programs};
+use crate::{Result, Text, deferred_errors, descriptors, failures, filter, functions, programs};
 
 // These have the same number on all architectures.
 pub(crate) const IO_URING_SETUP_NUMBER: c_long = 425;
@@ -273,10 +273,7 @@ impl SystemCall {
         }
         self.arguments[path_index] =
             message.select_path(self.arguments[path_index] as Text) as c_long;
-        let result = self.call_next();
-        if matches!(call.kind, CallKind::MakeDirectory | CallKind::MakeSymbolicLink) {
-            failures::check_creation(actual_path, result);
-        }
+        let result = failures::check_path_call(call, message.get_path(), || self.call_next());
         if self.returns_descriptor() && result >= 0 {
             descriptors::track_open(result as c_int, &message, path);
             appends::prepare_write_records(result as c_int, call.flags);
@@ -415,6 +412,7 @@ pub(crate) unsafe fn call_for(caller: Caller, number: c_long, arguments: Argumen
             functions::read_working_directory(arguments[0] as _, arguments[1] as usize)
         },
         libc::SYS_close if caller == Caller::Inline => {
+            deferred_errors::check_deferred_error(call.get_integer(0));
             descriptors::report_close(call.get_integer(0));
             call.call_next()
         }

@@ -48,7 +48,7 @@ impl Drop for SavedErrno {
 }
 
 /// The result of a C function.
-pub trait ReturnValue: Copy {
+pub trait ReturnValue: Copy + PartialEq {
     const FAILURE: Self;
     const ZERO: Self;
 }

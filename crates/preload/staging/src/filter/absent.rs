@@ -23,3 +23,7 @@ pub(crate) fn check_loaded_sites() {}
 pub(crate) fn trap_inline_writes() {}
 pub(crate) fn trap_libc_code() {}
 pub(crate) fn redirect_handle_symbols() {}
+
+pub(crate) fn call_with_large_stack<T>(function: impl FnOnce() -> T) -> crate::Result<T> {
+    Ok(function())
+}

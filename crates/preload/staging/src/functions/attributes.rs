@@ -10,6 +10,7 @@ use super::stage_call;
 use crate::agent::CallKind::{self, ChangeAttributes, ChangeExtendedAttribute};
 use crate::agent::{Message, PathCall, forward_descriptor};
 use crate::call_state::ForwardedCall;
+use crate::failures::check_path_call;
 use crate::{Opaque, Text};
 
 const CHANGE_LINK: PathCall = ChangeAttributes.with_flags(libc::AT_SYMLINK_NOFOLLOW);
@@ -32,7 +33,7 @@ pub(crate) fn stage_descriptor<T: ReturnValue>(
 ) -> T {
     let _call = ForwardedCall::begin();
     match forward_descriptor(&mut Message::new(), kind, descriptor) {
-        Ok(path) => change(path.map(|path| path.as_ptr())),
+        Ok(path) => check_path_call(kind.into(), path, || change(path.map(|path| path.as_ptr()))),
         Err(error) => error.report_failure(),
     }
 }

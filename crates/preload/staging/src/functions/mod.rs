@@ -20,6 +20,7 @@ pub(crate) use self::tree_walk::{EntryKind, Visitor, walk_if_staged};
 use crate::Text;
 use crate::agent::{Message, Outcome, PathCall, forward_call};
 use crate::call_state::ForwardedCall;
+use crate::failures::check_path_call;
 
 /// Stages `call` on `path`. Unless the agent has performed or refused it, `proceed` must make it on the
 /// path that it gets.
@@ -32,11 +33,13 @@ pub(crate) unsafe fn stage_with_message<T: ReturnValue>(
     proceed: impl FnOnce(Text, &Message) -> T,
 ) -> T {
     let _call = ForwardedCall::begin();
+    let call = call.into();
     let mut message = Message::new();
     // SAFETY: the caller guarantees it.
-    match forward_call(&mut message, call.into(), unsafe { borrow_text(path) }.unwrap_or_default())
-    {
-        Ok(Outcome::Proceed) => proceed(message.select_path(path), &message),
+    match forward_call(&mut message, call, unsafe { borrow_text(path) }.unwrap_or_default()) {
+        Ok(Outcome::Proceed) => check_path_call(call, message.get_path(), || {
+            proceed(message.select_path(path), &message)
+        }),
         Ok(Outcome::Done) => T::ZERO,
         Err(error) => error.report_failure(),
     }

@@ -9,23 +9,7 @@ use super::stage_call;
 use crate::agent::CallKind::{self, *};
 use crate::agent::{Outcome, PathCall, forward_pair};
 use crate::call_state::StagedPaths;
-use crate::failures::check_creation;
 use crate::{Opaque, Text};
-
-/// # Safety
-/// `path` must be null or a string.
-unsafe fn create_name(
-    call: impl Into<PathCall>,
-    path: Text,
-    create: impl FnOnce(Text) -> c_int,
-) -> c_int {
-    // SAFETY: the caller guarantees it, and a staged path is a string.
-    unsafe {
-        stage_call(call, path, |path| {
-            check_creation(borrow_text(path).unwrap_or_default(), create(path))
-        })
-    }
-}
 
 /// # Safety
 /// Both paths must be null or strings.
@@ -72,13 +56,13 @@ interpose_lazily! {
 
     fn chdir(path: Text) -> c_int = |next| stage_call(ChangeDirectory, path, |path| next(path));
     fn mkdir(path: Text, mode: mode_t) -> c_int =
-        |next| create_name(MakeDirectory, path, |path| next(path, mode));
+        |next| stage_call(MakeDirectory, path, |path| next(path, mode));
     fn mkdirat(at: c_int, path: Text, mode: mode_t) -> c_int =
-        |next| create_name(MakeDirectory.at_directory(at, 0), path, |path| next(at, path, mode));
+        |next| stage_call(MakeDirectory.at_directory(at, 0), path, |path| next(at, path, mode));
     fn symlink(value: Text, path: Text) -> c_int =
-        |next| create_name(MakeSymbolicLink, path, |path| next(value, path));
+        |next| stage_call(MakeSymbolicLink, path, |path| next(value, path));
     fn symlinkat(value: Text, at: c_int, path: Text) -> c_int =
-        |next| create_name(MakeSymbolicLink.at_directory(at, 0), path, |path| next(value, at, path));
+        |next| stage_call(MakeSymbolicLink.at_directory(at, 0), path, |path| next(value, at, path));
     fn rmdir(path: Text) -> c_int = |next| stage_call(RemoveDirectory, path, |path| next(path));
     fn unlink(path: Text) -> c_int = |next| stage_call(RemoveFile, path, |path| next(path));
     fn unlinkat(at: c_int, path: Text, flags: c_int) -> c_int = |next| {

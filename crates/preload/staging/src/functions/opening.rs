@@ -1,6 +1,6 @@
 //! Opens, duplicates and closes files.
 
-use core::ffi::{CStr, c_int, c_long};
+use core::ffi::{CStr, c_int, c_long, c_uint};
 
 use libc::{
     AT_FDCWD, FILE, O_CREAT, O_EXCL, O_RDONLY, O_RDWR, O_TMPFILE, O_TRUNC, O_WRONLY, mode_t, off_t,
@@ -11,8 +11,9 @@ use respare_interpose::{
 
 use super::{stage_call, stage_with_message};
 use crate::agent::{CallKind, PathCall};
+use crate::deferred_errors::{check_deferred_error, check_deferred_errors, is_staged_writer};
 use crate::descriptors::{close_file, track_duplicate, track_open};
-use crate::failures::check_sync_result;
+use crate::failures::check_write_result;
 use crate::writes::{self, appends};
 use crate::{Text, file_locks, reads};
 
@@ -80,6 +81,29 @@ fn parse_stream_mode(mode: &CStr) -> c_int {
     access_mode | creation_flags | if letters.contains(&b'x') { O_EXCL } else { 0 }
 }
 
+/// Call it before `number` becomes a duplicate of `descriptor`.
+fn prepare_replacement(descriptor: c_int, number: c_int) {
+    if descriptor != number {
+        check_deferred_error(number);
+    }
+    appends::record_close(number);
+}
+
+/// `freopen` ignores the errors of the file that it closes.
+///
+/// # Safety
+/// `stream` must be a stream.
+unsafe fn check_replaced_stream(stream: *mut FILE) {
+    let _errno = SavedErrno::save();
+    // SAFETY: the caller guarantees it.
+    let descriptor = unsafe { libc::fileno(stream) };
+    if is_staged_writer(descriptor) {
+        // SAFETY: see above.
+        unsafe { libc::fflush(stream) };
+        check_deferred_error(descriptor);
+    }
+}
+
 interpose_lazily! {
     fn open | open64(path: Text, flags: c_int, mode: mode_t) -> c_int =
         |next| open_file(AT_FDCWD, path, flags, |path| next(path, flags, select_mode(flags, mode)));
@@ -97,6 +121,7 @@ interpose_lazily! {
     };
     fn freopen | freopen64(path: Text, mode: Text, stream: *mut FILE) -> *mut FILE = |next| {
         let flags = parse_stream_mode(CStr::from_ptr(mode));
+        check_replaced_stream(stream);
         open_file(AT_FDCWD, path, flags, |path| next(path, mode, stream))
     };
     fn truncate | truncate64(path: Text, length: off_t) -> c_int =
@@ -112,15 +137,25 @@ interpose_lazily! {
         drop(errno);
         close_file(descriptor, || next(stream))
     };
-    fn fsync | fdatasync(file: c_int) -> c_int = |next| check_sync_result(file, next(file));
+    fn close_range(first: c_uint, last: c_uint, flags: c_uint) -> c_int = |next| {
+        if flags & libc::CLOSE_RANGE_CLOEXEC == 0 {
+            check_deferred_errors(|file| (first..=last).contains(&(file as c_uint)));
+        }
+        next(first, last, flags)
+    };
+    fn closefrom(first: c_int) -> () = |next| {
+        check_deferred_errors(|file| file >= first);
+        next(first)
+    };
+    fn fsync | fdatasync(file: c_int) -> c_int = |next| check_write_result(file, next(file));
 
     fn dup(file: c_int) -> c_int = |next| track_duplicate(file, next(file));
     fn dup2(file: c_int, number: c_int) -> c_int = |next| {
-        appends::record_close(number);
+        prepare_replacement(file, number);
         track_duplicate(file, next(file, number))
     };
     fn dup3(file: c_int, number: c_int, flags: c_int) -> c_int = |next| {
-        appends::record_close(number);
+        prepare_replacement(file, number);
         track_duplicate(file, next(file, number, flags))
     };
 }

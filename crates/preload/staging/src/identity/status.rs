@@ -14,6 +14,7 @@ use super::{FileId, is_empty_path};
 use crate::agent::{CallKind, Message, PathCall, forward_call};
 use crate::call_state::ForwardedCall;
 use crate::environment::OUTSIDE_FLAG_PATH;
+use crate::failures::check_path_call;
 use crate::kernel::{self, check_result, has_type};
 use crate::locations::{is_in_staging, is_staging_path};
 use crate::{Result, Text};
@@ -63,11 +64,12 @@ pub(super) unsafe fn read_path_status(
     // SAFETY: the caller passes a path and a buffer, which a successful call fills.
     let (result, is_descriptor) = unsafe {
         let path = stage_path(&mut message, directory, path, flags)?;
-        check_result(match NEXT_FSTATAT.find_function() {
+        let inspect = || match NEXT_FSTATAT.find_function() {
             Some(next) => next(directory, path, result, flags),
             // Before version 2.33, glibc exports no function of the `stat` family under its own name.
             None => call_unstaged!(libc::SYS_newfstatat, directory, path, result, flags) as c_int,
-        })?;
+        };
+        check_result(check_path_call(CallKind::Inspect.into(), message.get_path(), inspect))?;
         (&mut *result, is_empty_path(path))
     };
     if message.identity.link_count != 0 {
@@ -115,7 +117,8 @@ pub(super) unsafe fn read_extended_status(
     // SAFETY: the caller passes a path and a buffer, which a successful call fills.
     let result = unsafe {
         let path = stage_path(&mut message, directory, path, flags)?;
-        check_result(NEXT_STATX.get_function()(directory, path, flags, mask, result))?;
+        let inspect = || NEXT_STATX.get_function()(directory, path, flags, mask, result);
+        check_result(check_path_call(CallKind::Inspect.into(), message.get_path(), inspect))?;
         &mut *result
     };
     if message.identity.link_count != 0 {

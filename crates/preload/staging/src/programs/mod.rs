@@ -24,12 +24,22 @@ pub(crate) use self::stack_array::with_stack_array;
 use self::variables::with_complete_environment;
 pub(crate) use self::variables::{is_agent_library, prepare_shell};
 use crate::agent::Message;
+use crate::deferred_errors::check_deferred_errors;
 use crate::environment::{StringList, get_environment};
 use crate::system_calls::call_kernel_directly;
 use crate::{Opaque, Result, Text, kernel};
 
 fn get_pointer(path: Option<&CStr>) -> Text {
     path.map_or(ptr::null(), CStr::as_ptr)
+}
+
+/// Checks the descriptors that the kernel closes when it starts `file`. A search tries absent files.
+fn check_closed_descriptors(file: Option<&CStr>) {
+    if file.is_none_or(|file| kernel::check_access(file, libc::X_OK).is_ok()) {
+        let check = || check_deferred_errors(|descriptor| !kernel::is_inheritable(descriptor));
+        // Without memory for the stack, the start of the program fails too.
+        let _ = crate::filter::call_with_large_stack(check);
+    }
 }
 
 /// Makes the system call `execveat` for a `path` that is staged already, and that names `file`.
@@ -41,6 +51,7 @@ fn start_program(
     variables: StringList,
     flags: c_int,
 ) -> c_int {
+    check_closed_descriptors(file);
     let arguments = pack_arguments!(
         directory,
         get_pointer(path),
@@ -117,6 +128,8 @@ fn execute_with_libc(
     // The redirected entry needs the path by which the program knows a script.
     #[cfg(target_arch = "x86_64")]
     let staged_path = staged_path.filter(|path| libc_entry::ScriptLine::read_file(path).is_none());
+    #[cfg(not(target_arch = "x86_64"))]
+    check_closed_descriptors(None);
     with_complete_environment(variables, |variables| {
         execute(get_pointer(staged_path.or(path)), variables)
     })

@@ -15,7 +15,7 @@ use super::append_log::{
 use super::{NO_OFFSET, borrow_parts, count_bytes, read_offset};
 use crate::call_state::{ActiveCall, DisabledCancellation, get_thread_state};
 use crate::environment::{has_agent, is_verify_run};
-use crate::failures::report_full_disk;
+use crate::failures::check_write_result;
 use crate::kernel::{self, Arguments, OwnedDescriptor};
 use crate::streams::{Stream, replace_stream_function};
 use crate::{descriptors, filter, lease};
@@ -252,7 +252,7 @@ pub(crate) unsafe fn record_write_call(
         && kernel::read_status_flags(descriptor) & O_APPEND == 0;
     append.finish(descriptor, result as u64 == byte_count && !is_displaced);
     drop(errno);
-    report_full_disk(descriptor, result)
+    check_write_result(descriptor, result)
 }
 
 /// Call it before `F_SETFL`. No record would follow once `O_APPEND` is cleared, and a cut starts a log

@@ -12,7 +12,7 @@ use core::slice;
 
 use libc::{FALLOC_FL_KEEP_SIZE, iovec, off_t};
 use respare_interpose::{
-    SavedErrno, declare_next, export, get_errno, interpose, interpose_lazily, set_errno,
+    Errno, SavedErrno, declare_next, export, get_errno, interpose, interpose_lazily, set_errno,
 };
 
 use self::appends::{Append, invalidate_append_log};
@@ -20,7 +20,8 @@ use self::log::{ActiveWrite, count_written_bytes, log_range};
 pub(crate) use self::log::{announce_write_log, disable_write_log, note_unlogged_writes};
 use self::order::report_write;
 use crate::call_state::get_thread_state;
-use crate::failures::{check_failed_change, check_short_write};
+use crate::deferred_errors::check_write_during_exit;
+use crate::failures::{check_failed_change, check_preallocation, check_short_write};
 use crate::kernel::{self, Arguments};
 use crate::streams::{Stream, replace_stream_function};
 use crate::system_calls::{Caller, IO_URING_SETUP_NUMBER, call_for, syscall};
@@ -108,6 +109,7 @@ fn log_write(
     if (result as u64) < size {
         check_short_write(descriptor);
     }
+    check_write_during_exit(descriptor);
     set_errno(previous_errno);
     result
 }
@@ -139,9 +141,8 @@ fn log_change<T: Default + PartialOrd>(
     if result < T::default() {
         if start.is_some() {
             check_failed_change(descriptor);
-        } else if get_errno() == libc::ENOSPC {
-            // A preallocation can ask for more than a disk that is not full has.
-            check_short_write(descriptor);
+        } else {
+            check_preallocation(descriptor, Errno::get_last());
         }
     }
     result

@@ -3,10 +3,10 @@
 use core::ffi::{c_int, c_uint};
 
 use libc::off_t;
-use respare_interpose::{declare_next, export, interpose_lazily};
+use respare_interpose::{Errno, declare_next, export, interpose_lazily};
 
 use super::appends::invalidate_append_log;
-use crate::failures::{check_short_write, report_full_disk};
+use crate::failures::{check_preallocation, check_write_result};
 use crate::{Opaque, Text};
 
 declare_next! {
@@ -19,7 +19,7 @@ fn write_unrecorded<T>(descriptor: c_int, write: impl FnOnce() -> T) -> T {
 }
 
 fn copy_unrecorded(descriptor: c_int, copy: impl FnOnce() -> isize) -> isize {
-    report_full_disk(descriptor, write_unrecorded(descriptor, copy))
+    check_write_result(descriptor, write_unrecorded(descriptor, copy))
 }
 
 interpose_lazily! {
@@ -52,9 +52,7 @@ interpose_lazily! {
 
     fn posix_fallocate | posix_fallocate64(file: c_int, offset: off_t, length: off_t) -> c_int = |next| {
         let error = write_unrecorded(file, || next(file, offset, length));
-        if error == libc::ENOSPC {
-            check_short_write(file);
-        }
+        check_preallocation(file, Errno(error));
         error
     };
 }

@@ -1,0 +1,80 @@
+//! A network file system can report a failed write only when its descriptor is closed. The kernel
+//! discards that error if it closes the descriptor itself, so a duplicate is closed first.
+//!
+//! Any close releases the POSIX locks of the process on that file. These functions are therefore only
+//! for descriptors that are about to be closed.
+
+use core::ffi::{c_int, c_long};
+use core::sync::atomic::AtomicI64;
+use core::sync::atomic::Ordering::SeqCst;
+
+use libc::{O_ACCMODE, O_RDONLY};
+use respare_interpose::SavedErrno;
+
+use crate::call_state::ActiveCall;
+use crate::descriptors::visit_descriptors;
+use crate::environment::has_agent;
+use crate::failures::check_write_result;
+use crate::kernel;
+use crate::locations::is_in_staging;
+
+/// The process that has run this library's destructor, or 0. A child of `vfork` shares the value.
+static EXITING_PROCESS_ID: AtomicI64 = AtomicI64::new(0);
+
+/// Returns whether `descriptor` is open for writing to a working copy.
+pub(crate) fn is_staged_writer(descriptor: c_int) -> bool {
+    let _errno = SavedErrno::save();
+    let flags = kernel::read_status_flags(descriptor);
+    flags >= 0 && flags & O_ACCMODE != O_RDONLY && has_agent() && is_in_staging(descriptor)
+}
+
+/// Call it before `descriptor` is closed in a way that returns no error.
+pub(crate) fn check_deferred_error(descriptor: c_int) {
+    if !is_staged_writer(descriptor) {
+        return;
+    }
+    let _errno = SavedErrno::save();
+    let _call = ActiveCall::begin();
+    // SAFETY: the calls take no pointers, and close only the new descriptor.
+    let result = unsafe {
+        match call_unstaged!(libc::SYS_fcntl, descriptor, libc::F_DUPFD_CLOEXEC, 0) {
+            // The process has no free descriptor. A sync returns the error too, but takes longer.
+            ..0 => call_unstaged!(libc::SYS_fdatasync, descriptor),
+            duplicate => call_unstaged!(libc::SYS_close, duplicate),
+        }
+    };
+    check_write_result(descriptor, result as c_int);
+}
+
+/// Applies [`check_deferred_error`] to each descriptor that `is_closed` selects.
+pub(crate) fn check_deferred_errors(is_closed: impl Fn(c_int) -> bool) {
+    if !has_agent() {
+        return;
+    }
+    let _errno = SavedErrno::save();
+    let _call = ActiveCall::begin();
+    visit_descriptors(|descriptor| {
+        if is_closed(descriptor) {
+            check_deferred_error(descriptor);
+        }
+    });
+}
+
+fn read_process_id() -> c_long {
+    // SAFETY: the call ignores its arguments.
+    unsafe { call_unstaged!(libc::SYS_getpid, 0) }
+}
+
+/// Call it from this library's destructor. Other destructors follow, and glibc's flush of the streams.
+pub(crate) fn begin_exit() {
+    EXITING_PROCESS_ID.store(read_process_id(), SeqCst);
+    check_deferred_errors(|_| true);
+}
+
+/// Call it after each write to `descriptor`, which can be the last one after [`begin_exit`].
+pub(crate) fn check_write_during_exit(descriptor: c_int) {
+    let process_id = EXITING_PROCESS_ID.load(SeqCst);
+    if process_id != 0 && process_id == read_process_id() {
+        check_deferred_error(descriptor);
+    }
+}
