@@ -41,9 +41,22 @@ pub(crate) fn publish_without_quorum(config: &AgentConfig, history: &History) {
     }
 }
 
-/// Returns the error, if any.
+/// Returns the error, if any. A job with complete output waits for an outage, as its publication has.
 pub(crate) fn finish_output(config: &AgentConfig, job: JobId, outcome: &Outcome) -> Option<String> {
-    let error = mark_job_finished(&config.output_directory, job, outcome).err()?;
+    let start = Instant::now();
+    let mut error = mark_job_finished(&config.output_directory, job, outcome).err()?;
+    if error.is_outage() && outcome.has_complete_output() {
+        tracing::warn!(
+            "{error}; the output is complete, and the job's end waits for the file system"
+        );
+    }
+    while error.is_outage()
+        && outcome.has_complete_output()
+        && start.elapsed() < config.job.unrecoverable_timeout
+    {
+        std::thread::sleep(config.job.failure_timeout / 2);
+        error = mark_job_finished(&config.output_directory, job, outcome).err()?;
+    }
     tracing::warn!("{error}");
     Some(error.to_string())
 }

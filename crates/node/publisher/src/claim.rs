@@ -29,6 +29,7 @@ use crate::order::FileTime;
 use crate::plans::PLANS_DIRECTORY;
 use crate::plans::list_plans;
 use crate::plans::unconfirmed::{commit_unconfirmed_epochs, list_unconfirmed_epochs};
+use crate::plans::unpublished::keep_unpublished_epochs;
 use crate::publisher::{complete_publication, has_pending_plans};
 use crate::publishing_lock::LOCK_DIRECTORY;
 use crate::remote::{list_linked_stagings, remove_remote_stagings};
@@ -148,22 +149,15 @@ pub(crate) fn retire_job(
     outcome: &Outcome,
     end_time: Option<SystemTime>,
 ) -> Result<()> {
-    if let Err(error) = complete_publication(directory) {
-        // The staging directory has the only copy of that epoch's files.
-        if error.is_outage()
-            && !outcome.has_complete_output()
-            && has_pending_plans(directory).unwrap_or(true)
-        {
-            // Without the marker, the job counts as killed.
-            write_finished_marker(directory, outcome, end_time)
-                .unwrap_or_else(|error| tracing::debug!("{error}"));
-            return Err(OutputError::Other(format!(
-                "the files of the last saved epoch stay in {} until the next respare command in this \
-                 directory can publish them: {error}",
-                directory.staging.display()
-            )));
-        }
-        tracing::warn!("{error}");
+    if let Err(error) = secure_saved_epochs(directory, outcome) {
+        // Without the marker, the job counts as killed.
+        write_finished_marker(directory, outcome, end_time)
+            .unwrap_or_else(|error| tracing::debug!("{error}"));
+        return Err(OutputError::Other(format!(
+            "the files of the last saved epoch stay in {} until the next respare command in this \
+             directory can publish them: {error}",
+            directory.staging.display()
+        )));
     }
     let mut results =
         (0..MAX_FINISH_ATTEMPT_COUNT).map(|_| retire_staging(directory, outcome, end_time));
@@ -172,6 +166,28 @@ pub(crate) fn retire_job(
         .next()
         .unwrap_or(Ok(()))
         .or_else(|error| results.find(Result::is_ok).unwrap_or(Err(error)))
+}
+
+/// Publishes the saved epochs, or else keeps their files. Fails if an outage prevents that, so that the
+/// staging directory has the only copy of them.
+fn secure_saved_epochs(directory: &OutputDirectory, outcome: &Outcome) -> Result<()> {
+    let tolerate_final_error = |result: Result<()>| match result {
+        Err(error)
+            if error.is_outage()
+                && !outcome.has_complete_output()
+                && has_pending_plans(directory).unwrap_or(true) =>
+        {
+            Err(error)
+        }
+        // Another caller can have retired the directory.
+        Err(_) if is_absent(&directory.staging) => Ok(()),
+        result => {
+            result.unwrap_or_else(|error| tracing::warn!("{error}"));
+            Ok(())
+        }
+    };
+    tolerate_final_error(complete_publication(directory))?;
+    tolerate_final_error(keep_unpublished_epochs(directory))
 }
 
 fn write_finished_marker(
@@ -269,9 +285,6 @@ pub fn complete_last_publication(path: &Path) -> Result<()> {
         {
             return Ok(());
         }
-        if !directory.list_remote_stagings()?.is_empty() {
-            directory.check_original()?;
-        }
         commit_unconfirmed_epochs(&directory)?;
         complete_publication(&directory)
     };
@@ -331,15 +344,18 @@ pub fn get_staged_logs_path(path: &Path, job_id: JobId) -> PathBuf {
     OutputDirectory::new(path, job_id).get_staged_logs_path()
 }
 
+/// Creates the private directory `path`, but not its parent.
+pub(crate) fn create_log_directory(path: &Path) -> io::Result<()> {
+    let result = fs::DirBuilder::new().mode(OWNER_PERMISSIONS).create(path);
+    result.tolerate(ErrorKind::AlreadyExists).map(drop)
+}
+
 /// Saves the unpublished stdout of a worker that stops. The job may continue without that worker,
 /// so the log stays in the staging directory until the job has failed.
 pub fn save_unpublished_log(directory: &OutputDirectory, name: &str, bytes: &[u8]) -> Result<()> {
     let write_log = |parent: &Path| {
         nfs::refresh_entry(&directory.staging)?;
-        fs::DirBuilder::new()
-            .mode(OWNER_PERMISSIONS)
-            .create(parent)
-            .tolerate(ErrorKind::AlreadyExists)?;
+        create_log_directory(parent)?;
         fs::write(parent.join(name), bytes)
     };
     let staged = directory.get_staged_logs_path();

@@ -4,19 +4,20 @@
 //! | The user has | Result |
 //! |---|---|
 //! | removed a file that the epoch has yet to change, or all files that it has published | Nothing more is published. |
-//! | moved or copied the job's directory, and the epoch changes outside names | Nothing more is published. |
+//! | removed only files to which the epoch appends, and kept another that it changes | These appends are skipped. |
+//! | copied the job's directory and the epoch changes outside names, or moved them with it | Nothing more is published. |
 //! | copied that directory without modification times, and the epoch overwrites or removes a file | Nothing more is published. |
 //! | changed such a file | That file stays, and so do those that the epoch would remove, which it may name. |
 
 use std::collections::{HashMap, HashSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use respare_types::Epoch;
 
 use crate::change_writer::ChangeWriter;
 use crate::copied_publication::{is_extended_by_change, restore_sealed_attributes};
-use crate::directory::OutputDirectory;
-use crate::error::{OutputError, Result};
+use crate::directory::{OutputDirectory, get_staging_path, is_absent};
+use crate::error::{IoContext, OutputError, Result};
 use crate::journal::Journal;
 use crate::name::OutputName;
 use crate::order::{self, order_changes};
@@ -34,31 +35,54 @@ pub(crate) fn get_abandonment_path(directory: &OutputDirectory, epoch: Epoch) ->
     directory.staging.join(format!("abandoned-{epoch}"))
 }
 
-/// Abandons `epoch`, and returns `true`, if it changes outside names and the job's directory was moved or
-/// copied. Call it before the publishing lock is taken, which can replace an outside file.
+/// Returns the directory within which paths can have another meaning, now that the job's directory is no
+/// longer at `previous_path`. After a copy, every path outside is the original's.
+fn find_moved_tree(directory: &OutputDirectory, previous_path: &Path) -> Result<PathBuf> {
+    // A copy on another file system can have the same inode number.
+    if directory.find_original(&directory.staging)?.is_some()
+        || !is_absent(&get_staging_path(previous_path, directory.job_id))
+    {
+        return Ok("/".into());
+    }
+    let root = &directory.state_root;
+    let current_path = root.canonicalize().context("resolve", root)?;
+    let ancestors = previous_path.ancestors().take_while(|path| !current_path.starts_with(path));
+    Ok(ancestors.last().unwrap_or(previous_path).into())
+}
+
+/// Abandons `epoch`, and returns `true`, if it needs outside paths that a move or a copy of the job's directory
+/// can have affected. Call it before the publishing lock is taken, which can replace an outside file.
 pub(crate) fn abandon_relocated_epoch(
     directory: &OutputDirectory,
     epoch: Epoch,
     changes: &[Change],
     journal: &Journal,
 ) -> Result<bool> {
-    let Some(Change { name, .. }) = changes.iter().find(|change| change.name.is_outside()) else {
+    let outside_names = changes.iter().map(|it| &it.name).filter(|name| name.is_outside());
+    let mut paths = Vec::from_iter(outside_names.map(|name| name.as_path().to_owned()));
+    paths.extend(directory.list_remote_stagings()?);
+    if paths.is_empty() {
         return Ok(false);
-    };
+    }
     let Some(previous_path) = directory.find_previous_path(&directory.staging)? else {
         return Ok(false);
     };
+    let moved_tree = find_moved_tree(directory, &previous_path)?;
+    let Some(path) = paths.iter().find(|path| path.starts_with(&moved_tree)) else {
+        return Ok(false);
+    };
     let cause = format!(
-        "{} was copied or moved from {}, and epoch {epoch} of its job {} changes the outside path {name}",
+        "{} was copied or moved from {}, and epoch {epoch} of its job {} changes the outside path {}",
         directory.state_root.display(),
         previous_path.display(),
-        directory.job_id
+        directory.job_id,
+        path.display()
     );
     // Only a replay can stop at any step.
     if Replay::create(changes, journal).is_none() {
         return Err(OutputError::Other(cause));
     }
-    directory.create_marker(name.as_path(), &get_abandonment_path(directory, epoch))?;
+    directory.create_marker(path, &get_abandonment_path(directory, epoch))?;
     tracing::warn!("{cause}, so the rest of that epoch stays unpublished");
     Ok(true)
 }
@@ -79,7 +103,21 @@ fn list_steps<'a>(changes: &'a [Change], replay: Option<&Replay<'a>>) -> Vec<Ste
     }
 }
 
+/// Returns whether `change` only adds bytes at the end of a file.
+fn is_pure_append(Change { kind, history, .. }: &Change) -> bool {
+    matches!(kind, ChangeKind::Patch { content, previous_length, length, .. }
+        if length >= previous_length
+            && content.extents.iter().all(|extent| extent.offset >= *previous_length))
+        && !history.is_replaced
+        && !history.is_unlinked
+}
+
 impl<'a> ChangeWriter<'a> {
+    /// Returns whether `change` appends to a file that the user has removed since the job stopped.
+    pub(crate) fn is_skipped_append(&self, change: &Change) -> bool {
+        self.kept_names.contains(&change.name) && is_pure_append(change)
+    }
+
     /// Returns whether to publish the rest of `epoch`.
     pub(crate) fn prepare_late_publication(
         &mut self,
@@ -113,7 +151,8 @@ impl<'a> ChangeWriter<'a> {
             HashMap::<_, _>::from_iter(applied.iter().map(|(change, file)| (&change.name, *file)));
         let (mut visited_names, mut present_names, mut has_conflict) =
             (HashSet::new(), Vec::new(), false);
-        let mut has_applied_file = false;
+        let (mut has_applied_file, mut has_kept_file, mut removed_logs) =
+            (false, false, Vec::new());
         for &((change @ Change { name, history, .. }, file), may_be_applied) in &pending {
             if !visited_names.insert(name) {
                 continue;
@@ -128,10 +167,15 @@ impl<'a> ChangeWriter<'a> {
                     || self.has_replaced_ancestor(name)
                     || may_be_applied && self.directory.has_retained_file(name)?;
                 if applied_file.map_or(has_predecessor, |file| file.is_some()) && !may_be_removed {
-                    return self.abandon_epoch(epoch, name, REMOVAL_CAUSE);
+                    if !is_pure_append(change) {
+                        return self.abandon_epoch(epoch, name, REMOVAL_CAUSE);
+                    }
+                    removed_logs.push(name);
                 }
                 continue;
             };
+            has_kept_file |= metadata.is_file()
+                && history.predecessors.iter().flatten().any(|it| it.matches(&metadata));
             has_applied_file |= applied_file.flatten().is_some();
             let own_files = applied_files.get(name).into_iter().flatten().copied().chain(file);
             let is_own = own_files.clone().any(|file| file.matches(&metadata))
@@ -156,6 +200,19 @@ impl<'a> ChangeWriter<'a> {
             applied.keys().min().filter(|_| !has_applied_file && !pending.is_empty())
         {
             return self.abandon_epoch(epoch, name, REMOVAL_CAUSE);
+        }
+        // Without any other file, the user may have removed all output.
+        if let Some(name) = removed_logs.first().filter(|_| !has_applied_file && !has_kept_file) {
+            return self.abandon_epoch(epoch, name, REMOVAL_CAUSE);
+        }
+        for name in removed_logs {
+            tracing::warn!(
+                "{} {REMOVAL_CAUSE} job {}, so what its epoch {epoch} appends to that file stays unpublished, below {}",
+                self.directory.get_published_path(name).display(),
+                self.directory.job_id,
+                self.directory.state_root.display()
+            );
+            self.kept_names.insert(name);
         }
         if has_lost_times {
             restore_sealed_attributes(self.directory, changes, journal)?;

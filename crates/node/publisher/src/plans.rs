@@ -6,6 +6,7 @@
 
 pub mod stdout;
 pub mod unconfirmed;
+pub(crate) mod unpublished;
 
 use std::collections::BTreeMap;
 use std::fs;
