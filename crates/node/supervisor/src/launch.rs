@@ -34,7 +34,7 @@ impl Worker {
         if self.can_launch
             && let Err(error) = self.try_launch_missing_processes()
         {
-            self.context.emit_node_fault(format!("cannot start a rank: {error}"));
+            self.report_launch_error(&error);
             self.can_launch = false;
         }
     }

@@ -22,6 +22,7 @@ mod images;
 mod interception;
 mod late_cut;
 mod launch;
+mod launch_errors;
 mod lease;
 mod output;
 mod pause;
