@@ -118,7 +118,14 @@ impl OutputDirectory {
     /// outside names may then no longer be where its relative paths lead. `staging` is its staging directory.
     pub(crate) fn find_previous_path(&self, staging: &Path) -> Result<Option<PathBuf>> {
         let current = self.state_root.canonicalize().context("resolve", &self.state_root)?;
-        let path = read_marker(&staging.join(ROOT_MARKER_NAME))?;
+        let path = match read_marker(&staging.join(ROOT_MARKER_NAME))? {
+            Some(path) => Some(path),
+            // Earlier releases write only the record, which other users cannot read.
+            None => match LaunchRecord::read(staging) {
+                Err(error) if error.get_io_kind() == Some(ErrorKind::PermissionDenied) => None,
+                record => record?.map(|record| record.state_root.path.into()),
+            },
+        };
         Ok(path.filter(|path| !path.canonicalize().is_ok_and(|path| path == current)))
     }
 

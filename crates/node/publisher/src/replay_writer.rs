@@ -51,6 +51,7 @@ impl<'a> ChangeWriter<'a> {
             let path = self.directory.get_published_path(&change.name);
             let mount = self.begin_step(&mut progress, index, &path, false)?;
             match step {
+                _ if self.is_skipped_append(change) => {}
                 order::Step::Apply(_) => {
                     self.apply_change(change).and_then(|()| self.publish_holes(change))?
                 }
@@ -125,7 +126,7 @@ impl<'a> ChangeWriter<'a> {
                 }
             }
             self.is_own_entry = !is_only_step;
-            if foreign_names.contains(name) {
+            if foreign_names.contains(name) || self.is_skipped_append(step.change) {
                 continue;
             }
             if step.version.is_final && base.is_none() && (previous.is_none() || !step.has_base()) {
