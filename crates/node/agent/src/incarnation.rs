@@ -11,6 +11,7 @@ use respare_protocol::state::Phase;
 use respare_protocol::{
     Action, Input, JobState, Node, NodeConfig, Request, SpeedProbe, Termination,
 };
+use respare_publisher::directory::OutputDirectory;
 use respare_shard::{Shard, run_in_background};
 use respare_supervisor::Supervisor;
 use respare_transfer::JobClock;
@@ -40,7 +41,7 @@ use crate::local_peers::LocalPeers;
 use crate::loss_probe::serve_loss_probe;
 use crate::mount_probe::find_hung_mount;
 use crate::outcome_notice::OutcomeNotices;
-use crate::ports::{ProbePlan, probe_ports, watch_ports};
+use crate::ports::{DisturbedStart, ProbePlan, probe_ports, watch_ports};
 use crate::scrub::Scrubber;
 use crate::signal_clock::{follow_job_time, serve_job_time};
 use crate::signals::{
@@ -134,6 +135,7 @@ struct EventLoop<'a> {
     speed_prober: SpeedProber,
     /// Why this leader has left the end of the output to the other voters.
     mount_fault: Option<String>,
+    disturbed_start: DisturbedStart,
     observed_index: u64,
     recorded_addresses: Vec<SocketAddr>,
     voter_recorder: Option<VoterRecorder>,
@@ -211,6 +213,7 @@ pub(crate) async fn run_incarnation(
         local_peers,
         speed_prober: SpeedProber::default(),
         mount_fault: None,
+        disturbed_start: DisturbedStart::default(),
         observed_index: 0,
         recorded_addresses: Vec::new(),
         voter_recorder: None,
@@ -270,7 +273,13 @@ impl EventLoop<'_> {
             supervisor.report_agent_signal(*number);
         }
         match received {
-            Received::Input(received) => input = Some(received),
+            Received::Input(received) => {
+                if let Input::PortsLost(ports) = &received {
+                    self.disturbed_start.has_lost_port = !ports.is_empty();
+                    self.disturbed_start.observe_state(self.node.get_state());
+                }
+                input = Some(received)
+            }
             Received::Connection(accepted) => match accepted.service {
                 Service::Control => self.control.accept_connection(accepted)?,
                 Service::Transfer => self.components.transfer_engine.accept(accepted),
@@ -361,11 +370,13 @@ impl EventLoop<'_> {
                     None => _ = responder.send(response),
                 }
             }
-            Received::PortRestored => self
-                .components
-                .get_supervisor()
-                .into_iter()
-                .for_each(Supervisor::report_network_outage),
+            Received::PortRestored => {
+                if let Some(supervisor) = self.components.get_supervisor() {
+                    supervisor.report_network_outage();
+                    let own = self.dialer.get_local_peer().incarnation;
+                    input = self.disturbed_start.find_failure(self.node.get_state(), own);
+                }
+            }
             Received::ProbePlanRequest(responder) => _ = responder.send(self.plan_port_probe()),
             // The cancellation of a take-over must not reach the job, whose votes this node can hold.
             Received::Interruption if self.history.is_incoming && self.is_running() => {
@@ -563,14 +574,10 @@ impl EventLoop<'_> {
         self.components.hold_code_files(state);
         self.history.claimant.observe_state(state, self.dialer.get_local_peer().incarnation);
         self.components.mount_probe.observe_epochs(state);
+        self.disturbed_start.observe_state(Some(state));
         let is_shared = state.phase == Phase::Running && state.output_token.is_some();
         self.components.mount_probe.set_target(
-            is_shared.then(|| {
-                respare_publisher::directory::get_staging_path(
-                    &self.config.output_directory,
-                    state.job,
-                )
-            }),
+            is_shared.then(|| OutputDirectory::new(&self.config.output_directory, state.job)),
             state.voters.contains(&self.dialer.get_local_peer().incarnation)
                 || state.outage.is_some(),
         );

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use respare_protocol::{Input, JobState, MountFault};
-use respare_publisher::directory::get_staging_path;
-use respare_publisher::error::{is_disk_full, is_outage_error};
+use respare_publisher::directory::{OutputDirectory, get_staging_path};
+use respare_publisher::error::{OutputError, is_disk_full, is_outage_error};
 use respare_shard::run_in_background;
 use respare_types::{Epoch, JobId};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
@@ -43,6 +43,48 @@ fn write_test_file(directory: &Path, byte_count: usize) -> io::Result<()> {
     file.write_all(&bytes).and_then(|()| file.sync_data())
 }
 
+/// Returns the new path of the agent's working directory, if the staging directory has moved with it.
+fn find_new_launch_path(directory: &OutputDirectory) -> Option<PathBuf> {
+    // It fails for a directory that was unmounted.
+    let current = std::env::current_dir().ok()?;
+    let rest = directory.staging.strip_prefix(&directory.root).ok()?;
+    (current != directory.root && current.join(rest).is_dir()).then_some(current)
+}
+
+/// `error` is that of a change of the staging directory.
+fn describe_fault(directory: &OutputDirectory, error: Errno) -> MountFault {
+    match (error == Errno::NOENT).then(|| find_new_launch_path(directory)).flatten() {
+        Some(path) => MountFault::Failed {
+            error: format!(
+                "the launch directory was moved to {}; move it back to {}",
+                path.display(),
+                directory.root.display()
+            ),
+            is_transient: true,
+        },
+        None => MountFault::Failed {
+            error: error.to_string(),
+            is_transient: is_outage_error(&error.into()),
+        },
+    }
+}
+
+/// Returns a fault if this host has unmounted another file system to which the job writes.
+fn find_lost_mount(directory: &OutputDirectory) -> Option<MountFault> {
+    let find_error = || {
+        let stagings = directory.list_remote_stagings()?;
+        let staging = directory.find_unmounted_staging(&stagings)?;
+        Ok::<_, OutputError>(
+            staging.map(|path| format!("the file system of {} is not mounted", path.display())),
+        )
+    };
+    match find_error() {
+        Ok(error) => error.map(|error| MountFault::Failed { error, is_transient: false }),
+        // A seal or a publication reports an error itself.
+        Err(_) => None,
+    }
+}
+
 /// Returns this node's fault if the staging directory of `job` gives no answer within the timeout.
 pub(crate) fn find_hung_mount(config: &AgentConfig, job: JobId) -> Option<String> {
     let (directory, (sender, result)) =
@@ -58,10 +100,11 @@ pub(crate) fn find_hung_mount(config: &AgentConfig, job: JobId) -> Option<String
 #[derive(Default)]
 struct ProbeState {
     /// `None` unless a job runs on a shared file system.
-    directory: Option<PathBuf>,
+    directory: Option<OutputDirectory>,
     /// Whether this node is a voter, or the job has an outage.
     is_urgent: bool,
     fault: Option<MountFault>,
+    has_lost_other_mount: bool,
     retained_until: Option<Instant>,
     /// The time of the last error, until a test write has found space.
     full_disk_suspected_at: Option<Instant>,
@@ -91,7 +134,7 @@ impl MountProbe {
         self.state.lock().expect("no holder panics")
     }
 
-    pub fn set_target(&self, directory: Option<PathBuf>, is_urgent: bool) {
+    pub fn set_target(&self, directory: Option<OutputDirectory>, is_urgent: bool) {
         let mut state = self.lock_state();
         (state.directory, state.is_urgent) = (directory, is_urgent);
     }
@@ -126,7 +169,7 @@ impl MountProbe {
             let probe = self.clone();
             run_in_background(move || {
                 // A seal or a publication reports an error itself.
-                let _ = write_test_file(&directory, SMALL_FILE_BYTES);
+                let _ = write_test_file(&directory.staging, SMALL_FILE_BYTES);
                 probe.lock_state().write_started_at = None;
             });
         }
@@ -142,18 +185,24 @@ impl MountProbe {
         }
     }
 
-    /// Uses a thread that nobody joins, since the call can block for ever.
-    fn start_probe(&self, on_end: impl FnOnce() + Send + 'static) {
+    /// Uses a thread that nobody joins, since the call can block for ever. The job's other file systems are
+    /// tested only `after_error`, and while a fault lasts, because only workers need them.
+    fn start_probe(&self, after_error: bool, on_end: impl FnOnce() + Send + 'static) {
         let Some(directory) = self.lock_state().directory.clone() else { return on_end() };
         let probe = self.clone();
         run_in_background(move || {
-            probe.report_fault(match touch_directory(&directory) {
-                Ok(()) | Err(Errno::NOSPC | Errno::DQUOT) => probe.find_full_disk(&directory),
-                Err(error) => Some(MountFault::Failed {
-                    error: error.to_string(),
-                    is_transient: is_outage_error(&error.into()),
-                }),
-            });
+            let tests_all_mounts = after_error || probe.lock_state().has_lost_other_mount;
+            let fault = match touch_directory(&directory.staging) {
+                Ok(()) | Err(Errno::NOSPC | Errno::DQUOT) => {
+                    let fault = tests_all_mounts.then(|| find_lost_mount(&directory)).flatten();
+                    if tests_all_mounts {
+                        probe.lock_state().has_lost_other_mount = fault.is_some();
+                    }
+                    fault.or_else(|| probe.find_full_disk(&directory.staging))
+                }
+                Err(error) => Some(describe_fault(&directory, error)),
+            };
+            probe.report_fault(fault);
             on_end();
         });
     }
@@ -179,7 +228,7 @@ impl MountProbe {
     /// Call it before an error is reported that a lost mount can cause. It blocks for a limited time.
     pub fn probe_before_error(&self) {
         let (sender, end) = mpsc::channel::<()>();
-        self.start_probe(move || drop(sender));
+        self.start_probe(true, move || drop(sender));
         let _ = end.recv_timeout(self.failure_timeout / 2);
         let mut state = self.lock_state();
         if matches!(state.fault, Some(MountFault::Failed { .. })) {
@@ -223,7 +272,7 @@ impl MountProbe {
 
     async fn wait_for_answer(&self) {
         let (sender, mut end) = oneshot::channel::<()>();
-        self.start_probe(move || drop(sender));
+        self.start_probe(false, move || drop(sender));
         if timeout(self.failure_timeout, &mut end).await.is_err() {
             self.report_fault(Some(MountFault::Unresponsive));
             let _ = end.await;

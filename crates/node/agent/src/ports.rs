@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
 use if_addrs::IfAddr;
 use rand::seq::IteratorRandom;
 use respare_net::Dialer;
-use respare_protocol::{Input, LostPort};
-use respare_types::Peer;
+use respare_protocol::{Input, JobState, LostPort};
+use respare_shard::Shard;
+use respare_types::ranks::{RankEvent, RankFailure, RankFailureKind};
+use respare_types::{Epoch, Generation, Incarnation, Peer, Rank};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +44,39 @@ pub(crate) struct ProbePlan {
     /// Whether this is a worker whose ranks progress, so that none of its lossy ports matters.
     pub is_progressing: bool,
     pub other_members: Vec<Peer>,
+}
+
+/// MPI connects its ranks after their restore. Without its network it can fail for good, with no error.
+#[derive(Default)]
+pub(crate) struct DisturbedStart {
+    pub has_lost_port: bool,
+    /// The last generation that has started while a port was lost, and the epoch that it resumed.
+    start: Option<(Generation, Option<Epoch>)>,
+}
+
+impl DisturbedStart {
+    /// Call it after each change of `state` or of `has_lost_port`.
+    pub fn observe_state(&mut self, state: Option<&JobState>) {
+        if let Some(state) = state.filter(|state| self.has_lost_port && state.recovery.is_some()) {
+            self.start = Some((state.generation, state.get_saved_epoch()));
+        }
+    }
+
+    /// Call it when a port has returned. Returns the failure that repeats such a start, unless an epoch has
+    /// shown that the ranks communicate. `own` is this node's incarnation.
+    pub fn find_failure(
+        &self,
+        state: Option<&JobState>,
+        own: Incarnation,
+    ) -> Option<Input<Arc<Shard>>> {
+        let (start, state) = self.start.zip(state)?;
+        let rank = Rank(state.config.layout.get_worker_ranks(state.get_worker_index(own)?).start);
+        let description = "was started while a network port was down".into();
+        let failure =
+            RankFailure { rank, kind: RankFailureKind::Interrupted, description, ending: None };
+        let event = RankEvent::RankFailed { generation: state.generation, failure };
+        (start == (state.generation, state.get_saved_epoch())).then_some(Input::Rank(event))
+    }
 }
 
 /// Adds the working ports to `proven_ports`, and returns the lossy ones. Silence is a fault only after

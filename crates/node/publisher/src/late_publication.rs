@@ -105,11 +105,11 @@ fn list_steps<'a>(changes: &'a [Change], replay: Option<&Replay<'a>>) -> Vec<Ste
 
 /// Returns whether `change` only adds bytes at the end of a file.
 fn is_pure_append(Change { kind, history, .. }: &Change) -> bool {
+    // The first extent starts with the old bytes of its block.
     matches!(kind, ChangeKind::Patch { content, previous_length, length, .. }
         if length >= previous_length
-            && content.extents.iter().all(|extent| extent.offset >= *previous_length))
-        && !history.is_replaced
-        && !history.is_unlinked
+            && (history.is_appended
+                || content.extents.iter().all(|it| it.offset + it.length > *previous_length)))
 }
 
 impl<'a> ChangeWriter<'a> {

@@ -18,6 +18,8 @@ use crate::error::{IoContext, IoTolerance, Result};
 use crate::file_system::check_operations;
 
 const REMOTE_DIRECTORY: &str = "remote";
+/// It has a link to the mount point for each link in [`REMOTE_DIRECTORY`]. Earlier releases write none.
+const MOUNT_POINTS_DIRECTORY: &str = "remote-mount-points";
 
 /// Links and renames work only between paths for which this is equal. It is valid on one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,6 +40,21 @@ pub fn find_mount(path: &Path) -> Result<MountId> {
             Ok(MountId(device, status.map_or(0, |status| status.stx_mnt_id)))
         }
     }
+}
+
+fn is_mount_point(path: &Path) -> Result<bool> {
+    path.parent().map_or(Ok(true), |parent| Ok(find_mount(path)? != find_mount(parent)?))
+}
+
+fn find_mount_point(path: &Path) -> Result<&Path> {
+    match path.parent() {
+        Some(parent) if !is_mount_point(path)? => find_mount_point(parent),
+        _ => Ok(path),
+    }
+}
+
+fn compute_anchor_key(anchor: &Path) -> String {
+    blake3::hash(anchor.as_os_str().as_encoded_bytes()).to_hex()[..32].into()
 }
 
 /// Returns `path`, or its nearest ancestor that is a directory and no link.
@@ -64,8 +81,12 @@ impl OutputDirectory {
         let entry = anchor.join(self.get_anchor_entry_name());
         let staging =
             entry.join(HIDDEN_DIRECTORY).join(self.staging.file_name().unwrap_or_default());
-        let key = blake3::hash(anchor.as_os_str().as_encoded_bytes()).to_hex();
-        let marker = self.staging.join(REMOTE_DIRECTORY).join(&key[..32]);
+        let key = compute_anchor_key(anchor);
+        let marker = self.staging.join(MOUNT_POINTS_DIRECTORY).join(&key);
+        self.create_staging_parents(&marker)?;
+        let result = symlink(find_mount_point(anchor)?, &marker);
+        result.tolerate(ErrorKind::AlreadyExists).context("create", &marker)?;
+        let marker = self.staging.join(REMOTE_DIRECTORY).join(key);
         // The marker comes first: it fails after the job's end, which removes what it names.
         self.create_staging_parents(&marker)?;
         let result = symlink(&staging, &marker).tolerate(ErrorKind::AlreadyExists);
@@ -85,14 +106,45 @@ impl OutputDirectory {
     /// Returns a staging directory on the mount of the directory `path`.
     pub fn find_or_create_staging(&self, path: &Path) -> Result<PathBuf> {
         let mount = find_mount(path)?;
-        let mut stagings = [self.staging.clone()].into_iter().chain(self.list_remote_stagings()?);
-        let staging =
-            stagings.find(|staging| find_mount(staging).is_ok_and(|other| other == mount));
-        staging.map_or_else(|| self.create_remote_staging(find_real_directory(path)), Ok)
+        for staging in [self.staging.clone()].into_iter().chain(self.list_remote_stagings()?) {
+            match find_mount(&staging) {
+                Ok(other) if other == mount => return Ok(staging),
+                Err(error) if error.is_outage() => return Err(error),
+                _ => {}
+            }
+        }
+        self.create_remote_staging(find_real_directory(path))
     }
 
+    /// Omits those that the user has moved or removed with their anchors.
     pub fn list_remote_stagings(&self) -> Result<Vec<PathBuf>> {
-        list_linked_stagings(&self.staging)
+        let mut stagings = Vec::new();
+        for staging in list_linked_stagings(&self.staging)? {
+            if !is_absent(&staging) || self.has_mount(&staging)? != Some(true) {
+                stagings.push(staging);
+            }
+        }
+        Ok(stagings)
+    }
+
+    /// Returns whether this host has mounted the file system of the remote `staging`, if that is known.
+    fn has_mount(&self, staging: &Path) -> Result<Option<bool>> {
+        let key = compute_anchor_key(staging.ancestors().nth(3).unwrap_or(staging));
+        let mount_point = read_marker(&self.staging.join(MOUNT_POINTS_DIRECTORY).join(key))?;
+        mount_point.map(|path| is_mount_point(&path)).transpose()
+    }
+
+    /// Returns one of `remote_stagings` whose file system this host has unmounted.
+    pub fn find_unmounted_staging<'a>(
+        &self,
+        remote_stagings: &'a [PathBuf],
+    ) -> Result<Option<&'a PathBuf>> {
+        for staging in remote_stagings {
+            if is_absent(staging) && self.has_mount(staging)? == Some(false) {
+                return Ok(Some(staging));
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -110,6 +110,8 @@ pub struct Server {
     /// Set while a call waits for a lock.
     lock_retry_delay: Option<Duration>,
     deferred_seal: Option<DeferredSeal>,
+    /// The staging directories on other file systems, as of the last seal or rollback.
+    remote_stagings: Vec<PathBuf>,
     has_failed: bool,
     /// Whether a round of `timeline` has failed.
     has_round_failed: bool,
@@ -145,6 +147,7 @@ impl Server {
             calls: Vec::new(),
             lock_retry_delay: None,
             deferred_seal: None,
+            remote_stagings: Vec::new(),
             has_failed: false,
             has_round_failed: false,
         })
@@ -259,8 +262,12 @@ impl Server {
             Command::Discard { epoch } => seal.epoch <= epoch,
             _ => matches!(command, Command::Seal { .. } | Command::StartGeneration { .. }),
         });
-        if matches!(command, Command::Seal { .. }) && self.check_mount().is_err() {
-            return Ok(());
+        if matches!(command, Command::Seal { .. }) {
+            self.remote_stagings = self.directory.list_remote_stagings()?;
+            match self.check_mount() {
+                Err(OutputError::Locked) => return Ok(()),
+                result => result?,
+            }
         }
         match (command, &mut self.timeline) {
             (Command::StartGeneration { plan, ranks }, old_timeline) => {
@@ -283,6 +290,7 @@ impl Server {
                 let timeline = self.timeline.insert(Timeline::new(&plan, ranks, workspace));
                 self.has_round_failed = false;
                 self.new_names = NewNames::default();
+                self.remote_stagings = self.directory.list_remote_stagings()?;
                 let sender = self.sender.clone();
                 self.other_jobs = OtherJobs::start(&timeline.workspace, move || {
                     sender.send(Command::RequestEpoch)
@@ -519,23 +527,18 @@ impl Server {
     /// can have failed already, so the generation ends.
     fn check_mount(&mut self) -> Result<()> {
         let is_shared = self.timeline.as_ref().is_some_and(|it| it.workspace.is_shared_file_system);
-        if !(is_shared && crate::path_status::is_absent(&self.directory.staging)
-            || self.launch_directory.is_some() && is_working_directory_detached())
+        let message = if is_shared && crate::path_status::is_absent(&self.directory.staging)
+            || self.launch_directory.is_some() && is_working_directory_detached()
         {
+            let path = self.directory.staging.display();
+            format!("{path} is missing, or the launch directory was unmounted")
+        } else if let Some(path) = self.directory.find_unmounted_staging(&self.remote_stagings)? {
+            format!("the file system of {} was unmounted", path.display())
+        } else {
             return Ok(());
-        }
-        if let Some(timeline) = &self.timeline
-            && !std::mem::replace(&mut self.has_round_failed, true)
-        {
-            let message = format!(
-                "{} is missing, or the launch directory was unmounted",
-                self.directory.staging.display()
-            );
-            (self.on_event)(OutputEvent::RoundFailed {
-                generation: timeline.generation,
-                message,
-                kind: RankFailureKind::Crashed,
-            });
+        };
+        if !self.has_round_failed {
+            self.fail_round(message, RankFailureKind::Crashed);
         }
         Err(OutputError::Locked)
     }

@@ -17,6 +17,7 @@ use crate::environment::has_agent;
 use crate::failures::check_write_result;
 use crate::kernel;
 use crate::locations::is_in_staging;
+use crate::system_calls::call_kernel_directly;
 
 /// The process that has run this library's destructor, or 0. A child of `vfork` shares the value.
 static EXITING_PROCESS_ID: AtomicI64 = AtomicI64::new(0);
@@ -35,13 +36,13 @@ pub(crate) fn check_deferred_error(descriptor: c_int) {
     }
     let _errno = SavedErrno::save();
     let _call = ActiveCall::begin();
+    // The lower half's `syscall` would move the duplicate to another number, and discard the error.
     // SAFETY: the calls take no pointers, and close only the new descriptor.
-    let result = unsafe {
-        match call_unstaged!(libc::SYS_fcntl, descriptor, libc::F_DUPFD_CLOEXEC, 0) {
-            // The process has no free descriptor. A sync returns the error too, but takes longer.
-            ..0 => call_unstaged!(libc::SYS_fdatasync, descriptor),
-            duplicate => call_unstaged!(libc::SYS_close, duplicate),
-        }
+    let call = |number, arguments| unsafe { call_kernel_directly(number, &arguments) };
+    let result = match call(libc::SYS_fcntl, pack_arguments!(descriptor, libc::F_DUPFD_CLOEXEC)) {
+        // The process has no free descriptor. A sync returns the error too, but takes longer.
+        ..0 => call(libc::SYS_fdatasync, pack_arguments!(descriptor)),
+        duplicate => call(libc::SYS_close, pack_arguments!(duplicate)),
     };
     check_write_result(descriptor, result as c_int);
 }
