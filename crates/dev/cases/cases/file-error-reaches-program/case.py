@@ -12,8 +12,8 @@ import time
 SCRIPT = """
 echo first > new; echo second >> new; echo more >> history; echo other > replaced
 [ -e input ] && echo input >> found; [ -e new ] && echo new >> found; [ -e absent ] && echo absent >> found
-mkdir directory; ln -s ../new directory/link; cp input directory/copy; mv new moved; ln moved linked
-chmod 600 moved; truncate -s 3 shortened; rm removed; mv old renamed; rmdir empty
+mkdir directory; ln -s ../new directory/link; cp input directory/copy; mv new moved; chmod 600 moved
+ln moved linked; truncate -s 3 shortened; rm removed; mv old renamed; rmdir empty
 ls . directory renamed > listing; true
 """
 # Their errors reach a program in any case.
@@ -21,7 +21,7 @@ EXEMPT_OPERATIONS = {"read", "readdir", "release"}
 ERROR_NUMBERS = {"EIO": 5, "ESTALE": 116, "EDQUOT": 122, "EMFILE": 24}
 ALLOCATING_OPERATIONS = {"create", "write", "mkdir", "symlink"}
 PROGRAM_THREADS = {"sh", "mkdir", "ln", "cp", "mv", "chmod", "truncate", "rm", "rmdir", "ls"}
-AGENT_THREAD = "respare-output"
+AGENT_THREAD = "output"
 
 respare, work_directory, model = sys.argv[1], pathlib.Path(sys.argv[2]), sys.argv[3]
 
@@ -62,8 +62,8 @@ def run_job(name, variables):
     return job.returncode, describe_tree(directory), trace.read_text().splitlines(), job.stderr
 
 
-def list_faults(operations):
-    """Returns the variables for each fault. Names with random digits count as one path."""
+def list_faults(operations, generator):
+    """Returns the variables for up to 3 faults of each operation on each path. Names with random digits count as one path."""
     counts = collections.Counter()
     for thread, operation, path in (line.split(" ", 2) for line in operations):
         if operation not in EXEMPT_OPERATIONS and (thread in PROGRAM_THREADS or thread == AGENT_THREAD):
@@ -72,7 +72,7 @@ def list_faults(operations):
         for error, number in ERROR_NUMBERS.items():
             if error == "EDQUOT" and operation not in ALLOCATING_OPERATIONS or error == "EMFILE" and (thread != AGENT_THREAD or operation != "open"):
                 continue
-            for index in range(count):
+            for index in generator.sample(range(count), min(count, 3)):
                 variables = {"FAULT_PATTERN": f"^{thread} {operation} {path}$", "FAULT_INDEX": str(index), "FAULT_ERRNO": str(number)}
                 yield variables
                 if operation == "write":
@@ -97,8 +97,9 @@ if (status, tree) != (0, expected_tree):
     sys.exit(2)
 if os.environ.get("CONTROL"):
     sys.exit(0)
-faults = [fault for fault in list_faults(operations) if re.search(os.environ.get("FAULT_FILTER", ""), fault["FAULT_PATTERN"])]
-sample = random.Random(os.environ.get("FAULT_SEED", "0")).sample(faults, min(len(faults), int(os.environ.get("FAULT_SAMPLE_COUNT", "12"))))
+generator = random.Random(os.environ.get("FAULT_SEED", "0"))
+faults = [fault for fault in list_faults(operations, generator) if re.search(os.environ.get("FAULT_FILTER", ""), fault["FAULT_PATTERN"])]
+sample = generator.sample(faults, min(len(faults), int(os.environ.get("FAULT_SAMPLE_COUNT", "12"))))
 with concurrent.futures.ThreadPoolExecutor(int(os.environ.get("FAULT_JOB_COUNT", "4"))) as pool:
     results = list(pool.map(check_fault, range(len(sample)), sample))
 injected_count = sum(is_injected for _, is_injected in results)
