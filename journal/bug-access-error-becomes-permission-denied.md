@@ -20,9 +20,14 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Refuse only for `EACCES`, `EPERM`, `EROFS` and `ETXTBSY`, and propagate the rest.
-`must_keep_inode` also tests `access(..).is_err()`.
+`is_writable` answers only for an error that describes the path, and propagates the others, which fail the round. The
+checks of an outside parent, of an anchor and of a rename's unstaged ends had the same mistake. See
+[file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+A rollback per transient error. Nothing without an error.
 
 ## Test
 
-Case `access-error-becomes-permission-denied`, which is expected to fail.
+The case `access-error-becomes-permission-denied`.

@@ -19,9 +19,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Report `EMFILE` and `ENFILE` as a fault of the node. A seal that misses open files through
-`tolerate_exit` was not reproduced.
+`EMFILE` and `ENFILE` count as an outage of that node, which waits or is replaced. The listener leaves a connection in
+its queue for up to 1 s. See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+A job whose agents all lack descriptors for good fails only after `--unrecoverable-timeout`.
 
 ## Test
 
-Case `agent-descriptor-shortage-ends-job`, which is expected to fail.
+The case `agent-descriptor-shortage-ends-job`.

@@ -21,9 +21,15 @@ write that blocks is no evidence, whereas one that fails is (`replace_failing_wr
 
 ## Fix
 
-Open. The finder proposes: Report `MountFault::Unresponsive` if a seal, a publication or a test write stays blocked in
-one call.
+While an epoch is late, the probes of all nodes also write a small file. A write that stays blocked makes the node
+unresponsive, and the voters' writes show whether the whole site has the fault. See
+[file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+Counted: one file of 4 KiB per probe, only while an epoch is 10 failure timeouts late. The replacement takes 35 to 45
+failure timeouts, and longer if only one of many storage servers blocks.
 
 ## Test
 
-Case `blocked-writes-of-one-worker-hang-job`, which is expected to fail.
+The case `blocked-writes-of-one-worker-hang-job`.

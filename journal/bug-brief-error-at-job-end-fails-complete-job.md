@@ -21,8 +21,13 @@ turns the error into a failure on each voter, after the log has ended the job.
 
 ## Fix
 
-Open. The finder proposes: Retry after an outage error for up to `--unrecoverable-timeout`, as a publication does.
+An agent that ends a job with complete output repeats that after an outage error, for up to `--unrecoverable-timeout`.
+See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+The voters keep their nodes during that outage.
 
 ## Test
 
-Case `brief-error-at-job-end-fails-complete-job`, which is expected to fail.
+The case `brief-error-at-job-end-fails-complete-job`.

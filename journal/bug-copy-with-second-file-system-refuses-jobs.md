@@ -20,10 +20,13 @@ node/publisher/src/claim.rs, complete_last_publication calls check_original befo
 
 ## Fix
 
-Open. The finder proposes: Abandon the epoch with the warning. With --output-directory, the message
-(tools/cli/src/job_directory.rs, complete_killed_publications) advises removing DIR/.respare, which also holds the
-records of consumed inputs; name only the staging directory.
+`abandon_relocated_epoch` alone decides, and counts remote staging directories as outside paths. The earlier check of
+the original is gone. See [saved-output-files-design.md](saved-output-files-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `copy-with-second-file-system-refuses-jobs`, which is expected to fail.
+The case `copy-with-second-file-system-refuses-jobs`.

@@ -18,9 +18,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Report every outage error. failed-open-of-output-is-not-rolled-back has the same result for
-`open`, which lacks the check altogether.
+`check_path_call` checks every call that a rank makes on a path from the agent, for every outage error. It replaces
+`check_creation`. See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+A rollback per transient error. Nothing without an error.
 
 ## Test
 
-None yet.
+The case `failed-mkdir-is-not-rolled-back`.

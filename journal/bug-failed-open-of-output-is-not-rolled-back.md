@@ -21,9 +21,13 @@ Frequency on 4d09dfa5: 4 of 4; control 0 of 3.
 
 ## Fix
 
-Open. The finder proposes: Report an outage error of the open of a staged path. `creat` and `truncate` lack the check
-too, and `check_creation` itself omits EIO.
+`check_path_call` checks every call that a rank makes on a path from the agent, including `open`, `truncate`, `stat` and
+the changes of attributes. See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+A rollback per transient error. Nothing without an error.
 
 ## Test
 
-Case `failed-open-of-output-is-not-rolled-back`, which is expected to fail.
+The case `failed-open-of-output-is-not-rolled-back`.

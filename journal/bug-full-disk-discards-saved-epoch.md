@@ -22,10 +22,13 @@ removes `plans/` and `sealed/`, and keeps only the working copies, which are fro
 
 ## Fix
 
-Open. The finder proposes: While a saved epoch is incomplete, keep its plans and sealed files, so that the next command
-completes it as after a kill. The end of `--unrecoverable-timeout` takes the same path, and by the code so does SIGTERM
-at a time limit.
+After an outage error, the job's end keeps the staging directory, and the next command completes it as after a kill. See
+[saved-output-files-design.md](saved-output-files-design.md).
+
+## Cost
+
+The space stays used until the next command, which refuses to start while the disk is full.
 
 ## Test
 
-Case `full-disk-discards-saved-epoch`, which is expected to fail.
+The case `full-disk-discards-saved-epoch`.

@@ -21,9 +21,15 @@ uses another descriptor, and outside NFS only for a file that is still open.
 
 ## Fix
 
-Open. The finder proposes: Before dup2, dup3, exit and exec drop a writable descriptor of a working copy, close a
-duplicate of it and check the result. `freopen`, `close_range` and `_exit` need the same.
+A duplicate of a staged writer is closed and checked before `dup2`, `dup3`, `freopen`, `close_range`, `closefrom`,
+`exec`, `exit` and `_exit` close it, and after each write that follows the library's destructor. A first attempt failed
+at the rank's exit. See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+Counted, not measured: three or four more system calls for a `dup2` onto a writer, and one more pass over the open
+descriptors per `exec` and exit.
 
 ## Test
 
-Case `implicit-close-hides-write-error`, which is expected to fail.
+The case `implicit-close-hides-write-error`.

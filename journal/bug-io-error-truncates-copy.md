@@ -21,9 +21,13 @@ the source's.
 
 ## Fix
 
-Open. The finder proposes: Report every outage error of a copy to a working copy; a rollback for an error of the source
-does no harm. `pwritev2` and writes through `syscall` use the same function, and have no source.
+`check_write_result` reports every outage error of a copy, of `pwritev2` and of a write through `syscall`. It replaces
+`report_full_disk`. See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+An error of a copy's source now costs a rollback too.
 
 ## Test
 
-Case `io-error-truncates-copy`, which is expected to fail.
+The case `io-error-truncates-copy`.

@@ -19,8 +19,14 @@ staging directory.
 
 ## Fix
 
-Open. The finder proposes: Test the directories of `list_remote_stagings()` too.
+`check_mount`, and the probe that precedes the report of an error, also test the remote staging directories. One that is
+absent while its recorded mount point is no mount is a fault of the node. See
+[file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+Counted: one listing per seal, and one lookup per call and remote staging directory.
 
 ## Test
 
-Case `lost-second-mount-of-one-worker-ends-job`, which is expected to fail.
+The case `lost-second-mount-of-one-worker-ends-job`.

@@ -21,9 +21,13 @@ to it.
 
 ## Fix
 
-Open. The finder proposes: Resolve the job's paths through the agent's working directory when a generation starts, or
-wait as for an outage, with a message that asks for the old name. At least document the limit.
+Open: the job does not follow the directory, since plans, images and spares all have the old path. It now waits as for
+an outage, asks for the old name, and continues once that is back. See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+A job whose directory stays away keeps its nodes for `--unrecoverable-timeout`.
 
 ## Test
 
-Case `moved-launch-directory-ends-job`, which is expected to fail.
+The case `moved-launch-directory-is-not-awaited`. `moved-launch-directory-ends-job` is still expected to fail.

@@ -23,10 +23,14 @@ order of a hash, even if it has gone, since `find_mount` falls back to the neare
 
 ## Fix
 
-Open. The finder proposes: Skip or create again a remote staging directory that no longer exists, also in
-`PublishingLock::work_directories` and `Progress`. `evict_outdated_entry` never evicts such an anchor. A moved directory
-also takes `.respare-JOB` into the archive, where nothing removes it.
+`list_remote_stagings` omits a staging directory that is absent while its file system is mounted, so the next one is
+used or created. Creating an absent one again was rejected, since below a lost mount that stages on the local disk. The
+moved directory still has its `.respare-JOB`. See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+One marker per remote staging directory, and one lookup for each when they are listed.
 
 ## Test
 
-Case `moved-scratch-directory-ends-job`, which is expected to fail.
+The case `moved-scratch-directory-ends-job`.

@@ -23,9 +23,13 @@ polling does not count as waiting.
 
 ## Fix
 
-Open. The finder proposes: Roll back when a port returns if the generation started without it and has saved no epoch, or
-treat polling without progress as waiting.
+The agent remembers that a generation has started while a port was lost. If the port returns before an epoch is saved,
+it rolls the job back.
+
+## Cost
+
+One needless rollback if MPI does not use that port.
 
 ## Test
 
-Case `mpi-outage-at-restore-hangs-polling-ranks`, which is expected to fail.
+The case `mpi-outage-at-restore-hangs-polling-ranks`.

@@ -21,9 +21,14 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Probe the mount when `Supervisor::spawn` fails, and retry the start after an outage error.
-`launch_missing_processes` ("cannot start a rank") has the same mistake, by reading.
+`repeat_during_outage` starts the supervisor again for as long as the probe finds a transient fault, which the
+coordinator then handles. A rank that cannot be started during an outage fails its generation, and no longer its node.
+See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+A start that fails for another reason is tried twice.
 
 ## Test
 
-Case `recovery-during-file-system-errors-ends-job`, which is expected to fail.
+The case `recovery-during-file-system-errors-ends-job`.

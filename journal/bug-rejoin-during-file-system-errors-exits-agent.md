@@ -21,9 +21,13 @@ turns every error into `GaveUp(Misconfigured)`. The simulator's claim has no suc
 
 ## Fix
 
-Open. The finder proposes: Retry a claim after an outage error, and do not assign the node until it has its token (see
-parity-node-with-blocked-claim-stops-epochs).
+The claim of a running job's directory is repeated after an outage error, for up to `--unrecoverable-timeout`. See
+[file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+Such a node counts as a spare meanwhile. If it gets a role, it delays the next choice by 5 failure timeouts.
 
 ## Test
 
-Case `rejoin-during-file-system-errors-exits-agent`, which is expected to fail.
+The case `rejoin-during-file-system-errors-exits-agent`.

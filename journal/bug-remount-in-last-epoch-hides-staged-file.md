@@ -21,9 +21,12 @@ Frequency on 4d09dfa5: 4 of 4; control 0 of 3.
 
 ## Fix
 
-Open. The finder proposes: Check the mount before the final seal too; the agent's detached working directory still shows
-the unmount then.
+`check_mount` also runs before the final seal. See [file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+One lookup per worker and job.
 
 ## Test
 
-Case `remount-in-last-epoch-hides-staged-file`, which is expected to fail.
+The case `remount-in-last-epoch-hides-staged-file`.

@@ -21,9 +21,16 @@ that the epoch has yet to change.
 
 ## Fix
 
-Open. The finder proposes: Skip only the changes of the missing name, as for a file that the user has changed, unless
-the user has removed all of the job's output.
+The late publication skips a pure append to a missing file, with a warning, if another file of the epoch is still there.
+Skipping any missing name would undo
+[late-publication-overrides-user-changes](bug-late-publication-overrides-user-changes.md). A first attempt required all
+extents to start at the old length, but they start at a block. See
+[saved-output-files-design.md](saved-output-files-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `removed-log-abandons-saved-epoch`, which is expected to fail.
+The case `removed-log-abandons-saved-epoch`.

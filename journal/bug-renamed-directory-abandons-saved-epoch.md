@@ -21,9 +21,13 @@ from a relative one that leaves the directory.
 
 ## Fix
 
-Open. The finder proposes: Complete the epoch if the directory has kept its inode, and the outside files still have
-their predecessors' revisions.
+`find_moved_tree` tells a rename from a copy by the inode. After a rename, only an outside path that has moved too
+abandons the epoch. See [saved-output-files-design.md](saved-output-files-design.md).
+
+## Cost
+
+None.
 
 ## Test
 
-Case `renamed-directory-abandons-saved-epoch`, which is expected to fail.
+The case `renamed-directory-abandons-saved-epoch`.

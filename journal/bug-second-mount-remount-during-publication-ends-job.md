@@ -21,9 +21,14 @@ rename (inferred from the message).
 
 ## Fix
 
-Open. The finder proposes: Test `list_remote_stagings()` before any error about a missing file is final, in the seal and
-in the publisher.
+`check_mount`, and the probe that precedes the report of an error, also test the remote staging directories. One that is
+absent while its recorded mount point is no mount is a fault of the node. See
+[file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+Counted: one listing per seal, and one lookup per call and remote staging directory.
 
 ## Test
 
-Case `second-mount-remount-during-publication-ends-job`, which is expected to fail.
+The case `second-mount-remount-during-publication-ends-job`.

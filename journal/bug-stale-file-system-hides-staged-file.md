@@ -23,10 +23,14 @@ counters and listings.
 
 ## Fix
 
-Open. The finder proposes: Pass ESTALE on only if the staging directory still answers, as `is_only_file_stale` of the
-preloaded library does, and only for the program's own path. With single injected errors, an `open` with `O_CREAT` and a
-listing also got ESTALE, and the job ended with status 0 without its log.
+The agent repeats a call that only reads once after `ESTALE`, and otherwise fails the round. Only a report on a
+descriptor keeps that error, and only if the staging directory answers. See
+[file-errors-design.md](file-errors-design.md).
+
+## Cost
+
+A rollback if another host removes a file in the moment in which the agent changes it. The program got `ESTALE` then.
 
 ## Test
 
-Case `stale-file-system-hides-staged-file`, which is expected to fail.
+The case `stale-file-system-hides-staged-file`.

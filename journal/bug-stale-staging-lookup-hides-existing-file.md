@@ -21,9 +21,13 @@ rollback (inferred). One `ESTALE` from the write of a new working copy also fail
 
 ## Fix
 
-Open. The finder proposes: Treat `ESTALE` as an outage if the path is in a staging directory and a repeated lookup fails
-too.
+As for [stale-file-system-hides-staged-file](bug-stale-file-system-hides-staged-file.md): `ESTALE` for a name never
+reaches the program without a rollback.
+
+## Cost
+
+A rollback per transient error. Nothing without an error.
 
 ## Test
 
-None yet.
+The case `stale-staging-lookup-hides-existing-file`.

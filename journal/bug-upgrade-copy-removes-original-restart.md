@@ -21,9 +21,12 @@ write, so abandon_relocated_epoch sees no copy.
 
 ## Fix
 
-Open. The finder proposes: Without the marker, use `state_root` of the launch record, which 64bc346 has (after
-upgrade-rejects-launch-record is fixed). claim.rs, remove_tombstoned_directories relies on the marker too.
+Without the marker, `find_previous_path` reads the path from the launch record.
+
+## Cost
+
+None.
 
 ## Test
 
-None yet.
+The case `upgrade-copy-removes-original-restart`, which removes the marker, or runs the build in `OLD_BUILD_DIRECTORY`.
