@@ -24,9 +24,13 @@ directories left 2,550 entries. Each further `open` looks up every entry again: 
 
 ## Fix
 
-Open. The finder proposes: Return the real directory if it has no unpublished change, or keep the views in
-`--ram-directory`; build none for `O_PATH`.
+The listings are in the RAM directory, none is built for `O_PATH`, and unheld ones are emptied; see
+[staging-footprint-design.md](staging-footprint-design.md).
+
+## Cost
+
+One tmpfs inode per listed entry and worker, until 30 s after the listing; counted.
 
 ## Test
 
-Case `directory-listing-exhausts-inodes`, which is expected to fail.
+Case `directory-listing-exhausts-inodes`, and `only_expired_views_without_a_holder_lose_their_entries`.

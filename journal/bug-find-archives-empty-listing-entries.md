@@ -22,10 +22,12 @@ Frequency on 4d09dfa5: 4 of 4; control 0 of 3.
 
 ## Fix
 
-Open. The finder proposes: Remove a listing once no process holds it, or keep the listings outside the launch directory,
-such as in the RAM directory. `-exec cp` meets the same entries, and `unpublished/files` of an earlier job has old
-versions under the outputs' names.
+The listings are in the RAM directory; see [staging-footprint-design.md](staging-footprint-design.md).
+
+## Cost
+
+One tmpfs inode per listed entry and worker, until 30 s after the listing; counted.
 
 ## Test
 
-Case `find-archives-empty-listing-entries`, which is expected to fail.
+Case `find-archives-empty-listing-entries`, and `open_directory_has_the_file_system_of_its_path` for the side effects.

@@ -21,9 +21,14 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Insert the retention before that return, and derive `idle_time` only from this job's own
-eviction of the name.
+`seal_file` inserts the retention first, and takes the idle time only from an eviction of that name; see
+[staging-footprint-design.md](staging-footprint-design.md).
+
+## Cost
+
+A file that the program reopens periodically is copied once more after a rollback, and the worker that owns an evicted name keeps
+its time. Counted.
 
 ## Test
 
-Case `input-copies-accumulate`, which is expected to fail.
+Case `input-copies-accumulate`.

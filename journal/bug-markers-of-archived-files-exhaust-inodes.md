@@ -22,9 +22,14 @@ its output, all markers in one directory: MITgcm had 1,488 for 1,504 files. The 
 
 ## Fix
 
-Open. The finder proposes: Keep identities in a log or an extended attribute, or drop those whose file is gone. Also
-kept: about 8 inodes per new directory, and 1 in `directory-attributes/` per directory that the program has removed.
+The identities of published names are in a logarithmic number of tables (`publisher/src/identity_tables.rs`); see
+[staging-footprint-design.md](staging-footprint-design.md).
+
+## Cost
+
+One synced file per publication with a new name, in place of a link and a rename per name. Each agent caches about 50 bytes per
+published name. Counted.
 
 ## Test
 
-Case `markers-of-archived-files-exhaust-inodes`, which is expected to fail.
+Case `markers-of-archived-files-exhaust-inodes`, and `reader_follows_random_publications_in_a_logarithmic_number_of_files`.

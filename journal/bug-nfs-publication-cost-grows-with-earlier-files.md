@@ -23,10 +23,14 @@ changes it between two such lookups. The marker count was observed; the call pat
 
 ## Fix
 
-Open. The finder proposes: Spread the markers over subdirectories by key, and list once per publication
-(`run_in_snapshot`). `directory-attributes/`, `directory-times/` and a generation's `markers/` also grow with the
-directories that a job creates.
+The identities of published names are in a logarithmic number of tables (`publisher/src/identity_tables.rs`); see
+[staging-footprint-design.md](staging-footprint-design.md).
+
+## Cost
+
+One synced file per publication with a new name, in place of a link and a rename per name. Each agent caches about 50 bytes per
+published name. Counted.
 
 ## Test
 
-Case `nfs-publication-cost-grows-with-earlier-files`, which is expected to fail.
+Case `nfs-publication-cost-grows-with-earlier-files`, and `reader_follows_random_publications_in_a_logarithmic_number_of_files`.

@@ -21,8 +21,17 @@ attributes, and creates the directory with the umask.
 
 ## Fix
 
-Open. The finder proposes: give such a directory the mode and the group of the input directory that it stands for.
+The publisher gives a new twin the group, ACL and mode of its input directory, unless everybody can list and enter that
+(`publisher/src/input_permissions.rs`). It finds the launch directory in the launch record, so the next command does the same
+after a kill.
+
+Copying the attributes of every input directory was rejected: a twin of mode 755 in a group's output directory would keep the
+other members from continuing the job.
+
+## Cost
+
+A read of the launch record and one `lstat` per new twin. Counted.
 
 ## Test
 
-Case `output-directory-exposes-private-subdirectory`, which is expected to fail.
+Case `output-directory-exposes-private-subdirectory`.

@@ -23,10 +23,16 @@ with their undo entries. No later image holds those files. H1 suspected this lis
 
 ## Fix
 
-Open. The finder proposes: never prune a path whose call may not have run yet: prune only at a cut, or spare each
-process's latest call. The `implied_renames` of a staged directory that moves into a temporary one take the same path.
-Without their undo entries, the dropped files also survive a rollback of the rename.
+The agent records a call before the kernel makes it, so an absent path can be about to appear. `prune_absent_paths` now drops a
+path only if its last call removes it, or precedes the previous cut.
+
+Pruning only at a cut was rejected: a loop over `mkstemp` and `unlink` would keep an undo entry per file for a whole interval, and
+a wrapper before the first cut for ever.
+
+## Cost
+
+The paths of failed creations stay listed for up to two intervals. Not measured.
 
 ## Test
 
-Case `renamed-temporary-directory-loses-files`, which is expected to fail.
+Case `renamed-temporary-directory-loses-files`.

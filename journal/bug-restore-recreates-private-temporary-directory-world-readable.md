@@ -20,10 +20,13 @@ directory that the job has not created (inferred).
 
 ## Fix
 
-Open. The finder proposes: save the modes of the ancestors below the temporary root, or create missing ones with mode
-700. The same call is in descriptors/directory.rs, descriptors/temporary.rs (replace_with_directory), mpi_inputs.rs and
-staging's undo_log.rs. None checks who owns an existing directory on the new host.
+A restore and a rollback create each missing directory with mode 700 (`create_private_directories`). One that the job has changed
+then gets its saved mode.
+
+## Cost
+
+A public directory that the job has not changed is private on a host that lacked it.
 
 ## Test
 
-Case `restore-recreates-private-temporary-directory-world-readable`, which is expected to fail.
+Case `restore-recreates-private-temporary-directory-world-readable`.

@@ -25,9 +25,16 @@ is the same in every job. `staging/src/mpi_scratch_files.rs` `parse_scratch_name
 
 ## Fix
 
-Open. The finder proposes: treat `FILE.locktest.N` from the lower half as MPI's scratch file: never publish it, never
-take another process's file of that name as an input, and keep it out of the checks of exclusive creation.
+`FILE.locktest.N` is a scratch file of MPI if `open` creates it with exactly Open MPI's flags, and while it is empty
+(`mpi_scratch_files.rs`). It is not published, its lock excludes no other job, and another process's empty file of that name is
+ignored.
+
+Testing whether the call comes from the lower half was rejected, since a program with regions runs MPI natively.
+
+## Cost
+
+A program's own empty file with such a name and these flags is not published.
 
 ## Test
 
-Case `shared-mpi-io-input-ends-concurrent-job`, which is expected to fail.
+Case `shared-mpi-io-input-ends-concurrent-job`.

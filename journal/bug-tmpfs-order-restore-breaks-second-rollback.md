@@ -26,9 +26,14 @@ from the names).
 
 ## Fix
 
-Open. The finder proposes: record nothing for a rename from or to such a name, and create a link's parent in
-`restore_original`. By reading, these renames also copy every file below the directory into the undo log, on the tmpfs.
+`restore_order` uses a name of its own, `.respare-restored-order-PID`, and the agent records no change for a rename from or to it.
+A rank can be killed between the two renames, so the agent notes the entry in one marker, and the next rollback gives the name
+back (`undo_log/reordering.rs`). `restore_original` also creates the parent of a link.
+
+## Cost
+
+One symbolic link per reordered entry, in place of a copy of each file below it. Counted.
 
 ## Test
 
-Case `tmpfs-order-restore-breaks-second-rollback`, which is expected to fail.
+Case `tmpfs-order-restore-breaks-second-rollback`, and `rollback_completes_an_interrupted_reordering`.

@@ -24,10 +24,12 @@ but this needs only one failure. By reading, a smaller input doubles its memory 
 
 ## Fix
 
-Open. The finder proposes: record nothing for a rename from or to a `.respare-restored-` name, or create the entries in
-their saved order instead of renaming them. A full temporary directory should not be reported as an outage of the shared
-file system.
+See [bug-tmpfs-order-restore-breaks-second-rollback.md](bug-tmpfs-order-restore-breaks-second-rollback.md).
+
+## Cost
+
+None.
 
 ## Test
 
-None yet.
+The variant `large` of the case `tmpfs-order-restore-breaks-second-rollback`.

@@ -14,7 +14,7 @@ Nothing was timed for this entry: the host's load average was 70 to 150.
 | **A marker per name and generation, carried in the change and committed by the publisher** | Chosen. The publishing lock fences it, and a rollback discards it with the working copies. |
 
 A file that the job has not changed shows the kernel's numbers, and keeps them when the job changes it. A new file gets a random
-number above 2^62. The cost is one symbolic link when a file is created, removed or renamed, and one when that is published.
+number above 2^62. The cost is one symbolic link when a file is created, removed or renamed, and an entry in [a table](staging-footprint-design.md) when that is published.
 The number travels in the reply to `open` and `stat`, so it adds no request.
 
 ## What the simple form missed

@@ -68,6 +68,8 @@ pub fn remove_orphaned_segments(ram_directory: &Path) {
             let closed_directory = ram_directory.join(CLOSED_MARKER_DIRECTORY);
             let _ = fs::rename(entry.path(), &closed_directory);
             remove_orphaned_segments(&closed_directory);
+        } else if file_name == ".respare" {
+            // The listings of staged directories have the names of the user's files.
         } else if entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
             remove_orphaned_segments(&entry.path());
         } else if let Some(name) = file_name.strip_suffix(MARKER_SUFFIX) {
@@ -125,6 +127,11 @@ mod tests {
         let directory = GenerationDirectory::create(ram_directory.path().join("context")).unwrap();
         record_segment(&directory.0, segment.path().file_name().unwrap().to_str().unwrap())
             .unwrap();
+        let listings = ram_directory.path().join(".respare");
+        fs::rename(&directory.0, &listings).unwrap();
+        remove_orphaned_segments(ram_directory.path());
+        assert!(segment.path().exists());
+        fs::rename(listings, &directory.0).unwrap();
         std::mem::forget(directory);
         remove_orphaned_segments(ram_directory.path());
         assert!(!segment.path().exists());

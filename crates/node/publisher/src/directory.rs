@@ -38,6 +38,7 @@ use respare_types::{Generation, JobId, Rank};
 
 use crate::attributes::{Attributes, open_for_reading};
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
+use crate::identity_tables::TableCache;
 use crate::long_markers::resolve_marker;
 use crate::name::OutputName;
 use crate::nfs;
@@ -58,7 +59,10 @@ pub struct OutputDirectory {
     /// No code creates this directory except the claim, so a node that wakes after the job has
     /// ended can create nothing.
     pub staging: PathBuf,
+    /// A directory with the same last two components that only this agent uses, for its listings.
+    pub local_staging: PathBuf,
     pub job_id: JobId,
+    pub(crate) identity_tables: TableCache,
     /// The directory that stands for `/` when outside names are published.
     outside_root: PathBuf,
 }
@@ -71,7 +75,9 @@ impl OutputDirectory {
         let root = find_launch_directory(path).unwrap_or(path).into();
         let capture = Some(get_capture_path(path)).filter(|capture| is_present(capture));
         let outside_root = capture.unwrap_or("/".into());
-        Self { root, state_root: path.into(), staging, job_id, outside_root }
+        let (local_staging, identity_tables) = (get_staging_path(&staging, job_id), <_>::default());
+        let state_root = path.into();
+        Self { root, state_root, staging, local_staging, job_id, identity_tables, outside_root }
     }
 
     pub fn get_hidden_path(&self, name: impl AsRef<Path>) -> PathBuf {

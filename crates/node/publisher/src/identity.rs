@@ -1,12 +1,12 @@
 //! The inode number that the program sees for a name, while the kernel's changes with each copy.
 //!
 //! ```text
-//! identities/KEY             the identity of a name that this job has published
 //! identities/inode-NUMBER    a path on the device whose inode NUMBER a published name shows, although
 //!                            the kernel can now give it to another file
 //! ```
 //!
-//! `identity/` of `respare-staging-preload` reads the second kind of marker, too.
+//! `identity/` of `respare-staging-preload` reads these markers, too. `identity_tables` has the identities
+//! of the published names.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -15,8 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::{OutputDirectory, find_metadata, read_marker, report_damage};
 use crate::error::Result;
-use crate::name::OutputName;
-use crate::parallel::{SYNCS_PER_THREAD, process_slices};
 use crate::publishing_lock::PublishingLock;
 use crate::record::Change;
 
@@ -51,10 +49,6 @@ impl Identity {
 }
 
 impl OutputDirectory {
-    pub fn get_identity_path(&self, name: &OutputName) -> PathBuf {
-        self.staging.join(IDENTITIES_DIRECTORY).join(name.compute_key())
-    }
-
     pub fn get_inode_marker_path(&self, inode: u64) -> PathBuf {
         self.staging.join(IDENTITIES_DIRECTORY).join(format!("inode-{inode}"))
     }
@@ -66,18 +60,7 @@ pub(crate) fn publish_identities(
     lock: &PublishingLock,
     changes: &[Change],
 ) -> Result<()> {
-    let publish_identity = |Change { name, identity, .. }: &Change| {
-        let marker = directory.get_identity_path(name);
-        if Identity::read_marker(&marker)? == *identity {
-            return Ok(());
-        }
-        let Some(identity) = identity else { return lock.remove_entry(&marker) };
-        directory.create_staging_parents(&marker)?;
-        lock.write_marker(&identity.format_marker(), &marker)
-    };
-    process_slices(changes, SYNCS_PER_THREAD, |changes| {
-        changes.iter().try_for_each(publish_identity)
-    })?;
+    lock.write_identities(changes.iter().map(|change| (&change.name, change.identity)))?;
     changes.iter().try_for_each(|change| reserve_inode(directory, lock, change))
 }
 
@@ -98,5 +81,6 @@ fn reserve_inode(
     {
         return Ok(());
     }
+    directory.create_staging_parents(&marker)?;
     lock.write_marker(&path, &marker)
 }

@@ -4,7 +4,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A job takes and releases the directory | `claim`, `liveness`, `voter_addresses`, `completion`, `file_system`, `group_access`, `last_message` |
-//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `progress`, `rename_records`, `directory_attributes`, `identity`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
+//! | Files are published | `record`, `plans`, `order`, `publisher`, `change_writer`, `patch_writer`, `sealed_content`, `durability`, `progress`, `rename_records`, `directory_attributes`, `input_permissions`, `identity`, `identity_tables`, `publishing_lock`, `replacement`, `open_paths`, `remote`, `retention` |
 //! | Other writers lose nothing | `revision`, `other_writers`, `appends`, `displaced_files`, `fenced_publisher`, `late_publication`, `exclusive_names`, `outside_directory_changes` |
 //! | Every version of a file is shown in order | `journal`, `versions`, `replay`, `replay_writer`, `version_content` |
 //! | Stdout is published | `stdout_publisher`, `merger`, `last_stdout`, `log_replacement`, `spool`, `blocking_writer` |
@@ -35,8 +35,10 @@ mod group_access;
 mod hidden_inputs;
 pub mod holes;
 pub mod identity;
+mod identity_tables;
 mod input_directories;
 pub mod input_fingerprint;
+mod input_permissions;
 pub mod journal;
 mod last_message;
 pub mod last_stdout;

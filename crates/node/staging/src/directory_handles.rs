@@ -12,7 +12,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::open_files::{DELETED_SUFFIX, list_descriptors, parse_path};
+use respare_output_client::open_files::{DELETED_SUFFIX, list_descriptors};
 use respare_output_client::protocol::{PathCall, ProgramPath};
 use respare_publisher::directory::{
     generate_unique_name, remove_file_if_present, remove_tree_if_present, rename_path,
@@ -184,11 +184,9 @@ impl Workspace {
             return Ok(());
         };
         let handle = File::options().read(true).custom_flags(libc::O_PATH).open(link).ok();
-        let is_view = path == kernel_path
-            && self.is_staging_path(path)
-            && parse_path(bytes, None, false).is_none();
+        let is_view = path == kernel_path && path.starts_with(self.get_views_path());
         let moved_view = is_view.then(|| {
-            self.root
+            self.get_views_path()
                 .join(generate_unique_name(&format!("moved-{VIEW_PREFIX}{}", self.worker_index)))
         });
         moved_view.as_ref().map_or(Ok(()), |moved_view| rename_path(path, moved_view))?;
@@ -215,10 +213,13 @@ impl Workspace {
             .own_entries
             .drain(..)
             .try_for_each(|path| remove_file_if_present(&path))?;
-        if self.directory_handles.moved_directories.is_empty() {
+        self.remove_earlier_views()?;
+        if self.directory_handles.moved_directories.is_empty() && !self.listings.has_expired_view()
+        {
             return Ok(());
         }
         let held = self.list_held_directories(clients.values());
+        self.listings.release_views(&held.values().flat_map(fs::read_link).collect())?;
         let released =
             self.directory_handles.moved_directories.extract_if(|id, _| !held.contains_key(id));
         released

@@ -61,7 +61,7 @@ impl Workspace {
             Some(entry) if entry.layer != Layer::Staged && !is_write => {
                 // A file that was updated in place has its own reserved inode. Without an identity in
                 // the reply, the preloaded library would add `COLLISION_STEP` to it.
-                let published = self.read_published_identity(&name)?;
+                let published = self.directory.read_published_identity(&name)?;
                 let identity = published.map_or_else(|| self.derive_identity(&name, entry), Ok)?;
                 if published.is_none()
                     && identity.inode == entry.metadata.ino()
@@ -95,7 +95,7 @@ impl Workspace {
             if let Some(identity) = Identity::read_marker(&marker)? {
                 return Ok(identity);
             } else if let Some(lower) = self.find_lower(name)? {
-                let published = self.read_published_identity(name)?;
+                let published = self.directory.read_published_identity(name)?;
                 return published.map_or_else(|| self.derive_identity(name, &lower), Ok);
             }
             // If several nodes create the file at once, the first marker stays.
@@ -106,10 +106,6 @@ impl Workspace {
     /// Returns whether this generation has given `name` another file, which is not evicted yet.
     pub fn has_new_identity(&self, name: &OutputName) -> Result<bool> {
         Ok(read_marker(&self.get_marker_path(name, IDENTITY_SUFFIX))?.is_some())
-    }
-
-    fn read_published_identity(&self, name: &OutputName) -> Result<Option<Identity>> {
-        Identity::read_marker(&self.directory.get_identity_path(name))
     }
 
     /// Returns the identity of `name`, which the job has not published, from the kernel's numbers.

@@ -2,7 +2,7 @@
 //!
 //! | Stage | Modules |
 //! |---|---|
-//! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `segments`, `respare-staging-preload` |
+//! | Ranks write | `server`, `client`, `workspace`, `location`, `outside`, `histories`, `identities`, `journal`, `path_calls`, `listings`, `segments`, `respare-staging-preload` |
 //! | Output that a restore would falsify is refused | `unstaged`, `readers`, `renamed_inputs`, `split_links`, `step_files` |
 //! | Locks and exclusive creations exclude others | `file_locks`, `other_jobs` |
 //! | Calls that bypass glibc are trapped | `filter/` of `respare-staging-preload`, `static_tools` |
@@ -36,6 +36,7 @@ mod launch_attributes;
 mod linked_inputs;
 mod linked_writes;
 mod listener;
+mod listings;
 mod location;
 mod lost_mount;
 mod mpi_scratch_files;

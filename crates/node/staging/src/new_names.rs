@@ -59,7 +59,10 @@ impl NewNames {
         let names = std::mem::take(&mut self.names);
         nfs::run_in_snapshot(|| {
             for (name, is_exclusive) in names {
-                if is_exclusive && has_collision(workspace, &name, is_final)? {
+                if is_exclusive
+                    && !workspace.is_mpi_scratch_file(&name)
+                    && has_collision(workspace, &name, is_final)?
+                {
                     return Ok(Some(name));
                 }
             }

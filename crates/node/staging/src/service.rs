@@ -16,7 +16,7 @@ use respare_output_client::protocol::{
 };
 use respare_preload::PreloadLibrary;
 use respare_publisher::StdoutSink;
-use respare_publisher::directory::{OutputDirectory, generate_unique_name};
+use respare_publisher::directory::{OutputDirectory, generate_unique_name, get_staging_path};
 use respare_types::event::Outcome;
 use respare_types::ranks::{GenerationPlan, RankFailureKind};
 use respare_types::{Epoch, Generation, JobId, Rank};
@@ -41,6 +41,8 @@ pub struct OutputConfig {
     pub launch_directory: Option<PathBuf>,
     /// Absolute paths of directories in which the ranks may write without staging.
     pub unprotected_directories: Vec<PathBuf>,
+    /// A directory on tmpfs, in which the service keeps the listings of staged directories.
+    pub ram_directory: PathBuf,
     pub stdout_sink: Option<StdoutSink>,
 }
 
@@ -108,6 +110,8 @@ pub struct OutputService {
     /// The output directory, and the launch directory if that is staged.
     staged_directories: Vec<PathBuf>,
     directory: OutputDirectory,
+    /// The entry of the RAM directory that holds `directory.local_staging`.
+    local_root: PathBuf,
     launch_directory: Option<PathBuf>,
     audit_library: PreloadLibrary,
     /// The variables that lead this generation to the first versions of replaced code files.
@@ -123,8 +127,13 @@ impl OutputService {
         config: OutputConfig,
         on_event: impl Fn(OutputEvent) + Send + 'static,
     ) -> io::Result<Self> {
-        let directory =
+        let socket_name = generate_unique_name("respare-output");
+        let mut directory =
             OutputDirectory::new(&canonicalize(&config.output_directory)?, config.job_id);
+        // The first listing reports an unusable directory.
+        let ram_directory = config.ram_directory.canonicalize().unwrap_or(config.ram_directory);
+        let local_root = ram_directory.join(&socket_name);
+        directory.local_staging = get_staging_path(&local_root, config.job_id);
         let launch_directory = config.launch_directory.as_deref().map(canonicalize).transpose()?;
         let unprotected_list =
             config.unprotected_directories.iter().flat_map(|path| path.canonicalize());
@@ -151,7 +160,6 @@ impl OutputService {
         let wakeup =
             Arc::new(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let sender = CommandSender { commands, wakeup };
-        let socket_name = generate_unique_name("respare-output");
         let server = Server::bind(
             &socket_name,
             directory.clone(),
@@ -171,6 +179,7 @@ impl OutputService {
             unprotected_list,
             staged_directories,
             directory,
+            local_root,
             launch_directory,
             audit_library: PreloadLibrary::create(AUDIT_LIBRARY)?,
             code_variables: Vec::new(),
@@ -289,6 +298,7 @@ impl OutputService {
 impl Drop for OutputService {
     fn drop(&mut self) {
         self.stop_thread(false);
+        let _ = std::fs::remove_dir_all(&self.local_root);
     }
 }
 

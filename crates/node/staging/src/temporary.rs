@@ -9,7 +9,9 @@ use std::{fs, io};
 
 use respare_output_client::maps::iterate_entries;
 use respare_output_client::open_files::{list_descriptors, list_writable_paths};
-use respare_output_client::protocol::{PathCall, RESTORED_FILE_PREFIX, TEMPORARY_LIST_BYTES};
+use respare_output_client::protocol::{
+    PathCall, REORDERED_ENTRY_PREFIX, RESTORED_FILE_PREFIX, TEMPORARY_LIST_BYTES,
+};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_types::Epoch;
 
@@ -54,6 +56,8 @@ struct Change {
     cut_length: Option<u64>,
     /// The number of the rank's last call on it.
     call_index: u64,
+    /// Whether that call removes it. After any other, an absent path can be about to appear.
+    is_removed: bool,
 }
 
 /// A descriptor or a shared mapping through which a process can write a changed path after a cut.
@@ -98,6 +102,8 @@ pub struct TemporaryPaths {
     /// The paths outside caches that the rank has changed since its last cut.
     recent_paths: BTreeSet<PathBuf>,
     call_count: u64,
+    /// The value of `call_count` at the end of the last cut.
+    cut_call_count: u64,
     early_undo_bytes: u64,
     /// Whether the call that is being recorded opens a file to append to it or to update it.
     is_update_call: bool,
@@ -114,6 +120,10 @@ pub fn find_temporary_path(location: &Location) -> Option<&Path> {
 
 pub fn is_restored_file(path: &Path) -> bool {
     path.file_name().unwrap_or_default().as_bytes().starts_with(RESTORED_FILE_PREFIX.as_bytes())
+}
+
+fn is_reordered_entry(path: &Path) -> bool {
+    path.file_name().unwrap_or_default().as_bytes().starts_with(REORDERED_ENTRY_PREFIX.as_bytes())
 }
 
 fn read_length(path: &Path) -> u64 {
@@ -172,6 +182,13 @@ impl TemporaryPaths {
             _ => false,
         };
         let target = target.filter(|_| is_change);
+        if let (PathCall::Rename { .. }, Some(source), Some(target)) = (call, source, target)
+            && (is_reordered_entry(source) || is_reordered_entry(target))
+        {
+            let undo_log = self.undo_log.as_ref().filter(|_| is_reordered_entry(target));
+            undo_log.map_or(Ok(()), |log| log.add_reordered_entry(source, target))?;
+            return Ok(false);
+        }
         // No image would overwrite the change, and this rank is about to be killed.
         if !is_append_open(call)
             && self.undo_log.iter().zip(target).any(|(log, path)| log.is_kept_by_successor(path))
@@ -202,11 +219,13 @@ impl TemporaryPaths {
             self.record_rewrite(source, LAST_EPOCH)?;
         }
         if let Some(path) = target {
-            self.record_change(path)?;
+            let is_removal =
+                matches!(call, PathCall::RemoveFile { .. } | PathCall::RemoveDirectory { .. });
+            self.record_change(path, is_removal)?;
             self.changes.entry(path.into()).and_modify(|it| it.logs_overwrites |= logs_overwrites);
         }
         if self.changes.len() > 2 * self.pruned_count + 4 * MAX_ABSENT_COUNT {
-            self.prune_absent_paths();
+            self.prune_absent_paths(0);
         }
         Ok(logs_overwrites)
     }
@@ -314,7 +333,7 @@ impl TemporaryPaths {
         }
     }
 
-    fn record_change(&mut self, path: &Path) -> Result<()> {
+    fn record_change(&mut self, path: &Path, is_removal: bool) -> Result<()> {
         if is_restored_file(path) {
             return Ok(());
         }
@@ -328,9 +347,10 @@ impl TemporaryPaths {
             rewrite_epoch: None,
             cut_length: None,
             call_index: 0,
+            is_removed: false,
         });
         let change = self.changes.entry(path.into()).or_insert(change);
-        change.call_index = self.call_count;
+        (change.call_index, change.is_removed) = (self.call_count, is_removal);
         if let Some(undo_log) = self
             .undo_log
             .as_ref()
@@ -451,7 +471,7 @@ impl TemporaryPaths {
             let opener = (!is_recorded).then_some(Opener::Holder(process_id));
             self.start_append_log(&path, opener, None).context("log the writes to", &path)?;
         }
-        self.has_finished_cut = true;
+        (self.has_finished_cut, self.cut_call_count) = (true, self.call_count);
         self.overwriter_ids.retain(|process_id| process_ids.contains(process_id));
         self.append_logs.remove_expired_logs(self.published_epoch);
         Ok(())
@@ -541,7 +561,8 @@ impl TemporaryPaths {
     fn record_rename(&mut self, source: Option<&Path>, target: Option<&Path>) -> Result<()> {
         let Some(path) = source.or(target) else { return Ok(()) };
         self.rename_in_histories(source, target).context("record a change of", path)?;
-        source.into_iter().chain(target).try_for_each(|path| self.record_change(path))?;
+        source.map_or(Ok(()), |path| self.record_change(path, true))?;
+        target.map_or(Ok(()), |path| self.record_change(path, false))?;
         if source.is_some() && path.symlink_metadata().is_ok_and(|entry| entry.is_dir()) {
             for entry in fs::read_dir(path).into_iter().flatten().flatten() {
                 let target = target.map(|target| target.join(entry.file_name()));
@@ -557,11 +578,13 @@ impl TemporaryPaths {
             .map(|entry| entry.0)
     }
 
-    fn prune_absent_paths(&mut self) {
-        let absent_changes = self
-            .changes
-            .iter()
-            .filter(|(path, change)| (change.is_new || !change.has_undo_entry) && is_absent(path));
+    /// The agent records a call before the kernel makes it. The first `finished_call_count` have returned.
+    fn prune_absent_paths(&mut self, finished_call_count: u64) {
+        let absent_changes = self.changes.iter().filter(|(path, change)| {
+            (change.is_removed || change.call_index <= finished_call_count)
+                && (change.is_new || !change.has_undo_entry)
+                && is_absent(path)
+        });
         let mut call_indices: Vec<_> =
             absent_changes.map(|(_, change)| change.call_index).collect();
         call_indices.sort_unstable();
@@ -584,7 +607,7 @@ impl TemporaryPaths {
     pub fn encode_paths_after(&mut self, start: &Path) -> Vec<u8> {
         self.is_imaged = true;
         if self.changes.len() > self.pruned_count + MAX_ABSENT_COUNT {
-            self.prune_absent_paths();
+            self.prune_absent_paths(self.cut_call_count);
         }
         encode_paths(self.iterate_paths_after(start))
     }

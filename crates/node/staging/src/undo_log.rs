@@ -9,17 +9,19 @@
 //! started ranks. It therefore reaches every path through a link to `/`, which its successor removes.
 
 mod in_place;
+mod reordering;
 
 use std::cmp::Reverse;
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use respare_coding::compute_checksum;
+use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use respare_publisher::directory::{OWNER_PERMISSIONS, generate_unique_name};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
@@ -199,7 +201,7 @@ impl UndoLog {
 
     pub fn create_link_directory(&self) -> io::Result<PathBuf> {
         create_log_directory(&std::env::temp_dir().canonicalize()?.join(&self.name))?;
-        fs::create_dir_all(self.get_link_directory()).map(|()| self.get_link_directory())
+        create_private_directories(&self.get_link_directory()).map(|()| self.get_link_directory())
     }
 
     /// Lists the files that [`Self::undo_earlier_generations`] has left as they are.
@@ -227,6 +229,10 @@ impl UndoLog {
 
     /// Applies and removes the entries of earlier generations.
     pub fn undo_earlier_generations(&self) -> Result<()> {
+        for directory in self.list_directories() {
+            Self::run_exclusively(&directory, |link| self.finish_reorderings(&directory, link))
+                .context("undo the changes listed in", &directory)?;
+        }
         // A history can replace entries in any directory.
         for directory in self.list_directories() {
             Self::run_exclusively(&directory, |link| {
@@ -355,7 +361,7 @@ impl UndoLog {
         let new_entry_path = link.get_path(&new_entry_path);
         write_entry(&new_entry_path, path, true)?;
         let marker = cache_entries::get_shared_marker_path(&new_entry_path, epoch);
-        fs::create_dir_all(marker.parent().expect("a marker lies in a directory"))?;
+        create_private_directories(marker.parent().expect("a marker lies in a directory"))?;
         fs::write(marker, foreign.start.to_string()).map(|()| true)
     }
 }
@@ -408,7 +414,7 @@ fn is_own_directory(path: &Path) -> io::Result<bool> {
 }
 
 fn create_log_directory(directory: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    create_private_directories(directory)?;
     if !is_own_directory(directory)? {
         return Err(io::Error::other(format!("{} belongs to another user", directory.display())));
     }
@@ -518,7 +524,7 @@ fn restore_original(
             if find_entry(path)?.is_some_and(|entry| !entry.is_dir()) {
                 remove_path()?;
             }
-            fs::create_dir_all(path)?;
+            create_private_directories(path)?;
             if path.metadata()?.mode() != mode {
                 fs::set_permissions(path, Permissions::from_mode(mode))?;
             }
@@ -526,6 +532,7 @@ fn restore_original(
         Original::SymbolicLink { target } => {
             if path.read_link().ok().is_none_or(|link| link.as_os_str().as_bytes() != target) {
                 remove_path()?;
+                create_private_directories(path.parent().expect("the path lies in a root"))?;
                 symlink(OsStr::from_bytes(&target), path)?;
             }
         }
@@ -543,7 +550,7 @@ fn restore_original(
                 content.seek(io::SeekFrom::Start(start))?;
                 // A paused rank of the lost generation can still write the old inode.
                 let directory = path.parent().expect("the path lies in a root");
-                fs::create_dir_all(directory)?;
+                create_private_directories(directory)?;
                 let mut file = NamedTempFile::with_prefix_in(RESTORED_FILE_PREFIX, directory)?;
                 io::copy(&mut content.by_ref(), file.as_file_mut())?;
                 file.as_file().set_modified(modification_time)?;
@@ -619,6 +626,22 @@ mod tests {
         assert!(create_log(root.path(), 2).undo_earlier_generations().is_err());
         let log = UndoLog { resumed_epoch: Epoch(1), ..create_log(root.path(), 2) };
         log.undo_earlier_generations().unwrap();
+    }
+
+    #[test]
+    fn rollback_completes_an_interrupted_reordering() {
+        let root = tempfile::tempdir().unwrap();
+        let [first, second, temporary] = ["first", "second", "away"].map(|it| root.path().join(it));
+        for path in [&first, &second] {
+            fs::create_dir(path).and_then(|()| fs::write(path.join("input"), "original")).unwrap();
+            create_log(root.path(), 0).add_reordered_entry(path, &temporary).unwrap();
+        }
+        fs::rename(&second, &temporary).unwrap();
+        create_log(root.path(), 0).undo_earlier_generations().unwrap();
+        assert!(temporary.exists());
+        create_log(root.path(), 1).undo_earlier_generations().unwrap();
+        assert_eq!(fs::read_to_string(second.join("input")).unwrap(), "original");
+        assert!(!temporary.exists());
     }
 
     #[test]

@@ -16,8 +16,6 @@
 //!     writes, seal-time        see `journal`
 //!     segments/                see `segments`
 //!     copied/INODE             see `readers`
-//!     view-W/NAME/             a directory's merged listing, for the ranks of worker W
-//!     output-view-W/NAME/      the same without the inputs
 //! ```
 //!
 //! A working copy stays at least until it is published, so a name without one is up to date in the
@@ -56,6 +54,7 @@ use crate::histories::Histories;
 use crate::imports::Imports;
 use crate::initialization::Initialization;
 use crate::journal::JournalWriter;
+use crate::listings::Listings;
 use crate::location::UnstagedDirectories;
 use crate::name_locks::hold_original;
 use crate::read_only_directories::change_staged_entry;
@@ -130,6 +129,7 @@ pub struct Workspace {
     /// The inode numbers of the orphans that local processes hold; see `held_orphans.rs`.
     pub held_orphans: BTreeSet<u64>,
     pub directory_handles: DirectoryHandles,
+    pub listings: Listings,
     pub held_locks: Mutex<BTreeSet<PathBuf>>,
     /// `None` in a generation that has ended.
     pub imports: Option<Imports>,
@@ -162,6 +162,7 @@ impl Workspace {
             unchanged_copies: Mutex::default(),
             renamed_inputs: Mutex::default(),
             directory_handles: DirectoryHandles::default(),
+            listings: Listings::default(),
             held_locks: Mutex::default(),
             imports: None,
         }

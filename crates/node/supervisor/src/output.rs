@@ -24,6 +24,7 @@ pub(crate) fn spawn_output_service(
             &[std::path::absolute(&config.ram_directory)?],
         ]
         .concat(),
+        ram_directory: config.ram_directory.clone(),
         stdout_sink: Some(config.stdout_sink.clone()),
     };
     OutputService::spawn(config, move |event| inputs.send(Input::Output(event)))

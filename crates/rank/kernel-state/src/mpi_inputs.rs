@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 use std::time::SystemTime;
 
+use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use rustix::fs::{MemfdFlags, OFlags};
 use rustix::io::DupFlags;
@@ -119,7 +120,7 @@ impl Entry {
     fn create(&self) -> io::Result<Option<File>> {
         let path = self.path.as_path();
         let directory = path.parent().unwrap_or(path);
-        fs::create_dir_all(directory)?;
+        create_private_directories(directory)?;
         let result = match &self.content {
             _ if path.symlink_metadata().is_ok() => Ok(()),
             Content::Directory => fs::DirBuilder::new().mode(self.mode | 0o700).create(path),

@@ -8,6 +8,7 @@ pub mod maps;
 pub mod name;
 pub mod open_files;
 pub mod page;
+pub mod private_directories;
 pub mod protocol;
 pub mod regions;
 pub mod stdin;

@@ -38,6 +38,8 @@ pub const REPLACED_CODE_VARIABLE: &str = "RESPARE_REPLACED_CODE";
 pub const MAX_MESSAGE_BYTES: usize = 192 << 10;
 /// How the name of a temporary file starts while a restore writes it. The agent does not list it.
 pub const RESTORED_FILE_PREFIX: &str = ".respare-restored-";
+/// How the name starts to which a restore renames an entry, and from which it renames it back at once.
+pub const REORDERED_ENTRY_PREFIX: &str = ".respare-restored-order-";
 /// A shorter answer to [`Operation::ListTemporaryPaths`] is the last one.
 pub const TEMPORARY_LIST_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 

@@ -28,7 +28,6 @@ use respare_output_client::open_files::parse_path;
 use respare_output_client::protocol::{LockCall, Reply};
 use respare_publisher::directory::{LOCKS_DIRECTORY, find_metadata};
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
-use respare_publisher::identity::Identity;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::publisher::has_pending_plans;
@@ -55,10 +54,12 @@ struct LockTarget {
 impl Workspace {
     /// Returns the published entry `name`, unless the program has since given that name to another.
     fn find_published_twin(&self, name: &OutputName) -> Result<Option<Entry>> {
+        if self.is_mpi_scratch_file(name) {
+            return Ok(None);
+        }
         // A publisher writes an identity before its file.
         if self.has_new_identity(name)?
-            && (Identity::read_marker(&self.directory.get_identity_path(name))?
-                != Some(self.assign_identity(name)?)
+            && (self.directory.read_published_identity(name)? != Some(self.assign_identity(name)?)
                 || has_pending_plans(&self.directory)?)
         {
             return Ok(None);

@@ -8,6 +8,7 @@ use std::{env, fs};
 
 use procfs::process::{Process, all_processes};
 use respare_output_client::open_files::list_descriptors;
+use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::{RESTORED_FILE_PREFIX, SOCKET_VARIABLE};
 use respare_publisher::error::IoTolerance;
 use respare_publisher::other_writers::has_writer;
@@ -215,7 +216,7 @@ impl<'a> InPlaceUndo<'a> {
         if !history.is_inode_at(name) {
             let name = self.link.get_path(name);
             let parent = name.parent().expect("the path lies in a root");
-            fs::create_dir_all(parent)?;
+            create_private_directories(parent)?;
             run_with_writable_parent(&name, || {
                 let mut builder = tempfile::Builder::new();
                 let builder = builder.prefix(RESTORED_FILE_PREFIX);

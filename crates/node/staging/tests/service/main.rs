@@ -2,6 +2,7 @@
 
 mod bypass;
 mod identities;
+mod listings;
 mod name_reuse;
 mod order;
 mod other_writers;
@@ -54,6 +55,7 @@ impl Node {
             job_id,
             launch_directory: Some(launch_directory.path().into()),
             unprotected_directories: vec![static_tools::TOOL_DIRECTORY.clone()],
+            ram_directory: "/dev/shm".into(),
             stdout_sink,
         };
         let (sender, events) = mpsc::channel();

@@ -7,11 +7,12 @@ use libc::{DIR, O_RDONLY};
 use respare_interpose::{PathBuffer, SavedErrno, interpose_lazily};
 
 use super::stage_call;
-use crate::agent::CallKind::Open;
+use crate::agent::CallKind::{Inspect, Open};
 use crate::agent::{Message, Outcome, forward_call};
 use crate::call_state::ForwardedCall;
 use crate::descriptors::move_descriptor;
 use crate::identity::{keep_identity, stat_link, stat_target};
+use crate::kernel::OwnedDescriptor;
 use crate::locations::is_in_staging;
 use crate::{Opaque, Text, kernel};
 
@@ -37,6 +38,25 @@ fn prepare_listing(descriptor: c_int) {
     if is_in_staging(descriptor) && kernel::seek_descriptor(descriptor, 0, libc::SEEK_CUR) == 0 {
         update_listing(descriptor);
     }
+}
+
+/// Calls `inspect` with a descriptor on the file system of `descriptor`'s directory, since a listing is in RAM.
+#[inline(never)]
+fn inspect_file_system<T>(descriptor: c_int, inspect: impl FnOnce(c_int) -> T) -> T {
+    let saved_errno = SavedErrno::save();
+    if !kernel::read_status(descriptor).is_ok_and(|it| kernel::has_type(it.st_mode, libc::S_IFDIR))
+        || !is_in_staging(descriptor)
+    {
+        drop(saved_errno);
+        return inspect(descriptor);
+    }
+    let _call = ForwardedCall::begin();
+    let mut message = Message::new();
+    let outcome = forward_call(&mut message, Inspect.at_directory(descriptor, 0), c".");
+    let path = outcome.ok().and_then(|_| message.get_path());
+    let directory = path.and_then(|path| OwnedDescriptor::open_path(path, libc::O_PATH).ok());
+    drop(saved_errno);
+    inspect(directory.as_ref().map_or(descriptor, OwnedDescriptor::get_number))
 }
 
 type StatusFunction = unsafe extern "C" fn(Text, *mut libc::stat) -> c_int;
@@ -83,6 +103,11 @@ interpose_lazily! {
             prepare_listing(libc::dirfd(stream));
         }
     };
+
+    fn fstatfs | fstatfs64 | fstatvfs | fstatvfs64(descriptor: c_int, result: Opaque) -> c_int =
+        |next| inspect_file_system(descriptor, |descriptor| next(descriptor, result));
+    fn fpathconf(descriptor: c_int, key: c_int) -> c_long =
+        |next| inspect_file_system(descriptor, |descriptor| next(descriptor, key));
 
     fn glob | glob64(
         pattern: Text, flags: c_int, on_error: Opaque, result: *mut Matches

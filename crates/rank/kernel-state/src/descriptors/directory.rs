@@ -6,6 +6,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 
 use respare_output_client::open_files::STAGING_MARKER;
+use respare_output_client::private_directories::create_private_directories;
 use rustix::fs::{Mode, OFlags, RawDir, SeekFrom};
 use serde::{Deserialize, Serialize};
 
@@ -107,7 +108,7 @@ impl Directory {
         };
         let restore_description = |description: &Description| {
             if self.is_node_local {
-                std::fs::create_dir_all(path.as_path())?;
+                create_private_directories(path.as_path())?;
             }
             let directory = path.open_staged(description.get_flags() | OFlags::DIRECTORY)?;
             if description.offset != 0 {

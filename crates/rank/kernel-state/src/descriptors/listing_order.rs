@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use respare_output_client::protocol::RESTORED_FILE_PREFIX;
+use respare_output_client::protocol::REORDERED_ENTRY_PREFIX;
 use serde::{Deserialize, Serialize};
 
 use super::file::SavedPath;
@@ -80,7 +80,7 @@ fn restore_order(directory: &Path, mut expected: Vec<&Path>) -> io::Result<()> {
     // Ranks can share an entry, or have different directories at one path.
     let mut paths = HashSet::new();
     expected.retain(|path| path.symlink_metadata().is_ok() && paths.insert(*path));
-    let temporary = directory.join(format!("{RESTORED_FILE_PREFIX}{}", std::process::id()));
+    let temporary = directory.join(format!("{REORDERED_ENTRY_PREFIX}{}", std::process::id()));
     for order in [expected.iter().rev().copied().collect(), expected.clone()] {
         if list_entries(directory, &paths)?.iter().map(|(_, path)| path).eq(&expected) {
             break;

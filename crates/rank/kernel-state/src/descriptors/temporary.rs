@@ -10,6 +10,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use respare_image_abi::{FileId, InodeChange};
+use respare_output_client::private_directories::create_private_directories;
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, Stat, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -241,7 +242,7 @@ fn replace_with_directory(path: &Path) -> io::Result<()> {
     if path.symlink_metadata().is_ok_and(|entry| !entry.is_dir()) {
         remove_link(path)?;
     }
-    fs::create_dir_all(path)
+    create_private_directories(path)
 }
 
 /// Another rank can do the same meanwhile.

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use respare_image_abi::{FileId, InodeChange};
+use respare_output_client::private_directories::create_private_directories;
 use respare_output_client::protocol::RESTORED_FILE_PREFIX;
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, Timespec, Timestamps};
 use serde::{Deserialize, Serialize};
@@ -226,7 +227,7 @@ impl ScratchFile {
 
 fn create_parent(path: &SavedPath) -> io::Result<&Path> {
     let directory = path.as_path().parent().unwrap_or(Path::new("/"));
-    fs::create_dir_all(directory).map(|()| directory)
+    create_private_directories(directory).map(|()| directory)
 }
 
 fn create_link(source: &SavedPath, name: &SavedPath) -> io::Result<()> {

@@ -1,0 +1,50 @@
+# What a name costs in a staging directory
+
+Testers found five ways in which a long job used up a quota, or slowed down, with files that it no longer used. The invariant: a
+few epochs after its last use, a file costs no inode and no block in a staging directory, and a lookup does not list earlier
+names. Nothing here was timed: the host's load average was about 200.
+
+## Listings
+
+A descriptor of a staged directory refers to a view with one empty entry per name. Views were in the staging directory, for each
+worker and for the whole generation.
+
+| Option | Verdict |
+|---|---|
+| Return the real directory if it has no unpublished change | It shows `.respare`, and a later `rewinddir` would miss new files. |
+| Remove a view when its last holder closes it | No call announces that, and `find` would meet the entries meanwhile. |
+| **Keep the views in the RAM directory** | Chosen. They keep the path `.respare/staging-JOB/generation-G`, so every test for a staged descriptor holds. |
+
+An `O_PATH` descriptor gets a view without entries. A view that no process holds loses its files at the first seal 30 s after its
+last update. The delay covers a process that has the agent's reply but has not opened the path yet. Its directories stay, since a
+child that the agent has not met can have inherited one.
+
+The move had two side effects. `fstatfs`, `fstatvfs`, `fpathconf` and `statx` of such a descriptor would describe the tmpfs, so
+the preloaded library asks about the directory's path. And the cleanup of shared memory segments takes file names in the RAM
+directory for markers, so it skips `.respare`.
+
+## Identities
+
+Each published name had a symbolic link with its inode number; see [file-identity.md](file-identity.md).
+
+| Option | Verdict |
+|---|---|
+| Subdirectories by key | It bounds the listings on NFS, but not the inodes. |
+| Drop the markers of archived files | It needs a scan, and a job without an archiver still needs twice its inodes. |
+| One appended log | A fenced publisher could still write through its descriptor. |
+| A table per publication, all merged above 16 | Each merge rewrites all names, and each agent reads them again. |
+| **A chain of tables, each of which absorbs predecessors up to twice its size** | Chosen. About log2(n) files, and each identity is written that often. |
+
+Tables and the marker `latest` are renamed through the publishing lock. An agent caches the tables, and reads that marker at each
+lookup, as it read the name's own before. Validating only at a seal would be wrong: a file that is replaced under its old identity
+would show the new inode's number until then.
+
+## Copies
+
+Every working copy gets a retention at its seal. Its idle time is twice the pause after which the program came back to a name that
+this generation has evicted, and otherwise zero.
+
+## Left
+
+A directory that the job creates still costs about 8 inodes until the job ends, and a file from before the job that it replaces
+costs one.
