@@ -552,6 +552,9 @@ impl<'a> ChangeWriter<'a> {
                     None => extended.apply(temporary),
                 });
             result.context("create", &path)?;
+            if attributes.is_none() {
+                self.directory.restrict_twin_directory(name, temporary)?;
+            }
             self.lock.record_rename(temporary, &path)?;
             reach_fault_point()?;
             // Another job may have created and filled the directory meanwhile.

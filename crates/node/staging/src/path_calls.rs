@@ -1,16 +1,15 @@
 //! Serves the file system calls on staged names that the preloaded library forwards.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use respare_output_client::protocol::{PathCall, Reply};
 use respare_publisher::attributes::copy_file;
 use respare_publisher::directory::{
     find_metadata, generate_unique_name, list_directory, read_marker, remove_file_if_present,
-    remove_tree_if_present, rename_path,
+    rename_path,
 };
 use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result, refuse};
 use respare_publisher::journal::EventKind;
@@ -21,7 +20,7 @@ use respare_publisher::remote::find_mount;
 use rustix::fs::Access as Permission;
 
 use crate::journal::get_file_status;
-use crate::location::{LocatedCall, Location, OUTPUT_VIEW_PREFIX, VIEW_PREFIX};
+use crate::location::{LocatedCall, Location};
 use crate::name_locks::{hold_name_lock, hold_original};
 use crate::other_jobs::is_exclusive_creation;
 use crate::readers::check_unmapped;
@@ -102,11 +101,11 @@ impl Workspace {
             PathCall::Open { flags, .. } if is_write_open(*flags as i32) => {
                 self.check_name_conflict(&location)?;
             }
-            PathCall::Open { .. }
+            PathCall::Open { flags, .. }
                 if is_in_output_directory
                     && entry.as_ref().is_some_and(|entry| entry.metadata.is_dir()) =>
             {
-                return self.update_view(name, true).map(reply_with_path);
+                return self.update_view(name, true, *flags as i32).map(reply_with_path);
             }
             _ => {}
         }
@@ -261,7 +260,7 @@ impl Workspace {
     ) -> Result<Reply> {
         let has_flags = |expected| flags & expected == expected;
         let is_writing = is_write_open(flags);
-        let path = match entry {
+        let path = match self.hide_foreign_lock_probe(name, entry, flags)? {
             None if has_flags(libc::O_CREAT | libc::O_APPEND) && !has_flags(libc::O_TRUNC) => {
                 self.create_file(name, NameEvent::Append, flags)?
             }
@@ -283,7 +282,7 @@ impl Workspace {
             // The call has `O_NOFOLLOW`, so it fails or opens the link itself.
             Some(entry) if entry.metadata.is_symlink() => entry.path,
             Some(entry) if entry.metadata.is_dir() && is_writing => self.stage_directory(name)?,
-            Some(entry) if entry.metadata.is_dir() => self.update_view(name, false)?,
+            Some(entry) if entry.metadata.is_dir() => self.update_view(name, false, flags)?,
             Some(entry) if !is_writing && entry.layer == Layer::Staged => {
                 forget_cached_content(&entry.path).map(|()| entry.path)?
             }
@@ -439,53 +438,6 @@ impl Workspace {
             return Ok(input);
         }
         self.stage_directory(name)
-    }
-
-    /// Returns a directory with an empty entry of the right type for each entry of `name`.
-    fn update_view(&self, name: &OutputName, hides_inputs: bool) -> Result<PathBuf> {
-        let prefix = if hides_inputs { OUTPUT_VIEW_PREFIX } else { VIEW_PREFIX };
-        // The listings of outside directories are no entries of the launch directory's listing.
-        let suffix = if name.is_outside() { "-outside" } else { "" };
-        let entries = self.list_entries(name)?;
-        let view_root = self.root.join(format!("{prefix}{}{suffix}", self.worker_index));
-        let view = view_root.join(name.to_staged_path());
-        // An earlier listing has an entry for a file or a link that has since become a directory.
-        let mut ancestors = Vec::from_iter(view.ancestors().take_while(|path| *path != view_root));
-        while let Some(path) = ancestors.pop() {
-            if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_dir()) {
-                remove_file_if_present(path)?;
-            }
-        }
-        self.directory.create_staging_directory(&view)?;
-        let mut stale_paths = std::collections::BTreeSet::from_iter(list_directory(&view)?);
-        for (child, entry) in entries {
-            let path = view_root.join(child.to_staged_path());
-            if hides_inputs && entry.layer == Layer::Input {
-                continue;
-            }
-            if stale_paths.remove(&path) {
-                let get_kind = |metadata: &fs::Metadata| (metadata.is_dir(), metadata.is_symlink());
-                if path
-                    .symlink_metadata()
-                    .is_ok_and(|old| get_kind(&old) == get_kind(&entry.metadata))
-                {
-                    continue;
-                }
-                remove_file_if_present(&path).or_else(|_| remove_tree_if_present(&path))?;
-            }
-            let result = if entry.metadata.is_dir() {
-                fs::create_dir(&path)
-            } else if entry.metadata.is_symlink() {
-                symlink(&entry.path, &path)
-            } else {
-                File::create(&path).map(drop)
-            };
-            result.tolerate(ErrorKind::AlreadyExists).context("create", &path)?;
-        }
-        for path in stale_paths {
-            remove_file_if_present(&path).or_else(|_| remove_tree_if_present(&path))?;
-        }
-        Ok(view)
     }
 
     /// Renames `source`, or without `rename_flags` links it. A link is published as a copy.

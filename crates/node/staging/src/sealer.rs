@@ -99,6 +99,8 @@ pub struct Sealer {
     /// A name that is absent is up to date in the output directory.
     versions: HashMap<OutputName, Version>,
     retentions: HashMap<OutputName, Retention>,
+    /// When the program last used each file whose working copy is evicted.
+    last_uses: HashMap<OutputName, Instant>,
     /// The names that a process held open at the last seal.
     held_names: BTreeSet<OutputName>,
     /// Those that each directory had at its last seal.
@@ -129,8 +131,12 @@ impl Sealer {
             }
             retention.has_expired(published_epoch)
         };
-        let names = Vec::from_iter(self.retentions.extract_if(is_evicted).map(|(name, _)| name));
-        names.iter().try_for_each(|name| self.evict_file(workspace, name))
+        for (name, retention) in Vec::from_iter(self.retentions.extract_if(is_evicted)) {
+            let is_removed = matches!(self.versions.get(&name), Some(Version::NoFile));
+            self.evict_file(workspace, &name)?;
+            self.last_uses.extend((!is_removed).then_some((name, retention.last_use)));
+        }
+        Ok(())
     }
 
     fn evict_file(&mut self, workspace: &Workspace, name: &OutputName) -> Result<()> {
@@ -388,7 +394,9 @@ impl Sealer {
         history: &mut History,
         epoch: Epoch,
     ) -> Result<Option<ChangeKind>> {
-        let mut idle_time = Duration::ZERO;
+        let idle_time = self.last_uses.remove(name).map_or(Duration::ZERO, |it| 2 * it.elapsed());
+        let retention = Retention { epoch, last_use: Instant::now(), idle_time };
+        self.retentions.entry(name.clone()).or_insert(retention);
         let is_new =
             !history.has_predecessor || matches!(self.versions.get(name), Some(Version::NoFile));
         let previous = match self.versions.remove(name) {
@@ -396,8 +404,6 @@ impl Sealer {
             Some(Version::File(version)) => Some(version),
             None => match workspace.find_lower(name)?.filter(|lower| lower.metadata.is_file()) {
                 Some(Entry { layer: Layer::Published, metadata, .. }) => {
-                    let idle_seconds = entry.metadata.ctime().abs_diff(metadata.ctime()) + 1;
-                    idle_time = Duration::from_secs(2 * idle_seconds);
                     Some(FileVersion::from_published(&metadata))
                 }
                 // Fortran opens its inputs for writing.
@@ -415,8 +421,6 @@ impl Sealer {
         history.base_length = base_length.filter(|_| !history.is_replaced);
         history.is_appended |= previous.as_ref().is_some_and(|previous| previous.is_appended);
         let is_appended = history.is_appended;
-        let retention = Retention { epoch, last_use: Instant::now(), idle_time };
-        self.retentions.entry(name.clone()).or_insert(retention);
 
         let source = BlockReader::open(&entry.path)?;
         if usage.is_open {

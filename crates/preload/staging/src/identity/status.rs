@@ -116,6 +116,16 @@ pub(super) unsafe fn read_extended_status(
     let result = unsafe {
         let path = stage_path(&mut message, directory, path, flags)?;
         check_result(NEXT_STATX.get_function()(directory, path, flags, mask, result))?;
+        // As in `replace_listing_status`.
+        if is_empty_path(path)
+            && has_type((*result).stx_mode, libc::S_IFDIR)
+            && is_in_staging(directory)
+        {
+            let _errno = SavedErrno::save();
+            if let Ok(path) = stage_path(&mut message, directory, c".".as_ptr(), 0) {
+                NEXT_STATX.get_function()(directory, path, flags, mask, result);
+            }
+        }
         &mut *result
     };
     if message.identity.link_count != 0 {
