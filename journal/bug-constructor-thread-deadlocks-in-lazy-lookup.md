@@ -21,9 +21,12 @@ function before, as Debian's MPICH has for fopen.
 
 ## Fix
 
-Open. The finder proposes: look up the next definitions at the start, or through LinkMap::find_symbol, which takes no
-lock. That also fixes file-call-invalidates-dlerror, and dlsym in signal handlers.
+Constructors look up all hidden definitions. See [the design](preload-design.md).
+
+## Cost
+
+About 200 more calls of `dlsym` at the start of a process.
 
 ## Test
 
-Case `constructor-thread-deadlocks-in-lazy-lookup`, which is expected to fail.
+Case `constructor-thread-deadlocks-in-lazy-lookup`.

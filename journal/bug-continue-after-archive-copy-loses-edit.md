@@ -21,9 +21,12 @@ node/publisher/src/hidden_inputs.rs, is_input_newer compares the input's `st_cti
 
 ## Fix
 
-Open. The finder proposes: If only `st_ctime` makes the input the later one, call check_not_edited, so that an edited
-published file gives status 2.
+If the two kinds of time disagree, the published file must be unedited. See [the design](guessed-verdicts-design.md).
+
+## Cost
+
+One read of that file. Status 2 also for an input with an old modification time that really is later than the edit.
 
 ## Test
 
-Case `continue-after-archive-copy-loses-edit`, which is expected to fail.
+Case `continue-after-archive-copy-loses-edit`.

@@ -22,9 +22,12 @@ order of `find`.
 
 ## Fix
 
-Open. The finder proposes: If the claims' times were reset and the input has the recorded hash, treat it as unchanged,
-or end with status 2.
+The job ends with status 2, also for an input that a job has removed. See [the design](guessed-verdicts-design.md).
+
+## Cost
+
+After a copy without times, an input with unchanged content must be touched a second time.
 
 ## Test
 
-Case `continue-after-touch-of-all-files-starts-again`, which is expected to fail.
+Case `continue-after-touch-of-all-files-starts-again`.

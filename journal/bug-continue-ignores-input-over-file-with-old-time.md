@@ -21,9 +21,12 @@ takes that file for one of release 0.3.0 and uses the last arm, which compares t
 
 ## Fix
 
-Open. The finder proposes: Decide from the claims or from `outputs-JOB` whether a job with records has published the
-name. Without a record, any input of that name is then the newer one.
+A fingerprint shows that a job with records has published the name. See [the design](guessed-verdicts-design.md).
+
+## Cost
+
+One read of the fingerprints for a name that has both an input and an old published file.
 
 ## Test
 
-Case `continue-ignores-input-over-file-with-old-time`, which is expected to fail.
+Case `continue-ignores-input-over-file-with-old-time`.

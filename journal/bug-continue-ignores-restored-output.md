@@ -21,10 +21,13 @@ node/publisher/src/hidden_inputs.rs, is_outdated_output: the restored file has t
 
 ## Fix
 
-Open. The finder proposes: Honour `outdated_output` only while its job runs, or if the marker KEY.outdated exists. In
-is_input_newer, `written_at` is the minimum of both times, so a file that is restored after a changed input loses too
-(inferred).
+`outdated_output` counts only with the marker of the running job or of an ended one. A record of 64bc346, which has no
+markers, counts as before. See [the design](guessed-verdicts-design.md).
+
+## Cost
+
+Up to two lookups per such name.
 
 ## Test
 
-Case `continue-ignores-restored-output`, which is expected to fail.
+Case `continue-ignores-restored-output`.

@@ -22,8 +22,12 @@ find_newer_input excludes. A directory has no fingerprint, so check_not_edited a
 
 ## Fix
 
-Open. The finder proposes: Skip that comparison in record_input if the input is a directory.
+`record_input` does not order two directories.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `continue-in-copy-refuses-unchanged-directory`, which is expected to fail.
+Case `continue-in-copy-refuses-unchanged-directory`.

@@ -21,9 +21,12 @@ dlsym frees and clears the thread's pending message.
 
 ## Fix
 
-Open. The finder proposes: as for constructor-thread-deadlocks-in-lazy-lookup: no dlsym inside a replaced function. The
-markers library has the same macro.
+Constructors look up all hidden definitions. See [the design](preload-design.md).
+
+## Cost
+
+About 200 more calls of `dlsym` at the start of a process.
 
 ## Test
 
-Case `file-call-invalidates-dlerror`, which is expected to fail.
+Case `file-call-invalidates-dlerror`.

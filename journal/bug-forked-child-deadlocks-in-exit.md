@@ -21,9 +21,13 @@ agent under that lock.
 
 ## Fix
 
-Open. The finder proposes: in a forked child that has not called dlopen itself, skip the check: clear HAS_CALLED_DLOPEN
-in a pthread_atfork handler.
+A child of `fork` checks no libraries until it calls `dlopen` itself, also in `exit`. The parent checks those that the
+child has inherited.
+
+## Cost
+
+One fork handler.
 
 ## Test
 
-Case `forked-child-deadlocks-in-exit`, which is expected to fail.
+Case `forked-child-deadlocks-in-exit`.

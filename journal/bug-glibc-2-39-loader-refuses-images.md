@@ -22,12 +22,12 @@ has a second, inline one, in _dl_tunable_set_plt_rewrite (symbol seen in the 2.3
 
 ## Fix
 
-Open. The finder proposes: redirect every site, each with its own return address, or select that of __mmap. Add glibc
-2.39 or later to CI. With the second site's two instructions reordered in a copy of the 2.41 loader, the cases that were
-tried pass. Behind this bug, with that copy: after a restore, two forked children get equal bytes from getrandom. glibc
-2.41 keeps vDSO state in a MAP_DROPPABLE mapping, whose wipe-on-fork flag image/src/interpose/memory_advice.rs saves
-only after the program's own madvise (inferred).
+Each site gets its own trampoline, with its own return address and the shared next hint.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `glibc-2-39-loader-refuses-images`, which is expected to fail.
+Case `glibc-2-39-loader-refuses-images`.

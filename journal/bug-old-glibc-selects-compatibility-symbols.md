@@ -22,10 +22,13 @@ version.
 
 ## Fix
 
-Open. The finder proposes: use dlvsym for nftw and nftw64 (GLIBC_2.3.3), glob and glob64 (2.27), posix_spawn and
-posix_spawnp (2.15; also in the image library), lio_listio and lio_listio64 (2.4). In 2.28 and 2.34 these are the other
-replaced functions that have two definitions.
+A lookup that returns the old definition of a function is repeated with the current version. See [the
+design](preload-design.md).
+
+## Cost
+
+Up to 30 calls of `dlvsym` at the start of a process.
 
 ## Test
 
-Case `old-glibc-selects-compatibility-symbols`, which is expected to fail.
+Case `old-glibc-selects-compatibility-symbols`.

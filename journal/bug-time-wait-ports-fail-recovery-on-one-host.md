@@ -25,10 +25,18 @@ shared memory.
 
 ## Fix
 
-Open. The finder proposes: Set `IP_BIND_ADDRESS_NO_PORT` for MPI's outgoing sockets in the preloaded library, give each
-local node its own 127.x address, or reset the connections of ranks that a rollback kills. Do not count `EADDRINUSE` as
-a crash or as a node's fault.
+The marker library sets `IP_BIND_ADDRESS_NO_PORT` before a TCP `bind` to port 0, so `connect` selects the port and
+shares it. `listen` selects one by itself, and `getsockname` completes the `bind` first, as a listener expects.
+
+Retrying only after `EADDRINUSE` cannot work: by then every port is bound exclusively, and `connect` skips those.
+Resetting the connections with `SO_LINGER` would discard unsent data at a normal exit.
+
+An `EADDRINUSE` from another cause still counts as a crash.
+
+## Cost
+
+Two calls per `bind` to port 0, and one per `getsockname`.
 
 ## Test
 
-Case `time-wait-ports-fail-recovery-on-one-host`, which is expected to fail.
+Case `time-wait-ports-fail-recovery-on-one-host`.

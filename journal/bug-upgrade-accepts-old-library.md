@@ -24,9 +24,13 @@ AnnounceMember.
 
 ## Fix
 
-Open. The finder proposes: Raise LINK_VERSION, and test it against a digest of the wire formats. CHANGELOG.md also gives
-the protocol version as 4; it is 5.
+`LINK_VERSION` is 5. The libraries of 64bc346 and 4d09dfa5 both send 4, so both are refused.
+
+## Cost
+
+A program that links `librespare.a` of 4d09dfa5, or the Rust crate, must be built again.
 
 ## Test
 
-None yet.
+Case `upgrade-accepts-old-library`. It sends the old greeting from a script, since the tests have no build of 64bc346.
+No test yet ties the version to the layout of the messages.

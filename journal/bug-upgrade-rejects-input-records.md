@@ -21,9 +21,13 @@ node/publisher/src/hidden_inputs.rs, InputRecord::parse requires 4 fields. 64bc3
 
 ## Fix
 
-Open. The finder proposes: Parse both old forms, with UNKNOWN_HASH and no identities. Keep a fixture of each release's
-output directory.
+The parser accepts both old forms, without a hash or identities. The next job that changes the name stores the present
+form, with the hash.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `upgrade-rejects-input-records`, which is expected to fail.
+Case `upgrade-rejects-input-records`.

@@ -21,10 +21,12 @@ field; only `umask` is optional. check_original reads the record in complete_las
 
 ## Fix
 
-Open. The finder proposes: Decode the three fields of 64bc346, and the rest if present. `status`, `stop`, `drain`,
-`metrics`, `tail` and `--join` print the same false message for a running job of 64bc346, instead of naming the release.
-claim.rs, retire_staging reads the record too.
+The decoder reads the three fields of 64bc346, and each later field if bytes remain.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `upgrade-rejects-launch-record`, which is expected to fail.
+Case `upgrade-rejects-launch-record`, and `decodes_records_with_and_without_umask`.

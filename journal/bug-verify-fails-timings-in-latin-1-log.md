@@ -21,9 +21,13 @@ compare_outputs counts it as a log.
 
 ## Fix
 
-Open. The finder proposes: Decode a file without NUL bytes losslessly, for example by escaping invalid bytes, and
-compare it as text.
+A file with lines and without binary control codes is text. Each invalid byte is escaped with U+FFFF, so Latin-1 never
+equals UTF-8.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `verify-fails-timings-in-latin-1-log`, which is expected to fail.
+Case `verify-fails-timings-in-latin-1-log`, and `text_in_latin_1_is_compared_by_field_and_differs_from_utf_8`.

@@ -22,8 +22,12 @@ options that depend on them.
 
 ## Fix
 
-Open. The finder proposes: Add min_extra_nodes, stop_signal, spare_cancel_command and spare_timeout to REPLACED_OPTIONS.
+The four options are dropped with `--spare-command`.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `verify-forwards-spare-options`, which is expected to fail.
+Case `verify-forwards-spare-options`.

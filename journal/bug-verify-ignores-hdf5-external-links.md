@@ -20,9 +20,13 @@ links (inferred from the result).
 
 ## Fix
 
-Open. The finder proposes: Add each link with its target to the header, or compare such a file as bytes.
-format_characters also makes NUL and blank equal in NetCDF-4 character variables.
+A file with an external link is compared as bytes. A zero byte inside a character variable no longer equals a blank. See
+[the design](guessed-verdicts-design.md).
+
+## Cost
+
+Some verdicts that were `equal` are now `inconclusive`.
 
 ## Test
 
-Case `verify-ignores-hdf5-external-links`, which is expected to fail.
+Case `verify-ignores-hdf5-external-links`.

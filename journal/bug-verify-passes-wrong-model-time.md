@@ -21,9 +21,12 @@ under `varying`.
 
 ## Fix
 
-Open. The finder proposes: Apply that rule only to fields with few digits (has_few_digits), or make such a difference
-inconclusive without --trust-labels.
+A variation in another line excuses only a number with few digits. See [the design](guessed-verdicts-design.md).
+
+## Cost
+
+Some verdicts that were `equal` are now `inconclusive`.
 
 ## Test
 
-Case `verify-passes-wrong-model-time`, which is expected to fail.
+Case `verify-passes-wrong-model-time`.

@@ -20,10 +20,12 @@ tools/verify/src/stepping/mod.rs, create_report never adds Problem::NoOutput; ki
 
 ## Fix
 
-Open. The finder proposes: Decide it in Report for both methods, and say that stderr is not compared. create_report also
-drops the unchecked parts of `checkpointed_files`, so a labelled number that only checkpoints change is not listed
-(inferred).
+`Report` adds the problem for both methods, and its advice says that stderr is not compared.
+
+## Cost
+
+A program that writes nothing to stdout or to a file no longer passes `--method step`.
 
 ## Test
 
-Case `verify-step-passes-without-compared-output`, which is expected to fail.
+Case `verify-step-passes-without-compared-output`.

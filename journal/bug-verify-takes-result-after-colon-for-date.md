@@ -20,9 +20,12 @@ can_be_timing_field accepts it without a label.
 
 ## Fix
 
-Open. The finder proposes: Require two-digit minutes and seconds below 60, and allow the blank only as padding of one
-digit in H:M:S. NUMBER likewise merges the CSV fields "17,123.456".
+A date needs a strict format. See [the design](guessed-verdicts-design.md).
+
+## Cost
+
+Some verdicts that were `equal` are now `inconclusive`.
 
 ## Test
 
-Case `verify-takes-result-after-colon-for-date`, which is expected to fail.
+Case `verify-takes-result-after-colon-for-date`.

@@ -20,10 +20,13 @@ holds. RESOURCE_WORDS has "profil", "imbalance", "performance" and "clock", and 
 
 ## Fix
 
-Open. The finder proposes: Start a table only at CERTAIN_RESOURCE_WORDS. TIME_WORDS has no word boundaries either
-("section", "update") and includes "speed", "wall" and "/s", so varying results with such labels count as timings
-(inferred).
+A table needs a heading that names a measured time or memory, and labels are whole words. See [the
+design](guessed-verdicts-design.md).
+
+## Cost
+
+Some verdicts that were `equal` are now `inconclusive`.
 
 ## Test
 
-None yet.
+Case `verify-takes-temperature-profile-for-timing-table`.

@@ -126,3 +126,9 @@ rejected 1.3. A reviewer found a first replacement with 10 epochs weaker, and pr
 
 With 20 epochs, the case of growing epochs fails on a build that has its bug, with 7 epochs at the timeout. On b5d27181 it passed 20 of 20 runs, five at a time, in 8 to 46 s.
 Beside that build and 24 jobs whose inputs are replaced 1,000 times a second, 4 of 8 runs reached the timeout, so it still depends on the disk.
+
+## `sender_before_barrier` with Intel MPI
+
+On an AMD EPYC of CPU family 26, the test's reference deadlocked under Intel MPI 2021.18's own `mpiexec`, 10 of 10 times. The program
+relies on a sender that does not wait in `MPI_Reduce`, and the algorithm that the library selects there waits. Both runs now set
+`I_MPI_ADJUST_REDUCE=2`, with which the reference finished once on that processor. The other collectives and libraries are as before.

@@ -77,6 +77,8 @@ pub struct Program {
     pub inputs: Vec<(&'static str, String)>,
     /// Further environment variables of `respare run`.
     pub variables: Vec<(&'static str, OsString)>,
+    /// Further environment variables of both `mpiexec` and `respare run`.
+    pub shared_variables: Vec<(&'static str, &'static str)>,
     pub rank_count: u32,
     pub kill_count: u32,
 }
@@ -105,6 +107,7 @@ impl Program {
             launcher: Vec::new(),
             inputs: Vec::new(),
             variables: Vec::new(),
+            shared_variables: Vec::new(),
             rank_count: 4,
             kill_count: std::env::var(KILL_COUNT_VARIABLE).map_or(Ok(3), |text| text.parse())?,
         })
@@ -156,7 +159,10 @@ impl Program {
             .with_option("--ranks-per-node", 2)
             .with_option("--checkpoint-interval", "20ms")
             .with_flag("--replace-nodes");
-        let variables = self.variables.iter();
+        let variables = self.variables.iter().map(|(name, value)| (name, value.as_os_str()));
+        let shared_variables = self.shared_variables.iter();
+        let variables =
+            variables.chain(shared_variables.map(|(name, value)| (name, value.as_ref())));
         let command =
             variables.fold(command, |command, (name, value)| command.with_variable(name, value));
         Ok(self
@@ -218,6 +224,7 @@ impl Program {
         let mut command = self.mpi.create_mpiexec(self.rank_count);
         command.arg(self.get_path("program")).args(&self.arguments).current_dir(&directory);
         command.env("SCRATCH_DIRECTORY", self.create_empty_directory("scratch")?);
+        command.envs(self.shared_variables.iter().copied());
         let stdout = run_command(command.env("THROTTLE_FILE", ""), stdin.as_deref())?;
         Ok((stdout, directory))
     }

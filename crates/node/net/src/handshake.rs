@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use crate::Service;
 
 /// Agents connect only if their versions are equal.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 const MAGIC: &[u8; 8] = b"respare\0";
 const GREETING_BYTES: usize = MAGIC.len() + size_of::<u32>() + 16;
 const BODY_BYTES: usize = 96;

@@ -18,12 +18,12 @@ use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
-use crate::claim::get_claim_path;
+use crate::claim::{get_claim_path, read_claim_time};
 use crate::directory::{
     OutputDirectory, TOMBSTONES_DIRECTORY, find_metadata, generate_unique_name, list_directory,
     read_marker, remove_file_if_present, rename_path, report_damage,
 };
-use crate::error::{IoContext, IoTolerance, Result};
+use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::input_fingerprint::Input;
 use crate::name::OutputName;
 use crate::order::FileTime;
@@ -49,13 +49,22 @@ struct InputRecord {
 
 impl InputRecord {
     fn parse(text: &str) -> Option<Self> {
-        let mut fields = text.split('/');
+        let (input, status_id, launch_directory_id, input_hash, output) =
+            match Vec::from_iter(text.split('/'))[..] {
+                // Earlier builds store only the revisions.
+                [input] => (input, "", "", UNKNOWN_HASH, ""),
+                [input, output] => (input, "", "", UNKNOWN_HASH, output),
+                [input, status_id, directory_id, hash, output] => {
+                    (input, status_id, directory_id, hash, output)
+                }
+                _ => return None,
+            };
         Some(Self {
-            input: Revision::parse(fields.next()?)?,
-            status_id: fields.next()?.into(),
-            launch_directory_id: fields.next()?.into(),
-            input_hash: fields.next()?.into(),
-            outdated_output: fields.next().and_then(Revision::parse),
+            input: Revision::parse(input)?,
+            status_id: status_id.into(),
+            launch_directory_id: launch_directory_id.into(),
+            input_hash: input_hash.into(),
+            outdated_output: Revision::parse(output),
         })
     }
 
@@ -115,6 +124,10 @@ impl OutputDirectory {
         self.get_input_record_path(name.compute_key()).with_extension(OUTDATED_EXTENSION)
     }
 
+    fn get_staged_outdated_marker_path(&self, name: &OutputName) -> PathBuf {
+        self.staging.join(OUTDATED_DIRECTORY).join(name.compute_key())
+    }
+
     /// Call it before the job publishes a file.
     pub fn create_input_records(&self) -> Result<()> {
         let path = self.get_hidden_path(INPUTS_DIRECTORY);
@@ -144,15 +157,18 @@ impl OutputDirectory {
             Result::Ok(time.is_some_and(|time| time >= written_at))
         };
         let record = self.read_input_record(name)?;
+        if let Some(record) = &record
+            && record.matches(input)?
+        {
+            return self.is_outdated_output(name, record, published);
+        }
         let is_newer = match &record {
-            Some(record) if record.matches(input)? => {
-                return self.is_outdated_output(name, record, published);
-            }
             // The user may have edited the published file afterwards.
             Some(_) => changed_at >= written_at || has_newer_parent()?,
             // If a job that keeps records has published the file, the name had no input then.
             None if find_metadata(&self.get_input_record_path(START_MARKER_NAME))?
-                .is_some_and(|start| get_modification_time(&start) <= published_at) =>
+                .is_some_and(|start| get_modification_time(&start) <= published_at)
+                || self.has_fingerprint(name)? =>
             {
                 changed_at > written_at || has_newer_parent()?
             }
@@ -163,10 +179,43 @@ impl OutputDirectory {
                         > published_at.min(self.read_first_claim_time()?)
             }
         };
-        if is_newer || !self.was_input_changed_before_copy(name, record, input, published)? {
-            return Ok(is_newer);
+        if !is_newer {
+            if !self.was_input_changed_before_copy(name, record, input, published)? {
+                return Ok(false);
+            }
+            return self.check_not_edited(name, input.path, published).map(|()| true);
         }
-        self.check_not_edited(name, input.path, published).map(|()| true)
+        // The running job sees its own file in any case.
+        if get_change_time(published) >= read_claim_time(self)? {
+            return Ok(true);
+        }
+        if let Some(record) = &record {
+            self.check_not_only_touched(record, input)?;
+        }
+        // A copy renews only `st_ctime`, and a restore from a backup sets an old modification time.
+        let is_later_by_both_times = get_modification_time(input.metadata) >= published_at
+            && changed_at >= get_change_time(published);
+        if !is_later_by_both_times && !has_newer_parent()? {
+            self.check_not_edited(name, input.path, published)?;
+        }
+        Ok(true)
+    }
+
+    /// Fails if `input` differs from `record` only in a time that a `touch` of all files may have set.
+    fn check_not_only_touched(&self, record: &InputRecord, input: Input) -> Result<()> {
+        let modified_at = get_modification_time(input.metadata);
+        if input.metadata.is_dir()
+            || !self.find_time_reset()?.is_some_and(|reset| reset.includes(modified_at))
+            || input.compute_hash()?.as_ref() != Some(&record.input_hash)
+        {
+            return Ok(());
+        }
+        Err(OutputError::Unprotected(format!(
+            "the input {} has a new modification time but the content that a job has already replaced or \
+             removed, and the files of the output directory have new times too; touch the input again to \
+             use it, or else remove it",
+            input.path.display()
+        )))
     }
 
     /// Returns whether `published` has the time of a copy, and `input`, which does not match `record`, was
@@ -207,9 +256,14 @@ impl OutputDirectory {
         published: &Metadata,
     ) -> Result<bool> {
         let Some(revision) = record.outdated_output else { return Ok(false) };
-        Ok(has_revision(published, revision)
+        // Without a marker, a job has replaced that file, and the user has put it back.
+        let has_marker = find_metadata(&self.get_outdated_marker_path(name))?.is_some();
+        let is_pending = has_marker
+            || record.status_id.is_empty()
+            || find_metadata(&self.get_staged_outdated_marker_path(name))?.is_some();
+        Ok(is_pending && has_revision(published, revision)
             || published.len() == revision.length
-                && find_metadata(&self.get_outdated_marker_path(name))?.is_some()
+                && has_marker
                 && self
                     .find_time_reset()?
                     .is_some_and(|reset| reset.includes(get_modification_time(published))))
@@ -224,8 +278,11 @@ impl OutputDirectory {
     pub fn is_input_removed(&self, name: &OutputName, input: Input) -> Result<bool> {
         let tombstone = self.get_input_tombstone_path(name);
         let Some(record) = self.read_input_record(name)? else { return Ok(false) };
-        if find_metadata(&tombstone)?.is_none() || !record.matches(input)? {
+        if find_metadata(&tombstone)?.is_none() {
             return Ok(false);
+        }
+        if !record.matches(input)? {
+            return self.check_not_only_touched(&record, input).map(|()| false);
         }
         // A directory's modification time does not show a change in its subdirectories or files.
         let children =
@@ -275,8 +332,10 @@ impl OutputDirectory {
             }
             record => record.map(|record| record.input_hash),
         };
+        // An input directory is merged with the published one, so neither is newer.
         if let Some(metadata) = &published
-            && !self.is_input_newer(name, input, metadata)?
+            && (input.metadata.is_dir() && metadata.is_dir()
+                || !self.is_input_newer(name, input, metadata)?)
         {
             published = None;
         }
@@ -285,8 +344,8 @@ impl OutputDirectory {
             status_id,
             launch_directory_id,
             input_hash: match &unchanged_hash {
-                Some(hash) => hash.clone(),
-                None => input.compute_hash()?.unwrap_or(UNKNOWN_HASH.into()),
+                Some(hash) if hash != UNKNOWN_HASH => hash.clone(),
+                _ => input.compute_hash()?.unwrap_or(UNKNOWN_HASH.into()),
             },
             outdated_output: published.as_ref().map(Revision::from_metadata),
         };
@@ -299,12 +358,12 @@ impl OutputDirectory {
             self.remove_ancestor_tombstones(name, input)?;
             remove_file_if_present(&self.get_input_tombstone_path(name))?;
         }
-        rename_path(&temporary, &path)?;
         if record.outdated_output.is_some() {
-            let marker = self.staging.join(OUTDATED_DIRECTORY).join(name.compute_key());
+            let marker = self.get_staged_outdated_marker_path(name);
             self.create_staging_parents(&marker)?;
             self.create_marker(name.as_path(), &marker)?;
         }
+        rename_path(&temporary, &path)?;
         remove_file_if_present(&self.get_outdated_marker_path(name))
     }
 

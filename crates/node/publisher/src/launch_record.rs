@@ -7,6 +7,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::attributes::open_for_reading;
@@ -40,15 +41,14 @@ impl DirectoryIdentity {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+/// A new field goes to the end, since the record of an earlier build ends after `variables` or a later field.
+#[derive(Serialize)]
 pub struct LaunchRecord {
     /// The output directory or the job directory.
     state_root: DirectoryIdentity,
     pub launch_directory: DirectoryIdentity,
     pub variables: Vec<(OsString, OsString)>,
     pub unprotected_directories: Vec<PathBuf>,
-    /// It follows the other fields in the file, and earlier builds omit it.
-    #[serde(skip)]
     pub umask: Option<u32>,
 }
 
@@ -63,10 +63,21 @@ impl LaunchRecord {
     }
 
     fn decode_bytes(bytes: &[u8]) -> postcard::Result<Self> {
-        let (record, rest) = postcard::take_from_bytes(bytes)?;
-        let umask = if rest.is_empty() { None } else { postcard::from_bytes(rest)? };
-        Ok(Self { umask, ..record })
+        let ((state_root, launch_directory, variables), mut rest) =
+            postcard::take_from_bytes(bytes)?;
+        let unprotected_directories = take_optional_field(&mut rest)?;
+        let umask = take_optional_field(&mut rest)?;
+        Ok(Self { state_root, launch_directory, variables, unprotected_directories, umask })
     }
+}
+
+fn take_optional_field<T: DeserializeOwned + Default>(bytes: &mut &[u8]) -> postcard::Result<T> {
+    if bytes.is_empty() {
+        return Ok(T::default());
+    }
+    let (value, rest) = postcard::take_from_bytes(bytes)?;
+    *bytes = rest;
+    Ok(value)
 }
 
 /// The system call would change the umask of all threads for a moment.
@@ -97,7 +108,7 @@ impl OutputDirectory {
             symlink(&record.state_root.path, self.staging.join(ROOT_MARKER_NAME))
                 .tolerate(ErrorKind::AlreadyExists)
                 .tolerate(ErrorKind::InvalidFilename)?;
-            file.write_all(&encode(&(&record, record.umask)))?;
+            file.write_all(&encode(&record))?;
             file.sync_data()?;
             fs::hard_link(&temporary, &path).tolerate(ErrorKind::AlreadyExists)
         };
@@ -158,9 +169,12 @@ mod tests {
         let identity = (OsString::from("/launch"), 7u64);
         let variables = vec![(OsString::from("NAME"), OsString::from("value"))];
         let fields = (&identity, &identity, &variables, Vec::<PathBuf>::new());
-        for (bytes, expected_umask) in
-            [(encode(&fields), None), (encode(&(&fields, Some(0o27u32))), Some(0o27))]
-        {
+        let first_fields = encode(&(&identity, &identity, &variables));
+        for (bytes, expected_umask) in [
+            (first_fields, None),
+            (encode(&fields), None),
+            (encode(&(&fields, Some(0o27u32))), Some(0o27)),
+        ] {
             let record = LaunchRecord::decode_bytes(&bytes).unwrap();
             assert_eq!((&record.variables, record.umask), (&variables, expected_umask));
         }

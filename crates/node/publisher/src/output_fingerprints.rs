@@ -24,7 +24,7 @@ use crate::directory::{
     OutputDirectory, find_metadata, generate_unique_name, list_directory, rename_path,
 };
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
-use crate::hidden_inputs::get_change_time;
+use crate::hidden_inputs::{get_change_time, get_modification_time};
 use crate::name::OutputName;
 use crate::order::FileTime;
 use crate::record::{BLOCK_BYTES, Change, ChangeKind, encode};
@@ -131,19 +131,34 @@ impl OutputDirectory {
         rename_path(&temporary, &self.get_fingerprints_path(self.job_id))
     }
 
-    fn find_fingerprint(&self, name: &OutputName) -> Result<Fingerprint> {
+    fn find_fingerprint(&self, name: &OutputName) -> Result<Option<Fingerprint>> {
         for job_id in list_claiming_jobs(&self.state_root)?.into_iter().rev() {
             if let Some(fingerprint) =
                 read_fingerprints(&self.get_fingerprints_path(job_id))?.remove(name)
             {
-                return Ok(fingerprint);
+                return Ok(Some(fingerprint));
             }
         }
-        Ok(Fingerprint::Unknown)
+        Ok(None)
+    }
+
+    /// Returns whether a job that has kept fingerprints, and has ended, has changed `name`.
+    pub(crate) fn has_fingerprint(&self, name: &OutputName) -> Result<bool> {
+        Ok(self.find_fingerprint(name)?.is_some())
+    }
+
+    /// Returns whether `published` has kept a modification time from before the end of the previous job.
+    fn precedes_previous_end(&self, published: &Metadata) -> Result<bool> {
+        let modified_at = get_modification_time(published);
+        let mut job_ids = list_claiming_jobs(&self.state_root)?.into_iter();
+        let Some(job_id) = job_ids.rfind(|&job_id| job_id != self.job_id) else { return Ok(false) };
+        let finished = find_metadata(&Self::new(&self.state_root, job_id).get_finished_path())?;
+        Ok(finished.is_some_and(|finished| modified_at <= get_modification_time(&finished))
+            && !self.find_time_reset()?.is_some_and(|reset| reset.includes(modified_at)))
     }
 
     /// Fails unless the `published` file of `name` is as a job has left it. Call it if `input_path` was changed,
-    /// and a copy has reset the time of that file.
+    /// and the times do not show whether that was later than an edit of that file.
     pub(crate) fn check_not_edited(
         &self,
         name: &OutputName,
@@ -157,8 +172,12 @@ impl OutputDirectory {
             return Ok(());
         }
         let verb = match self.find_fingerprint(name)? {
-            Fingerprint::Patched(_) | Fingerprint::Unknown => "may have been",
-            stored
+            Some(Fingerprint::Patched(revision)) if revision.matches(published) => return Ok(()),
+            None | Some(Fingerprint::Unknown) if self.precedes_previous_end(published)? => {
+                return Ok(());
+            }
+            None | Some(Fingerprint::Patched(_) | Fingerprint::Unknown) => "may have been",
+            Some(stored)
                 if stored != Fingerprint::compute(&path, published).context("read", &path)? =>
             {
                 "were"
@@ -170,7 +189,7 @@ impl OutputDirectory {
         };
         Err(OutputError::Unprotected(format!(
             "both the input {} and the published file {} {verb} changed after a job wrote that file, and \
-             the output directory has lost the modification times that say which change is later; \
+             a copy or a restore has changed the times that say which change is later; \
              remove the published file to use the input, or else copy it over the input",
             input_path.display(),
             path.display()

@@ -4,6 +4,8 @@
 #![no_std]
 
 mod listeners;
+mod ports;
 mod segments;
+mod socket_options;
 
 respare_interpose::define_runtime!();

@@ -12,10 +12,12 @@ use core::{iter, mem, ptr, slice};
 
 use libc::{SO_REUSEADDR, SOL_SOCKET, sockaddr, sockaddr_in, sockaddr_in6, sockaddr_un, socklen_t};
 use respare_interpose::{
-    Errno, PathBuffer, TextBuffer, declare_next, export, get_errno, get_variable, interpose_lazily,
+    Errno, PathBuffer, TextBuffer, declare_next, export, get_errno, get_variable, interpose,
 };
 
+use crate::ports::{defer_port_selection, read_port};
 use crate::segments::create_empty_file;
+use crate::socket_options::{get_option, is_tcp_socket, set_option};
 
 // These names are shared with the process manager's `fence/preloaded_filter.rs`.
 const DIRECTORY_VARIABLE: &CStr = c"RESPARE_LISTENER_FILTER_DIRECTORY";
@@ -24,7 +26,7 @@ const POLICY_NAME: &[u8] = b"listener-policy";
 const MARKER_PREFIX: &str = "filtered-listener-";
 
 declare_next! {
-    static NEXT_BIND = fn bind(c_int, *const sockaddr, socklen_t) -> c_int;
+    pub(crate) static NEXT_BIND = fn bind(c_int, *const sockaddr, socklen_t) -> c_int;
     static NEXT_ACCEPT = fn accept4(c_int, *mut sockaddr, *mut socklen_t, c_int) -> c_int;
 }
 
@@ -95,28 +97,6 @@ impl Drop for FileContent {
     }
 }
 
-fn get_option(descriptor: c_int, name: c_int) -> Option<c_int> {
-    let mut value = 0;
-    let mut length = size_of::<c_int>() as socklen_t;
-    // SAFETY: `value` has `length` bytes.
-    let result = unsafe {
-        libc::getsockopt(descriptor, SOL_SOCKET, name, (&raw mut value).cast(), &mut length)
-    };
-    (result == 0).then_some(value)
-}
-
-fn set_option<T>(descriptor: c_int, name: c_int, value: &T) -> bool {
-    let length = size_of::<T>() as socklen_t;
-    // SAFETY: `value` has `length` bytes, which the kernel only reads.
-    unsafe {
-        libc::setsockopt(descriptor, SOL_SOCKET, name, ptr::from_ref(value).cast(), length) == 0
-    }
-}
-
-fn is_tcp_socket(descriptor: c_int) -> bool {
-    get_option(descriptor, libc::SO_PROTOCOL) == Some(libc::IPPROTO_TCP)
-}
-
 /// Makes `accept` check the peers of the listener with `inode`.
 fn add_listener(inode: u64, directory: &CStr) -> Option<()> {
     let policy = FileContent::read_file(directory, POLICY_NAME)?;
@@ -141,7 +121,7 @@ fn attach_filter(descriptor: c_int, directory: &CStr) -> Option<()> {
         len: instruction_count.try_into().unwrap_or(u16::MAX),
         filter: filter.address.cast(),
     };
-    if !set_option(descriptor, libc::SO_ATTACH_FILTER, &program) {
+    if !set_option(descriptor, SOL_SOCKET, libc::SO_ATTACH_FILTER, &program) {
         add_listener(inode, directory)?;
     }
     let mut path = PathBuffer::new();
@@ -169,13 +149,13 @@ fn bind_used_port(descriptor: c_int, port: u16, bind: impl Fn() -> c_int) -> c_i
     let length = size_of_val(&address) as socklen_t;
     // SAFETY: `address` has `length` bytes.
     if unsafe { NEXT_BIND.get_function()(candidate, (&raw const address).cast(), length) } == 0 {
-        let old_value = get_option(descriptor, SO_REUSEADDR).unwrap_or(0);
-        set_option::<c_int>(descriptor, SO_REUSEADDR, &1);
+        let old_value = get_option(descriptor, SOL_SOCKET, SO_REUSEADDR).unwrap_or(0);
+        set_option::<c_int>(descriptor, SOL_SOCKET, SO_REUSEADDR, &1);
         if bind() == 0 {
             replace_reservation(candidate);
             return 0;
         }
-        set_option(descriptor, SO_REUSEADDR, &old_value);
+        set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, &old_value);
     }
     close_descriptor(candidate);
     Errno(libc::EADDRINUSE).report_failure()
@@ -191,7 +171,7 @@ fn start_listening(descriptor: c_int, listen: impl Fn() -> c_int) -> c_int {
     }
     if is_tcp {
         // The connections inherit the option.
-        set_option::<c_int>(descriptor, SO_REUSEADDR, &1);
+        set_option::<c_int>(descriptor, SOL_SOCKET, SO_REUSEADDR, &1);
         replace_reservation(-1);
     }
     0
@@ -233,15 +213,17 @@ fn is_admitted(descriptor: c_int, connection: c_int) -> bool {
         .is_some_and(|peer| addresses.contains(&peer) == (*is_allow_list != 0))
 }
 
-interpose_lazily! {
+interpose! {
     fn bind(descriptor: c_int, address: *const sockaddr, length: socklen_t) -> c_int = |next| {
+        let port = read_port(address, length);
+        if port == Some(0) {
+            defer_port_selection(descriptor);
+        }
         let result = next(descriptor, address, length);
         if result == 0 || get_errno() != libc::EADDRINUSE || !is_tcp_socket(descriptor) {
             return result;
         }
-        // IPv4 and IPv6 have the port at the same offset.
-        let port = u16::from_be(address.cast::<sockaddr_in>().read_unaligned().sin_port);
-        bind_used_port(descriptor, port, || next(descriptor, address, length))
+        port.map_or(result, |port| bind_used_port(descriptor, port, || next(descriptor, address, length)))
     };
 
     fn listen(descriptor: c_int, backlog: c_int) -> c_int =

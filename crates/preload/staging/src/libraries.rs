@@ -213,6 +213,21 @@ unsafe extern "C" fn check_new_objects(
 }
 
 static HAS_CALLED_DLOPEN: AtomicBool = AtomicBool::new(false);
+/// Set in a child of `fork` until it calls `dlopen`. The parent checks the inherited objects, and one of
+/// its other threads can have held the lock of `dl_iterate_phdr`, which `fork` does not reset.
+static HAS_ONLY_INHERITED_OBJECTS: AtomicBool = AtomicBool::new(false);
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = register_fork_handler;
+
+extern "C" fn register_fork_handler() {
+    extern "C" fn mark_inherited_objects() {
+        HAS_ONLY_INHERITED_OBJECTS.store(true, SeqCst);
+    }
+    // SAFETY: the handler is async-signal-safe.
+    unsafe { libc::pthread_atfork(None, None, Some(mark_inherited_objects)) };
+}
 
 /// No code can run after `dlopen`. Its objects are therefore checked at the next call of the loader,
 /// and before any result can be published: at a cut, and when the process ends.
@@ -220,6 +235,7 @@ pub(crate) fn check_dependencies() {
     let _errno = SavedErrno::save();
     let _call = ActiveCall::begin();
     if has_agent()
+        && !HAS_ONLY_INHERITED_OBJECTS.load(SeqCst)
         && let Some(member) = find_object(check_new_objects as Opaque)
     {
         // SAFETY: the callback expects an entry of the loader's list.
@@ -298,6 +314,7 @@ pub(crate) struct LoadDecision {
 }
 
 fn decide_load(path: Option<&CStr>, flags: c_int, caller: Opaque) -> LoadDecision {
+    HAS_ONLY_INHERITED_OBJECTS.store(false, SeqCst);
     check_binding(path, flags, caller);
     check_dependencies();
     filter::redirect_handle_symbols();

@@ -16,7 +16,7 @@ mod link_map;
 pub mod runtime;
 mod text;
 
-pub use self::definition::{NextDefinition, NextFunction};
+pub use self::definition::NextFunction;
 pub use self::errno::{Errno, ReturnValue, SavedErrno, get_errno, set_errno};
 pub use self::link_map::{LinkMap, StringTag};
 pub use self::text::{

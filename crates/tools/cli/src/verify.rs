@@ -25,11 +25,15 @@ use crate::stdin::{Scope, Spool, create_configurator};
 use crate::verify_interruption::{VERIFY_VARIABLE, handle_termination_signals};
 
 /// The options of `respare run` that `verify` sets itself. They are accepted, ignored and hidden.
-const REPLACED_OPTIONS: [&str; 9] = [
+const REPLACED_OPTIONS: [&str; 13] = [
     "stripe_width",
     "parity",
     "spares",
     "spare_command",
+    "spare_cancel_command",
+    "spare_timeout",
+    "min_extra_nodes",
+    "stop_signal",
     "checkpoint_interval",
     "mean_time_between_failures",
     "output_directory",

@@ -120,9 +120,6 @@ impl<'a> Runner<'a> {
             if saves_images { Problem::WrongImageRestore } else { Problem::IncompleteState };
         report.add_differences(problem, &comparison);
         report.add_unchecked_parts(&comparison);
-        if comparison.data_files.compared_byte_count + comparison.logs.compared_byte_count == 0 {
-            report.add_problem(Problem::NoOutput);
-        }
         if !has_restored_work(&restored.result.events) {
             report.add_problem(Problem::NoRestoredWork);
         }

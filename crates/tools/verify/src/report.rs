@@ -74,8 +74,8 @@ impl Problem {
                  that runs for at least a few seconds."
             }
             Self::NoOutput => {
-                "there is no output to compare. Make the program print or write its results, and \
-                 check the --ignore options."
+                "there is no output to compare. Make the program write its results to stdout or to a \
+                 file, since stderr is not compared, and check the --ignore options."
             }
         }
     }
@@ -196,6 +196,9 @@ impl Report {
         );
         let excluded = comparison.list_entries(|it| &it.excluded);
         self.add_ignored_parts("Excluded by the --ignore options", excluded);
+        if comparison.data_files.compared_byte_count + comparison.logs.compared_byte_count == 0 {
+            self.add_problem(Problem::NoOutput);
+        }
     }
 
     pub fn has_passed(&self) -> bool {

@@ -7,7 +7,7 @@ use core::ptr;
 
 use libc::{EINVAL, ENAMETOOLONG, ENOENT, ERANGE};
 use respare_interpose::{
-    Errno, PATH_MAX, PathBuffer, SavedErrno, borrow_text, export, get_variable, interpose_lazily,
+    Errno, PATH_MAX, PathBuffer, SavedErrno, export, get_variable, interpose_lazily,
 };
 
 use super::stage_with_message;
@@ -107,13 +107,7 @@ interpose_lazily! {
     fn realpath(path: Text, result: *mut c_char) -> *mut c_char =
         |next| stage_with_message(CallKind::Resolve, path, |path, message| match message.get_path() {
             Some(resolved) => return_path(resolved, result, if result.is_null() { 0 } else { PATH_MAX }),
-            None if !result.is_null() => next(path, result),
-            // Without a version, dlsym can return glibc's old definition, which needs `result`.
-            None => {
-                let mut resolved = MaybeUninit::<[c_char; PATH_MAX]>::uninit();
-                let resolved = borrow_text(next(path, resolved.as_mut_ptr().cast()));
-                resolved.map_or(result, |resolved| return_path(resolved, result, 0))
-            }
+            None => next(path, result),
         });
 
     fn __realpath_chk(path: Text, result: *mut c_char, size: usize) -> *mut c_char =

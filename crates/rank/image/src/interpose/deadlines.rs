@@ -100,8 +100,7 @@ interpose! {
     fn timerfd_settime(timer: c_int, flags: c_int, new: *const itimerspec, old: *mut c_void) -> c_int
         = |next| set_timer(flags, new, |new| next(timer, flags, new, old));
 
-    fn timer_settime(timer: usize, flags: c_int, new: *const itimerspec, old: *mut c_void) -> c_int,
-        version "GLIBC_2.3.3" = |next| set_timer(flags, new, |new| next(timer, flags, new, old));
+    fn timer_settime(timer: usize, flags: c_int, new: *const itimerspec, old: *mut c_void) -> c_int = |next| set_timer(flags, new, |new| next(timer, flags, new, old));
 
     fn pthread_clockjoin_np(
         thread: usize, result: *mut usize, clock: clockid_t, deadline: *const timespec,

@@ -336,9 +336,9 @@ interpose! {
     fn prlimit64(id: pid_t, resource: c_int, new: Pointer, old: Pointer) -> c_int
         = |next| next(convert_process_id(id), resource, new, old);
 
-    fn sched_getaffinity(id: pid_t, size: usize, set: Pointer) -> c_int, version "GLIBC_2.3.4"
+    fn sched_getaffinity(id: pid_t, size: usize, set: Pointer) -> c_int
         = |next| next(convert_thread_id(id), size, set);
-    fn sched_setaffinity(id: pid_t, size: usize, set: Pointer) -> c_int, version "GLIBC_2.3.4"
+    fn sched_setaffinity(id: pid_t, size: usize, set: Pointer) -> c_int
         = |next| next(convert_thread_id(id), size, set);
     fn sched_setscheduler(id: pid_t, policy: c_int, parameters: Pointer) -> c_int
         = |next| next(convert_thread_id(id), policy, parameters);

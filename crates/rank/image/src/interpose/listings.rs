@@ -37,9 +37,8 @@ struct Listing {
 type ReadFunction = unsafe extern "C" fn(*mut DIR) -> *mut dirent64;
 
 fn get_libc_reader() -> ReadFunction {
-    static NEXT: super::NextDefinition = super::NextDefinition::new("readdir64\0", "\0");
-    // SAFETY: the function has this signature.
-    unsafe { std::mem::transmute::<usize, ReadFunction>(NEXT.get_address()) }
+    respare_interpose::declare_next! { static NEXT = fn readdir64(*mut DIR) -> *mut dirent64; }
+    NEXT.get_function()
 }
 
 unsafe fn find_slot(stream: *mut DIR) -> Option<&'static AtomicPtr<Listing>> {
@@ -144,11 +143,10 @@ unsafe fn take_entry(listing: *mut Listing) -> Result<*mut dirent64, c_int> {
     }
 }
 
-unsafe fn read_entry(stream: *mut DIR, next: ReadFunction) -> *mut dirent64 {
+unsafe fn read_entry(stream: *mut DIR, next: impl Fn(*mut DIR) -> *mut dirent64) -> *mut dirent64 {
     // SAFETY: the application passes an open stream.
     match unsafe { find_listing(stream).map(|listing| take_entry(listing)) } {
-        // SAFETY: likewise.
-        None => unsafe { next(stream) },
+        None => next(stream),
         Some(Ok(entry)) => entry,
         Some(Err(0)) => null_mut(),
         Some(Err(error)) => {

@@ -280,10 +280,9 @@ interpose! {
     };
     fn pthread_mutex_unlock(mutex: *const Mutex) -> c_int = |next| (*mutex).unlock(|| next(mutex));
 
-    fn pthread_cond_wait(condition: Condition, mutex: &Mutex) -> c_int, version "GLIBC_2.3.2"
+    fn pthread_cond_wait(condition: Condition, mutex: &Mutex) -> c_int
         = |next| mutex.wait(|| next(condition, mutex));
-    fn pthread_cond_timedwait(condition: Condition, mutex: &Mutex, deadline: Deadline) -> c_int,
-        version "GLIBC_2.3.2"
+    fn pthread_cond_timedwait(condition: Condition, mutex: &Mutex, deadline: Deadline) -> c_int
         = |next| mutex.wait_until(deadline, |deadline| next(condition, mutex, deadline));
     fn pthread_cond_clockwait(
         condition: Condition, mutex: &Mutex, clock: clockid_t, deadline: Deadline,

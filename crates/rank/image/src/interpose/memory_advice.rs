@@ -1,6 +1,6 @@
 //! What the program has told the kernel about its memory, where that affects more than speed.
 
-use std::ffi::{c_int, c_long};
+use std::ffi::{CStr, c_int, c_long};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -93,9 +93,17 @@ fn list_advised_ranges() -> io::Result<Vec<RangeCall>> {
     Ok(ranges)
 }
 
+/// Since 2.41, glibc keeps the state of `getrandom` in a mapping that `fork` wipes. No replaced function
+/// sees its creation.
+fn has_random_state_mapping() -> bool {
+    // SAFETY: the call returns a constant string.
+    let version = unsafe { CStr::from_ptr(libc::gnu_get_libc_version()) }.to_string_lossy();
+    version.split('.').map_while(|number| number.parse::<u32>().ok()).ge([2, 41])
+}
+
 /// The other threads must be suspended.
 pub fn save_advice() -> io::Result<()> {
-    if NEEDS_SMAPS.load(Relaxed) {
+    if NEEDS_SMAPS.load(Relaxed) || has_random_state_mapping() {
         *ADVISED_RANGES.lock().unwrap_or_else(PoisonError::into_inner) = list_advised_ranges()?;
     }
     Ok(())

@@ -29,7 +29,7 @@ mod watches;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, compiler_fence};
 
-use respare_interpose::{NextDefinition, get_errno};
+use respare_interpose::get_errno;
 
 pub(crate) use self::children::redirect_waits;
 pub(crate) use self::clocks::read_host_time;

@@ -109,8 +109,7 @@ interpose! {
     };
 
     // glibc keeps the id of its notification thread after the timer is deleted.
-    fn timer_create(clock: clockid_t, event: *const libc::sigevent, timer: *mut c_void) -> c_int,
-        version "GLIBC_2.3.3" = |next| {
+    fn timer_create(clock: clockid_t, event: *const libc::sigevent, timer: *mut c_void) -> c_int = |next| {
         let create = || create_timer_with_kernel_id(event, |event| next(clock, event, timer));
         if event.as_ref().is_some_and(|event| event.sigev_notify == libc::SIGEV_THREAD) {
             create_object("has called timer_create with SIGEV_THREAD", create)

@@ -3,10 +3,12 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use hdf5_reader::error::Error as Hdf5Error;
 use hdf5_reader::group::Group;
-use hdf5_reader::{Attribute, Datatype, Hdf5File};
+use hdf5_reader::{Attribute, Datatype, ExternalLinkResolver, Hdf5File, OpenOptions};
 use netcdf_reader::{NcAttribute, NcFile, NcType};
 
 use super::part::Part;
@@ -25,6 +27,15 @@ struct Decoder {
     parts: BTreeMap<String, Part>,
 }
 
+/// The reader omits an external link, and shows only a part of its target. Such a file is compared as bytes.
+struct RejectLinks;
+
+impl ExternalLinkResolver for RejectLinks {
+    fn resolve_external_link(&self, file_name: &str) -> Result<Option<Hdf5File>, Hdf5Error> {
+        Err(Hdf5Error::Other(format!("it has an external link to {file_name:?}")))
+    }
+}
+
 /// Returns the parts by name, or `None` if `content` has another format.
 pub fn decode_dataset(content: &[u8]) -> Result<Option<BTreeMap<String, Part>>> {
     let mut decoder = Decoder::default();
@@ -33,7 +44,9 @@ pub fn decode_dataset(content: &[u8]) -> Result<Option<BTreeMap<String, Part>>> 
             decoder.add_classic_file(&NcFile::from_bytes(content)?)?
         }
         _ if content.starts_with(HDF5_SIGNATURE) => {
-            decoder.add_hdf5_group("", &Hdf5File::from_bytes(content)?.root_group()?)?
+            let options = OpenOptions::default().with_external_link_resolver(Arc::new(RejectLinks));
+            let file = Hdf5File::from_bytes_with_options(content, options)?;
+            decoder.add_hdf5_group("", &file.root_group()?)?
         }
         _ => return Ok(None),
     }
@@ -42,10 +55,14 @@ pub fn decode_dataset(content: &[u8]) -> Result<Option<BTreeMap<String, Part>>> 
     Ok(Some(decoder.parts))
 }
 
-/// Returns one line for each row of `row_length` characters.
+/// Returns one line for each row of `row_length` characters, without its padding of zero bytes.
 fn format_characters(bytes: &[u8], row_length: usize) -> Part {
     let rows = bytes.chunks(row_length.max(1));
-    Part::Text(rows.map(|row| format!("{}\n", row.escape_ascii()).replace("\\x00", " ")).collect())
+    let format_row = |row: &[u8]| {
+        let length = row.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+        format!("{}\n", row[..length].escape_ascii())
+    };
+    Part::Text(rows.map(format_row).collect())
 }
 
 fn format_strings(strings: &[String]) -> Part {

@@ -6,20 +6,38 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
+/// A calendar date, a part of one, or a time with hours, minutes and seconds.
 const DATE: &str = r"(?x)
-    \d+(?::\x20?\d+){1,2}(?:\.\d+)? | \d{4}[-/]\d\d?[-/]\d\d? | \d\d?/\d\d?/\d{2,4} | \b[AP]M\b
-    | (?:\d+\x20?|\b)(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)
-      (?:uary|ruary|ch|il|e|y|ust|tember|ober|ember)?(?:\x20*\d+|\b)(?:,\x20\d{4})?
+    \d+:[0-5]\d:[0-5]\d(?:\.\d+)?\b | \d\d?:[0-5\x20]?\d:[0-5\x20]?\d\b
+    | \d{4}[-/][01]?\d[-/][0-3]?\d | [0-3]?\d/[0-3]?\d/(?:\d{4}|\d\d)\b | \b[AP]M\b
+    | (?:\d\d?\x20?|\b)(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)
+      (?:uary|ruary|ch|il|e|y|ust|tember|ober|ember)?(?:\x20*(?:20\d\d|[0-3]?\d))?\b(?:,\x20\d{4})?
     | \b(?:Mon|Tue|Wed|Thu|Fri|Sat|Sun)(?:(?:s|nes|rs|ur)?day)?\b";
+/// Hours and minutes, or minutes and seconds. Without a date beside it, it can be an index and a result.
+const SHORT_TIME: &str = r"\d+:[0-5]\d(?:\.\d+)?\b";
 /// A number can follow hours and minutes, as in `1m 3.2s`, and have groups of thousands.
 const NUMBER: &str =
     r"(?:\d+[hm]\x20?)*[-+]?(?:\d{1,3}(?:,\d{3})+\.\d+|\d+(?:\.\d*)?|\.\d+)(?:[eEdD][-+]?\d+)?";
 /// Words that no result of a model has in its label.
 const CERTAIN_RESOURCE_WORDS: &str = r"(?i:\bcpu|wall.?(?:time|clock)|<wall>|\bpid\b|process.id|\b(?:user|system|run).?time|load.imbalance|memory.*(?:\b[kmg]i?b\b|bytes|usage|used))|\bWALL\b|\b(?:Vm|Mem)[A-Z]|\bRSS\b";
-/// Words that report resource usage more often than a result, such as "energy imbalance".
-const RESOURCE_WORDS: &str = r"(?i:\bcpu|elapsed|clock|wall.?time|<wall>|\bpid\b|process.id|memory|\b(?:user|system|run).?time|timing|profil|performance|imbalance)|\bWALL\b|\b(?:Vm|Mem)[A-Z]|\bRSS\b";
-/// Words that the label of a timing can have, and that of a result too.
-const TIME_WORDS: &str = r"(?i:time|date|wall|sec|minute|hour|took|duration|overhead|speed|load|/s\b|/day|host|\bdir|path|job|\b[mun]?s\b)";
+/// Words that report resource usage more often than a result, such as "elapsed model days".
+const RESOURCE_WORDS: &str = r"(?i:\bcpu|elapsed|clocks?\b|wall.?time|<wall>|\bpid\b|process.id|memory|\b(?:user|system|run).?time|timings?\b|\bperformance\b|load.imbalance)|\bWALL\b|\b(?:Vm|Mem)[A-Z]|\bRSS\b";
+/// Whole words and units that the label of a timing can have, and that of a result too.
+const TIME_WORDS: &str = r"(?x)
+    (?i: (?:^|[^a-z/])
+        (?: time[rs]?|timers|timestamp|date|secs?|seconds?|minutes?|hours?|[mun]?s|took|duration|overhead|speedup
+          | host(?:name)?|dir(?:ectory)?|path|job(?:id)?|wall\W*$ )
+        (?:[^a-z]|$)
+      | (?:steps?|iterations?|\bit|\b[kmg]i?b|flops?|years?|\btau|\bns)/(?:s|sec|day)\b )
+    | [a-z]Time\b";
+/// Phrases with one of `TIME_WORDS` that label a result.
+const MODEL_TIME_WORDS: &str =
+    r"(?i:time.?(?:step\b|mean|averag|series|scale)|(?:model|simulat(?:ed|ion)|physical).?time)";
+/// The heading of a timing table has one of these.
+const HEADING_WORDS: &str = r"(?i:\bcpu.?time|wall.?(?:time|clock)|\b(?:user|system|run|elapsed).?time|\btimings?\b|memory.*(?:\b[kmg]i?b\b|bytes|usage|used))";
+/// A heading with a number also has one of these. Otherwise it reports a value, such as a limit.
+const TABLE_WORDS: &str =
+    r"(?i:\b(?:profile|breakdown|statistics|summary|table|report|usage.for)\b)";
 /// The words among `CERTAIN_RESOURCE_WORDS` that label a measured duration.
 const DURATION_WORDS: &str =
     r"(?i:\bcpu.?time|wall.?(?:time|clock)|<wall>|\b(?:user|system|run).?time)";
@@ -38,7 +56,13 @@ fn compile_regex(pattern: &str) -> Regex {
     Regex::new(pattern).expect("the pattern is valid")
 }
 
-static FIELD: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("(?:{DATE})|{NUMBER}")));
+static FIELD: LazyLock<Regex> =
+    LazyLock::new(|| compile_regex(&format!("(?:{DATE})|{SHORT_TIME}|{NUMBER}")));
+static WHOLE_SHORT_TIME: LazyLock<Regex> =
+    LazyLock::new(|| compile_regex(&format!("^{SHORT_TIME}$")));
+static MODEL_TIME_WORD: LazyLock<Regex> = LazyLock::new(|| compile_regex(MODEL_TIME_WORDS));
+static HEADING_WORD: LazyLock<Regex> = LazyLock::new(|| compile_regex(HEADING_WORDS));
+static TABLE_WORD: LazyLock<Regex> = LazyLock::new(|| compile_regex(TABLE_WORDS));
 static WHOLE_DATE: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("^(?:{DATE})$")));
 static RESOURCE_WORD: LazyLock<Regex> = LazyLock::new(|| compile_regex(RESOURCE_WORDS));
 static CERTAIN_RESOURCE_WORD: LazyLock<Regex> =
@@ -50,6 +74,10 @@ static SIZE_UNIT: LazyLock<Regex> =
     LazyLock::new(|| compile_regex(r"^\s*(?i:[kmg]i?b(?:ytes)?\b)"));
 static TIME_WORD: LazyLock<Regex> = LazyLock::new(|| compile_regex(TIME_WORDS));
 static UNIT: LazyLock<Regex> = LazyLock::new(|| compile_regex(r"^\s*(?:%|[mun]?s\b|sec)"));
+
+fn has_time_word(text: &str) -> bool {
+    TIME_WORD.is_match(&MODEL_TIME_WORD.replace_all(text, "_"))
+}
 
 pub struct Line<'a> {
     /// Counts from 1, excluded lines included.
@@ -92,11 +120,21 @@ impl<'a> Line<'a> {
     /// Returns whether `words` occur in the label of field `index`: the last words before it, and
     /// those after it unless they label the next field.
     fn has_label(&self, index: usize, words: &Regex) -> bool {
-        let mut gaps = (0..=index).rev().map(|index| self.get_gap(index));
-        let before = gaps.find(|gap| gap.contains(char::is_alphabetic));
+        let before = self.find_label_index(index).map(|index| self.get_gap(index));
+        before.is_some_and(|gap| words.is_match(gap)) || words.is_match(self.get_suffix(index))
+    }
+
+    /// Returns the text after field `index`, unless that labels the next field.
+    fn get_suffix(&self, index: usize) -> &str {
         let after = self.get_gap(index + 1);
-        let is_own = before.is_none() || index + 1 == self.fields.len() || UNIT.is_match(after);
-        before.is_some_and(|gap| words.is_match(gap)) || is_own && words.is_match(after)
+        let has_no_prefix = self.find_label_index(index).is_none();
+        let is_own = has_no_prefix || index + 1 == self.fields.len() || UNIT.is_match(after);
+        if is_own { after } else { "" }
+    }
+
+    /// Returns the index of the last field up to `index` that directly follows a word.
+    pub fn find_label_index(&self, index: usize) -> Option<usize> {
+        (0..=index).rfind(|&index| self.get_gap(index).contains(char::is_alphabetic))
     }
 
     pub fn is_resource_field(&self, index: usize) -> bool {
@@ -129,22 +167,29 @@ impl<'a> Line<'a> {
             && !(1..=MAX_MEAN_COUNT).any(is_mean_of_hundredths)
     }
 
+    fn is_date(&self, index: usize) -> bool {
+        let is_whole_date = |index| WHOLE_DATE.is_match(self.get_field(index));
+        let mut neighbors = index.saturating_sub(1)..self.fields.len().min(index + 2);
+        is_whole_date(index)
+            || WHOLE_SHORT_TIME.is_match(self.get_field(index)) && neighbors.any(is_whole_date)
+    }
+
     pub fn can_be_timing_field(&self, index: usize) -> bool {
-        WHOLE_DATE.is_match(self.get_field(index))
-            || self.is_resource_field(index)
-            || self.has_time_label(index)
+        self.is_date(index) || self.is_resource_field(index) || self.has_time_label(index)
     }
 
+    /// Only the adjacent words count, since a result often follows a model's time, as in "time 5: 0.2".
     pub fn has_time_label(&self, index: usize) -> bool {
-        self.has_label(index, &TIME_WORD)
+        has_time_word(self.get_gap(index)) || has_time_word(self.get_suffix(index))
     }
 
-    pub fn mentions_resources(&self) -> bool {
-        RESOURCE_WORD.is_match(self.text)
+    pub fn is_table_heading(&self) -> bool {
+        HEADING_WORD.is_match(self.text)
+            && (self.fields.is_empty() || TABLE_WORD.is_match(self.text))
     }
 
     pub fn mentions_time(&self) -> bool {
-        self.mentions_resources() || TIME_WORD.is_match(self.text)
+        RESOURCE_WORD.is_match(self.text) || has_time_word(self.text)
     }
 
     /// Returns the columns of the decimal point and of the end, and the value, of a fixed-point

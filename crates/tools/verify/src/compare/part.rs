@@ -10,13 +10,27 @@ pub enum Part {
     },
 }
 
+/// Precedes each byte of a text that is not UTF-8. Unicode reserves it for internal use.
+const ESCAPE: char = '\u{ffff}';
+
+/// Different `bytes` give different texts, also if one is the other in another encoding.
+fn decode_losslessly(bytes: &[u8]) -> String {
+    let mut text = String::with_capacity(bytes.len());
+    for chunk in bytes.utf8_chunks() {
+        text += &chunk.valid().replace(ESCAPE, &String::from_iter([ESCAPE; 2]));
+        text.extend(chunk.invalid().iter().flat_map(|&byte| [ESCAPE, byte.into()]));
+    }
+    text
+}
+
 impl Part {
     pub fn from_bytes(bytes: Vec<u8>) -> Self {
-        match String::from_utf8(bytes) {
-            Ok(text) if !text.contains('\0') => Self::Text(text),
-            Ok(text) => Self::Bytes(text.into_bytes()),
-            Err(error) => Self::Bytes(error.into_bytes()),
-        }
+        let is_binary_code = |byte: &u8| matches!(byte, 0..=6 | 14..=26 | 28..=31);
+        let is_text = match str::from_utf8(&bytes) {
+            Ok(text) => !text.contains('\0'),
+            Err(_) => bytes.contains(&b'\n') && !bytes.iter().any(is_binary_code),
+        };
+        if is_text { Self::Text(decode_losslessly(&bytes)) } else { Self::Bytes(bytes) }
     }
 
     pub fn get_text(&self) -> Option<&str> {

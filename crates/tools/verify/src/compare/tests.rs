@@ -215,6 +215,78 @@ fn varying_result_is_not_taken_for_a_timing() {
     }
 }
 
+/// Returns the comparison of three runs that differ only in the number that replaces `{}` in `template`.
+fn compare_varying_number(template: &str) -> Comparison {
+    compare_logs(
+        &["13.970005877", "12.250000001", "13.970005921"].map(|it| template.replace("{}", it)),
+    )
+}
+
+#[test]
+fn result_beside_a_colon_or_a_similar_word_is_inconclusive() {
+    for template in [
+        "step 19: {}\n",
+        "step 19:{}\n",
+        "rank 0: {}\n",
+        "time 3600: {}\n",
+        "time step = {}\n",
+        "time-averaged flux {}\n",
+        "model time {}\n",
+        "section transport {}\n",
+        "update {}\n",
+        "wind speed {} m/s\n",
+        "precipitation {} mm/day\n",
+        "sediment load {}\n",
+        "wall shear {}\n",
+        "energy imbalance {}\n",
+        "Mar {}\n",
+        "temperature profile {}\n",
+        "temperature profile\n{}\n",
+        "clockwise circulation\n{}\n",
+        "running on 4 CPUs\n{}\n",
+        "wall time limit = 3600\n{}\n",
+    ] {
+        let comparison = compare_varying_number(template);
+        assert_eq!(comparison.get_verdict(), Verdict::Inconclusive, "{template}: {comparison:#?}");
+    }
+}
+
+#[test]
+fn labelled_timing_is_accepted() {
+    for template in [
+        "solver_time={}\n",
+        "ExecutionTime = {}\n",
+        "time (min, max): {} {}\n",
+        "rank 0: {} s\n",
+        "wall {}\n",
+        "{} timesteps/s\n",
+        "elapsed on rank 0: {}\n",
+        "elapsed 1:{}\n",
+        "2027-01-07T23:00:{}\n",
+        "MPI task timing breakdown:\nPair {}\n",
+        "Nonlinear model elapsed CPU time profile, Grid: 01\nReading {}\n",
+    ] {
+        check_accepted(&compare_varying_number(template));
+    }
+    check_accepted(&compare_logs(&["Jan 7 23:58\n", "Jan 7 23:59\n", "Jan 8 00:01\n"]));
+}
+
+#[test]
+fn text_in_latin_1_is_compared_by_field_and_differs_from_utf_8() {
+    let format_log = |unit: &[u8], time: &[u8]| [b"20 ", unit, b"C\nwall time ", time].concat();
+    let compare = |unit| {
+        compare_logs(&[
+            format_log(b"\xb0", b"1"),
+            format_log(unit, b"2"),
+            format_log(b"\xb0", b"3"),
+        ])
+    };
+    check_accepted(&compare(b"\xb0"));
+    for unit in [&b"\xb1"[..], "\u{b0}".as_bytes(), "\u{ffff}\u{b0}".as_bytes()] {
+        assert_eq!(compare(unit).get_verdict(), Verdict::Different, "{unit:?}");
+    }
+}
+
 #[test]
 fn lines_after_an_optional_line_are_still_compared() {
     let compare = |actual| compare_logs(&["a 1\nb 2\n", actual, "a 1\nload imbalance 7%\nb 2\n"]);

@@ -66,7 +66,7 @@ struct Variation<'a> {
     insertions: Vec<(usize, &'a Line<'a>)>,
     /// Each varying field by the pattern of its line, if that has a label.
     labelled_fields: HashSet<(&'a str, usize)>,
-    /// Whether each line lies under a heading that mentions resources, with varying lines between,
+    /// Whether each line lies under the heading of a timing table, with varying lines between,
     /// or in the breakdown of a total time.
     is_in_table: Vec<bool>,
 }
@@ -94,7 +94,7 @@ impl<'a> Variation<'a> {
             variation.is_in_table.push(index < table_end);
             let continues_table = match variation.lines.contains_key(&index) {
                 true => index < table_end,
-                false => line.mentions_resources(),
+                false => line.is_table_heading(),
             };
             if continues_table {
                 table_end = index + 1 + MAX_TABLE_GAP;
@@ -131,7 +131,13 @@ impl<'a> Variation<'a> {
         let lines = self.lines.iter().map(|(&index, fields)| {
             let line = &expected[index];
             let is_timing = match fields {
-                Some(fields) => fields.iter().all(|&field| line.can_be_timing_field(field)),
+                Some(fields) => fields.iter().all(|&field| {
+                    // One label can stand before several timings, such as a minimum and a maximum.
+                    let follows_timing = line.find_label_index(field).is_some_and(|first| {
+                        line.has_time_label(first) && (first..field).all(|it| fields.contains(&it))
+                    });
+                    follows_timing || line.can_be_timing_field(field)
+                }),
                 None => line.mentions_time(),
             };
             (line, is_timing || self.is_in_table[index])
@@ -249,8 +255,14 @@ pub fn compare_texts(label: &str, texts: &[&str], filter: &Filter, comparison: &
             if fields.is_empty() {
                 return None;
             }
-            fields.retain(|&field| !variation.is_varying_elsewhere(old, field));
-            let has_label = |&field: &usize| variation.has_resource_label(expected, index, field);
+            // Plain runs do not agree on a long timing by chance, so it can be a result with the same words.
+            fields.retain(|&field| {
+                !(old.has_few_digits(field) && variation.is_varying_elsewhere(old, field))
+            });
+            let has_label = |&field: &usize| {
+                variation.is_varying_elsewhere(old, field)
+                    || variation.has_resource_label(expected, index, field)
+            };
             // Without a repetition nothing is assumed, so that the caller makes one.
             if filter.is_strict || repetitions.is_empty() || !fields.iter().all(has_label) {
                 return Some(describe_change(Some(old), Some(line)));
