@@ -23,10 +23,15 @@ Nothing creates or maps the first directory, and nothing compares the two before
 
 ## Fix
 
-Open. The finder proposes: Map the first job's `TMPDIR` to the agent's own in the preloaded library, or create it; if
-neither is possible, refuse the agent before the switch. With `--spares-on-demand`, every requested node failed in the
-same way, and the second lost worker ended the job (1 of 1).
+See [take-over-repeats-appends-in-first-tmpdir](bug-take-over-repeats-appends-in-first-tmpdir.md).
+
+## Cost
+
+As there.
 
 ## Test
 
-Case `slurm-take-over-loses-job-specific-tmpdir`, which is expected to fail.
+Case `slurm-take-over-loses-job-specific-tmpdir`, in which users may create directories on the local disks. Its first
+form had mode 755, where no take-over is possible without a translation of paths. That is now
+`slurm-take-over-switches-without-its-tmpdir`, which requires the warning, a refusal before the switch, and a first job
+that completes.

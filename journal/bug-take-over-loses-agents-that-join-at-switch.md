@@ -23,9 +23,13 @@ JobObserver::handle_message only sets a flag.
 
 ## Fix
 
-Open. The finder proposes: Read the addresses file again before giving up, and warn of an agent that gives up while the
-job runs. By reading, `--join` and requested spares have the same gap, also at a drain of all voters.
+Before an agent gives up, it reads the addresses file again. If the job has not ended and the file has only other
+voters, it starts another incarnation with those.
+
+## Cost
+
+One read of that file when an agent gives up.
 
 ## Test
 
-Case `take-over-loses-agents-that-join-at-switch`, which is expected to fail.
+Case `take-over-loses-agents-that-join-at-switch`.

@@ -24,10 +24,20 @@ undo log in the first directory, and stage that directory as output from then on
 
 ## Fix
 
-Open. The finder proposes: Record the job's temporary directories in the launch record, and add them on every joining
-agent. By reading, the same holds for `XDG_CACHE_HOME`. One `--join` spare with another `TMPDIR` gave the right result
-(2 of 2), while a first agent survived. `slurm-take-over-loses-job-specific-tmpdir` is the variant on local disks.
+With `--take-over` or `--join`, an agent creates the `TMPDIR` of the job's first launch, which the launch record has,
+and treats it and that launch's `XDG_CACHE_HOME` as its own temporary directories. If it cannot write that `TMPDIR`, it
+exits with 2 before it joins. A job whose `TMPDIR` has its Slurm id below a directory that it cannot write warns at its
+start.
+
+The agent keeps its own `TMPDIR` for its own files, because a site's epilog can remove the first one. The ranks then
+lose their scratch files, as they would under `srun`; that is not detected. Translating the paths would miss static
+tools.
+
+## Cost
+
+An empty directory can stay on each node. Where users cannot create the first job's `TMPDIR`, spares from other jobs are
+refused, also for a program that never uses it.
 
 ## Test
 
-Case `take-over-repeats-appends-in-first-tmpdir`, which is expected to fail.
+Case `take-over-repeats-appends-in-first-tmpdir`.

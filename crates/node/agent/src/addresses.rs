@@ -9,6 +9,29 @@ use respare_publisher::file_system::is_shareable;
 pub use respare_publisher::voter_addresses::read_addresses;
 use respare_publisher::voter_addresses::{get_addresses_path, get_probe_path, open_probe_port};
 
+use crate::config::AgentConfig;
+use crate::incarnation::History;
+
+/// Returns whether the running job has recorded voters that this agent has not tried, and adopts them.
+/// After a take-over or a drain, all voters that it knows can have exited.
+pub(crate) fn follow_moved_voters(config: &AgentConfig, history: &mut History) -> bool {
+    let directory = &config.output_directory;
+    let has_ended = history.final_publication.is_some()
+        || history.job.is_some_and(|job| respare_publisher::has_job_ended(directory, job));
+    // An agent of a new Slurm step has no addresses, and must not join an earlier job.
+    if has_ended || history.known_addresses.is_empty() {
+        return false;
+    }
+    let Ok(addresses) = read_addresses(directory) else { return false };
+    // The file can also be older than the addresses that this agent has got as a member.
+    let has_moved = addresses.iter().all(|address| !history.known_addresses.contains(address))
+        && !addresses.is_empty();
+    if has_moved {
+        history.known_addresses = addresses;
+    }
+    has_moved
+}
+
 pub(crate) fn write_addresses(output_directory: &Path, addresses: &[SocketAddr]) -> io::Result<()> {
     let text = String::from_iter(addresses.iter().map(|address| format!("{address}\n")));
     replace_file(&get_addresses_path(output_directory), text.as_bytes())?;

@@ -102,6 +102,11 @@ fn run_incarnations(config: &AgentConfig, listener: &TcpListener) -> io::Result<
                 }
                 AgentExit::JobEnded(ending::confirm_outcome(outcome, history.finishing_error))
             }
+            Exit::Terminated(Termination::GaveUp(_))
+                if addresses::follow_moved_voters(config, &mut history) =>
+            {
+                continue;
+            }
             Exit::Terminated(Termination::GaveUp(outcome)) => {
                 rustix::net::shutdown(listener, rustix::net::Shutdown::Read)?;
                 if let Some(exit) = ending::finish_after_announcement(config, &history) {

@@ -17,6 +17,10 @@ use crate::directory::{
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::record::encode;
 
+/// On an agent that has joined, the `TMPDIR` of the job's first launch, if that is not its own.
+pub const JOB_TEMPORARY_VARIABLE: &str = "RESPARE_JOB_TMPDIR";
+/// Likewise for `XDG_CACHE_HOME`.
+pub const JOB_CACHE_VARIABLE: &str = "RESPARE_JOB_CACHE_HOME";
 const RECORD_NAME: &str = "launch";
 /// A marker with the path of the record's `state_root`, which other users of the directory can read too.
 const ROOT_MARKER_NAME: &str = "state-root";

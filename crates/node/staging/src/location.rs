@@ -14,6 +14,7 @@ use respare_output_client::open_files::{
 use respare_output_client::protocol::{PathCall, ProgramPath, STAGED_DESCRIPTOR_FLAG};
 use respare_publisher::directory::read_marker;
 use respare_publisher::error::{IoContext, OutputError, Result, refuse};
+use respare_publisher::launch_record::{JOB_CACHE_VARIABLE, JOB_TEMPORARY_VARIABLE};
 use respare_publisher::name::OutputName;
 
 use crate::outside::ComponentUse;
@@ -98,7 +99,12 @@ impl UnstagedDirectories {
     pub fn new(unprotected: &[PathBuf]) -> Self {
         let home = env::var_os("HOME").map(PathBuf::from);
         let caches = (home.iter().flat_map(|home| CACHE_DIRECTORIES.map(|name| home.join(name))))
-            .chain(env::var_os("XDG_CACHE_HOME").map(PathBuf::from));
+            .chain(
+                ["XDG_CACHE_HOME", JOB_CACHE_VARIABLE]
+                    .into_iter()
+                    .flat_map(env::var_os)
+                    .map(PathBuf::from),
+            );
         let user_directory = format!("/run/user/{}", rustix::process::geteuid().as_raw());
         let memory = MEMORY_DIRECTORIES.map(PathBuf::from).into_iter();
         let huge_page_mounts = resolve_all(list_huge_page_mounts());
@@ -107,7 +113,9 @@ impl UnstagedDirectories {
         let unprotected =
             (unprotected.iter().cloned()).chain(SYSTEM_DIRECTORIES.map(PathBuf::from));
         let temporary = TEMPORARY_DIRECTORIES.map(PathBuf::from).into_iter();
-        let temporary = temporary.chain([env::temp_dir()]);
+        let temporary = temporary
+            .chain([env::temp_dir()])
+            .chain(env::var_os(JOB_TEMPORARY_VARIABLE).map(PathBuf::from));
         let (unprotected, temporary) = (resolve_all(unprotected), resolve_all(temporary));
         Self {
             unprotected,

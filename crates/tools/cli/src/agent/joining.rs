@@ -62,6 +62,7 @@ impl JobOptions {
             // SAFETY: as above.
             unsafe { std::env::set_var(name, value) };
         }
+        super::job_directories::adopt_job_directories(&record.variables)?;
         if let Some(umask) = record.umask {
             rustix::process::umask(rustix::fs::Mode::from_raw_mode(umask));
         }

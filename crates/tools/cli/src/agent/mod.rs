@@ -3,6 +3,7 @@
 mod arguments;
 mod discovery;
 mod ending;
+mod job_directories;
 mod joining;
 mod network_choice;
 mod reporter;
@@ -77,6 +78,10 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
         print_warning(
             "this agent may use fewer CPUs than --ranks-per-node; pass --exclusive to sbatch and --cpu-bind=none to srun",
         );
+    }
+
+    if let Some(step) = step.as_ref().filter(|step| !arguments.join && step.is_first_task()) {
+        job_directories::check_job_specific_directory(step.job_id).as_deref().map(print_warning);
     }
 
     let endpoint = arguments.discover_job(step.as_ref());

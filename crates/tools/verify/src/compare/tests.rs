@@ -223,7 +223,7 @@ fn compare_varying_number(template: &str) -> Comparison {
 }
 
 #[test]
-fn result_beside_a_colon_or_a_similar_word_is_inconclusive() {
+fn result_beside_a_colon_or_a_similar_word_is_nondeterministic() {
     for template in [
         "step 19: {}\n",
         "step 19:{}\n",
@@ -247,7 +247,7 @@ fn result_beside_a_colon_or_a_similar_word_is_inconclusive() {
         "wall time limit = 3600\n{}\n",
     ] {
         let comparison = compare_varying_number(template);
-        assert_eq!(comparison.get_verdict(), Verdict::Inconclusive, "{template}: {comparison:#?}");
+        assert!(!comparison.nondeterministic.is_empty(), "{template}: {comparison:#?}");
     }
 }
 

@@ -59,7 +59,13 @@ fn complete_programs_pass() {
     let expected = "Restored at steps 0, 1, 2, 3, 19, 38, 61, 86, 109, 122, 151, 166.\nData files: equal\nLogs: equal\nOK:";
     check_report("", "200", 0, expected);
     check_report("--ranks 2 --ranks-per-node 1", "200 files", 0, expected);
-    check_report("", "1", 0, "Restored at steps 0.\nOK:");
+    check_report(
+        "",
+        "1 print-counter",
+        0,
+        "Restored at steps 0.\nData files: none\nLogs: equal\nOK:",
+    );
+    check_report("", "1", 1, "Restored at steps 0.\nFAILED: there is no output to compare");
 }
 
 #[test]
@@ -144,7 +150,7 @@ fn empty_temporary_file_is_not_reported() {
             "--",
             "sh",
             "-c",
-            ": > \"$TMPDIR/scratch\"; exec \"$0\" 5",
+            ": > \"$TMPDIR/scratch\"; exec \"$0\" 5 print-counter",
         ])
         .arg(&*MODEL)
         .current_dir(launch.path())
