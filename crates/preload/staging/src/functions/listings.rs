@@ -4,7 +4,7 @@
 use core::ffi::{c_int, c_long};
 
 use libc::{DIR, O_RDONLY};
-use respare_interpose::{PathBuffer, SavedErrno, interpose_lazily};
+use respare_interpose::{PathBuffer, SavedErrno, interpose};
 
 use super::stage_call;
 use crate::agent::CallKind::{Inspect, Open};
@@ -78,7 +78,7 @@ pub(crate) struct Matches {
     functions: DirectoryFunctions,
 }
 
-interpose_lazily! {
+interpose! {
     fn opendir(path: Text) -> *mut DIR = |next| stage_call(Open, path, |path| next(path));
     fn scandir | scandir64(path: Text, list: Opaque, filter: Opaque, compare: Opaque) -> c_int =
         |next| stage_call(Open, path, |path| next(path, list, filter, compare));
