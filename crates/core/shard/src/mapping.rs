@@ -200,7 +200,7 @@ impl Mapping {
     }
 
     /// A read fault maps 16 pages at once, and pages of a memfd are mapped writable from the start.
-    fn populate_page_tables(&self, range: Range<usize>) {
+    pub fn populate_page_tables(&self, range: Range<usize>) {
         // Each call holds the lock on the memory map, for which other threads can be waiting.
         for start in range.clone().step_by(HUGE_PAGE_BYTES) {
             let end = range.end.min(start + HUGE_PAGE_BYTES);

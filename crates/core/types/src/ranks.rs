@@ -84,6 +84,9 @@ pub enum RankCommand<S> {
     KillRanks {
         waits_for_finalized: bool,
     },
+    /// Makes the snapshots use the least memory from now on. It precedes each `StartGeneration` of a job that has
+    /// had a `RankFailureKind::OutOfMemory`.
+    MinimizeMemory,
     /// Sends a signal to the ranks. Each generation gets this for every signal of the job, and skips
     /// those that a rank had received before its snapshot.
     SendSignal(crate::signal::SignalDelivery),
@@ -335,6 +338,8 @@ impl RankFailure {
 /// Ordered by precedence: within a generation, an earlier kind can cause a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RankFailureKind {
+    /// Like `Killed`, while the OOM killer has been active on the node.
+    OutOfMemory,
     /// SIGKILL, or stopped for the failure timeout. The job rolls back at once.
     Killed,
     /// A signal with this number, which the job may have forwarded. If it has, this counts as
@@ -355,6 +360,12 @@ pub enum RankFailureKind {
     /// An error exit, an exit without `finalize`, an abort or a misuse of the API. The job fails
     /// once every worker has answered a probe and none reports an earlier kind.
     Errored,
+}
+
+impl RankFailureKind {
+    pub fn is_kill(self) -> bool {
+        matches!(self, Self::OutOfMemory | Self::Killed)
+    }
 }
 
 /// What a worker's ranks and checkpoints leave of its memory budget, by checkpoint mode.

@@ -30,8 +30,8 @@ impl MemoryKillMonitor {
         Self { start_count: None, kill_count: 0, has_memory_kill: Arc::clone(has_memory_kill) }
     }
 
-    /// Returns the shortage that `event` shows, if any.
-    pub fn record_event<S>(&mut self, event: &RankEvent<S>) -> Option<MemoryShortage> {
+    /// Returns the shortage that `event` shows, if any, and attributes a kill to the OOM killer.
+    pub fn record_event<S>(&mut self, event: &mut RankEvent<S>) -> Option<MemoryShortage> {
         match *event {
             RankEvent::RankStarted { generation, .. }
                 if self.start_count.is_none_or(|(started, _)| started < generation) =>
@@ -39,12 +39,15 @@ impl MemoryKillMonitor {
                 self.start_count = read_host_kill_count().map(|count| (generation, count));
             }
             RankEvent::SnapshotCommitted { .. } => self.kill_count = 0,
-            RankEvent::RankFailed { ref failure, .. }
+            RankEvent::RankFailed { ref mut failure, .. }
                 if failure.kind == RankFailureKind::Killed =>
             {
                 let (_, start_count) = self.start_count.take()?;
-                self.kill_count += u32::from(read_host_kill_count()? > start_count);
-                self.has_memory_kill.fetch_or(self.kill_count > 0, Ordering::Relaxed);
+                if read_host_kill_count()? > start_count {
+                    failure.kind = RankFailureKind::OutOfMemory;
+                    self.kill_count += 1;
+                    self.has_memory_kill.store(true, Ordering::Relaxed);
+                }
                 return (self.kill_count >= MAX_KILL_COUNT).then(|| MemoryShortage {
                     required_bytes: 0,
                     is_fatal: true,

@@ -3,11 +3,12 @@
 //! Each launch gets a tag, stored as the soft `RLIMIT_LOCKS`, which Linux has ignored since 2.4.25.
 //! Descendants inherit it. Unlike a parent pid it survives the death of the parent, and unlike the
 //! environment it is not memory, so a restored image does not replace it with an older one.
+//! The seccomp filter of staging keeps a process from changing it.
 
 #[cfg(target_arch = "x86_64")]
 mod interrupted_calls;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use respare_rank_ipc::RankIdentity;
@@ -31,17 +32,12 @@ pub(crate) fn kill_descendants(socket_name: &str, identities: Vec<RankIdentity>)
 
 /// Like `kill_descendants`, with any `signal`.
 pub(crate) fn signal_descendants(socket_name: &str, identities: Vec<RankIdentity>, signal: Signal) {
-    let tags =
-        identities.into_iter().flat_map(|identity| compute_tag(socket_name, identity).current);
-    let tags: HashSet<u64> = tags.collect();
     let mut killed_pids = HashSet::new();
     for _ in 0..MAX_SCAN_COUNT {
         let previous_count = killed_pids.len();
-        for pid in list_candidates() {
-            if read_tag(pid).is_some_and(|tag| tags.contains(&tag)) {
-                let _ = kill_process(pid, signal);
-                killed_pids.insert(pid);
-            }
+        for (pid, _) in list_launch_processes(socket_name, &identities) {
+            let _ = kill_process(pid, signal);
+            killed_pids.insert(pid);
         }
         if killed_pids.len() == previous_count {
             return;
@@ -58,8 +54,17 @@ pub(crate) fn continue_process(pid: Pid) {
 
 /// Returns the processes that the launch `identity` has started.
 pub(crate) fn list_descendants(socket_name: &str, identity: RankIdentity) -> Vec<Pid> {
-    let tag = compute_tag(socket_name, identity).current;
-    list_candidates().filter(|&pid| read_tag(pid) == tag).collect()
+    list_launch_processes(socket_name, &[identity]).map(|(pid, _)| pid).collect()
+}
+
+/// Lists the processes that have the tag of one of `identities`, each with the index of that one.
+pub(crate) fn list_launch_processes(
+    socket_name: &str,
+    identities: &[RankIdentity],
+) -> impl Iterator<Item = (Pid, usize)> + use<> {
+    let tags = identities.iter().map(|&identity| compute_tag(socket_name, identity).current);
+    let indexes: HashMap<_, _> = tags.zip(0..).collect();
+    list_candidates().filter_map(move |pid| Some((pid, *indexes.get(&read_tag(pid))?)))
 }
 
 /// Returns the processes that can have a tag of this agent. `timeout`, `setsid` and shells with job

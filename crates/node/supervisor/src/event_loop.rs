@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use respare_net::{Accepted, Dialer, Service};
@@ -93,6 +93,7 @@ pub(crate) enum TaskResult {
     /// Whether all workers can restore their ranks' trees.
     TreesVoted(bool),
     TreesRestored,
+    ProcessesSampled(Vec<crate::remaining_processes::ProcessSample>),
     /// The task has no result.
     Finished,
 }
@@ -285,6 +286,9 @@ impl EventLoop {
             match (self.commands.pop_front(), &mut self.worker) {
                 (None, _) => return,
                 (Some(RankCommand::StartGeneration(plan)), _) => self.start_generation(plan),
+                (Some(RankCommand::MinimizeMemory), _) => {
+                    self.context.config.has_memory_kill.store(true, Ordering::Relaxed)
+                }
                 // A node that takes over after the final epoch publishes without a generation.
                 (Some(RankCommand::Publish { epoch, worker_index, shard, .. }), _) => {
                     // What a superseded shard, a parity shard or a reservation has left idle is

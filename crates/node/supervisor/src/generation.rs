@@ -26,6 +26,7 @@ use crate::hang::HangDetector;
 use crate::images::{JobLaunches, LaunchRuns};
 use crate::late_cut::LateCuts;
 use crate::rank::{LocalRank, RankProcess, Stage};
+use crate::remaining_processes::ProcessWait;
 use crate::signals::WorkerSignals;
 use crate::trees::Trees;
 use crate::watchdog::Watchdog;
@@ -62,7 +63,8 @@ pub(crate) struct Worker {
     /// Whether the output service has met an outage, which explains the later errors of ranks.
     pub has_output_failed: bool,
     has_reported_finalizing: bool,
-    has_reported_exit: bool,
+    /// `None` until all ranks have exited.
+    pub process_wait: Option<ProcessWait>,
     /// Set by `RankCommand::KillRanks`: the run time until which finalized ranks may still run.
     pub kill_deadline: Option<Duration>,
 }
@@ -100,7 +102,7 @@ impl Worker {
             has_reported_computing: false,
             has_output_failed: false,
             has_reported_finalizing: false,
-            has_reported_exit: false,
+            process_wait: None,
             kill_deadline: None,
             context,
             plan,
@@ -203,8 +205,10 @@ impl Worker {
 
     pub fn execute_command(&mut self, command: RankCommand<SharedShard>) {
         match command {
-            RankCommand::StartGeneration(_) | RankCommand::Publish { .. } => {
-                unreachable!("the event loop starts generations and publishes")
+            RankCommand::StartGeneration(_)
+            | RankCommand::MinimizeMemory
+            | RankCommand::Publish { .. } => {
+                unreachable!("the event loop executes the commands that need no generation")
             }
             RankCommand::Restore { generation, shard } => {
                 if generation == self.plan.generation {
@@ -278,6 +282,7 @@ impl Worker {
             TaskResult::CutAgreed { epoch, vote } => self.finish_agreement(epoch, vote),
             TaskResult::TreesVoted(is_restorable) => self.finish_tree_vote(is_restorable),
             TaskResult::TreesRestored => self.finish_tree_restore(),
+            TaskResult::ProcessesSampled(samples) => self.advance_process_wait(&samples),
             TaskResult::Finished => {}
         }
     }
@@ -467,12 +472,7 @@ impl Worker {
         self.advance_epoch();
         self.continue_trees();
         self.kill_remaining_ranks();
-        if !self.has_reported_exit && self.have_ranks_exited() {
-            self.has_reported_exit = true;
-            // Background processes of the ranks could still write output.
-            self.replace_all_processes();
-            self.context.emit_event(RankEvent::Exited { generation: self.plan.generation });
-        }
+        self.start_process_wait();
     }
 
     fn report_computing(&mut self) {

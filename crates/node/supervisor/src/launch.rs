@@ -81,8 +81,9 @@ impl Worker {
                         manager.borrow_mut().configure_rank(rank.rank, command);
                 }
                 child.inherited_descriptors.extend(launch_file);
-                child.stdout =
-                    Some(context.output.borrow_mut().configure_rank(rank.rank, command)?);
+                let stdout = context.output.borrow_mut().configure_rank(rank.rank, command)?;
+                let stdout_inode = rustix::fs::fstat(&stdout)?.st_ino;
+                child.stdout = Some(stdout);
                 let (stderr_writer, stderr) = pipe::pipe()?;
                 let stderr_inode = rustix::fs::fstat(&stderr)?.st_ino;
                 command.env(environment::STDERR_INODE, stderr_inode.to_string());
@@ -98,6 +99,7 @@ impl Worker {
                     &mut self.stderr_tasks,
                 );
                 let pid = process.pid;
+                process.stream_inodes = [stdout_inode, stderr_inode];
                 process.settings = LaunchSettings { process_id: pid as i32, ..settings };
                 process.process_manager = self
                     .process_manager

@@ -28,6 +28,7 @@ mod pause;
 mod program_end;
 mod rank;
 mod refusal;
+mod remaining_processes;
 mod restart_files;
 mod restore;
 mod sharing;
@@ -36,6 +37,7 @@ mod spawn;
 mod termination_sender;
 mod trees;
 mod watchdog;
+mod wrapper_signals;
 
 pub use direct_signals::FORWARDED_SIGNALS;
 pub use respare_staging::{find_first_versions, hold_code_files, remove_undo_log};

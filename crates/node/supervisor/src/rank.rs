@@ -162,6 +162,8 @@ pub(crate) struct RankProcess {
     pub settings: respare_rank_ipc::process_tree::LaunchSettings,
     pub identity: RankIdentity,
     pub pid: u32,
+    /// The inodes of the pipes of its stdout and stderr.
+    pub stream_inodes: [u64; 2],
     /// The newest generation that the process has started.
     pub generation: SharedGeneration,
     pub exit_status: Option<ExitStatus>,
@@ -196,6 +198,7 @@ impl RankProcess {
         Self {
             identity,
             pid,
+            stream_inodes: [0; 2],
             generation: SharedGeneration(Arc::new(identity.launch_generation.0.into())),
             exit_status: None,
             session: None,

@@ -156,6 +156,10 @@ pub trait LowerHalf: Sync {
     /// Takes this rank's part in a cut, and returns when it may continue. It runs on `IMAGE_STACK`.
     fn save_image(&self, process: SuspendedProcess);
 
+    /// Returns whether a restore needs the present version of the file at `path`, which the program reads through
+    /// MPI-IO, and if so tells the agent. Returns `None` if the file cannot be examined.
+    fn report_input(&self, path: &CStr) -> Option<bool>;
+
     /// Takes the part in other ranks' [`Self::save_image`] of a rank that does not call it.
     fn skip_image(&self);
 

@@ -41,10 +41,10 @@ pub use cut::{
     report_waiting, take_requested_cut,
 };
 pub use forced_cut::get_late_cut_state;
-pub use lower::{call_lower, call_upper, find_lower_symbol};
+pub use lower::{call_lower, call_upper, find_lower_symbol, report_input};
 pub use process::{
-    fail_generation, fail_unsupported, finish_mpi, finish_process, initialize_process, is_enabled,
-    prepare_mpi_finalization, start_mpi,
+    fail_generation, fail_restore, fail_unsupported, finish_mpi, finish_process,
+    initialize_process, is_enabled, prepare_mpi_finalization, start_mpi,
 };
 pub use respare_image_abi::{ALIAS_REGION, patch_function_entries};
 pub use suspension::CriticalSection;

@@ -132,6 +132,11 @@ pub fn find_lower_symbol(name: &CStr) -> Option<NonNull<c_void>> {
     NonNull::new(with_lower_half(|lower_half| lower_half.find_symbol(name)) as *mut c_void)
 }
 
+/// See [`LowerHalf::report_input`].
+pub fn report_input(path: &CStr) -> Option<bool> {
+    with_lower_half(|lower_half| lower_half.report_input(path))
+}
+
 /// Returns `None` for a thread that the lower half has created. It uses no thread-local storage.
 pub(crate) fn find_upper_pointer(lower_pointer: usize) -> Option<usize> {
     let mut entries = THREAD_POINTERS[..THREAD_COUNT.load(Acquire)].iter();

@@ -144,7 +144,7 @@ pub fn fail_generation(cause: &str) -> ! {
 }
 
 /// Reports that the image cannot continue on this host. `cause` completes "cannot restore rank N: ...".
-pub(crate) fn fail_restore(cause: &str) -> ! {
+pub fn fail_restore(cause: &str) -> ! {
     if find_lower_half().is_some() {
         with_lower_half(|lower_half| lower_half.fail_restore(cause));
     }

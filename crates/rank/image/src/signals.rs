@@ -80,6 +80,17 @@ fn install_wrapped(signal: c_int, mut action: SignalAction) -> isize {
     unsafe { action.install(signal) }
 }
 
+/// Sends `signal` to this process, unless its handler is the one with which a shell runs its trap for `EXIT` and
+/// dies. That one also handles the signals for which scripts have no trap.
+pub(crate) fn raise_trapped_signal(signal: c_int) {
+    let untrapped_signal = if signal == libc::SIGVTALRM { libc::SIGILL } else { libc::SIGVTALRM };
+    let find_handler = |signal: c_int| Some(HANDLERS.get(signal as usize)?.load(Relaxed));
+    if find_handler(signal) != find_handler(untrapped_signal) {
+        // SAFETY: the call accesses no memory.
+        unsafe { invoke(libc::SYS_kill, [get_process_id() as usize, signal as usize]) };
+    }
+}
+
 /// Replaces `sigaction`. The two pointers may be equal.
 unsafe extern "C" fn replace_action(
     signal: c_int,

@@ -19,7 +19,7 @@ use respare_image_abi::system_call::{
 };
 use respare_image_abi::vdso::MovedCode;
 use respare_image_abi::{Restoration, WINDOW, thread_pointer};
-use respare_rank_ipc::process_tree::CUT_REQUEST_CODE;
+use respare_rank_ipc::process_tree::{CUT_REQUEST_CODE, TRAP_REQUEST_CODE};
 use respare_rank_ipc::{FORCED_CUT_MARKER, MonotonicTime};
 use rustix::fs::{Mode, OFlags, RawDir};
 
@@ -98,6 +98,9 @@ extern "C" fn handle_signal(signal: c_int, information: &libc::siginfo_t, contex
             unsafe { crate::signals::call_handler(handler, signal, information, context) };
         }
         return;
+    }
+    if information.si_errno & !0xff == TRAP_REQUEST_CODE {
+        return crate::signals::raise_trapped_signal(information.si_errno & 0xff);
     }
     // A thread in the lower half is in a critical section, or is not the application's.
     if WINDOW.contains(&thread_pointer::get()) {

@@ -32,6 +32,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::SystemTime;
 
 use respare_image_abi::IdChanges;
+use respare_rank_ipc::ReferencedFile;
 use serde::{Deserialize, Serialize};
 
 pub use crate::children::{
@@ -170,6 +171,12 @@ impl ProcessAudit {
         let new_ids = timers::list_timer_ids().into_iter().filter(|id| !earlier_ids.contains(id));
         self.lock_lower_timer_ids().extend(new_ids);
         result.context("reserve descriptor numbers for MPI")
+    }
+
+    /// Returns the names and the version that a restore would need if the application had `path` open for reading.
+    /// The list is empty unless that is an input.
+    pub fn describe_input(&self, path: &Path) -> Result<Vec<ReferencedFile>, Obstacle> {
+        descriptors::describe_input(path, &self.locations)
     }
 
     /// All `ranks` call it or [`skip_capture`] at each cut. They are `None` unless MPI is initialized.

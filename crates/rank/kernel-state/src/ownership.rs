@@ -173,7 +173,7 @@ pub fn run_in_reserved_range<R>(initialize: impl FnOnce() -> R) -> io::Result<R>
     let _access = ExclusiveAccess::acquire_unsettled().map_err(io::Error::other)?;
     for number in list_descriptor_numbers(RESERVED_NUMBERS)? {
         if earlier_numbers.binary_search(&number).is_err() {
-            record_descriptor(number, 0);
+            record_lower_descriptor(number);
             HIGHEST_INITIAL_NUMBER.fetch_max(number, Relaxed);
         }
     }
@@ -187,13 +187,19 @@ pub fn run_in_reserved_range<R>(initialize: impl FnOnce() -> R) -> io::Result<R>
 pub fn claim_number(number: RawFd) -> RawFd {
     let must_move = !IS_SETTLED.load(SeqCst) && number < RESERVED_NUMBERS.start;
     let number = if must_move { move_to_reserved_range(number).unwrap_or(number) } else { number };
-    record_descriptor(number, 0);
+    record_lower_descriptor(number);
     number
+}
+
+/// A command of the application must not inherit the descriptor, since a cut would take it for the command's own.
+fn record_lower_descriptor(number: RawFd) {
+    // It fails only if another thread has closed the descriptor.
+    let _ = rustix::io::fcntl_setfd(borrow_descriptor(number), FdFlags::CLOEXEC);
+    record_descriptor(number, 0);
 }
 
 fn move_to_reserved_range(number: RawFd) -> io::Result<RawFd> {
     let source = borrow_descriptor(number);
-    let descriptor_flags: FdFlags = rustix::io::fcntl_getfd(source)?;
     let take_placeholder = |&target: &RawFd| {
         IDENTITIES[target as usize].fetch_and(!PLACEHOLDER_BIT, SeqCst) & PLACEHOLDER_BIT != 0
     };
@@ -201,7 +207,6 @@ fn move_to_reserved_range(number: RawFd) -> io::Result<RawFd> {
         Some(target) => install_descriptor(source, target, DupFlags::CLOEXEC).map(|()| target)?,
         None => duplicate_descriptor(source, RESERVED_NUMBERS.start)?.into_raw_fd(),
     };
-    rustix::io::fcntl_setfd(borrow_descriptor(target), descriptor_flags)?;
     close_descriptor(number);
     Ok(target)
 }

@@ -92,15 +92,23 @@ fn read_tag(process_id: i32) -> io::Result<u64> {
     read_limit(process_id, libc::RLIMIT_LOCKS).map(|[soft_limit, _]| soft_limit)
 }
 
+/// Without the seccomp filter, a process can raise the limit to that of every unrelated process.
+fn read_own_tag() -> io::Result<u64> {
+    let message = "the rank's command has reset RLIMIT_LOCKS, which identifies its processes; \
+                   remove `unlimit` or `ulimit -x`, or --no-stage-relative-paths";
+    let tag = read_tag(0)?;
+    (tag != libc::RLIM_INFINITY).then_some(tag).ok_or_else(|| io::Error::other(message))
+}
+
 /// Returns whether `process_id` belongs to the caller's launch.
 pub fn has_own_tag(process_id: i32) -> bool {
-    matches!([read_tag(0), read_tag(process_id)], [Ok(own_tag), Ok(tag)] if tag == own_tag)
+    matches!([read_own_tag(), read_tag(process_id)], [Ok(own_tag), Ok(tag)] if tag == own_tag)
 }
 
 /// Lists running processes that have the caller's tag and are not among `examined_ids`, to which it adds
 /// the others. The result is empty only if there is none.
 pub fn find_tagged_processes(examined_ids: &mut HashSet<i32>) -> io::Result<Vec<ProcessStatus>> {
-    let own_tag = read_tag(0)?;
+    let own_tag = read_own_tag()?;
     loop {
         // A process that has exited since the listing can have left a child that it lacks.
         let (mut statuses, mut is_complete) = (Vec::new(), true);

@@ -1,10 +1,11 @@
 //! The lower half's start, and its answers to the upper half's calls.
 
-use std::ffi::{CStr, CString, c_int};
+use std::ffi::{CStr, CString, OsStr, c_int};
 use std::ops::Range;
 use std::os::fd::{FromRawFd, RawFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
@@ -231,6 +232,14 @@ impl LowerHalf for Runtime {
 
     fn save_image(&self, process: SuspendedProcess) {
         lock_state(&self.imager).save_image(&mut lock_state(&self.output), process);
+    }
+
+    fn report_input(&self, path: &CStr) -> Option<bool> {
+        let path = Path::new(OsStr::from_bytes(path.to_bytes()));
+        let files = lock_state(&self.imager).audit.describe_input(path).ok()?;
+        let is_input = !files.is_empty();
+        self.link.send(&RankMessage::FilesReferenced(files));
+        Some(is_input)
     }
 
     fn skip_image(&self) {

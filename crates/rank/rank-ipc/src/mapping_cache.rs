@@ -34,13 +34,23 @@ impl MappingCache {
         buffer: BufferDescription,
         file: &OwnedFd,
     ) -> io::Result<&mut [u8]> {
+        self.map_store(buffer, file, buffer.allocated_bytes).map(|mapping| &mut **mapping)
+    }
+
+    /// A new mapping has page tables for its first `populated_bytes`, which allocates any hole in them.
+    fn map_store(
+        &mut self,
+        buffer: BufferDescription,
+        file: &OwnedFd,
+        populated_bytes: usize,
+    ) -> io::Result<&mut Mapping> {
         let index = self.entries.iter().position(|(cached, _)| cached.id == buffer.id);
         let cached = index.and_then(|index| self.entries.remove(index));
         let mapping = match cached.filter(|(cached, _)| *cached == buffer) {
             Some((_, mapping)) => mapping,
             // SAFETY: the supervisor neither frees nor reuses the lent slots before the rank returns
             // them, the rank accesses no others, and the slice does not outlive the caller's use of the loan.
-            None => unsafe { Mapping::new_sparse(file, buffer.length, buffer.allocated_bytes) }?,
+            None => unsafe { Mapping::new_sparse(file, buffer.length, populated_bytes) }?,
         };
         self.entries.truncate(MAX_MAPPING_COUNT - 1);
         self.entries.push_front((buffer, mapping));
@@ -52,7 +62,15 @@ impl MappingCache {
         source: &'a SnapshotSource,
         file: &OwnedFd,
     ) -> io::Result<SnapshotView<'a>> {
-        let store = &*self.map_buffer(source.buffer, file)?;
+        // The agent can free the other slots at any time.
+        let store = &*self.map_store(source.buffer, file, 0)?;
+        let mut slots = source.table.slots.clone();
+        slots.retain(|&slot| slot != ZERO_SLOT);
+        slots.sort_unstable();
+        for run in slots.chunk_by(|left, right| left + 1 == *right) {
+            let start = run[0] as usize * SEGMENT_BYTES;
+            store.populate_page_tables(start..start + run.len() * SEGMENT_BYTES);
+        }
         let read_slot = |index: usize| match source.table.slots[index] {
             ZERO_SLOT => &ZERO_SEGMENT[..],
             slot => &store[slot as usize * SEGMENT_BYTES..][..SEGMENT_BYTES],

@@ -24,6 +24,9 @@ use crate::{FrameReader, FrameWriter};
 /// The `si_errno` of the signal with which a rank asks a member to take part in a cut. Its value is
 /// the argument of [`get_cut_address`].
 pub const CUT_REQUEST_CODE: i32 = 0x7265;
+/// With a signal number in its lowest byte, the `si_errno` with which the agent asks a wrapper to raise that
+/// signal if it has a trap for it.
+pub const TRAP_REQUEST_CODE: i32 = 0x74_7200;
 
 /// What the supervisor has given the outermost process of a rank, before any wrapper script ran.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

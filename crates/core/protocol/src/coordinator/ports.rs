@@ -75,7 +75,9 @@ impl Coordinator {
         }
         let is_replaceable = || self.replace_worker_without_port(state).is_some();
         let is_outage = self.find_rank_failure(state).is_some_and(|failure| match failure.kind {
-            RankFailureKind::Killed | RankFailureKind::Signaled(_) => false,
+            RankFailureKind::OutOfMemory
+            | RankFailureKind::Killed
+            | RankFailureKind::Signaled(_) => false,
             // The supervisor reports an exit that follows an error of MPI as a crash.
             RankFailureKind::Errored if failure.ending.is_some() => {
                 self.is_network_recovering() && is_replaceable()

@@ -65,7 +65,9 @@ pub(super) fn has_exhausted_retries(config: &JobConfig, failure_count: u32) -> b
 /// Returns the rollbacks for failures of `kind` since the saved step advanced, and their limit.
 pub(super) fn get_rollback_budget(state: &JobState, kind: RankFailureKind) -> Option<(u32, u32)> {
     Some(match kind {
-        RankFailureKind::Killed => (state.counters.kill_count, MAX_KILL_COUNT),
+        RankFailureKind::OutOfMemory | RankFailureKind::Killed => {
+            (state.counters.kill_count, MAX_KILL_COUNT)
+        }
         RankFailureKind::Interrupted => (state.counters.interruption_count, MAX_INTERRUPTION_COUNT),
         RankFailureKind::Signaled(_)
         | RankFailureKind::OutputFailed
@@ -220,7 +222,7 @@ impl Coordinator {
         if state.get_workers().any(|worker| self.get_fault(worker).is_some()) {
             return None;
         }
-        if failure.kind != RankFailureKind::Killed {
+        if !failure.kind.is_kill() {
             // A peer sees a dead rank's sockets close before that rank's agent sees it exit.
             let delay = (state.config.failure_timeout / 8).min(Duration::from_millis(250));
             if self.recovery_timers.rank_failure.get_elapsed(generation, now) < delay {

@@ -85,7 +85,7 @@ fn find_failing_worker(
 ) -> Option<Incarnation> {
     let (history, worker) = (&state.rank_failures, state.find_rank_worker(failure.rank)?);
     let is_repeated = match failure.kind {
-        RankFailureKind::Killed => history.kill_counts.get(&worker)? + 1 >= SUSPECT_KILL_COUNT,
+        kind if kind.is_kill() => history.kill_counts.get(&worker)? + 1 >= SUSPECT_KILL_COUNT,
         _ => failure.is_process_crash() && history.crashed_workers.contains(&worker),
     };
     let has_followed_rank = failure.kind != RankFailureKind::NotResumed

@@ -18,6 +18,8 @@ pub struct RankFailureHistory {
     pub kill_counts: BTreeMap<Incarnation, u32>,
     /// The worker indexes whose node was replaced for its ranks' failures since then.
     pub replaced_workers: BTreeSet<u32>,
+    /// The job's count of saved epochs when the OOM killer first ended a rank.
+    pub memory_kill_epoch_count: Option<u64>,
 }
 
 impl JobState {
@@ -25,15 +27,29 @@ impl JobState {
         self.get_workers().nth(self.config.layout.get_worker_index(rank) as usize)
     }
 
+    pub(crate) fn has_memory_kill(&self) -> bool {
+        self.rank_failures.memory_kill_epoch_count.is_some()
+    }
+
+    /// Returns whether the saved snapshots are still those beside which the program's peak did not fit.
+    pub(crate) fn needs_smaller_snapshots(&self) -> bool {
+        self.rank_failures.memory_kill_epoch_count == Some(self.counters.saved_epoch_count)
+    }
+
     pub(super) fn record_rank_failure(&mut self, failure: &RankFailure, events: &mut Vec<Event>) {
         let worker = self.find_rank_worker(failure.rank).expect("a running job has all workers");
         match failure.kind {
-            RankFailureKind::Killed => {
+            kind if kind.is_kill() => {
                 self.counters.kill_count += 1;
                 *self.rank_failures.kill_counts.entry(worker).or_default() += 1;
             }
             RankFailureKind::Interrupted => self.counters.interruption_count += 1,
             _ => self.counters.crash_count += 1,
+        }
+        if failure.kind == RankFailureKind::OutOfMemory {
+            self.rank_failures
+                .memory_kill_epoch_count
+                .get_or_insert(self.counters.saved_epoch_count);
         }
         if failure.is_process_crash() {
             self.rank_failures.crashed_workers.insert(worker);

@@ -6,9 +6,7 @@ use procfs::process::Process;
 use respare_rank_ipc::FORCED_CUT_MARKER;
 
 use crate::rank::LocalRank;
-
-/// glibc's `SIGSETXID`, with which the image runtime suspends threads.
-const SUSPENSION_SIGNAL: i32 = 33;
+use crate::wrapper_signals::send_runtime_request;
 
 #[derive(Clone, Copy)]
 pub(super) struct ThreadSample {
@@ -43,12 +41,5 @@ pub(super) fn sample_thread(rank: &LocalRank) -> Option<ThreadSample> {
 /// Makes the rank serve the requested cut for a short time, wherever it is.
 pub(super) fn force_cut(rank: &LocalRank) {
     let Some((pid, thread_id)) = find_thread(rank) else { return };
-    // SAFETY: zeros are a valid value, and the kernel only reads it.
-    unsafe {
-        let mut information: libc::siginfo_t = std::mem::zeroed();
-        information.si_code = libc::SI_QUEUE;
-        information.si_errno = FORCED_CUT_MARKER;
-        let address = &raw const information;
-        libc::syscall(libc::SYS_rt_tgsigqueueinfo, pid, thread_id, SUSPENSION_SIGNAL, address);
-    }
+    send_runtime_request(pid, thread_id, FORCED_CUT_MARKER);
 }

@@ -140,6 +140,27 @@ fn emit_action_rule(program: &mut Assembler) {
     program.load_field(Number);
 }
 
+/// Makes a change of `RLIMIT_LOCKS` succeed without effect, as `unlimit` of csh expects. Linux ignores that
+/// limit, and the agent tags a launch's processes with it. A `prlimit64` can carry [`PASS_MARK`] beside the resource.
+fn emit_tag_rule(program: &mut Assembler) {
+    program.emit_block(|program, to_end| {
+        program.branch_on(Equal, SYS_setrlimit, 0, 2);
+        program.load_field(LowerArgument(0));
+        program.branch_on(Equal, RLIMIT_LOCKS, 9, 10);
+        program.branch_on(Equal, SYS_prlimit64, 0, to_end);
+        program.load_field(LowerArgument(1));
+        program.branch_on(Equal, RLIMIT_LOCKS, 0, 7);
+        program.load_field(UpperArgument(1));
+        program.branch_on(Equal, PASS_MARK, 5, 0);
+        program.load_field(LowerArgument(2));
+        program.branch_on(Equal, 0, 0, 2);
+        program.load_field(UpperArgument(2));
+        program.branch_on(Equal, 0, 1, 0);
+        program.return_action(SUCCEED);
+        program.return_action(ALLOW);
+    });
+}
+
 /// Loads 1 if the call comes from the lower half.
 fn load_window_index(program: &mut Assembler) {
     program.load_field(UpperAddress);
@@ -245,7 +266,7 @@ fn emit_decision(program: &mut Assembler) {
     program.return_action(TRAP);
 }
 
-pub(super) const MAX_FIRST_FILTER_LENGTH: usize = 192;
+pub(super) const MAX_FIRST_FILTER_LENGTH: usize = 208;
 
 /// A call without a rule reads only its number, so kernels from 5.11 on skip the filter for it.
 pub(super) fn emit_first_filter(program: &mut Assembler) {
@@ -257,6 +278,7 @@ pub(super) fn emit_first_filter(program: &mut Assembler) {
     program.branch_on(Equal, IO_URING_SETUP_NUMBER, 0, 1);
     program.return_action(SECCOMP_RET_ERRNO | ENOSYS as u32);
     emit_action_rule(program);
+    emit_tag_rule(program);
     if has_fixed_addresses() {
         emit_heap_rule(program);
     }

@@ -1,7 +1,7 @@
 //! Files and devices that a restore opens by their path.
 
 use std::ffi::{CString, OsStr};
-use std::os::fd::{FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::locks::{self, Lock};
 use super::{Description, OpenDescriptor, generated_file};
-use crate::error::{Obstacle, check_result};
+use crate::error::{Context, Obstacle, check_result};
 use crate::locations::{Location, Locations};
 
 /// The minor numbers of null, zero, full, random and urandom, whose major number is 1.
@@ -147,6 +147,24 @@ pub fn translate_generated_path(descriptor: &OpenDescriptor) -> Result<PathBuf, 
         }
         _ => Err(descriptor.refuse("which belongs to a thread or to another process")),
     }
+}
+
+/// See `ProcessAudit::describe_input`.
+pub fn describe_input(path: &Path, locations: &Locations) -> Result<Vec<ReferencedFile>, Obstacle> {
+    // Closing another kind of descriptor would release the application's POSIX locks.
+    let file = SavedPath::new(path).open_staged(OFlags::PATH).context("open an input")?;
+    let status = rustix::fs::fstat(&file).context("inspect an input")?;
+    let descriptor =
+        OpenDescriptor::inspect(file.as_raw_fd(), status).context("inspect an input")?;
+    if descriptor.get_type() != FileType::RegularFile {
+        return Ok(Vec::new());
+    }
+    let file = NamedFile::capture(&[&descriptor], &[], locations)?;
+    let Some(input) = file.and_then(|file| file.describe_input()) else { return Ok(Vec::new()) };
+    // The user can replace a symbolic link in `path`, unless only staging shows it.
+    let alias = ReferencedFile { path: path.into(), ..input.clone() };
+    let has_alias = alias != input && path.is_absolute() && alias.is_unchanged();
+    Ok([input].into_iter().chain(has_alias.then_some(alias)).collect())
 }
 
 impl NamedFile {

@@ -17,6 +17,7 @@ use super::events::EventObject;
 use super::inotify::capture_watches;
 use super::locks::{self, Lock};
 use super::scratch::read_through_mapping;
+use super::terminal::is_full_terminal;
 use super::{OpenDescriptor, SharedMapping, get_file_id};
 use crate::error::{Context, Obstacle};
 use crate::ownership::{ExclusiveAccess, borrow_descriptor, close_descriptor, forget_number};
@@ -187,6 +188,13 @@ impl MemberFiles {
     pub fn add_mappings(&mut self, index: usize, link: &UnixStream, mappings: Vec<SharedMapping>) {
         let holder = MappingHolder { index, link: link.as_raw_fd() };
         self.mappings.extend(mappings.into_iter().map(|mapping| (holder, mapping)));
+    }
+
+    /// Returns whether a member must read from its pseudoterminal before a cut can save that.
+    pub fn has_full_terminal(&self) -> bool {
+        let is_full = |&(number, _): &(RawFd, _)| is_full_terminal(borrow_descriptor(number));
+        // The capture of the terminal reports an error.
+        self.holders.iter().flat_map(is_full).any(|is_full| is_full)
     }
 
     pub fn has_mapping(&self, inode: u64) -> bool {

@@ -38,7 +38,7 @@ use rustix::fs::{FileType, OFlags, SeekFrom, Stat, fcntl_getfl, fcntl_setfl};
 use rustix::io::DupFlags;
 use serde::{Deserialize, Serialize};
 
-pub use self::file::SavedPath;
+pub use self::file::{SavedPath, describe_input};
 use self::locks::Lock;
 pub use self::mappings::{MappingTarget, PrivateMapping, SharedMapping};
 pub use self::members::{MemberDescriptor, MemberFiles, serve_mapping_reads};

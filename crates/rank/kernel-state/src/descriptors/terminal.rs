@@ -1,11 +1,11 @@
 //! A pseudoterminal whose master a member holds, as `script` and `unbuffer` do to get unbuffered lines.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 
-use rustix::event::PollFlags;
-use rustix::fs::{FileType, OFlags, major, minor};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FileType, OFlags, Stat, major, minor};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::pipe::poll_events;
@@ -17,6 +17,12 @@ const MASTER_DEVICE: (u32, u32) = (5, 2);
 const SLAVE_MAJOR: u32 = 136;
 /// The index of `c_oflag` in [`Settings`].
 const OUTPUT_FLAGS_INDEX: usize = 1;
+
+/// The line discipline holds this much. Further output is in buffers whose capacity depends on the lengths of the
+/// writes, so it may not fit again.
+const MAX_DISCIPLINE_BYTES: u64 = 4095;
+/// Bounds the wait for the kernel's worker that moves output to the line discipline.
+const WRITE_TIMEOUT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// It has room for the kernel's `struct termios`, its `struct winsize`, or an `int`.
 type Settings = [u32; 16];
@@ -32,10 +38,23 @@ pub struct Terminal {
     output: Vec<u8>,
 }
 
+fn is_master_device(status: &Stat) -> bool {
+    FileType::from_raw_mode(status.st_mode) == FileType::CharacterDevice
+        && (major(status.st_rdev), minor(status.st_rdev)) == MASTER_DEVICE
+}
+
 fn is_master(descriptor: &OpenDescriptor) -> bool {
-    let device = descriptor.status.st_rdev;
-    descriptor.get_type() == FileType::CharacterDevice
-        && (major(device), minor(device)) == MASTER_DEVICE
+    is_master_device(&descriptor.status)
+}
+
+/// Returns whether `descriptor` is a master with more unread output than a cut can copy.
+pub fn is_full_terminal(descriptor: impl AsFd) -> io::Result<bool> {
+    if !is_master_device(&rustix::fs::fstat(&descriptor)?) {
+        return Ok(false);
+    }
+    // If the line discipline is empty, this waits for the output that is on its way there.
+    poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Some(&Timespec::default()))?;
+    Ok(rustix::io::ioctl_fionread(descriptor)? >= MAX_DISCIPLINE_BYTES)
 }
 
 /// Returns the N of `/dev/pts/N` for either end.
@@ -81,13 +100,24 @@ fn open_slave(master: impl AsFd) -> io::Result<OwnedFd> {
     }
 }
 
+fn write_all_bytes(slave: &OwnedFd, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match rustix::io::write(slave, bytes) {
+            Err(Errno::AGAIN)
+                if poll(&mut [PollFd::new(slave, PollFlags::OUT)], Some(&WRITE_TIMEOUT))? > 0 => {}
+            result => bytes = &bytes[result?..],
+        }
+    }
+    Ok(())
+}
+
 /// Makes `output` readable at the master, without processing it a second time.
 fn write_output(slave: OwnedFd, output: &[u8]) -> io::Result<()> {
     let attributes = read_settings(&slave, libc::TCGETS)?;
-    let (mut slave, mut raw_attributes) = (File::from(slave), attributes);
+    let mut raw_attributes = attributes;
     raw_attributes[OUTPUT_FLAGS_INDEX] &= !libc::OPOST;
     transfer_settings(&slave, libc::TCSETS, raw_attributes)?;
-    let result = slave.write_all(output);
+    let result = write_all_bytes(&slave, output);
     transfer_settings(&slave, libc::TCSETS, attributes).and(result)
 }
 
@@ -100,7 +130,13 @@ fn copy_output(master: &OpenDescriptor) -> io::Result<Vec<u8>> {
             let length = rustix::io::read(master, &mut buffer)?;
             output.extend(&buffer[..length]);
         }
-        write_output(slave, &output).expect("a terminal takes the bytes that it has just held");
+        let result = write_output(slave, &output);
+        if result.is_err() {
+            // The terminal can be stderr, and its reader is suspended.
+            // SAFETY: the call accesses no memory.
+            unsafe { libc::ioctl(master.number, libc::TCFLSH, libc::TCIFLUSH) };
+        }
+        result.expect("a terminal takes the bytes that it has just held");
     }
     Ok(output)
 }
@@ -111,6 +147,10 @@ impl Terminal {
         let action = "inspect a terminal";
         if read_settings(master, libc::TIOCGPKT).context(action)?[0] != 0 {
             return Err(master.refuse("a terminal in packet mode"));
+        }
+        if is_full_terminal(master).context(action)? {
+            let obstacle = master.refuse("a terminal whose reader does not keep up");
+            return Err(Obstacle::transient(obstacle.description));
         }
         for slave in group.iter().filter(|end| !is_master(end)) {
             poll_events(slave, PollFlags::IN).context(action)?;

@@ -11,6 +11,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::{check_result, invoke, read_limit};
 use respare_image_abi::vdso::VdsoMappings;
+use respare_rank_ipc::process_tree::regions::TAG_RESOURCE;
 
 use super::subtract_ranges;
 
@@ -108,11 +109,7 @@ pub(crate) fn start_holder(socket: OwnedFd, mut ranges: Vec<Range<usize>>) -> io
         calls_address + calls.len() * size_of::<Call>() - size_of::<isize>()
     };
     add_call(libc::SYS_setsid, true, &[]);
-    add_call(
-        libc::SYS_prlimit64,
-        true,
-        &[0, libc::RLIMIT_LOCKS as usize, data.tag_limits.as_ptr() as usize],
-    );
+    add_call(libc::SYS_prlimit64, true, &[0, TAG_RESOURCE, data.tag_limits.as_ptr() as usize]);
     add_call(libc::SYS_prctl, true, &[libc::PR_SET_NAME as usize, data.name.as_ptr() as usize]);
     // A kernel without Yama rejects it.
     add_call(libc::SYS_prctl, false, &[libc::PR_SET_PTRACER as usize, agent_id]);

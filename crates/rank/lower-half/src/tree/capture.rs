@@ -2,17 +2,22 @@
 
 use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
 
 use respare_image_abi::find_application_id;
 use respare_kernel_state::{MemberFiles, Obstacle, ProcessStatus, add_host_name, read_identity};
 use respare_rank_ipc::process_tree::{LaunchSettings, receive_message, send_message};
 
 use super::suspension::{
-    SuspendedMember, attribute_obstacle, create_obstacle, describe_member, suspend_members,
+    SUSPENSION_TIMEOUT, SuspendedMember, attribute_obstacle, create_obstacle, describe_member,
+    suspend_members,
 };
 use super::{
     CaptureReply, EXITED_ID, MemberImage, Parent, ProcessTree, SavedMember, SavedTree, SavedZombie,
 };
+
+/// The members run for at least this long before a full pseudoterminal is examined again.
+const MIN_TERMINAL_DELAY: Duration = Duration::from_millis(5);
 
 /// While it exists, no member runs, and the rank holds their descriptors.
 #[derive(Default)]
@@ -26,12 +31,21 @@ impl ProcessTree {
     /// Call it before any file is listed.
     pub fn capture(&mut self) -> Result<(SuspendedTree, SavedTree), Obstacle> {
         read_identity(self.rank_id, self.settings.agent_id)?;
-        let mut suspended = SuspendedTree::default();
-        let mut saved = SavedTree { launch_cpus: self.settings.cpus.clone(), ..Default::default() };
-        if self.has_members {
-            self.capture_members(&mut suspended, &mut saved)?;
+        let started_at = Instant::now();
+        loop {
+            let mut suspended = SuspendedTree::default();
+            let launch_cpus = self.settings.cpus.clone();
+            let mut saved = SavedTree { launch_cpus, ..Default::default() };
+            if self.has_members {
+                self.capture_members(&mut suspended, &mut saved)?;
+            }
+            if !suspended.files.has_full_terminal() || started_at.elapsed() > SUSPENSION_TIMEOUT {
+                return Ok((suspended, saved));
+            }
+            // The rank prints nothing more, so the terminal's reader catches up.
+            drop(suspended);
+            std::thread::sleep(MIN_TERMINAL_DELAY.max(started_at.elapsed() / 2));
         }
-        Ok((suspended, saved))
     }
 
     fn capture_members(

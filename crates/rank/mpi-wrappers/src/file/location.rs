@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use respare_image::fail_generation;
+use respare_image::{fail_generation, fail_restore, report_input};
 
 use crate::abi;
 use crate::function::call_lower_symbol;
@@ -24,6 +24,8 @@ pub struct Location {
     identity: Option<(u64, u64)>,
     /// The element of `paths` that named the file at the last cut.
     path_index: usize,
+    /// The result of [`read_version`] at the last cut, if the file was an input.
+    input_version: Option<[i64; 3]>,
 }
 
 impl Location {
@@ -47,6 +49,7 @@ impl Location {
             directory: base,
             identity: None,
             path_index: 0,
+            input_version: None,
         };
         location.record_identity();
         location
@@ -73,6 +76,35 @@ impl Location {
             format!("has {:?} open with MPI-IO, which has been removed or renamed", self.paths[0])
         })?;
         Ok(())
+    }
+
+    /// Records the version of a file that is open only for reading, unless a restore rolls that file back.
+    /// An error completes "rank N ...".
+    pub fn record_input(&mut self) -> Result<(), String> {
+        let path = &self.paths[self.path_index];
+        let describe_error = || format!("cannot examine {path:?}, which it has open with MPI-IO");
+        let is_input = report_input(path).ok_or_else(describe_error)?;
+        self.input_version =
+            is_input.then(|| read_version(path).ok_or_else(describe_error)).transpose()?;
+        Ok(())
+    }
+
+    /// Ends the restore unless the name still leads to the input of the cut.
+    pub fn check_input(&self) {
+        let path = &self.paths[self.path_index];
+        if self.input_version.is_some_and(|version| read_version(path) != Some(version)) {
+            fail_restore(&format!(
+                "the input {path:?}, which it has open with MPI-IO, was removed or has another size \
+                 or modification time than at the checkpoint"
+            ));
+        }
+    }
+
+    /// Tells the agent that another restore of the same image needs the input too.
+    pub fn report_restored_input(&self) {
+        if self.input_version.is_some() {
+            report_input(&self.paths[self.path_index]);
+        }
     }
 
     fn get_name(&self, path_index: usize) -> CString {
@@ -110,6 +142,11 @@ fn run_in_directory(directory: &CStr, run: impl FnOnce()) -> Option<()> {
     change_directory(directory)?;
     run();
     change_directory(CStr::from_bytes_until_nul(&buffer).ok()?)
+}
+
+/// Returns the size, and the seconds and nanoseconds of the modification time.
+fn read_version(path: &CStr) -> Option<[i64; 3]> {
+    read_status(path).map(|status| [status.st_size, status.st_mtime, status.st_mtime_nsec])
 }
 
 fn read_identity(path: &CStr) -> Option<(u64, u64)> {

@@ -46,7 +46,9 @@ fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
     }
     require_real!(File_get_atomicity, real, &mut file.pointers.is_atomic);
     state.files[handle].pointers.individual = read_position(state, handle);
-    state.files[handle].location.select_path()
+    let file = &mut state.files[handle].value;
+    file.location.select_path()?;
+    if file.mode & MODE_READ_ONLY != 0 { file.location.record_input() } else { Ok(()) }
 }
 
 fn reopen_file(state: &mut State, handle: Handle) {
@@ -54,9 +56,13 @@ fn reopen_file(state: &mut State, handle: Handle) {
     let (file, communicator) = (&state.files[handle], get_real_communicator(state, handle));
     let mode = file.mode & !(MODE_CREATE | MODE_EXCLUSIVE | MODE_APPEND);
     let (mut info, mut real) = (file.hints.create_real(), 0_usize);
+    file.location.check_input();
     file.location.open_with(|name| {
         require_real!(File_open, communicator, name.as_ptr(), mode, info, &mut real)
     });
+    // Only an `open` makes NFS ask the server.
+    file.location.check_input();
+    file.location.report_restored_input();
     if let Some(view) = &file.view {
         let [elementary, whole] =
             view.datatypes.map(|handle| state.get_real(Kind::Datatype, handle));

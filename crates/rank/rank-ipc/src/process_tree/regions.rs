@@ -84,6 +84,10 @@ pub enum TreeReply {
     ProgramEnded(i32),
 }
 
+/// `RLIMIT_LOCKS` as an argument of `prlimit64`, with the `PASS_MARK` of the seccomp filter in the half that the
+/// kernel ignores. The filter discards any other change of that limit.
+pub const TAG_RESOURCE: usize = 0x9e5b_a7e1 << 32 | libc::RLIMIT_LOCKS as usize;
+
 /// Returns the soft and the hard `RLIMIT_LOCKS`. The soft one is the tag of a launch.
 fn read_lock_limit(process_id: i32) -> io::Result<libc::rlimit> {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
@@ -96,9 +100,12 @@ fn read_lock_limit(process_id: i32) -> io::Result<libc::rlimit> {
 
 /// Marks the caller and its future descendants, by lowering the hard limit that Linux ignores to the tag.
 pub fn mark_program_process() -> io::Result<()> {
-    let tag = Some(read_lock_limit(0)?.rlim_cur);
-    let limit = rustix::process::Rlimit { current: tag, maximum: tag };
-    Ok(rustix::process::setrlimit(rustix::process::Resource::Locks, limit)?)
+    let limits = [read_lock_limit(0)?.rlim_cur; 2];
+    // SAFETY: the kernel only reads `limits`.
+    match unsafe { libc::syscall(libc::SYS_prlimit64, 0, TAG_RESOURCE, &limits, 0_usize) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// Returns whether `process_id`, or the caller for 0, is or descends from a program that links the rank library.

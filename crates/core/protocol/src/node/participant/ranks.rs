@@ -71,8 +71,11 @@ impl<S: Clone> Participant<S> {
         if !state.is_finished()
             && self.ranks.as_ref().is_none_or(|ranks| ranks.generation != generation)
         {
-            let hold_first_call =
-                state.saved.is_none() && state.get_checkpoint_interval(Duration::ZERO).is_some();
+            if state.has_memory_kill() {
+                context.push_action(Action::Rank(RankCommand::MinimizeMemory));
+            }
+            let hold_first_call = (state.saved.is_none() || state.needs_smaller_snapshots())
+                && state.get_checkpoint_interval(Duration::ZERO).is_some();
             self.ranks = Some(RanksReport {
                 generation,
                 is_first_call_held: hold_first_call,

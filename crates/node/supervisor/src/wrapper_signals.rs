@@ -1,0 +1,36 @@
+//! Forwards a signal to a wrapper script that has a trap for it. A script without one would die.
+
+use respare_rank_ipc::process_tree::TRAP_REQUEST_CODE;
+
+use crate::signals::{contains_signal, read_status};
+
+/// glibc's `SIGSETXID`, which the image runtime handles in every process of a rank.
+const SUSPENSION_SIGNAL: i32 = 33;
+
+/// Sends the request `code` to the image runtime of a thread.
+pub(crate) fn send_runtime_request(pid: i32, thread_id: i32, code: i32) {
+    // SAFETY: zeros are a valid value, and the kernel only reads it.
+    unsafe {
+        let mut information: libc::siginfo_t = std::mem::zeroed();
+        information.si_code = libc::SI_QUEUE;
+        information.si_errno = code;
+        let address = &raw const information;
+        libc::syscall(libc::SYS_rt_tgsigqueueinfo, pid, thread_id, SUSPENSION_SIGNAL, address);
+    }
+}
+
+/// Sends signal `number` to the wrapper `pid`, if that has a trap for it.
+pub(crate) fn signal_wrapper(pid: u32, number: i32) {
+    let caught_mask = read_status(pid).map_or(0, |status| status.sigcgt);
+    let is_caught = |number| contains_signal(caught_mask, number);
+    if !is_caught(number) {
+        return;
+    }
+    // With a trap for `EXIT`, a shell catches every fatal signal. Only its handlers show the other traps.
+    if is_caught(libc::SIGVTALRM) && is_caught(SUSPENSION_SIGNAL) {
+        send_runtime_request(pid as i32, pid as i32, TRAP_REQUEST_CODE | number);
+    } else {
+        // SAFETY: the call takes integers. It fails if the process has just exited.
+        unsafe { libc::kill(pid as i32, number) };
+    }
+}
