@@ -268,17 +268,16 @@ impl<'a> Components<'a> {
         let (inbox, pool, dialer) = (self.inbox.clone(), self.pool.clone(), self.dialer.clone());
         let (event_inbox, mount_probe) = (inbox.clone(), self.mount_probe.clone());
         let memory_kills = Mutex::new(MemoryKillMonitor::new(&supervisor_config.has_memory_kill));
-        let on_event = move |event| {
+        let on_event = move |mut event| {
             if let Some(shortage) =
-                memory_kills.lock().expect("no holder panics").record_event(&event)
+                memory_kills.lock().expect("no holder panics").record_event(&mut event)
             {
                 event_inbox.deliver_input(Received::Input(Input::Rank(RankEvent::MemoryExceeded(
                     shortage,
                 ))));
             }
             match &event {
-                RankEvent::RankFailed { failure, .. }
-                    if failure.kind == RankFailureKind::Killed => {}
+                RankEvent::RankFailed { failure, .. } if failure.kind.is_kill() => {}
                 RankEvent::RankFailed { failure, .. }
                     if failure.kind == RankFailureKind::OutputFailed =>
                 {

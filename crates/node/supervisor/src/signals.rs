@@ -101,12 +101,12 @@ pub(crate) fn create_counts_part<'a>(
 /// Signals the rank, and its wrapper script if that has a trap. A script without one would die.
 fn send_signal(process: &RankProcess, number: i32) {
     let rank_pid = process.get_rank_pid();
-    let has_trap = process.pid != rank_pid
-        && read_status(process.pid).is_some_and(|status| contains_signal(status.sigcgt, number));
-    let is_running = process.session.is_none() || process.is_connected();
-    for pid in is_running.then_some(rank_pid).into_iter().chain(has_trap.then_some(process.pid)) {
+    if process.session.is_none() || process.is_connected() {
         // SAFETY: the call takes integers. It fails if the process has just exited.
-        unsafe { libc::kill(pid as i32, number) };
+        unsafe { libc::kill(rank_pid as i32, number) };
+    }
+    if process.pid != rank_pid {
+        crate::wrapper_signals::signal_wrapper(process.pid, number);
     }
 }
 
