@@ -23,10 +23,12 @@ and the cut's own messages are unread in it.
 
 ## Fix
 
-Open. The finder proposes: set `FD_CLOEXEC` in `ownership.rs` `claim_number`, or ignore a member's descriptors that are
-the lower half's. By reading, an inherited socket without unread bytes is restored as a connection to a service, at an
-address of the old MPI.
+Every descriptor that is recorded as the lower half's gets `FD_CLOEXEC`.
+
+## Cost
+
+Counted: one `fcntl` per descriptor that MPI creates.
 
 ## Test
 
-Case `background-command-inherits-mpi-descriptors`, which is expected to fail.
+The case `background-command-inherits-mpi-descriptors`.

@@ -23,11 +23,12 @@ suspend it.
 
 ## Fix
 
-Open. The finder proposes: keep the tag through `setrlimit` and `prlimit` (emulate that limit, as for the dumpable
-flag), and never accept the untagged value as one's own tag. By reading, `kill_descendants` and `signal_descendants`
-also miss such a rank and its children at a rollback, a pause and the job's end, and `check_background_processes` has
-the same comparison.
+The seccomp filter discards a change of `RLIMIT_LOCKS`. See [process-tree-design.md](process-tree-design.md).
+
+## Cost
+
+Counted: 14 more instructions in the filter, of which a call with another number runs two.
 
 ## Test
 
-Case `csh-unlimit-ends-job`, which is expected to fail.
+The case `csh-unlimit-ends-job`.

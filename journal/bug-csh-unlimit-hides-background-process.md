@@ -23,10 +23,12 @@ Frequency on 4d09dfa5: 4 of 4; control 0 of 3.
 
 ## Fix
 
-Open. The finder proposes: keep the tag through `setrlimit` and `prlimit` in every process of the launch, or find
-orphans through a subreaper. By reading, `suspend_members` leaves such an orphan out of a wrapper's image in the same
-way, and `kill_descendants` misses it on the surviving nodes.
+The seccomp filter discards a change of `RLIMIT_LOCKS`. See [process-tree-design.md](process-tree-design.md).
+
+## Cost
+
+Counted: 14 more instructions in the filter, of which a call with another number runs two.
 
 ## Test
 
-None yet.
+The case `csh-unlimit-hides-background-process`.

@@ -24,11 +24,13 @@ reports "rank 0 was terminated by signal 10".
 
 ## Fix
 
-Open. The finder proposes: do not end a rank that has a handler when its wrapper dies of the forwarded signal, or
-recognize bash's catch-all mask (SIGILL, SIGTRAP and SIGSYS are then caught too). By reading, a trap in an inner script,
-as behind `time`, never gets the signal, and neither does a trap for SIGUSR1 if the program uses the API without a
-handler.
+The wrapper's preloaded runtime compares the signal's handler with the shell's handler for all fatal signals.
+See [process-tree-design.md](process-tree-design.md).
+
+## Cost
+
+None. A script that traps SIGVTALRM together with the forwarded signal no longer gets that one.
 
 ## Test
 
-Case `exit-trap-makes-stop-signal-kill-wrapper`, which is expected to fail.
+The case `exit-trap-makes-stop-signal-kill-wrapper`.

@@ -23,10 +23,15 @@ the rank blocks in a `write` of that message to descriptor 2 while the terminal'
 
 ## Fix
 
-Open. The finder proposes: poll until the slave has taken all bytes, since the kernel moves them to the line discipline
-asynchronously, or keep the rest for the master's reader. `Terminal::restore` has the same `write_output`. Report a
-panic in a cut through the agent instead of descriptor 2, and detect a hang there.
+A cut copies a terminal's output only while all of it is in the line discipline, which holds 4,095 bytes. Otherwise the rank lets
+its members continue and suspends them again, for up to 5 s, and then refuses the cut. Writing back more is not reliable even with
+`poll`, since the capacity of the kernel's other buffers depends on the lengths of the writes. If a write fails all the same, the
+terminal is emptied first, so that the panic's message cannot block.
+
+## Cost
+
+Counted: one `fstat` per descriptor of a member and cut. A cut with a full terminal waits for its reader.
 
 ## Test
 
-Case `full-pseudoterminal-crashes-cut`, which is expected to fail.
+The case `full-pseudoterminal-crashes-cut`.

@@ -22,9 +22,12 @@ counts it.
 
 ## Fix
 
-Open. The finder proposes: advise only the aligned 2 MiB blocks that are nearly all saved, or free the holes batch by
-batch.
+Only completely saved blocks of 2 MiB get huge pages. See [restored-memory-design.md](restored-memory-design.md).
+
+## Cost
+
+Not measured: an array whose blocks are all partly used is restored with small pages, which are several times slower to allocate.
 
 ## Test
 
-None yet.
+The case `huge-pages-exhaust-memory-in-restore`, and the unit test of `anonymous_region.rs`.

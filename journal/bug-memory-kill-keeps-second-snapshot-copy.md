@@ -24,9 +24,13 @@ inferred.
 
 ## Fix
 
-Open. The finder proposes: Retire the store before it is described, or populate only referenced slots.
-memory-kill-repeats-before-packed-epoch needs packing, and has another cause.
+A restoring rank fills page tables only for the slots of its snapshot, so it cannot allocate the others again. It fills the rest when
+that store is next lent to it.
+
+## Cost
+
+Not measured: the first cut after a restore fills the page tables that the restore filled before.
 
 ## Test
 
-Case `memory-kill-keeps-second-snapshot-copy`, which is expected to fail.
+The case `memory-kill-keeps-second-snapshot-copy`.

@@ -22,9 +22,14 @@ the flag.
 
 ## Fix
 
-Open. The finder proposes: after an OOM kill, hold the restored ranks for an immediate packed epoch on all workers, or
-pack the saved snapshot in the agent.
+The agent reports such a kill as `OutOfMemory`, and the log records the first one. From then on every worker, also a later one, gets
+`MinimizeMemory`. Until another epoch is saved, a generation holds its ranks at their first call, as at the job's start. Only the first
+kill does that: an epoch after each one would count as progress, and a peak that never fits would never end the job.
+
+## Cost
+
+One blocking epoch after the first OOM kill. The job stays in blocking mode even after that node is replaced. The protocol has a new kind of failure.
 
 ## Test
 
-Case `memory-kill-repeats-before-packed-epoch`, which is expected to fail.
+The case `memory-kill-repeats-before-packed-epoch`.

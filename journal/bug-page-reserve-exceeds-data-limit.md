@@ -21,9 +21,12 @@ and checks only RLIMIT_AS. It is still mapped while `create_mappings` maps the s
 
 ## Fix
 
-Open. The finder proposes: map the reserve with PROT_NONE beyond what it touches, or drop it and retry after ENOMEM.
-With `vm.overcommit_memory=2` and four ranks, the kill of one rank made the agent fail an allocation and exit (one run).
+A rank has no reserve under `RLIMIT_DATA` or strict overcommit. See [restored-memory-design.md](restored-memory-design.md).
+
+## Cost
+
+Not measured: under those limits, a rank allocates its pages only after the rebuild.
 
 ## Test
 
-Case `page-reserve-exceeds-data-limit`, which is expected to fail.
+The case `page-reserve-exceeds-data-limit`.

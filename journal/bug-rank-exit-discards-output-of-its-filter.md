@@ -24,10 +24,13 @@ that images hold such processes, and not that the job's end kills them.
 
 ## Fix
 
-Open. The finder proposes: count a rank as exited only once its stdout and stderr pipes are closed, as `mpiexec` does;
-after a timeout, name the process that is killed and the files that it has open.
-`bug-inherited-reader-of-stdout-killed.md` fixed the same loss for the launcher's own reader.
+A worker reports its ranks' exit only after the processes that hold their streams have ended or stayed idle, and all others are
+gone. See [process-tree-design.md](process-tree-design.md).
+
+## Cost
+
+Counted: one more scan of `/proc` at the end of a job. A forgotten monitor that holds a stream delays the end by 15 failure timeouts.
 
 ## Test
 
-Case `rank-exit-discards-output-of-its-filter`, which is expected to fail.
+The cases `rank-exit-discards-output-of-its-filter` and `idle-background-process-is-killed-with-warning`.

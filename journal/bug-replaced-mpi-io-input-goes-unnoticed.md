@@ -24,10 +24,17 @@ whichever inode it finds. No size or time is saved. The descriptor is the lower 
 
 ## Fix
 
-Open. The finder proposes: save the `FileVersion` of each MPI-IO file that the job has not written, compare it in
-`reopen_file`, and report it as a `ReferencedFile`. In one run each, an edit in place also gave a wrong sum with status
-0, and a removal during a stall ended a job without failures.
+At a cut, each file that is open with `MPI_MODE_RDONLY` is classified like a descriptor of the program. An input is reported to the
+agent, so that a stall causes no rollback once it has changed, and its size and modification time are saved. A restore compares
+them before `MPI_File_open`, to name a removed file, and after it, when NFS has asked the server. Keeping a descriptor in the upper half was
+rejected: the image would hold an input in `/tmp`, and closing it would release POSIX locks.
+
+Left: an input in a temporary directory is not compared, since each host has its own copy.
+
+## Cost
+
+Counted: one `open`, three `stat` calls and one message per such file and cut.
 
 ## Test
 
-Case `replaced-mpi-io-input-goes-unnoticed`, which is expected to fail.
+The case `replaced-mpi-io-input-goes-unnoticed`.

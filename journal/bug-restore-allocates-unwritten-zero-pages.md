@@ -21,9 +21,12 @@ lower-half/src/memory/maps.rs `classify_pages` takes the kernel's shared zero pa
 
 ## Fix
 
-Open. The finder proposes: omit zero pages of anonymous mappings from the extents (PAGEMAP_SCAN's PAGE_IS_PFNZERO, or a
-page that is neither exclusive nor nonzero), or leave pages of zeros unallocated in a restore.
+An image omits the kernel's page of zeros. See [restored-memory-design.md](restored-memory-design.md).
+
+## Cost
+
+Counted: a cut compares each such page with zeros, instead of copying it.
 
 ## Test
 
-Case `restore-allocates-unwritten-zero-pages`, which is expected to fail.
+The case `restore-allocates-unwritten-zero-pages`.

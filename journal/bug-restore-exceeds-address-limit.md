@@ -23,9 +23,12 @@ from the sizes.
 
 ## Fix
 
-Open. The finder proposes: restore on the main thread, or limit the lower half's arenas, if `is_address_space_scarce`
-for the expected size. `choose_copy_thread_count` already avoids such threads.
+Under `RLIMIT_AS` a rank restores its memory on the main thread. See [restored-memory-design.md](restored-memory-design.md).
+
+## Cost
+
+Not measured: under that limit, `MPI_Init` follows the restore of the memory instead of overlapping it.
 
 ## Test
 
-Case `restore-exceeds-address-limit`, which is expected to fail.
+The case `restore-exceeds-address-limit`.

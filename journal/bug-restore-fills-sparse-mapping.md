@@ -21,9 +21,12 @@ populates it. `release_holes` handles only mappings that `is_dense`.
 
 ## Fix
 
-Open. The finder proposes: fill every mapping that is not dense under MADV_NOHUGEPAGE, and restore the program's own
-advice. Pages that the program has discarded, as with malloc_trim, are filled in the same way (not run).
+Only completely saved blocks of 2 MiB get huge pages, and `MADV_NOHUGEPAGE` is restored. See [restored-memory-design.md](restored-memory-design.md).
+
+## Cost
+
+Not measured: the cuts of a program that has given that advice read `/proc/self/smaps`.
 
 ## Test
 
-None yet.
+The case `restore-fills-sparse-mapping`.

@@ -21,10 +21,12 @@ threshold.
 
 ## Fix
 
-Open. The finder proposes: create adjacent anonymous mappings as one, with the same advice, and split it with mprotect.
-Parts of one shared anonymous mapping become separate objects and fail in the same way; one that had shrunk gives SIGBUS
-when it grows again.
+Adjacent private anonymous mappings are restored as one. See [restored-memory-design.md](restored-memory-design.md).
+
+## Cost
+
+Counted: about five system calls per group of adjacent mappings.
 
 ## Test
 
-Case `restored-mapping-fails-mremap`, which is expected to fail.
+The case `restored-mapping-fails-mremap`, and the unit test of `anonymous_region.rs`.

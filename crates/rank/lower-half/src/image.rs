@@ -18,6 +18,7 @@ use respare_rank_ipc::{
     SnapshotSize, SupervisorMessage, choose_copy_thread_count,
 };
 use respare_types::Step;
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 use crate::agent_link::{
@@ -273,7 +274,8 @@ impl Imager {
             *mpi = library.unwrap_or_else(|cause| fail_unsupported(&cause));
         };
         let description = audit.run_mpi_initialization(|| {
-            if launch.mpi_context.has_inputs {
+            // The stack and the arena of another thread would stay mapped, which the cuts have not counted.
+            if launch.mpi_context.has_inputs || getrlimit(Resource::As).current.is_some() {
                 let description = restore_memory();
                 let result = description.mpi_inputs.provide(start_mpi);
                 result.unwrap_or_else(|error| fail_restore(&error.to_string()));

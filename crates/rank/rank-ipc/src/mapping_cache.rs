@@ -16,7 +16,14 @@ const MAX_MAPPING_COUNT: usize = 3;
 /// The most recently used buffers, which stay mapped because filling page tables is slow.
 #[derive(Default)]
 pub struct MappingCache {
-    entries: VecDeque<(BufferDescription, Mapping)>,
+    entries: VecDeque<MappedStore>,
+}
+
+struct MappedStore {
+    buffer: BufferDescription,
+    mapping: Mapping,
+    /// Whether all allocated slots have page tables.
+    is_populated: bool,
 }
 
 impl MappingCache {
@@ -34,27 +41,32 @@ impl MappingCache {
         buffer: BufferDescription,
         file: &OwnedFd,
     ) -> io::Result<&mut [u8]> {
-        self.map_store(buffer, file, buffer.allocated_bytes).map(|mapping| &mut **mapping)
+        let store = self.map_store(buffer, file)?;
+        if !std::mem::replace(&mut store.is_populated, true) {
+            store.mapping.populate_page_tables(0..buffer.allocated_bytes.min(buffer.length));
+        }
+        Ok(&mut store.mapping)
     }
 
-    /// A new mapping has page tables for its first `populated_bytes`, which allocates any hole in them.
     fn map_store(
         &mut self,
         buffer: BufferDescription,
         file: &OwnedFd,
-        populated_bytes: usize,
-    ) -> io::Result<&mut Mapping> {
-        let index = self.entries.iter().position(|(cached, _)| cached.id == buffer.id);
+    ) -> io::Result<&mut MappedStore> {
+        let index = self.entries.iter().position(|cached| cached.buffer.id == buffer.id);
         let cached = index.and_then(|index| self.entries.remove(index));
-        let mapping = match cached.filter(|(cached, _)| *cached == buffer) {
-            Some((_, mapping)) => mapping,
-            // SAFETY: the supervisor neither frees nor reuses the lent slots before the rank returns
-            // them, the rank accesses no others, and the slice does not outlive the caller's use of the loan.
-            None => unsafe { Mapping::new_sparse(file, buffer.length, populated_bytes) }?,
+        let store = match cached.filter(|cached| cached.buffer == buffer) {
+            Some(store) => store,
+            None => {
+                // SAFETY: the supervisor neither frees nor reuses the lent slots before the rank returns
+                // them, the rank accesses no others, and the slice does not outlive the caller's use of the loan.
+                let mapping = unsafe { Mapping::new_sparse(file, buffer.length, 0) }?;
+                MappedStore { buffer, mapping, is_populated: false }
+            }
         };
         self.entries.truncate(MAX_MAPPING_COUNT - 1);
-        self.entries.push_front((buffer, mapping));
-        Ok(&mut self.entries[0].1)
+        self.entries.push_front(store);
+        Ok(&mut self.entries[0])
     }
 
     pub fn map_snapshot<'a>(
@@ -62,8 +74,8 @@ impl MappingCache {
         source: &'a SnapshotSource,
         file: &OwnedFd,
     ) -> io::Result<SnapshotView<'a>> {
-        // The agent can free the other slots at any time.
-        let store = &*self.map_store(source.buffer, file, 0)?;
+        let store = &self.map_store(source.buffer, file)?.mapping;
+        // The agent can free the other slots at any time, and a page table would allocate them again.
         let mut slots = source.table.slots.clone();
         slots.retain(|&slot| slot != ZERO_SLOT);
         slots.sort_unstable();

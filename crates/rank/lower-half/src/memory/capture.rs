@@ -236,10 +236,18 @@ impl<'a> Scan<'a> {
 
     fn add_mapping(&mut self, entry: &MapsEntry<'_>, backing: Option<Backing>) -> io::Result<()> {
         let range = entry.range.clone();
-        let PageRanges { private_pages, guard_pages } = match self.is_large_and_untouched(&range)? {
+        let mut pages = match self.is_large_and_untouched(&range)? {
             true => PageRanges::default(),
             false => self.page_map.classify_pages(range.clone())?,
         };
+        if matches!(backing, Some(Backing::Zeros | Backing::Stack))
+            && !entry.is_shared
+            && entry.protection & libc::PROT_READ != 0
+        {
+            // SAFETY: the mapping is readable, and no thread of the upper half runs.
+            unsafe { pages.omit_unwritten_pages() };
+        }
+        let PageRanges { private_pages, guard_pages, .. } = pages;
         let extents = match backing {
             // The page map of an older kernel omits a huge page that is being migrated.
             Some(Backing::HugePages { .. })

@@ -10,6 +10,8 @@ use respare_image_abi::system_call::{check_result, invoke};
 use respare_image_abi::{PAGE_BYTES, WINDOW};
 pub(super) use respare_output_client::maps::{MapsEntry, iterate_entries};
 
+use super::{HUGE_PAGE_BYTES, subtract_ranges};
+
 const PAGE_IS_PRESENT_OR_SWAPPED: u64 = 3 << 62;
 const PAGE_IS_FILE_BACKED: u64 = 1 << 61;
 const PAGE_IS_SWAPPED: u64 = 1 << 62;
@@ -84,6 +86,41 @@ pub(super) struct PageRanges {
     pub private_pages: Vec<Range<usize>>,
     /// The pages of `MADV_GUARD_INSTALL`. They have no content, and an access is a SIGSEGV.
     pub guard_pages: Vec<Range<usize>>,
+    /// The private pages that have another mapping: in a fork, or as the kernel's page of zeros.
+    aliased_pages: Vec<Range<usize>>,
+}
+
+impl PageRanges {
+    /// Removes the private pages that the process has only read, which use no memory.
+    ///
+    /// # Safety
+    /// The pages are readable, and nothing writes to them.
+    pub unsafe fn omit_unwritten_pages(&mut self) {
+        static ZERO_PAGE: [u8; PAGE_BYTES] = [0; _];
+        let parts = Vec::from_iter(self.aliased_pages.iter().flat_map(|pages| {
+            let blocks = (pages.start / HUGE_PAGE_BYTES..pages.end.div_ceil(HUGE_PAGE_BYTES))
+                .map(|index| index * HUGE_PAGE_BYTES);
+            blocks.map(|start| pages.start.max(start)..pages.end.min(start + HUGE_PAGE_BYTES))
+        }));
+        let is_zero = |part: &Range<usize>| {
+            // SAFETY: the caller guarantees it.
+            let bytes = unsafe { std::slice::from_raw_parts(part.start as *const u8, part.len()) };
+            bytes.chunks(PAGE_BYTES).all(|page| page == ZERO_PAGE)
+        };
+        // A block that a holder shares must stay whole, even if some of its pages are zeros.
+        let blocks = parts.chunk_by(|lower, upper| {
+            lower.start / HUGE_PAGE_BYTES == upper.start / HUGE_PAGE_BYTES
+        });
+        let zeros =
+            Vec::from_iter(blocks.filter(|parts| parts.iter().all(is_zero)).flatten().cloned());
+        let extents = self.private_pages.iter().flat_map(|extent| {
+            subtract_ranges(
+                extent.clone(),
+                &zeros[zeros.partition_point(|it| it.end <= extent.start)..],
+            )
+        });
+        self.private_pages = extents.collect();
+    }
 }
 
 pub(super) struct PageMap {
@@ -134,6 +171,9 @@ impl PageMap {
                     && entry & PAGE_IS_FILE_BACKED == 0
                 {
                     append_page(&mut ranges.private_pages, page);
+                    if entry & (PAGE_IS_EXCLUSIVE | PAGE_IS_SWAPPED) == 0 {
+                        append_page(&mut ranges.aliased_pages, page);
+                    }
                 }
             }
         }
@@ -162,7 +202,14 @@ mod tests {
         }
         assert_eq!(count_bytes(), 3 * PAGE_BYTES);
         let extents = PageMap::open().unwrap().classify_pages(range.clone()).unwrap().private_pages;
-        assert_eq!(extents, list_resident_pages(range).unwrap());
+        assert_eq!(extents, list_resident_pages(range.clone()).unwrap());
         assert_eq!(extents, [get_page(1)..get_page(3), get_page(7)..get_page(8)]);
+        // SAFETY: the pages were mapped above.
+        unsafe {
+            _ = [0, 3, 4].map(|index| (get_page(index) as *const u8).read_volatile());
+            let mut pages = PageMap::open().unwrap().classify_pages(range).unwrap();
+            pages.omit_unwritten_pages();
+            assert_eq!(pages.private_pages, extents);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The upper half's address space: what an image records of it, and how it is rebuilt.
 
+mod anonymous_region;
 mod capture;
 mod holder;
 mod mapped_file;
@@ -21,6 +22,8 @@ pub(crate) use maps::list_lower_files;
 pub(crate) use page_reserve::PageReserve;
 pub(crate) use restore::MemoryRestorer;
 pub(crate) use sharing::WritePredictor;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Everything but the bytes.
 #[derive(Serialize, Deserialize)]
@@ -72,7 +75,7 @@ enum Backing {
 /// Returns the parts of `range` that are in none of `holes`, which are sorted by their starts.
 fn subtract_ranges(range: Range<usize>, holes: &[Range<usize>]) -> Vec<Range<usize>> {
     let (mut parts, mut start) = (Vec::new(), range.start);
-    for hole in holes.iter().filter(|hole| hole.start < range.end) {
+    for hole in holes.iter().take_while(|hole| hole.start < range.end) {
         if hole.start > start {
             parts.push(start..hole.start);
         }

@@ -9,8 +9,15 @@ use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::invoke;
 use respare_rank_ipc::is_address_space_scarce;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
+use rustix::process::{Resource, getrlimit};
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+use super::HUGE_PAGE_BYTES;
+
+/// Returns whether a writable mapping counts against a limit, even where it has no pages.
+fn is_commit_limited() -> bool {
+    getrlimit(Resource::Data).current.is_some()
+        || std::fs::read("/proc/sys/vm/overcommit_memory").is_ok_and(|mode| mode == b"2\n")
+}
 
 /// Private zeros, of which a prefix is allocated. Dropping it frees the rest.
 #[derive(Default)]
@@ -24,7 +31,7 @@ impl PageReserve {
     pub fn allocate(expected_bytes: usize, is_waiting: impl Fn() -> bool) -> Self {
         // A mapping moves in one piece, so there is room for one that is larger than expected.
         let length = 4 * expected_bytes.next_multiple_of(HUGE_PAGE_BYTES);
-        if is_address_space_scarce(length) {
+        if is_address_space_scarce(length) || is_commit_limited() {
             return Self::default();
         }
         let (protection, flags) =
@@ -52,19 +59,22 @@ impl PageReserve {
         reserve
     }
 
-    /// Replaces `target` by pages of the reserve, if any are left. Both are writable private zeros.
-    pub(super) fn move_pages(&mut self, target: &Range<usize>) {
+    /// Replaces `target` by pages of the reserve, if any are left, and returns whether it has. It is private
+    /// zeros, and then writable.
+    pub(super) fn move_pages(&mut self, target: &Range<usize>) -> bool {
         // A huge page survives only a move by a multiple of its size.
         let start =
             self.unused.start + target.start.wrapping_sub(self.unused.start) % HUGE_PAGE_BYTES;
         if start < self.allocated_end && start + target.len() <= self.unused.end {
             let flags = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as usize;
             // SAFETY: neither range is in use.
-            unsafe {
+            let result = unsafe {
                 invoke(libc::SYS_mremap, [start, target.len(), target.len(), flags, target.start])
             };
             self.release_until(start + target.len());
+            return result as usize == target.start;
         }
+        false
     }
 
     fn release_until(&mut self, end: usize) {

@@ -12,13 +12,14 @@ use respare_image_abi::layout_addresses::write_layout_addresses;
 use respare_image_abi::system_call::{check_result, invoke};
 use respare_image_abi::vdso::{MovedCode, VdsoMappings};
 
+use super::anonymous_region::{
+    AnonymousRegion, exclude_partial_blocks, is_same_region, sort_extents,
+};
 use super::name_service::INVALID_HEADER;
 use super::{AddressSpace, Backing, FileCatalog, PageReserve, SavedMapping, subtract_ranges};
 
 /// `vm.mmap_min_addr` protects the first pages.
 const UPPER_ADDRESSES: Range<usize> = 0x1_0000..0x7fff_ffff_f000;
-const MIN_HUGE_MAPPING_BYTES: usize = 4 << 20;
-const MAX_FILLED_BYTES: usize = 64 << 10;
 const MADV_GUARD_INSTALL: usize = 102;
 
 pub(crate) struct MemoryRestorer {
@@ -60,7 +61,14 @@ impl MemoryRestorer {
         space.layout.vdso.check_restore(&self.vdso)?;
         // The mappings of one file are adjacent, so one descriptor at a time suffices.
         let mut open_file = None;
-        for mapping in &space.mappings {
+        let extents = sort_extents(&space.extents);
+        for mappings in space.mappings.chunk_by(is_same_region) {
+            let mapping = &mappings[0];
+            if mapping.is_private_memory() {
+                let result = AnonymousRegion(mappings).create(&extents, &mut reserve);
+                result.map_err(|error| mapping.describe_error(error))?;
+                continue;
+            }
             let source = match mapping.backing {
                 Backing::File { index, offset } => {
                     let file = match open_file.take() {
@@ -72,11 +80,10 @@ impl MemoryRestorer {
                 _ => None,
             };
             mapping.create(source).map_err(|error| mapping.describe_error(error))?;
-            if mapping.is_dense() {
-                advise_range(&mapping.range, libc::MADV_HUGEPAGE);
-                reserve.move_pages(&mapping.range);
-            }
         }
+        drop(reserve);
+        // SAFETY: the extents are mapped for writing, and will be overwritten.
+        unsafe { exclude_partial_blocks(&extents) };
         Ok(())
     }
 
@@ -116,17 +123,14 @@ impl MemoryRestorer {
 
     /// Gives the mappings their protection, tells the kernel where the heap is, and redirects the saved vDSO.
     pub fn finish(self, space: &AddressSpace) -> Result<Option<MovedCode>, String> {
-        let mut extents = space.extents.clone();
-        extents.sort_unstable_by_key(|extent| extent.start);
+        let regions =
+            space.mappings.chunk_by(is_same_region).filter(|it| it[0].is_private_memory());
+        regions.for_each(|mappings| AnonymousRegion(mappings).finish());
         for mapping in &space.mappings {
-            mapping.release_holes(&extents);
             mapping.install_guard_pages().map_err(|error| mapping.describe_error(error))?;
             if mapping.get_initial_protection() != mapping.protection {
-                let (range, protection) = (&mapping.range, mapping.protection as usize);
-                // SAFETY: the mapping had this protection.
-                let result =
-                    unsafe { invoke(libc::SYS_mprotect, [range.start, range.len(), protection]) };
-                check_result(result).map_err(|error| mapping.describe_error(error))?;
+                let result = protect_range(&mapping.range, mapping.protection);
+                result.map_err(|error| mapping.describe_error(error))?;
             }
         }
         write_layout_addresses(space.layout.addresses, &[])
@@ -140,7 +144,7 @@ impl MemoryRestorer {
 }
 
 impl SavedMapping {
-    fn get_initial_protection(&self) -> i32 {
+    pub(super) fn get_initial_protection(&self) -> i32 {
         let is_written = self.saved_bytes > 0 || self.backing == Backing::InvalidCache;
         if is_written { PROT_READ | PROT_WRITE } else { self.protection }
     }
@@ -167,23 +171,6 @@ impl SavedMapping {
         }
     }
 
-    /// Returns whether the mapping is worth huge pages, which are several times faster to allocate.
-    fn is_dense(&self) -> bool {
-        let is_private_memory = self.backing == Backing::Zeros && !self.is_shared;
-        is_private_memory && self.saved_bytes >= MIN_HUGE_MAPPING_BYTES.max(self.range.len() / 2)
-    }
-
-    /// Frees what huge pages have added between the saved `extents`, which are sorted. Otherwise
-    /// every later image would hold it.
-    fn release_holes(&self, extents: &[Range<usize>]) {
-        if self.is_dense() && self.range.len() - self.saved_bytes > MAX_FILLED_BYTES {
-            advise_range(&self.range, libc::MADV_NOHUGEPAGE);
-            for hole in subtract_ranges(self.range.clone(), extents) {
-                advise_range(&hole, libc::MADV_DONTNEED);
-            }
-        }
-    }
-
     fn install_guard_pages(&self) -> io::Result<()> {
         self.guard_pages.iter().try_for_each(|pages| {
             let arguments = [pages.start, pages.len(), MADV_GUARD_INSTALL];
@@ -197,7 +184,13 @@ impl SavedMapping {
     }
 }
 
-fn map_range(
+pub(super) fn protect_range(range: &Range<usize>, protection: i32) -> io::Result<()> {
+    let arguments = [range.start, range.len(), protection as usize];
+    // SAFETY: no thread uses the upper half.
+    check_result(unsafe { invoke(libc::SYS_mprotect, arguments) }).map(drop)
+}
+
+pub(super) fn map_range(
     range: &Range<usize>,
     protection: i32,
     flags: i32,
