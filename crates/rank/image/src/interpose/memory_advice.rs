@@ -13,9 +13,9 @@ use respare_output_client::maps::MapsEntry;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Mode, OFlags};
 
-/// The flags in `smaps` that change what a child of `fork` gets, with their advice.
-const FORK_ADVICE: [(&[u8], c_int); 2] =
-    [(b"dc", libc::MADV_DONTFORK), (b"wf", libc::MADV_WIPEONFORK)];
+/// The flags in `smaps` that change what a child of `fork` gets, or keep a sparse mapping small, with their advice.
+const SAVED_ADVICE: [(&[u8], c_int); 3] =
+    [(b"dc", libc::MADV_DONTFORK), (b"wf", libc::MADV_WIPEONFORK), (b"nh", libc::MADV_NOHUGEPAGE)];
 /// Each command of `membarrier` is one bit.
 const BARRIER_REGISTRATIONS: c_int = libc::MEMBARRIER_CMD_REGISTER_GLOBAL_EXPEDITED
     | libc::MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED
@@ -48,7 +48,7 @@ pub fn change_all_locks<R: Copy + Into<c_long>>(flags: c_int, call: impl FnOnce(
 }
 
 fn record_advice(advice: c_int) {
-    if FORK_ADVICE.iter().any(|&(_, fork_advice)| advice == fork_advice) {
+    if SAVED_ADVICE.iter().any(|&(_, saved_advice)| advice == saved_advice) {
         NEEDS_SMAPS.store(true, Relaxed);
     }
 }
@@ -83,7 +83,7 @@ fn list_advised_ranges() -> io::Result<Vec<RangeCall>> {
             !WINDOW.contains(&entry.range.start) && !entry.is_kernel_mapping() && !has_flag(b"io")
         };
         let Some(entry) = entry.take().filter(is_saved) else { continue };
-        let advice = FORK_ADVICE.iter().filter(|(name, _)| has_flag(name));
+        let advice = SAVED_ADVICE.iter().filter(|(name, _)| has_flag(name));
         ranges.extend(advice.map(|&(_, advice)| (entry.range.clone(), libc::SYS_madvise, advice)));
         if has_flag(b"lo") {
             let flags = if has_flag(b"lf") { libc::MLOCK_ONFAULT } else { 0 };
@@ -118,6 +118,8 @@ pub fn restore_advice() -> io::Result<()> {
             Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => {}
             // `RLIMIT_MEMLOCK` of this node bounds the locks, as it would in a new job.
             Err(_) if *number == libc::SYS_mlock2 => {}
+            // This kernel has no huge pages.
+            Err(_) if *argument == libc::MADV_NOHUGEPAGE => {}
             result => drop(result?),
         }
     }
