@@ -3,11 +3,13 @@
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use respare_publisher::directory::remove_file_if_present;
 use respare_publisher::file_system::is_shareable;
 pub use respare_publisher::voter_addresses::read_addresses;
 use respare_publisher::voter_addresses::{get_addresses_path, get_probe_path, open_probe_port};
+use respare_shard::run_in_background;
 
 use crate::config::AgentConfig;
 use crate::incarnation::History;
@@ -32,7 +34,31 @@ pub(crate) fn follow_moved_voters(config: &AgentConfig, history: &mut History) -
     has_moved
 }
 
-pub(crate) fn write_addresses(output_directory: &Path, addresses: &[SocketAddr]) -> io::Result<()> {
+/// Writes the voters' addresses, and repeats that after an error until it is dropped.
+pub(crate) struct AddressRecorder {
+    pub addresses: Arc<Vec<SocketAddr>>,
+}
+
+impl AddressRecorder {
+    pub fn spawn(config: &AgentConfig, addresses: &[SocketAddr]) -> Self {
+        let addresses = Arc::new(addresses.to_vec());
+        let (directory, delay) = (config.output_directory.clone(), config.job.failure_timeout / 2);
+        let handle = Arc::downgrade(&addresses);
+        run_in_background(move || {
+            let mut has_warned = false;
+            while let Some(Err(error)) = handle.upgrade().map(|it| write_addresses(&directory, &it))
+            {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("cannot record the job's addresses: {error}");
+                }
+                std::thread::sleep(delay);
+            }
+        });
+        Self { addresses }
+    }
+}
+
+fn write_addresses(output_directory: &Path, addresses: &[SocketAddr]) -> io::Result<()> {
     let text = String::from_iter(addresses.iter().map(|address| format!("{address}\n")));
     replace_file(&get_addresses_path(output_directory), text.as_bytes())?;
     let probe_path = get_probe_path(output_directory);

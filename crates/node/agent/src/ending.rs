@@ -2,14 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use respare_publisher::completion::{claim_final_report, complete_orphaned_publication};
-use respare_publisher::directory::OutputDirectory;
-use respare_publisher::publisher::complete_publication;
-use respare_publisher::{
-    commit_plans, discard_unsaved_epochs, has_staged_output, mark_job_finished,
+use respare_publisher::completion::{
+    claim_final_report, complete_orphaned_publication, discard_orphaned_epochs,
 };
+use respare_publisher::directory::OutputDirectory;
+use respare_publisher::publisher::continue_publication;
+use respare_publisher::{commit_plans, has_staged_output, mark_job_finished};
+use respare_types::JobId;
 use respare_types::event::{EventRecord, Outcome};
-use respare_types::{Generation, JobId};
 
 use crate::AgentExit;
 use crate::completion::FinalPublication;
@@ -35,7 +35,7 @@ pub(crate) fn publish_without_quorum(config: &AgentConfig, history: &History) {
         let directory = OutputDirectory::new(&config.output_directory, job);
         let saved_epoch = history.saved_epoch.unwrap_or_default();
         // A job that reports its end publishes only what it has saved.
-        discard_unsaved_epochs(&directory, Generation(u64::MAX), saved_epoch)
+        discard_orphaned_epochs(&directory, saved_epoch, history.started_epoch)
             .unwrap_or_else(|error| tracing::debug!("{error}"));
         complete_orphaned_publication(&directory).unwrap_or_else(|error| tracing::warn!("{error}"));
     }
@@ -73,7 +73,7 @@ pub(crate) fn confirm_outcome(outcome: Outcome, finishing_error: Option<String>)
 pub(crate) fn complete_interrupted_publication(config: &AgentConfig, history: &History) {
     if let Some(job) = history.job.filter(|_| history.is_publisher) {
         commit_saved_plans(config, history);
-        complete_publication(&OutputDirectory::new(&config.output_directory, job))
+        continue_publication(&OutputDirectory::new(&config.output_directory, job))
             .unwrap_or_else(|error| tracing::warn!("{error}"));
     }
 }

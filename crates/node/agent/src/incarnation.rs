@@ -11,11 +11,10 @@ use respare_protocol::state::Phase;
 use respare_protocol::{
     Action, Input, JobState, Node, NodeConfig, Request, SpeedProbe, Termination,
 };
-use respare_publisher::directory::OutputDirectory;
 use respare_shard::{Shard, run_in_background};
 use respare_supervisor::Supervisor;
 use respare_transfer::JobClock;
-use respare_types::event::{Event, EventRecord, OutageCause};
+use respare_types::event::{Event, EventRecord};
 use respare_types::interval::compute_background_cost;
 use respare_types::ranks::RankEvent;
 use respare_types::signal::{JobSignal, SIGTERM};
@@ -24,7 +23,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::addresses::write_addresses;
+use crate::addresses::AddressRecorder;
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::claim::Claimant;
 use crate::completion::{FinalPublication, record_final_publication};
@@ -85,6 +84,8 @@ pub(crate) struct History {
     pub is_publisher: bool,
     /// The last one that this agent knows of.
     pub saved_epoch: Option<Epoch>,
+    /// The last one whose start this agent has seen.
+    pub started_epoch: Epoch,
     pub final_publication: Option<FinalPublication>,
     /// The signals that this agent has received and the log lacks.
     signals: Vec<JobSignal>,
@@ -109,6 +110,7 @@ impl History {
             finishing_error: None,
             is_publisher: false,
             saved_epoch: None,
+            started_epoch: Epoch::default(),
             final_publication: None,
             signals: Vec::new(),
             stall_detector: StallDetector::default(),
@@ -137,7 +139,8 @@ struct EventLoop<'a> {
     mount_fault: Option<String>,
     disturbed_start: DisturbedStart,
     observed_index: u64,
-    recorded_addresses: Vec<SocketAddr>,
+    /// Present on the leader of a running job.
+    address_recorder: Option<AddressRecorder>,
     voter_recorder: Option<VoterRecorder>,
     clock_reference: watch::Sender<Option<SocketAddr>>,
 }
@@ -215,7 +218,7 @@ pub(crate) async fn run_incarnation(
         mount_fault: None,
         disturbed_start: DisturbedStart::default(),
         observed_index: 0,
-        recorded_addresses: Vec::new(),
+        address_recorder: None,
         voter_recorder: None,
         clock_reference,
         dialer,
@@ -577,7 +580,7 @@ impl EventLoop<'_> {
         self.disturbed_start.observe_state(Some(state));
         let is_shared = state.phase == Phase::Running && state.output_token.is_some();
         self.components.mount_probe.set_target(
-            is_shared.then(|| OutputDirectory::new(&self.config.output_directory, state.job)),
+            is_shared.then(|| (self.config.output_directory.clone(), state.job)),
             state.voters.contains(&self.dialer.get_local_peer().incarnation)
                 || state.outage.is_some(),
         );
@@ -604,23 +607,14 @@ impl EventLoop<'_> {
             .get_final_outcome()
             .inspect(|outcome| self.config.reporter.report_final_outcome(outcome));
         self.history.saved_epoch = state.get_saved_epoch();
+        self.history.started_epoch = state.counters.last_epoch;
         self.history.is_publisher =
             state.get_workers().next() == Some(self.dialer.get_local_peer().incarnation);
         let voter_addresses: Vec<_> = state.get_voter_peers().map(|voter| voter.address).collect();
-        if state.get_outage_cause() == Some(OutageCause::FileSystemErrors) {
-            self.recorded_addresses.clear();
-        } else if self.node.is_leader()
-            && state.phase == Phase::Running
-            && self.recorded_addresses != voter_addresses
-        {
-            self.recorded_addresses.clone_from(&voter_addresses);
-            let (directory, addresses) =
-                (self.config.output_directory.clone(), voter_addresses.clone());
-            run_in_background(move || {
-                write_addresses(&directory, &addresses).unwrap_or_else(|error| {
-                    tracing::warn!("cannot record the job's addresses: {error}")
-                })
-            });
+        if !self.node.is_leader() || state.phase != Phase::Running {
+            self.address_recorder = None;
+        } else if self.address_recorder.as_ref().is_none_or(|it| *it.addresses != voter_addresses) {
+            self.address_recorder = Some(AddressRecorder::spawn(self.config, &voter_addresses));
         }
         if state.phase == Phase::Running && state.output_token.is_none() {
             let path = get_voters_path(&self.config.output_directory, state.job);

@@ -99,8 +99,8 @@ pub(crate) fn find_hung_mount(config: &AgentConfig, job: JobId) -> Option<String
 
 #[derive(Default)]
 struct ProbeState {
-    /// `None` unless a job runs on a shared file system.
-    directory: Option<OutputDirectory>,
+    /// The output directory and the job. `None` unless that runs on a shared file system.
+    target: Option<(PathBuf, JobId)>,
     /// Whether this node is a voter, or the job has an outage.
     is_urgent: bool,
     fault: Option<MountFault>,
@@ -134,9 +134,9 @@ impl MountProbe {
         self.state.lock().expect("no holder panics")
     }
 
-    pub fn set_target(&self, directory: Option<OutputDirectory>, is_urgent: bool) {
+    pub fn set_target(&self, target: Option<(PathBuf, JobId)>, is_urgent: bool) {
         let mut state = self.lock_state();
-        (state.directory, state.is_urgent) = (directory, is_urgent);
+        (state.target, state.is_urgent) = (target, is_urgent);
     }
 
     /// Call it with each new state of the job.
@@ -162,14 +162,14 @@ impl MountProbe {
         let mut state = self.lock_state();
         if state.write_started_at.is_none()
             && self.has_write_timeout_passed(state.epoch_due_at)
-            && let Some(directory) = state.directory.clone()
+            && let Some((path, job)) = state.target.clone()
         {
             state.write_started_at = Some(Instant::now());
             drop(state);
             let probe = self.clone();
             run_in_background(move || {
                 // A seal or a publication reports an error itself.
-                let _ = write_test_file(&directory.staging, SMALL_FILE_BYTES);
+                let _ = write_test_file(&get_staging_path(&path, job), SMALL_FILE_BYTES);
                 probe.lock_state().write_started_at = None;
             });
         }
@@ -188,19 +188,22 @@ impl MountProbe {
     /// Uses a thread that nobody joins, since the call can block for ever. The job's other file systems are
     /// tested only `after_error`, and while a fault lasts, because only workers need them.
     fn start_probe(&self, after_error: bool, on_end: impl FnOnce() + Send + 'static) {
-        let Some(directory) = self.lock_state().directory.clone() else { return on_end() };
+        let Some((path, job)) = self.lock_state().target.clone() else { return on_end() };
         let probe = self.clone();
         run_in_background(move || {
             let tests_all_mounts = after_error || probe.lock_state().has_lost_other_mount;
-            let fault = match touch_directory(&directory.staging) {
+            let staging = get_staging_path(&path, job);
+            let fault = match touch_directory(&staging) {
                 Ok(()) | Err(Errno::NOSPC | Errno::DQUOT) => {
-                    let fault = tests_all_mounts.then(|| find_lost_mount(&directory)).flatten();
+                    let fault = tests_all_mounts
+                        .then(|| find_lost_mount(&OutputDirectory::new(&path, job)))
+                        .flatten();
                     if tests_all_mounts {
                         probe.lock_state().has_lost_other_mount = fault.is_some();
                     }
-                    fault.or_else(|| probe.find_full_disk(&directory.staging))
+                    fault.or_else(|| probe.find_full_disk(&staging))
                 }
-                Err(error) => Some(describe_fault(&directory, error)),
+                Err(error) => Some(describe_fault(&OutputDirectory::new(&path, job), error)),
             };
             probe.report_fault(fault);
             on_end();

@@ -23,7 +23,7 @@ use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_layout::copy_default_layout;
 use crate::file_system::{check_operations, check_sharing};
 use crate::hidden_inputs::get_modification_time;
-use crate::liveness::{AGENT_EXIT_TIMEOUT, has_live_agents};
+use crate::liveness::{AGENT_EXIT_TIMEOUT, has_live_agents, may_be_suspended};
 use crate::nfs;
 use crate::order::FileTime;
 use crate::plans::PLANS_DIRECTORY;
@@ -285,7 +285,10 @@ pub fn complete_last_publication(path: &Path) -> Result<()> {
         {
             return Ok(());
         }
-        commit_unconfirmed_epochs(&directory)?;
+        // Its hosts may only be cut off, and then roll back to the saved epoch.
+        if !may_be_suspended(path, job_id)? {
+            commit_unconfirmed_epochs(&directory)?;
+        }
         complete_publication(&directory)
     };
     // A job that ends meanwhile removes its directory.

@@ -23,11 +23,12 @@ use crate::claim::{
     create_staging, get_claim_path, has_job_ended, is_retired, list_claiming_jobs,
     read_complete_outcome, remove_discarded_lock, remove_discarded_staging, retire_job,
 };
-use crate::directory::{OutputDirectory, find_metadata, remove_file_if_present};
+use crate::directory::{OutputDirectory, find_metadata, is_absent, remove_file_if_present};
 use crate::error::{IoContext, IoTolerance, OutputError, Result};
 use crate::file_system::is_shareable;
 use crate::nfs;
 use crate::plans::PLANS_DIRECTORY;
+use crate::plans::unconfirmed::commit_unconfirmed_epochs;
 use crate::voter_addresses::are_voters_suspended;
 
 /// The time that the agents of a command get to exit after it was killed.
@@ -95,13 +96,19 @@ fn is_locked_by_majority(file: &File) -> io::Result<bool> {
     Ok((1..2 * lock_count).contains(&file.metadata()?.len()))
 }
 
-/// Fails if `job_id`, which sends no heartbeat, may only be suspended.
-fn check_not_suspended(path: &Path, job_id: JobId, timeout: Duration) -> Result<()> {
+/// Returns whether `job_id`, which sends no heartbeat, may only be suspended or cut off.
+pub(crate) fn may_be_suspended(path: &Path, job_id: JobId) -> Result<bool> {
     let lock_path = get_lock_path(path, job_id);
-    let file = open_for_reading(&lock_path).context("open", &lock_path)?;
-    let deadline = Instant::now() + timeout;
+    let file = open_for_reading(&lock_path).tolerate(ErrorKind::NotFound);
     // Without locks, the heartbeat decides.
-    while !has_job_ended(path, job_id) && is_locked_by_majority(&file).unwrap_or(false) {
+    let is_locked = |file: File| is_locked_by_majority(&file).unwrap_or(false);
+    Ok(file.context("open", &lock_path)?.is_some_and(is_locked) && !has_job_ended(path, job_id))
+}
+
+/// Fails if [`may_be_suspended`] holds for `timeout`.
+fn check_not_suspended(path: &Path, job_id: JobId, timeout: Duration) -> Result<()> {
+    let (lock_path, deadline) = (get_lock_path(path, job_id), Instant::now() + timeout);
+    while may_be_suspended(path, job_id)? {
         if Instant::now() >= deadline {
             return Err(OutputError::Other(format!(
                 "job {job_id} is silent, but most of its agents still hold their locks, so it may be \
@@ -221,6 +228,11 @@ pub fn release_killed_job(path: &Path, exit_timeout: Duration) -> Result<()> {
         let (directory, outcome) =
             (OutputDirectory::new(path, job_id), read_complete_outcome(path, job_id));
         let end_time = estimate_end_time(&directory, job_ids.len() - 1)?;
+        // The job's locks can have kept `complete_last_publication` from that. Only its owner may do it.
+        match commit_unconfirmed_epochs(&directory) {
+            Err(error) if error.is_outage() && !is_absent(&directory.staging) => return Err(error),
+            result => result.unwrap_or_else(|error| tracing::debug!("{error}")),
+        }
         retire_job(
             &directory,
             &outcome.unwrap_or(Outcome::Failed(KILLED_REASON.into())),

@@ -301,7 +301,7 @@ impl Publisher {
     }
 
     /// Applies the plans of `epoch` if all of them exist, and those of earlier epochs are applied.
-    fn complete_epoch(&mut self, epoch: Epoch) -> Result<()> {
+    fn complete_epoch(&mut self, epoch: Epoch, is_late: bool) -> Result<()> {
         let files = list_plans(&self.directory)?.remove(&epoch).unwrap_or_default();
         let Some(plan) = files.values().next().map(PlanFile::read).transpose()? else {
             return Ok(());
@@ -312,18 +312,28 @@ impl Publisher {
         {
             return Ok(());
         }
-        self.apply_plans(epoch, files.values(), true)
+        self.apply_plans(epoch, files.values(), is_late)
     }
 }
 
 /// Publishes the files and logs of saved epochs whose workers have stopped after they wrote their plans. No
 /// file of an epoch is published before all of its plans exist.
 pub fn complete_publication(directory: &OutputDirectory) -> Result<()> {
+    publish_stored_plans(directory, true)
+}
+
+/// Like [`complete_publication`], for a job that may be alive. It fails at another writer's file, as the job's
+/// own publisher then does.
+pub fn continue_publication(directory: &OutputDirectory) -> Result<()> {
+    publish_stored_plans(directory, false)
+}
+
+fn publish_stored_plans(directory: &OutputDirectory, is_late: bool) -> Result<()> {
     let mut publisher = Publisher::new(directory.clone(), 0, None, Arc::default());
     let result = list_plans(directory)?.into_keys().try_for_each(|epoch| {
         // One committed plan proves that the epoch is saved, although the other workers died unaware.
         commit_plans(directory, epoch)?;
-        publisher.repeat_until_published(epoch, |this| this.complete_epoch(epoch))
+        publisher.repeat_until_published(epoch, |this| this.complete_epoch(epoch, is_late))
     });
     let result = result.and_then(|()| complete_logs(directory));
     // Another caller has completed it, and has ended the job.

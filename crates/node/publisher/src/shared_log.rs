@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 
 use crate::directory::{generate_unique_name, read_marker};
+use crate::error::is_disk_full;
 use crate::nfs;
 
 /// A holder that keeps the lock for longer has crashed or is paused.
@@ -40,7 +41,8 @@ fn acquire_lock(lock_path: &Path, token: &Path) -> bool {
     }
 }
 
-/// Appends `bytes` to `file`, which is `path` on NFS and has `O_APPEND`.
+/// Appends `bytes` to `file`, which is `path` on NFS and has `O_APPEND`. On a full disk, it tries to remove the
+/// part that it has written.
 pub fn append_exclusively(mut file: &File, path: &Path, bytes: &[u8]) -> io::Result<()> {
     nfs::detect_mount(path);
     let lock_name = format!(".{}.respare-lock", path.file_name().unwrap_or_default().display());
@@ -48,9 +50,15 @@ pub fn append_exclusively(mut file: &File, path: &Path, bytes: &[u8]) -> io::Res
     let is_locked = acquire_lock(&lock_path, token.as_ref());
     let result = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE)
         .map_err(io::Error::from)
-        .and_then(|_| nfs::drop_cached_data(file))
-        .and_then(|()| file.write_all(bytes))
-        .and_then(|()| nfs::flush_writes(file));
+        .and_then(|status| {
+            nfs::drop_cached_data(file)?;
+            let result = file.write_all(bytes).and_then(|()| nfs::flush_writes(file));
+            // A full disk fails at once. After an outage, the lock can be another writer's.
+            if is_locked && result.as_ref().is_err_and(|error| is_disk_full(error.kind())) {
+                let _ = file.set_len(status.stx_size);
+            }
+            result
+        });
     if is_locked && read_marker(&lock_path).is_ok_and(|holder| holder == Some(token.into())) {
         // The next writer removes a lock that remains.
         let _ = fs::remove_file(&lock_path);

@@ -104,9 +104,7 @@ pub(crate) fn check_write_result<T: ReturnValue>(descriptor: c_int, result: T) -
     result
 }
 
-/// Call it after a write that has stored only some of its bytes, and may have left `errno` unchanged.
-pub(crate) fn check_short_write(descriptor: c_int) {
-    let _errno = SavedErrno::save();
+fn check_free_space(descriptor: c_int) {
     if kernel::read_file_system(descriptor)
         .is_ok_and(|space| space.f_blocks > 0 && space.f_bavail == 0)
     {
@@ -121,7 +119,7 @@ pub(crate) fn check_preallocation(descriptor: c_int, error: Errno) {
     let _errno = SavedErrno::save();
     match error.0 {
         // It can ask for more than a disk that is not full has.
-        ENOSPC => check_short_write(descriptor),
+        ENOSPC => check_free_space(descriptor),
         EDQUOT => {}
         _ if is_outage_error(error) => {
             with_descriptor_path(descriptor, |path| report_failed_write(descriptor, path, error))

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -23,7 +23,7 @@ pub struct EventWriter {
     /// That of `file`, if other NFS clients may append to it.
     shared_path: Option<PathBuf>,
     /// The lines that an outage of the file system has kept from `file`.
-    backlog: String,
+    backlog: Vec<u8>,
     started_at: Instant,
     epoch_shown_at: Option<Instant>,
     /// Whether the initial roles, which are not shown, have been assigned.
@@ -55,7 +55,7 @@ impl EventWriter {
         Ok(Self {
             file,
             shared_path: None,
-            backlog: String::new(),
+            backlog: Vec::new(),
             started_at: Instant::now(),
             epoch_shown_at: None,
             has_started: false,
@@ -89,10 +89,10 @@ impl EventWriter {
 
     fn append_line(&mut self, line: &str) {
         let Some(file) = &mut self.file else { return };
-        self.backlog += line;
+        self.backlog.extend(line.as_bytes());
         let result = match &self.shared_path {
-            Some(path) => append_exclusively(file, path, self.backlog.as_bytes()),
-            None => file.write_all(self.backlog.as_bytes()),
+            Some(path) => append_exclusively(file, path, &self.backlog),
+            None => write_backlog(file, &mut self.backlog),
         };
         match result {
             Ok(()) => self.backlog.clear(),
@@ -122,6 +122,19 @@ impl EventWriter {
             _ => true,
         }
     }
+}
+
+/// Removes from `backlog` what it has written, which a full disk can end within a line.
+fn write_backlog(file: &mut File, backlog: &mut Vec<u8>) -> std::io::Result<()> {
+    while !backlog.is_empty() {
+        match file.write(backlog) {
+            Ok(0) => return Err(ErrorKind::WriteZero.into()),
+            Ok(count) => _ = backlog.drain(..count),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 pub fn create_job_record(job: JobId, command: &[OsString]) -> EventRecord {

@@ -4,7 +4,7 @@
 use core::ffi::c_int;
 
 use libc::{AT_FDCWD, gid_t, mode_t, uid_t};
-use respare_interpose::{ReturnValue, declare_next, interpose_lazily};
+use respare_interpose::{ReturnValue, declare_next, interpose};
 
 use super::stage_call;
 use crate::agent::CallKind::{self, ChangeAttributes, ChangeExtendedAttribute};
@@ -38,7 +38,7 @@ pub(crate) fn stage_descriptor<T: ReturnValue>(
     }
 }
 
-interpose_lazily! {
+interpose! {
     fn chmod(path: Text, mode: mode_t) -> c_int =
         |next| stage_call(ChangeAttributes, path, |path| next(path, mode));
     fn lchmod(path: Text, mode: mode_t) -> c_int =

@@ -3,7 +3,7 @@
 use core::ffi::{c_int, c_long};
 
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, mode_t};
-use respare_interpose::{borrow_text, export, get_errno, interpose_lazily};
+use respare_interpose::{borrow_text, export, get_errno, interpose};
 
 use super::stage_call;
 use crate::agent::CallKind::{self, *};
@@ -32,7 +32,7 @@ unsafe fn stage_pair(
     }
 }
 
-interpose_lazily! {
+interpose! {
     fn statfs | statfs64 | statvfs | statvfs64(path: Text, result: Opaque) -> c_int =
         |next| stage_call(Inspect, path, |path| next(path, result));
     fn access | eaccess | euidaccess(path: Text, mode: c_int) -> c_int =

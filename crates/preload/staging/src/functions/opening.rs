@@ -5,9 +5,7 @@ use core::ffi::{CStr, c_int, c_long, c_uint};
 use libc::{
     AT_FDCWD, FILE, O_CREAT, O_EXCL, O_RDONLY, O_RDWR, O_TMPFILE, O_TRUNC, O_WRONLY, mode_t, off_t,
 };
-use respare_interpose::{
-    ByteString, ReturnValue, SavedErrno, borrow_text, export, interpose_lazily,
-};
+use respare_interpose::{ByteString, ReturnValue, SavedErrno, borrow_text, export, interpose};
 
 use super::{stage_call, stage_with_message};
 use crate::agent::{CallKind, PathCall};
@@ -104,7 +102,7 @@ unsafe fn check_replaced_stream(stream: *mut FILE) {
     }
 }
 
-interpose_lazily! {
+interpose! {
     fn open | open64(path: Text, flags: c_int, mode: mode_t) -> c_int =
         |next| open_file(AT_FDCWD, path, flags, |path| next(path, flags, select_mode(flags, mode)));
     fn openat | openat64(at: c_int, path: Text, flags: c_int, mode: mode_t) -> c_int =

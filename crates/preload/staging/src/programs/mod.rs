@@ -14,7 +14,7 @@ use core::ffi::{CStr, c_int};
 use core::ptr;
 
 use libc::AT_FDCWD;
-use respare_interpose::{Errno, PathBuffer, borrow_text, export, interpose_lazily};
+use respare_interpose::{Errno, PathBuffer, borrow_text, export, interpose};
 
 #[cfg(target_arch = "x86_64")]
 pub(crate) use self::libc_entry::enter_execve;
@@ -168,7 +168,7 @@ fn spawn_with_libc(
     }
 }
 
-interpose_lazily! {
+interpose! {
     fn execve(path: Text, words: StringList<'_>, variables: StringList<'_>) -> c_int =
         |next| execute_with_libc(borrow_text(path), false, variables, |path, variables| {
             next(path, words, variables)

@@ -6,7 +6,7 @@ use core::sync::atomic::Ordering::SeqCst;
 use core::sync::atomic::{AtomicBool, AtomicU32};
 
 use libc::{O_ACCMODE, O_APPEND, O_TRUNC, iovec, off_t};
-use respare_interpose::{Errno, PathBuffer, SavedErrno, declare_next, interpose_lazily};
+use respare_interpose::{Errno, PathBuffer, SavedErrno, declare_next, interpose};
 
 use super::append_log::{
     LogState, Record, RecordKind, format_link_path, has_entry, has_link, is_unstaged_file,
@@ -268,7 +268,7 @@ pub(crate) fn check_new_status_flags(descriptor: c_int, flags: c_int) {
     }
 }
 
-interpose_lazily! {
+interpose! {
     fn lseek | lseek64(file: c_int, offset: off_t, origin: c_int) -> off_t =
         |next| record_seek(file, offset, origin, next(file, offset, origin));
 }

@@ -4,6 +4,7 @@ mod append_log;
 pub(crate) mod appends;
 mod log;
 mod order;
+mod short_writes;
 mod unrecorded;
 
 use core::ffi::{c_int, c_long, c_ulong};
@@ -21,7 +22,7 @@ pub(crate) use self::log::{announce_write_log, disable_write_log, note_unlogged_
 use self::order::report_write;
 use crate::call_state::get_thread_state;
 use crate::deferred_errors::check_write_during_exit;
-use crate::failures::{check_failed_change, check_preallocation, check_short_write};
+use crate::failures::{check_failed_change, check_preallocation};
 use crate::kernel::{self, Arguments};
 use crate::streams::{Stream, replace_stream_function};
 use crate::system_calls::{Caller, IO_URING_SETUP_NUMBER, call_for, syscall};
@@ -71,6 +72,22 @@ fn log_write(
     parts: Option<&[iovec]>,
     write: &dyn Fn() -> isize,
 ) -> isize {
+    match log_write_attempt(descriptor, offset, parts, write) {
+        (count, true) => {
+            let parts = parts.unwrap_or_default();
+            short_writes::complete_write(descriptor, offset, parts, count as usize) as isize
+        }
+        (result, false) => result,
+    }
+}
+
+/// Returns the result of `write`, and whether that has left bytes of a file unwritten without an error.
+fn log_write_attempt(
+    descriptor: c_int,
+    offset: off_t,
+    parts: Option<&[iovec]>,
+    write: &dyn Fn() -> isize,
+) -> (isize, bool) {
     let active_write = ActiveWrite::begin();
     let start = if offset == NO_OFFSET { read_offset(descriptor) } else { offset };
     let is_seekable = start >= 0;
@@ -104,14 +121,11 @@ fn log_write(
     if write_errno != 0 {
         set_errno(write_errno);
         check_failed_change(descriptor);
-        return result;
-    }
-    if (result as u64) < size {
-        check_short_write(descriptor);
+        return (result, false);
     }
     check_write_during_exit(descriptor);
     set_errno(previous_errno);
-    result
+    (result, (result as u64) < size)
 }
 
 fn log_single_write(

@@ -3,7 +3,7 @@
 use core::ffi::{c_int, c_uint};
 
 use libc::off_t;
-use respare_interpose::{Errno, declare_next, export, interpose_lazily};
+use respare_interpose::{Errno, declare_next, export, interpose};
 
 use super::appends::invalidate_append_log;
 use crate::failures::{check_preallocation, check_write_result};
@@ -22,7 +22,7 @@ fn copy_unrecorded(descriptor: c_int, copy: impl FnOnce() -> isize) -> isize {
     check_write_result(descriptor, write_unrecorded(descriptor, copy))
 }
 
-interpose_lazily! {
+interpose! {
     // glibc makes its system call inline.
     fn herror(prefix: Text) -> () = |next| write_unrecorded(libc::STDERR_FILENO, || next(prefix));
 
