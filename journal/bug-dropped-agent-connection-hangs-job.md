@@ -24,10 +24,13 @@ abort (staging/src/rounds.rs). The link probes use other connections, and succee
 
 ## Fix
 
-Open. The finder proposes: Send heartbeats on the exchange's links, and fail one that stays silent for several failure
-timeouts while the control plane hears its peer. An outage of the whole network must keep its 6 failure timeouts without
-a rollback (F8).
+The links of the exchange have a `TCP_USER_TIMEOUT` of 15 failure timeouts. A waiter needs no keepalive, since its peer
+fails when it sends.
+
+## Cost
+
+An outage of over 15 failure timeouts during an exchange costs a rollback, also if MPI uses another network.
 
 ## Test
 
-Case `dropped-agent-connection-hangs-job`, which is expected to fail.
+Case `dropped-agent-connection-hangs-job`.

@@ -23,9 +23,12 @@ come. `Exchange::allgather` has no timeout, a worker that has contributed to a s
 
 ## Fix
 
-Open. The finder proposes: Give the prefix a checksum of its own. Also bound the exchange, as for
-`dropped-agent-connection-hangs-job`.
+The complement of the length follows it.
+
+## Cost
+
+4 bytes per frame, and a new protocol version.
 
 ## Test
 
-Case `flipped-frame-length-hangs-job`, which is expected to fail.
+Case `flipped-frame-length-hangs-job`. The offset by which it finds a frame has moved by those 4 bytes.

@@ -21,9 +21,13 @@ Frequency: 4 of 4 for each name; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: List the node-specific names instead of prefixes, give the ranks the job's values of the
-others, and treat `TEMP` and `TMP` as the host's only if they are absolute paths.
+For PBS, LSF and Flux, only the variables that name the scheduler's job or its hosts stay the agent's own. `TMP` and
+`TEMP` do only if they are absolute paths. None of these schedulers was run.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `join-drops-program-variable-with-host-name`, which is expected to fail.
+Case `join-drops-program-variable-with-host-name`.

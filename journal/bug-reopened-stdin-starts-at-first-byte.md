@@ -24,9 +24,14 @@ reader.
 
 ## Fix
 
-Open. The finder proposes: Record the kind of the first generation in the image and restore a pipe as a pipe (the feeder
-can serve a final spool). For (a), always feed a pipe under images, or turn an open of the job's stdin into a duplicate.
+Rank 0 always gets a pipe, as under `mpiexec`, and the code for a file is deleted. Turning an open of `/dev/stdin` into
+a duplicate would have missed static tools, and left the change of kind at a restore.
+
+## Cost
+
+A program can no longer seek on stdin. By the feeder's 64 KiB per 5 ms, a large stdin arrives at about 13 MB/s (counted,
+not measured).
 
 ## Test
 
-Case `reopened-stdin-starts-at-first-byte`, which is expected to fail.
+Case `reopened-stdin-starts-at-first-byte`.

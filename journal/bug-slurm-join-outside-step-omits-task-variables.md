@@ -21,8 +21,12 @@ Frequency: 4 of 4; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: Decide by `job_variables`, as `list_rank_changes` does.
+The job's variables decide.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `slurm-join-outside-step-omits-task-variables`, which is expected to fail.
+Case `slurm-join-outside-step-omits-task-variables`.

@@ -1,4 +1,4 @@
-//! Frames on a byte stream: a little-endian `u32` length, a `u64` checksum, then a postcard value.
+//! Frames on a byte stream: a little-endian `u32` length, its complement, a `u64` checksum, then a postcard value.
 
 use std::io;
 
@@ -11,7 +11,7 @@ use twox_hash::XxHash3_64;
 /// The maximum length of a frame's value.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
-const LENGTH_BYTES: usize = size_of::<u32>();
+const LENGTH_BYTES: usize = 2 * size_of::<u32>();
 const PREFIX_BYTES: usize = LENGTH_BYTES + size_of::<u64>();
 
 fn check_length(length: usize) -> io::Result<()> {
@@ -28,7 +28,8 @@ pub fn encode_frame<T: Serialize + ?Sized>(value: &T) -> io::Result<Vec<u8>> {
     let length = frame.len() - PREFIX_BYTES;
     check_length(length)?;
     let checksum = XxHash3_64::oneshot(&frame[PREFIX_BYTES..]);
-    frame[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    let length_words = [length as u32, !(length as u32)].map(u32::to_le_bytes);
+    frame[..LENGTH_BYTES].copy_from_slice(length_words.as_flattened());
     frame[LENGTH_BYTES..PREFIX_BYTES].copy_from_slice(&checksum.to_le_bytes());
     Ok(frame)
 }
@@ -44,7 +45,12 @@ pub async fn write_frame<T: Serialize + ?Sized>(
 pub async fn read_frame<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
 ) -> io::Result<T> {
-    let length = stream.read_u32_le().await? as usize;
+    let length = stream.read_u32_le().await?;
+    // With a corrupt length, the reader would wait for bytes that never come.
+    if stream.read_u32_le().await? != !length {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame has a corrupt length"));
+    }
+    let length = length as usize;
     check_length(length)?;
     let checksum = stream.read_u64_le().await?;
     let mut bytes = vec![0; length];

@@ -16,8 +16,13 @@ fn start_workers(generations: &[u64]) -> (Vec<Exchange>, Vec<JoinHandle<std::io:
         endpoints.iter().map(|endpoint| endpoint.get_dialer().get_local_peer()).collect();
     let start_worker = |(index, endpoint): (usize, Endpoint)| {
         let generation = Generation(generations[index]);
-        let exchange =
-            Exchange::new(endpoint.get_dialer(), generation, index as u32, workers.clone());
+        let exchange = Exchange::new(
+            endpoint.get_dialer(),
+            generation,
+            index as u32,
+            workers.clone(),
+            std::time::Duration::from_secs(2),
+        );
         let acceptor = exchange.clone();
         (exchange, tokio::spawn(endpoint.serve(move |accepted| acceptor.accept(accepted))))
     };

@@ -86,7 +86,13 @@ async fn measure_start(worker_count: u32) -> Traffic {
     let workers = Vec::from_iter(endpoints.iter().map(|it| it.get_dialer().get_local_peer()));
     let mut servers = JoinSet::new();
     let exchanges = Vec::from_iter((0..).zip(endpoints).map(|(index, endpoint)| {
-        let exchange = Exchange::new(endpoint.get_dialer(), Generation(0), index, workers.clone());
+        let exchange = Exchange::new(
+            endpoint.get_dialer(),
+            Generation(0),
+            index,
+            workers.clone(),
+            std::time::Duration::from_secs(2),
+        );
         let acceptor = exchange.clone();
         servers.spawn(endpoint.serve(move |accepted| acceptor.accept(accepted)));
         exchange

@@ -80,7 +80,13 @@ impl Worker {
         let (dialer, workers) = (context.dialer.clone(), plan.workers.clone());
         let mut worker = Self {
             ranks: ranks.map(|rank| LocalRank::new(Rank(rank), &plan)).collect(),
-            exchange: Exchange::new(dialer, plan.generation, plan.worker_index, workers),
+            exchange: Exchange::new(
+                dialer,
+                plan.generation,
+                plan.worker_index,
+                workers,
+                context.config.failure_timeout,
+            ),
             checkpoints: Checkpoints::new(&plan),
             preallocation: Preallocation::new(),
             watchdog: Watchdog::new(),

@@ -51,7 +51,8 @@ impl RankEnvironment {
             changes.extend(STEP_ID_VARIABLES.map(|name| (name.into(), None)));
         }
         changes.entry("PWD".into()).or_insert(Some(find_launch_directory()?.into()));
-        let has_tasks = respare_slurm::read_job_id().is_some() && options.mpi_launcher.is_none();
+        let is_slurm_job = job_variables.iter().any(|(name, _)| name == "SLURM_JOB_ID");
+        let has_tasks = is_slurm_job && options.mpi_launcher.is_none();
         Ok(Self { changes, slurm_layout: has_tasks.then(|| options.get_layout()) })
     }
 

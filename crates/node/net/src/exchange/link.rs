@@ -1,6 +1,7 @@
 //! One connection of the tree, which carries the messages of overlapping allgathers.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::frame::{encode_chunked, read_chunked};
 use bytes::Bytes;
@@ -33,7 +34,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(worker_index: u32, stream: TcpStream) -> Self {
+    /// The link fails once sent data stays unacknowledged for `timeout`.
+    pub fn new(worker_index: u32, stream: TcpStream, timeout: Duration) -> Self {
+        let milliseconds = timeout.as_millis().min(i32::MAX as u128) as u32;
+        rustix::net::sockopt::set_tcp_user_timeout(&stream, milliseconds)
+            .unwrap_or_else(|error| tracing::warn!("cannot set TCP_USER_TIMEOUT: {error}"));
         let (mut reader, mut writer) = stream.into_split();
         let (outbox, mut frames) = mpsc::unbounded_channel::<Bytes>();
         let inbox = watch::Sender::new(Inbox::default());

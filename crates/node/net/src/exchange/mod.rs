@@ -8,6 +8,7 @@ mod link;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use crate::{Accepted, Dialer, Service};
 pub use bytes::Bytes;
@@ -31,6 +32,10 @@ pub struct Traffic {
     pub byte_count: u64,
 }
 
+/// The network can drop one connection while new ones work, which no probe shows. This many failure timeouts
+/// exceed the outages that the ranks' own connections survive.
+const LINK_TIMEOUT_FACTOR: u32 = 15;
+
 /// The connection to a neighbor in the tree has failed. Only a new generation repairs it.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the connection to worker {worker_index} failed: {reason}")]
@@ -48,6 +53,7 @@ struct Tree {
     generation: Generation,
     worker_index: u32,
     workers: Vec<Peer>,
+    link_timeout: Duration,
     parent: OnceCell<Link>,
     children: Vec<SetOnce<Link>>,
     traffic: Mutex<Traffic>,
@@ -76,6 +82,7 @@ impl Exchange {
         generation: Generation,
         worker_index: u32,
         workers: Vec<Peer>,
+        failure_timeout: Duration,
     ) -> Self {
         let children =
             get_child_indexes(worker_index, workers.len()).map(|_| SetOnce::new()).collect();
@@ -85,6 +92,7 @@ impl Exchange {
             generation,
             worker_index,
             workers,
+            link_timeout: failure_timeout.saturating_mul(LINK_TIMEOUT_FACTOR),
             parent,
             children,
             traffic,
@@ -125,7 +133,7 @@ impl Exchange {
             && let Ok(stream) = TcpStream::from_std(accepted.stream)
         {
             let child = &tree.children[(source_worker_index - child_indexes.start) as usize];
-            let _ = child.set(Link::new(source_worker_index, stream));
+            let _ = child.set(Link::new(source_worker_index, stream, tree.link_timeout));
         }
     }
 
@@ -219,7 +227,7 @@ impl Tree {
         let service =
             Service::Worker { generation: self.generation, source_worker_index: self.worker_index };
         match self.dialer.connect_with_retries(self.workers[worker_index as usize], service).await {
-            Ok(stream) => Ok(Link::new(worker_index, stream)),
+            Ok(stream) => Ok(Link::new(worker_index, stream, self.link_timeout)),
             Err(error) => Err(ExchangeError { worker_index, reason: error.to_string() }),
         }
     }

@@ -14,12 +14,18 @@ use super::AgentArguments;
 use crate::options::JobOptions;
 
 /// The variables that describe a host, a session or a scheduler's job. A `*` ends a prefix.
-const HOST_VARIABLES: &str = "RESPARE_* HOST HOSTNAME TMPDIR TMP TEMP DISPLAY KRB5CCNAME SSH_* XDG_* \
-    DBUS_* SLURM* SRUN_* SBATCH_* PBS_* LSB_* FLUX_* PALS_* SLINGSHOT_* PMI_* PMIX_* UCX_NET_DEVICES \
-    CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK";
+const HOST_VARIABLES: &str = "RESPARE_* HOST HOSTNAME TMPDIR DISPLAY KRB5CCNAME SSH_* XDG_* DBUS_* \
+    SLURM* SRUN_* SBATCH_* PBS_JOBID PBS_JOBCOOKIE PBS_JOBDIR PBS_NODEFILE PBS_GPUFILE PBS_NODENUM \
+    PBS_TASKNUM PBS_VNODENUM PBS_MOMPORT LSB_JOBID LSB_BATCH_JID LSB_HOSTS LSB_MCPU_HOSTS LSB_DJOB_* \
+    LSB_AFFINITY_HOSTFILE LSB_BIND_* LSB_RANK_HOSTFILE FLUX_URI FLUX_JOB_* FLUX_TASK_* FLUX_KVS_* FLUX_PMI_* \
+    PALS_* SLINGSHOT_* PMI_* PMIX_* UCX_NET_DEVICES CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES \
+    GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK";
+/// They describe the host only if they name a directory; a model's `TEMP` can be a temperature.
+const PATH_VARIABLES: &str = "TMP TEMP";
 
-fn is_job_variable(name: &OsStr) -> bool {
-    !matches_any(name, HOST_VARIABLES)
+fn is_job_variable(name: &OsStr, value: &OsStr) -> bool {
+    !(matches_any(name, HOST_VARIABLES)
+        || matches_any(name, PATH_VARIABLES) && Path::new(value).is_absolute())
 }
 
 /// Canonicalizes the part of `path` that exists.
@@ -54,11 +60,13 @@ impl JobOptions {
                 format!("cannot enter the job's launch directory {}", launch_directory.display())
             })?;
         }
-        for (name, _) in std::env::vars_os().filter(|(name, _)| is_job_variable(name)) {
+        for (name, _) in std::env::vars_os().filter(|(name, value)| is_job_variable(name, value)) {
             // SAFETY: the only other thread writes diagnostics.
             unsafe { std::env::remove_var(name) };
         }
-        for (name, value) in record.variables.iter().filter(|(name, _)| is_job_variable(name)) {
+        for (name, value) in
+            record.variables.iter().filter(|(name, value)| is_job_variable(name, value))
+        {
             // SAFETY: as above.
             unsafe { std::env::set_var(name, value) };
         }

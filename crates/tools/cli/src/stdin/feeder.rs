@@ -1,4 +1,4 @@
-//! Feeds a stdin that has not ended to rank 0 through a pipe, and gets and sets its position.
+//! Feeds stdin to rank 0 through a pipe, and gets and sets its position.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, PipeReader, Read, Write};
@@ -143,6 +143,18 @@ impl Feeder {
         let pipe = pipe.as_mut().ok_or(ErrorKind::NotConnected)?;
         let position = match *request {
             PipeRequest::GetPosition => pipe.get_read_position()?,
+            PipeRequest::CountUnreadBytes if !self.spool.is_final() => return Ok(Ok(u64::MAX)),
+            PipeRequest::CountUnreadBytes => {
+                return Ok(Ok(self.spool.get_length()?.saturating_sub(pipe.get_read_position()?)));
+            }
+            PipeRequest::SetPosition(position)
+                if self.spool.is_final() && position > self.spool.get_length()? =>
+            {
+                let length = self.spool.get_length()?;
+                return Ok(Err(format!(
+                    "the rank had read {position} bytes of stdin, but stdin on this node has {length}"
+                )));
+            }
             PipeRequest::SetPosition(position) => pipe.restart_at(position).map(|()| position)?,
         };
         if position > 0 && !self.spool.is_equal_on_all_nodes {

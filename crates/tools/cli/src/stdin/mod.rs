@@ -4,7 +4,6 @@ mod failure;
 mod feeder;
 mod spool;
 
-use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,20 +18,18 @@ pub use self::spool::{Scope, Spool};
 
 /// Returns the function that sets the stdin of rank 0. `ram_directory` gets a socket.
 pub fn create_configurator(spool: Spool, ram_directory: &Path) -> io::Result<RankConfigurator> {
-    let feeder = (!spool.is_final()).then(|| Feeder::spawn(&spool, ram_directory)).transpose()?;
+    if spool.is_final() && spool.get_length()? == 0 {
+        return Ok(Arc::new(|_, _| {}));
+    }
+    // As under `mpiexec`, it is always a pipe: an open of `/dev/stdin` would start a file at its first byte.
+    let feeder = Feeder::spawn(&spool, ram_directory)?;
     let set_stdin = move |child: &mut ChildCommand| -> io::Result<()> {
-        let descriptor = match feeder.as_ref().filter(|_| !spool.is_final()) {
-            Some(feeder) => {
-                child.command.env(SOCKET_VARIABLE, &feeder.socket_path);
-                if !spool.is_equal_on_all_nodes {
-                    let feeder = feeder.clone();
-                    child.refusal = Some(Box::new(move || feeder.find_refusal()));
-                }
-                feeder.create_pipe()?
-            }
-            None if spool.get_length()? == 0 => return Ok(()),
-            None => File::open(spool.get_data_path())?.into(),
-        };
+        child.command.env(SOCKET_VARIABLE, &feeder.socket_path);
+        if !spool.is_equal_on_all_nodes {
+            let feeder = feeder.clone();
+            child.refusal = Some(Box::new(move || feeder.find_refusal()));
+        }
+        let descriptor = feeder.create_pipe()?;
         child.command.env(IDENTITY_VARIABLE, format_identity(&descriptor)?);
         child.stdin = Some(descriptor);
         Ok(())
