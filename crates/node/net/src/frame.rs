@@ -46,14 +46,13 @@ pub async fn read_frame<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
 ) -> io::Result<T> {
     let length = stream.read_u32_le().await?;
+    check_length(length as usize)?;
     // With a corrupt length, the reader would wait for bytes that never come.
     if stream.read_u32_le().await? != !length {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame has a corrupt length"));
     }
-    let length = length as usize;
-    check_length(length)?;
     let checksum = stream.read_u64_le().await?;
-    let mut bytes = vec![0; length];
+    let mut bytes = vec![0; length as usize];
     stream.read_exact(&mut bytes).await?;
     if XxHash3_64::oneshot(&bytes) != checksum {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame failed its checksum"));

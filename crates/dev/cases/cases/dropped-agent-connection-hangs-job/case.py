@@ -5,8 +5,8 @@ from outage_job import OutageJob
 from verdict import exit_with_bug, is_control, require_precondition
 
 TIMEOUT_SECONDS = int(os.environ.get("HANG_SECONDS", "45"))
-# After a TCP header of 32 bytes, a frame has its length, its checksum, two more lengths and a key.
-KEY_OFFSET = 32 + 4 + 8 + 2
+# After a TCP header of 32 bytes, a frame has its length twice, its checksum, two more lengths and a key.
+KEY_OFFSET = 32 + 8 + 8 + 2
 
 
 def count_steps():

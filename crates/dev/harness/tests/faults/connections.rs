@@ -132,7 +132,7 @@ fn create_bad_frame(random: &mut StdRng, service: Service) -> Vec<u8> {
     }
     let mut frame = create_raw_frame(&body);
     if let Some(length) = [u32::MAX, 60 << 20].get(random.random_range(0..8)) {
-        frame[..4].copy_from_slice(&length.to_le_bytes());
+        frame[..8].copy_from_slice([*length, !length].map(u32::to_le_bytes).as_flattened());
     }
     frame
 }
