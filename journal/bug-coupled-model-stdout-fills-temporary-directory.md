@@ -21,8 +21,14 @@ The step never advances, so `StdoutMerger::add_update` (publisher/src/merger.rs)
 
 ## Fix
 
-Open. The finder proposes: Spool in the job directory, or read the text back from the ranks' logs.
+The spool's file is in the job directory, and a block that cannot be written stays in memory. See
+[launch-end-design.md](launch-end-design.md).
+
+## Cost
+
+Held text beyond 64 MiB is on the output disk twice until it is printed, with one `fdatasync` per 4 MiB.
 
 ## Test
 
-Case `coupled-model-stdout-fills-temporary-directory`, which is expected to fail.
+Case `coupled-model-stdout-fills-temporary-directory`. The unit test `paused_reader_gets_all_bytes_without_a_file`
+covers a directory that cannot be written.

@@ -21,10 +21,14 @@ never tries again. The error is reported only when the job has ended.
 
 ## Fix
 
-Open. The finder proposes: Keep the text in the spool and repeat the write after ENOSPC, EDQUOT and the other outage
-errors, as the publisher does for the ranks' logs. `report_stdout` in agent/reporter.rs ignores such an error, so by the
-code an agent's stdout gets a gap with status 0.
+`StdoutWriter` repeats a write to a regular file after a full disk or an outage, while the job runs. An agent without a
+launcher uses it too, for up to `--unrecoverable-timeout`; it then warns and prints nothing more, instead of leaving a
+silent gap. See [launch-end-design.md](launch-end-design.md).
+
+## Cost
+
+One `fdatasync` per printed batch; not measured.
 
 ## Test
 
-Case `full-disk-ends-redirected-stdout`, which is expected to fail.
+Case `full-disk-ends-redirected-stdout`.

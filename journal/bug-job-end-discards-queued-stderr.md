@@ -21,10 +21,19 @@ the workers' agents before `flush_diagnostics` has ended. Inferred from the code
 
 ## Fix
 
-Open. The finder proposes: Wait for each running agent's exit while its flush makes progress. `queue_text`
-(node/agent/src/diagnostics.rs) also drops text above 16 MiB in place of blocking the rank: 4 ranks of 500,000 lines
-lost 40 MB to a regular file, with the notice "stderr was blocked". That limit is not documented.
+Before it kills its agents or its `srun` processes, `respare run` waits for their exit while their write counters in
+`/proc` advance (run/stderr_writers.rs). Those of an agent are the counters of its stderr thread.
+
+The limit of 16 MiB dropped text also for a reader that was merely slow. The supervisor now stops reading a rank's pipe
+while 8 MiB are queued and stderr has taken anything in the last 10 s. Only a blocked stderr, which can lead to a dead
+host, still loses text, with the notice.
+
+## Cost
+
+A slow reader slows the ranks and the end of the job down, as under `mpiexec`. A worker's agent that hangs at the end
+delays it by one failure timeout.
 
 ## Test
 
-Case `job-end-discards-queued-stderr`, which is expected to fail.
+Case `job-end-discards-queued-stderr`. `slurm-job-end-discards-queued-stderr` covers `srun`, and
+`slow-reader-loses-stderr` the limit.

@@ -20,10 +20,15 @@ tools/slurm/src/orphans.rs, release_allocation: `scancel` makes the state `CANCE
 
 ## Fix
 
-Open. The finder proposes: Let the manual's script test `RESPARE_EXIT_STATUS` and use `afterany` (the case reads that
-line from the manual), and say in docs/slurm.md that `afterok` fails after a lost batch host or a take-over. On a spare
-job's agent, `SLURM_JOB_ID` is also not the script's.
+The manual now has the `--on-finish` script itself. It tests `RESPARE_EXIT_STATUS`, and uses `afterany`. Only slurmstepd
+on the batch host can complete a batch job, so respare cannot give it another state than `CANCELLED`. Rewriting the
+dependencies of queued jobs was rejected: a job that was submitted earlier depends on the lines of the script that have
+not run.
+
+## Cost
+
+Users must change that line of their scripts; the changelog says so.
 
 ## Test
 
-Case `slurm-on-finish-afterok-never-starts`, which is expected to fail.
+Case `slurm-on-finish-afterok-never-starts`.

@@ -23,10 +23,16 @@ the repeated signal then waits for two intervals.
 
 ## Fix
 
-Open. The finder proposes: Take a direct signal as final once the rank has computed for its handler timeout, as the
-forwarded one is, or keep the unhandled mask in the shard. It also happens once all workers have been drained or
-replaced.
+A rollback can have undone a handler only in the work that it has undone. A direct signal is therefore final once the
+rank has computed for a failure timeout and twice that time (`has_repeated_undone_work`). The plan of a generation has
+the time since the resumed cut. A worker that has had an earlier generation takes at least the checkpoint interval,
+since the plan's time begins anew after an outage. Two intervals for every rank, as for a forwarded signal, would have
+left the bug for hours after each take-over of a job with a long interval.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `slurm-sigterm-after-take-over-rolls-back`, which is expected to fail.
+Case `slurm-sigterm-after-take-over-rolls-back`.

@@ -21,9 +21,14 @@ the umask.
 
 ## Fix
 
-Open. The finder proposes: create the file with mode 600, and .respare/slurm with 700. spare.sh and the spare jobs' logs
-there are 644 too; under umask 002 the group could edit that script before respare submits it again.
+The copy is created with mode 600, and the directory of the spare jobs' script and logs with 700. `.respare/slurm` keeps
+the umask's mode, since another member of the group may continue in that output directory; its other files have mode 600
+or hold only node names.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `slurm-stdin-copy-is-world-readable`, which is expected to fail.
+Case `slurm-stdin-copy-is-world-readable`.

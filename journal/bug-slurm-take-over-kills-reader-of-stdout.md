@@ -22,9 +22,15 @@ SIGTERM, respare exits, and Slurm kills the filter with unread text in its pipe.
 
 ## Fix
 
-Open. The finder proposes: Before `scancel`, wait with a bound until the other processes of the pipeline have exited. An
-empty pipe is not enough for a compressor or `sort`, which write after the end of their input.
+`close_output_pipes` (run/pipeline.rs) closes stdout and stderr where they are pipes, finds their readers and those
+readers' own readers in `/proc`, and waits for their exit before `scancel`. It stops waiting once they have been
+inactive for 30 s, or for 2 s if the pipe is empty and has another writer, as after `exec > >(tee log)`, and after 30
+minutes in any case. The ranks' logs are then kept.
+
+## Cost
+
+The two jobs overlap for as long as the filter needs.
 
 ## Test
 
-Case `slurm-take-over-kills-reader-of-stdout`, which is expected to fail.
+Case `slurm-take-over-kills-reader-of-stdout`.

@@ -20,8 +20,14 @@ starts after the gap (StdoutMerger::resume_after_gaps).
 
 ## Fix
 
-Open. The finder proposes: Record the printed position in the job directory, and fill the gap from the saved stdout.
+The launcher stores each update in a journal before it acknowledges it, and records the printed offset. The next launch
+continues from both. See [launch-end-design.md](launch-end-design.md).
+
+## Cost
+
+See [launch-end-design.md](launch-end-design.md).
 
 ## Test
 
-Case `slurm-take-over-omits-stdout-of-lost-batch-host`, which is expected to fail.
+Case `slurm-take-over-omits-stdout-of-lost-batch-host`. The unit test
+`launches_that_are_lost_at_any_point_print_each_byte_once` loses launches at random points, across snapshots.

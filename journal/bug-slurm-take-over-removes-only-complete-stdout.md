@@ -21,9 +21,14 @@ a gap. By reading, the gap is also forgotten at the next take-over.
 
 ## Fix
 
-Open. The finder proposes: Record a gap in the job directory, keep the directory if that record exists, and name it at
-the end.
+The gap is gone, by the journal of [launch-end-design.md](launch-end-design.md). The job directory is also kept, and
+named, if any earlier launch was lost or has not confirmed the delivery of its stdout. Both facts are files, so they
+outlast later take-overs.
+
+## Cost
+
+The user removes that directory.
 
 ## Test
 
-Case `slurm-take-over-removes-only-complete-stdout`, which is expected to fail.
+Case `slurm-take-over-removes-only-complete-stdout`.

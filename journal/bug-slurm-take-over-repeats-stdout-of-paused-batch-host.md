@@ -20,9 +20,13 @@ conclude_job in run/observer.rs prints the same spool before it writes a state t
 
 ## Fix
 
-Open. The finder proposes: Decide by an exclusive file who prints the spool: the second command claims the state's path
-when it gives up, and the first checks that before it prints.
+The second command creates the first one's `end-L` with the value `lost`, and continues from the recorded offset. The
+first one reads that file before each write to stdout. See [launch-end-design.md](launch-end-design.md).
+
+## Cost
+
+One lookup per printed batch.
 
 ## Test
 
-Case `slurm-take-over-repeats-stdout-of-paused-batch-host`, which is expected to fail.
+Case `slurm-take-over-repeats-stdout-of-paused-batch-host`.

@@ -24,8 +24,8 @@ Only the chosen option was built; the counts of transfers are derived, not measu
 The program repeats the work that it does during the copy. The nodes of a waiting launch fill vacancies only as a last
 resort. No handover starts while an epoch is open or its retry is due, or while workers hold parity.
 
-The old launcher passes the state of its stdout merger on in a file, so the outputs of the commands concatenate to that of one
-command. If it is lost, the new one starts after the last gap in the spool.
+The new launcher continues from the old one's [stdout journal](launch-end-design.md), so the outputs of the commands concatenate
+to that of one command.
 
 `--on-finish` is claimed by an exclusive link in the job directory, and nobody takes a claim over: its holder may only be paused.
 

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
+use std::path::Path;
 
 use respare_types::{Rank, Step};
 use serde::{Deserialize, Serialize};
@@ -62,34 +63,56 @@ impl StdoutUpdate {
 ///
 /// Updates may be repeated, and may arrive in any order.
 pub struct StdoutMerger {
+    state: MergerState,
+    unprinted: BTreeMap<TextKey, SpooledBytes>,
+    spool: Spool,
+}
+
+/// Orders the merged text. The number is an offset in the rank's stdout.
+pub type TextKey = (StdoutPosition, Rank, u64);
+
+/// What another process needs to continue a [`StdoutMerger`], besides its held text.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MergerState {
     /// The watermark of each worker's updates that were applied.
     watermarks: Vec<StdoutPosition>,
     /// The number of workers at each watermark.
     worker_counts: BTreeMap<StdoutPosition, u32>,
     /// The number of bytes of each worker's ranks that were applied.
     applied_bytes: Vec<u64>,
-    /// By worker, the bytes that precede the first update to apply; `None` until there is one.
-    skipped_bytes: Vec<Option<u64>>,
     /// Updates that overtook bytes which precede them, by worker index.
     early_updates: HashMap<u32, Vec<StdoutUpdate>>,
     streams: BTreeMap<Rank, RankStream>,
-    unprinted: BTreeMap<(StdoutPosition, Rank, u64), SpooledBytes>,
-    spool: Spool,
+    /// The length of the merged text so far.
+    pub merged_bytes: u64,
+    /// The merged text before this offset is not written, since another process has printed it.
+    pub skipped_bytes: u64,
+    /// The length of the held text.
+    pub held_bytes: u64,
 }
 
-/// What another process needs to continue a [`StdoutMerger`].
-#[derive(Serialize, Deserialize)]
-struct MergerState {
-    watermarks: Vec<StdoutPosition>,
-    worker_counts: BTreeMap<StdoutPosition, u32>,
-    applied_bytes: Vec<u64>,
-    skipped_bytes: Vec<Option<u64>>,
-    early_updates: HashMap<u32, Vec<StdoutUpdate>>,
-    streams: BTreeMap<Rank, RankStream>,
-    unprinted: BTreeMap<(StdoutPosition, Rank, u64), Vec<u8>>,
+impl MergerState {
+    pub fn new(worker_count: u32) -> Self {
+        Self {
+            watermarks: vec![StdoutPosition::Initialization; worker_count as usize],
+            worker_counts: [(StdoutPosition::Initialization, worker_count)].into(),
+            applied_bytes: vec![0; worker_count as usize],
+            early_updates: HashMap::new(),
+            streams: BTreeMap::new(),
+            merged_bytes: 0,
+            skipped_bytes: 0,
+            held_bytes: 0,
+        }
+    }
+
+    fn write_text(&mut self, text: &[u8], writer: &mut impl Write) -> io::Result<()> {
+        let start = self.skipped_bytes.saturating_sub(self.merged_bytes).min(text.len() as u64);
+        self.merged_bytes += text.len() as u64;
+        writer.write_all(&text[start as usize..])
+    }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct RankStream {
     next_offset: u64,
     partial_line: Vec<u8>,
@@ -109,141 +132,109 @@ impl RankStream {
 }
 
 impl StdoutMerger {
-    pub fn new(worker_count: u32) -> Self {
+    /// `spool_directory` gets the held text that exceeds the memory limit.
+    pub fn new(worker_count: u32, spool_directory: &Path) -> Self {
+        Self::resume(MergerState::new(worker_count), spool_directory)
+    }
+
+    /// Continues from `state`. The caller adds that merger's held text with [`Self::hold_text`].
+    pub fn resume(state: MergerState, spool_directory: &Path) -> Self {
         Self {
-            watermarks: vec![StdoutPosition::Initialization; worker_count as usize],
-            worker_counts: [(StdoutPosition::Initialization, worker_count)].into(),
-            applied_bytes: vec![0; worker_count as usize],
-            skipped_bytes: vec![Some(0); worker_count as usize],
-            early_updates: HashMap::new(),
-            streams: BTreeMap::new(),
+            state: MergerState { held_bytes: 0, ..state },
             unprinted: BTreeMap::new(),
-            spool: Spool::default(),
+            spool: Spool::new(spool_directory),
         }
     }
 
-    /// Returns a merger that continues one whose state is lost. It starts after the last gap in each
-    /// worker's `updates`, which the caller then adds.
-    pub fn resume_after_gaps(worker_count: u32, mut updates: Vec<&StdoutUpdate>) -> Self {
-        updates.sort_by_key(|update| update.preceding_bytes);
-        let mut ranges = HashMap::new();
-        for update in updates {
-            let (start, end) = (update.preceding_bytes, update.get_end_offset());
-            let range = ranges.entry(update.worker_index).or_insert(start..end);
-            *range = if start > range.end { start..end } else { range.start..range.end.max(end) };
-        }
-        let get_start = |index| ranges.get(&index).map(|range| range.start);
-        Self {
-            skipped_bytes: (0..worker_count).map(get_start).collect(),
-            ..Self::new(worker_count)
-        }
+    pub fn get_state(&self) -> &MergerState {
+        &self.state
     }
 
-    /// Returns the input of [`Self::decode_state`]. This merger must not be used afterwards.
-    pub fn take_state(&mut self) -> io::Result<Vec<u8>> {
-        let Self {
-            watermarks,
-            worker_counts,
-            applied_bytes,
-            skipped_bytes,
-            early_updates,
-            streams,
-            unprinted,
-            spool,
-        } = std::mem::replace(self, Self::new(0));
-        let unprinted = unprinted.into_iter().map(|(key, bytes)| Ok((key, spool.take(bytes)?)));
-        let unprinted = unprinted.collect::<io::Result<_>>()?;
-        let state = MergerState {
-            watermarks,
-            worker_counts,
-            applied_bytes,
-            skipped_bytes,
-            early_updates,
-            streams,
-            unprinted,
-        };
-        postcard::to_stdvec(&state).map_err(io::Error::other)
+    pub fn hold_text(&mut self, key: TextKey, text: Vec<u8>) {
+        self.state.held_bytes += text.len() as u64;
+        self.unprinted.insert(key, self.spool.store(text));
     }
 
-    pub fn decode_state(bytes: &[u8]) -> io::Result<Self> {
-        let MergerState {
-            watermarks,
-            worker_counts,
-            applied_bytes,
-            skipped_bytes,
-            early_updates,
-            streams,
-            unprinted,
-        } = postcard::from_bytes(bytes).map_err(io::Error::other)?;
-        let spool = Spool::default();
-        let unprinted = unprinted.into_iter().map(|(key, bytes)| Ok((key, spool.store(bytes)?)));
-        let unprinted = unprinted.collect::<io::Result<_>>()?;
-        Ok(Self {
-            watermarks,
-            worker_counts,
-            applied_bytes,
-            skipped_bytes,
-            early_updates,
-            streams,
-            unprinted,
-            spool,
-        })
+    pub fn read_held_text(&self) -> impl Iterator<Item = io::Result<(TextKey, Vec<u8>)>> {
+        self.unprinted.iter().map(|(&key, spooled)| Ok((key, self.spool.read(spooled)?)))
     }
 
-    /// Adds `update`, then writes and flushes everything whose order is now certain.
+    /// Adds `update`, then calls [`Self::write_ordered_text`].
     pub fn add_update(&mut self, update: StdoutUpdate, writer: &mut impl Write) -> io::Result<()> {
-        let worker_index = update.worker_index;
-        let Some(&(mut applied_bytes)) = self.applied_bytes.get(worker_index as usize) else {
-            let worker_count = self.watermarks.len();
+        let (worker_index, worker_count) = (update.worker_index, self.state.watermarks.len());
+        if worker_index as usize >= worker_count {
             return Err(io::Error::other(format!(
                 "stdout of worker {worker_index} in a job of {worker_count} workers"
             )));
-        };
-        let skipped_bytes =
-            *self.skipped_bytes[worker_index as usize].get_or_insert(update.preceding_bytes);
-        if update.preceding_bytes < skipped_bytes && update.get_end_offset() <= skipped_bytes {
-            return Ok(());
         }
-        applied_bytes = applied_bytes.max(skipped_bytes);
-        let mut updates = self.early_updates.remove(&worker_index).unwrap_or_default();
-        updates.push(update);
-        while let Some(index) =
-            updates.iter().position(|next| next.preceding_bytes <= applied_bytes)
-        {
-            applied_bytes = applied_bytes.max(updates[index].get_end_offset());
-            self.apply_update(updates.swap_remove(index))?;
-        }
-        self.applied_bytes[worker_index as usize] = applied_bytes;
-        if !updates.is_empty() {
-            self.early_updates.insert(worker_index, updates);
-        }
-        let watermark = self.get_watermark();
+        self.state.early_updates.entry(worker_index).or_default().push(update);
+        self.apply_due_updates(worker_index);
+        self.write_ordered_text(writer)
+    }
+
+    /// Writes and flushes everything whose order is certain. It can be repeated if the spool has failed.
+    pub fn write_ordered_text(&mut self, writer: &mut impl Write) -> io::Result<()> {
         // Nothing can precede the text of rank 0 in the current step, which may last the whole job.
-        let limit = (watermark, Rank(0), u64::MAX);
+        let limit = (self.get_watermark(), Rank(0), u64::MAX);
         while let Some(entry) = self.unprinted.first_entry().filter(|entry| *entry.key() < limit) {
-            writer.write_all(&self.spool.take(entry.remove())?)?;
+            let text = self.spool.read(entry.get())?;
+            self.spool.release(entry.remove());
+            self.state.held_bytes -= text.len() as u64;
+            self.state.write_text(&text, writer)?;
         }
         if self.is_complete() {
-            for stream in self.streams.values_mut() {
-                writer.write_all(&std::mem::take(&mut stream.partial_line))?;
+            let streams = self.state.streams.values_mut();
+            for line in Vec::from_iter(streams.map(|it| std::mem::take(&mut it.partial_line))) {
+                self.state.write_text(&line, writer)?;
             }
         }
         writer.flush()
     }
 
+    /// Returns whether an update waits for earlier ones of its worker.
+    pub fn has_gaps(&self) -> bool {
+        !self.state.early_updates.is_empty()
+    }
+
+    /// Continues without the updates that are missing. No text is skipped from then on, since the
+    /// offsets are no longer those of the process that has printed it.
+    pub fn close_gaps(&mut self) {
+        while let Some((&worker_index, updates)) = self.state.early_updates.iter().next() {
+            let next_offset = updates.iter().map(|update| update.preceding_bytes).min();
+            self.state.applied_bytes[worker_index as usize] = next_offset.unwrap_or_default();
+            self.state.merged_bytes = self.state.merged_bytes.max(self.state.skipped_bytes);
+            self.apply_due_updates(worker_index);
+        }
+    }
+
     /// Returns whether all stdout of a finished job has been written.
     pub fn is_complete(&self) -> bool {
-        self.get_watermark() == StdoutPosition::End
+        self.get_watermark() == StdoutPosition::End && self.unprinted.is_empty()
     }
 
     fn get_watermark(&self) -> StdoutPosition {
-        self.worker_counts.keys().next().copied().unwrap_or(StdoutPosition::End)
+        self.state.worker_counts.keys().next().copied().unwrap_or(StdoutPosition::End)
     }
 
-    fn apply_update(&mut self, update: StdoutUpdate) -> io::Result<()> {
+    fn apply_due_updates(&mut self, worker_index: u32) {
+        let mut applied_bytes = self.state.applied_bytes[worker_index as usize];
+        let mut updates = self.state.early_updates.remove(&worker_index).unwrap_or_default();
+        while let Some(index) =
+            updates.iter().position(|next| next.preceding_bytes <= applied_bytes)
+        {
+            applied_bytes = applied_bytes.max(updates[index].get_end_offset());
+            self.apply_update(updates.swap_remove(index));
+        }
+        self.state.applied_bytes[worker_index as usize] = applied_bytes;
+        if !updates.is_empty() {
+            self.state.early_updates.insert(worker_index, updates);
+        }
+    }
+
+    fn apply_update(&mut self, update: StdoutUpdate) {
         for StdoutChunk { rank, offset, position, keeps_lines_whole, bytes } in update.chunks {
             // Every node repeats a chunk with the same bounds.
-            let stream = self.streams.entry(rank).or_default();
+            let stream = self.state.streams.entry(rank).or_default();
             if offset >= stream.next_offset {
                 stream.next_offset = offset + bytes.len() as u64;
                 let lines = if keeps_lines_whole {
@@ -255,17 +246,17 @@ impl StdoutMerger {
                     [std::mem::take(&mut stream.partial_line), bytes].concat()
                 };
                 if !lines.is_empty() {
-                    self.unprinted.insert((position, rank, offset), self.spool.store(lines)?);
+                    self.hold_text((position, rank, offset), lines);
                 }
             }
         }
-        let watermark = &mut self.watermarks[update.worker_index as usize];
+        let MergerState { watermarks, worker_counts, .. } = &mut self.state;
+        let watermark = &mut watermarks[update.worker_index as usize];
         if update.watermark > *watermark {
-            self.worker_counts.entry(*watermark).and_modify(|count| *count -= 1);
-            self.worker_counts.retain(|_, count| *count > 0);
-            *self.worker_counts.entry(update.watermark).or_default() += 1;
+            worker_counts.entry(*watermark).and_modify(|count| *count -= 1);
+            worker_counts.retain(|_, count| *count > 0);
+            *worker_counts.entry(update.watermark).or_default() += 1;
             *watermark = update.watermark;
         }
-        Ok(())
     }
 }

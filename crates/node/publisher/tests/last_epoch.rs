@@ -61,7 +61,7 @@ fn stdout_of_dead_workers_is_published_only_if_its_epoch_is_saved() {
         commit_plans(&directory, saved_epoch).unwrap();
         complete_publication(&directory).unwrap();
         let mut printed = Vec::new();
-        last_stdout.merger = Some(StdoutMerger::new(2));
+        last_stdout.merger = Some(StdoutMerger::new(2, &std::env::temp_dir()));
         last_stdout.print_saved_stdout(&directory, saved_epoch, &mut printed).unwrap();
         assert_eq!(printed, expected.as_bytes());
         let log = fs::read_to_string(get_log_path(&directory, Rank(1))).unwrap_or_default();

@@ -63,7 +63,7 @@ proptest! {
         let expected: Vec<u8> = (0..STEP_COUNT)
             .flat_map(|step| (0..WORKER_COUNT).flat_map(move |rank| format_line(step, rank)))
             .collect();
-        let (mut merger, mut printed) = (StdoutMerger::new(WORKER_COUNT), Vec::new());
+        let (mut merger, mut printed) = (StdoutMerger::new(WORKER_COUNT, &std::env::temp_dir()), Vec::new());
         for update in updates {
             merger.add_update(update, &mut printed).unwrap();
             prop_assert!(expected.starts_with(&printed));
@@ -75,7 +75,8 @@ proptest! {
 
 #[test]
 fn saved_steps_are_printed_before_the_job_ends() {
-    let (mut merger, mut printed) = (StdoutMerger::new(WORKER_COUNT), Vec::new());
+    let (mut merger, mut printed) =
+        (StdoutMerger::new(WORKER_COUNT, &std::env::temp_dir()), Vec::new());
     for rank in 0..WORKER_COUNT {
         merger.add_update(create_updates(rank, 0b10).remove(0), &mut printed).unwrap();
     }
@@ -85,7 +86,8 @@ fn saved_steps_are_printed_before_the_job_ends() {
 /// Merges the text that each of two ranks prints in each step, with an epoch every `interval` bytes.
 /// Returns what is printed before the job's end, and what is printed at it.
 fn merge_steps(steps: &[[&[u8]; 2]], interval: usize) -> [Vec<u8>; 2] {
-    let (mut merger, mut printed, mut offsets) = (StdoutMerger::new(1), Vec::new(), [0; 2]);
+    let (mut merger, mut printed, mut offsets) =
+        (StdoutMerger::new(1, &std::env::temp_dir()), Vec::new(), [0; 2]);
     let create_update = |offsets: [u64; 2], chunks, watermark| StdoutUpdate {
         stage: EpochStage::Saved(Epoch(1)),
         worker_index: 0,

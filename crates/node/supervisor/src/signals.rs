@@ -36,6 +36,8 @@ pub(crate) struct WorkerSignals {
     /// Whether the ranks have received a SIGTERM that the supervisor has not sent.
     pub has_direct_termination: bool,
     next_poll_at: Option<Instant>,
+    /// That of the previous generation, if this node had one.
+    earlier_checkpoint_interval: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -257,6 +259,9 @@ impl Worker {
 
     pub(crate) fn inherit_unhandled_signals(&mut self, previous: &mut Self) {
         previous.record_unhandled_signals();
+        self.signals.earlier_checkpoint_interval = (previous.checkpoints.sharing)
+            .checkpoint_interval
+            .unwrap_or(previous.signals.earlier_checkpoint_interval);
         for (rank, old_rank) in self.ranks.iter_mut().zip(&previous.ranks) {
             rank.signals.earlier_unhandled_mask = old_rank.signals.final_unhandled_mask
                 & previous.get_earlier_unhandled_mask(old_rank);
@@ -270,6 +275,13 @@ impl Worker {
     /// Returns whether a rollback may have undone the rank's handler for signal `number`.
     pub(crate) fn may_have_lost_handler(&self, index: usize, number: i32) -> bool {
         !contains_signal(self.get_earlier_unhandled_mask(&self.ranks[index]), number)
+    }
+
+    /// Returns whether the rank has had the time to install again any handler that a rollback has undone.
+    pub(crate) fn has_repeated_undone_work(&self, index: usize) -> bool {
+        let undone_time = self.plan.undone_time.max(self.signals.earlier_checkpoint_interval);
+        let timeout = self.context.config.failure_timeout + 2 * undone_time;
+        self.ranks[index].signals.computing_since.is_some_and(|time| time.elapsed() >= timeout)
     }
 
     pub(crate) fn restore_signal_counts(&mut self, shard: &Shard) {

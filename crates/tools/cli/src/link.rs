@@ -20,7 +20,7 @@ use rustix::net::sockopt;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::message_spool::{HEARTBEAT_INTERVAL, SpoolWriter};
 
@@ -59,6 +59,15 @@ enum LauncherMessage {
     Interruption,
 }
 
+/// Takes the stdout of the links, whose agents forget it at the acknowledgement.
+#[derive(Clone)]
+pub struct StdoutHandler {
+    /// It drops the sender once the update is stored, and returns `None` if it takes no more.
+    pub store_update: Arc<dyn Fn(StdoutUpdate, oneshot::Sender<()>) -> Option<()> + Send + Sync>,
+    /// A blocked file system delays an acknowledgement by at most this time.
+    pub timeout: Duration,
+}
+
 /// The launcher's side.
 pub struct LinkServer {
     pub address: SocketAddr,
@@ -72,6 +81,7 @@ impl LinkServer {
         listener: TcpListener,
         secret: Secret,
         messages: &mpsc::UnboundedSender<AgentMessage>,
+        stdout: StdoutHandler,
     ) -> io::Result<Self> {
         let address = listener.local_addr()?;
         let interruption = Arc::new(watch::Sender::new(false));
@@ -79,7 +89,8 @@ impl LinkServer {
         let (source, messages) = (interruption.clone(), messages.downgrade());
         let endpoint = Endpoint::new(listener, Dialer::new(secret, address));
         let task = tokio::spawn(endpoint.serve(move |accepted| {
-            tokio::spawn(serve_link(accepted.stream, messages.clone(), source.subscribe()));
+            let (messages, stdout) = (messages.clone(), stdout.clone());
+            tokio::spawn(serve_link(accepted.stream, messages, stdout, source.subscribe()));
         }));
         Ok(Self { address, interruption, task })
     }
@@ -107,6 +118,7 @@ impl LinkServer {
 async fn serve_link(
     stream: std::net::TcpStream,
     messages: mpsc::WeakUnboundedSender<AgentMessage>,
+    stdout: StdoutHandler,
     mut interruption: watch::Receiver<bool>,
 ) -> io::Result<()> {
     sockopt::set_socket_keepalive(&stream, true)?;
@@ -117,8 +129,16 @@ async fn serve_link(
     let send_message = async |message| write_frame(&mut *writer.lock().await, &message).await;
     let receive_messages = async {
         loop {
-            let message = read_frame(&mut reader).await?;
-            if messages.upgrade().is_none_or(|messages| messages.send(message).is_err()) {
+            let delivery = match read_frame(&mut reader).await? {
+                AgentMessage::Stdout(update) if !update.chunks.is_empty() => {
+                    let (acknowledger, storage) = oneshot::channel();
+                    let delivery = (stdout.store_update)(update, acknowledger);
+                    let _ = tokio::time::timeout(stdout.timeout, storage).await;
+                    delivery
+                }
+                message => messages.upgrade().and_then(|messages| messages.send(message).ok()),
+            };
+            if delivery.is_none() {
                 return io::Result::Ok(());
             }
             send_message(LauncherMessage::Acknowledgement).await?;

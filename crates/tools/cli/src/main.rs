@@ -26,6 +26,7 @@ mod signals;
 mod slurm_task;
 mod spares;
 mod stdin;
+mod stdout_writer;
 mod table;
 mod take_over;
 mod values;

@@ -28,12 +28,12 @@ pub fn get_spool_directory(output_directory: &Path, job: JobId) -> PathBuf {
     output_directory.join(format!(".respare/undelivered-{job}"))
 }
 
-fn encode_header(payload: &[u8]) -> Vec<u8> {
+pub fn encode_header(payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_le_bytes(), &blake3::hash(payload).as_bytes()[..8]].concat()
 }
 
 /// Returns `None` for a record that is incomplete. On NFS its end can appear before its middle.
-fn read_record(reader: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
+pub fn read_record(reader: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
     let (mut header, mut payload) = ([0; 12], Vec::new());
     if reader.read_exact(&mut header).tolerate(ErrorKind::UnexpectedEof)?.is_none() {
         return Ok(None);

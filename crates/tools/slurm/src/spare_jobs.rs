@@ -1,8 +1,9 @@
 //! `--spares-on-demand`: Slurm jobs of one node, each of which adds a spare to the running job.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -78,7 +79,9 @@ impl SpareJobs {
         script.push(format_shell_command([Path::new("cd"), &std::env::current_dir()?])?);
         script.extend([" && exec ".as_ref(), &*format_shell_command(command)?, "\n".as_ref()]);
         let path = self.directory.join(SCRIPT_NAME);
-        fs::create_dir_all(&self.directory)
+        // The script is submitted again and again, so nobody else may edit it.
+        fs::create_dir_all(self.directory.parent().expect("the directory has a parent"))
+            .and_then(|()| DirBuilder::new().mode(0o700).create(&self.directory))
             .and_then(|()| fs::write(&path, script.as_bytes()))
             .with_context(|| format!("cannot write {}", path.display()))
     }

@@ -162,6 +162,7 @@ impl Cluster {
                 worker_index,
                 workers: self.peers.clone(),
                 resume: self.resume,
+                undone_time: Duration::ZERO,
                 hold_first_call: self.resume.is_none(),
                 shared_file_system: true,
             }));

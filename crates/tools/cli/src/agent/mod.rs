@@ -26,6 +26,7 @@ use crate::host::{HostLoad, divide_host, get_host_name};
 use crate::link::LauncherLink;
 use crate::options::NodeSettings;
 use crate::stdin::{Scope, Spool};
+use crate::stdout_writer::StdoutWriter;
 pub use arguments::{AgentArguments, NodeOptions};
 use discovery::{Endpoint, check_failure_options, print_warning};
 pub use ending::{RELEASE_SUBCOMMAND, ReleaseArguments, release_allocation};
@@ -139,6 +140,8 @@ pub fn run_node(mut arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     };
     let reporter = Arc::new(DirectReporter {
         link: launcher_address.map(start_link).transpose()?,
+        stdout: Mutex::new(launcher_address.is_none().then(StdoutWriter::open).transpose()?),
+        stdout_timeout: options.get_start_timeout(),
         own_ip: address.ip(),
         stdin: (!arguments.join).then(|| stdin.clone()),
         events: Mutex::new(EventWriter::open_shared(options.events.as_deref())?),

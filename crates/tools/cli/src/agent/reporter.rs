@@ -4,6 +4,7 @@ use crate::events::{EventWriter, create_job_record};
 use crate::link::{AgentMessage, LauncherLink};
 use crate::message_spool::get_spool_directory;
 use crate::stdin::Spool;
+use crate::stdout_writer::StdoutWriter;
 use crate::take_over::write_launcher_address;
 use anyhow::Context;
 use respare_agent::Reporter;
@@ -11,16 +12,21 @@ use respare_publisher::{StdoutUpdate, check_output_directory, get_staged_logs_pa
 use respare_slurm::{SlurmStep, lifetime};
 use respare_types::event::{Event, EventRecord, Outcome};
 use respare_types::{JobId, LaunchId, NodeId};
-use std::io::Write;
+use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 /// Writes this node's events to the log, and the published stdout of its ranks to stdout, unless the
 /// job's launcher takes them.
 pub struct DirectReporter {
     pub link: Option<LauncherLink>,
+    /// `None` with a link, and after an error.
+    pub stdout: Mutex<Option<StdoutWriter>>,
+    /// How long a write to stdout waits for space or for its file system.
+    pub stdout_timeout: Duration,
     pub own_ip: IpAddr,
     pub events: Mutex<EventWriter>,
     pub host_name: String,
@@ -104,13 +110,20 @@ impl Reporter for DirectReporter {
             link.send_message(&AgentMessage::Stdout(update));
             return;
         }
-        let mut stdout = respare_publisher::BlockingWriter(std::io::stdout().lock());
-        // The same bytes are in `stdout/rank-N.log`, so a closed stdout loses nothing.
-        let _ = update
-            .chunks
-            .iter()
-            .try_for_each(|chunk| stdout.write_all(&chunk.bytes))
-            .and_then(|()| stdout.flush());
+        let text = Vec::from_iter(update.chunks.into_iter().flat_map(|chunk| chunk.bytes));
+        let stdout = &mut *self.stdout.lock().expect("no writer panics");
+        let Some(writer) = stdout.as_mut().filter(|_| !text.is_empty()) else { return };
+        let started_at = Instant::now();
+        if let Err(error) = writer.write_text(&text, || started_at.elapsed() < self.stdout_timeout)
+        {
+            // Later text would hide the gap. A reader that has left has seen enough, as `head` has.
+            *stdout = None;
+            if error.kind() != ErrorKind::BrokenPipe {
+                crate::console::print_diagnostic(&format!(
+                    "WARNING: cannot write to stdout: {error}; the output directory has the ranks' logs"
+                ));
+            }
+        }
     }
 
     fn report_final_outcome(&self, outcome: &Outcome) {

@@ -1,6 +1,6 @@
 //! Starts the agents of a local cluster, and ends all their processes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use anyhow::Context;
 use respare_net::frame::{read_frame, write_frame};
 use respare_net::{Secret, bind_listener};
-use respare_types::event::{Event, Outcome};
+use respare_types::event::{Event, Outcome, Role};
 use respare_types::{JobId, NodeId};
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 use tokio::io::BufReader;
@@ -23,6 +23,7 @@ use super::local_agent::{Assignment, LOCAL_AGENT_SUBCOMMAND};
 use super::observer::{JobObserver, JobResult, Observation};
 use super::printer::PrinterInput;
 use super::signal_step::Variables;
+use super::stderr_writers::{StderrWriter, find_stderr_thread};
 use super::take_over::TakeOver;
 use crate::agent::NodeOptions;
 use crate::events::EventWriter;
@@ -129,9 +130,27 @@ impl<'a> Launcher<'a> {
         if matches!(interruption, Ok(Some(_))) && self.observer.job.is_some() {
             self.interrupt_local_agents().await;
         }
+        if matches!(interruption, Ok(None)) {
+            let (writers, timeout) =
+                (self.list_stderr_writers(), self.arguments.job.failure_timeout);
+            self.observer.wait_for_stderr(writers, timeout).await;
+        }
         self.observer.links.interrupt_agents(self.arguments.job.failure_timeout).await;
         self.kill_processes()?;
         self.observer.conclude_job(interruption).await
+    }
+
+    /// Lists the running agents that may have the ranks' stderr in their queues.
+    fn list_stderr_writers(&self) -> Vec<StderrWriter> {
+        let nodes = self.observer.cluster.nodes.values();
+        let workers = nodes.filter(|node| matches!(node.role, Some(Role::Worker { .. })));
+        let addresses = HashSet::<SocketAddr>::from_iter(workers.filter_map(|node| node.address));
+        let agents = self.agents.iter().map(|(pid, agent)| (pid.as_raw_pid(), agent));
+        let writers = agents.filter(|&(pid, agent)| {
+            !agent.is_stopped
+                && (addresses.contains(&agent.address) || find_stderr_thread(pid).is_some())
+        });
+        writers.map(|(pid, _)| StderrWriter::Agent(pid)).collect()
     }
 
     /// Lets the agents save the stdout that only they have.

@@ -7,12 +7,15 @@ mod launcher;
 mod launcher_step;
 mod local_agent;
 mod observer;
+mod pipeline;
 mod printer;
 mod risk;
 mod signal_relay;
 mod signal_step;
 mod slurm_launcher;
 mod spare_jobs;
+mod stderr_writers;
+mod stdout_journal;
 mod take_over;
 
 use std::process::ExitCode;
@@ -21,7 +24,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use respare_publisher::BlockingWriter;
-use respare_publisher::directory::{OutputDirectory, generate_unique_name};
+use respare_publisher::directory::{
+    HIDDEN_DIRECTORY, OutputDirectory, STDOUT_DIRECTORY, generate_unique_name,
+};
 use respare_publisher::last_stdout::LastStdout;
 use respare_slurm::Allocation;
 use respare_types::Layout;
@@ -126,14 +131,15 @@ pub fn run_job(
 
     // A reader that pauses must not stop the job, so stdout has its own thread.
     let (stdout_sender, stdout_updates) = mpsc::channel();
-    let worker_count = options.get_layout().get_worker_count();
+    let settings = printer::PrinterSettings {
+        worker_count: options.get_layout().get_worker_count(),
+        spool_directory: options.output_directory.join(HIDDEN_DIRECTORY),
+        is_journaled: allocation.is_some(),
+    };
     let is_take_over = take_over.is_some();
     let printer = std::thread::spawn(move || {
         let mut last_stdout = LastStdout::default();
-        (
-            printer::print_stdout(worker_count, is_take_over, stdout_updates, &mut last_stdout),
-            last_stdout,
-        )
+        (printer::print_stdout(&settings, stdout_updates, &mut last_stdout), last_stdout)
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let JobResult { ending, job, final_outcome } = runtime.block_on(async {
@@ -162,9 +168,9 @@ pub fn run_job(
 
     let (stdout_result, last_stdout) = printer.join().expect("the printer does not panic");
     let mut outcome = match &ending {
-        Ending::Superseded => {
+        Ending::Superseded(files) => {
             stdout_result.err().inspect(|error| tracing::warn!("{error:#}"));
-            return Ok(take_over::end_superseded_launch());
+            return Ok(take_over::end_superseded_launch(files));
         }
         // The job and its directory still belong to another launch.
         Ending::Finished(outcome) if is_take_over && job.is_none() => {
@@ -213,6 +219,14 @@ pub fn run_job(
         respare_supervisor::remove_undo_log(job);
         // The logs have the same stdout, and what remains does no harm.
         let _ = std::fs::remove_dir_all(get_spool_directory(&options.output_directory, job));
+        if !stdout_journal::remove_journal(&options.output_directory, job) {
+            is_directory_needed = true;
+            crate::console::print_diagnostic(&format!(
+                "an earlier `respare run` of this job has not confirmed all of its stdout; the ranks' \
+                 complete logs are in {}",
+                options.output_directory.join(STDOUT_DIRECTORY).display()
+            ));
+        }
         // The launcher has already ended the commands that were still running.
         spare_commands.inspect(|commands| commands.withdraw_requests(job, Duration::ZERO));
     }

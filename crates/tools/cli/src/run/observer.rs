@@ -3,8 +3,10 @@
 use std::collections::HashSet;
 use std::net::TcpListener;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use super::stderr_writers::{StderrWriter, wait_for_writers};
 use respare_agent::AgentExit;
 use respare_job_control::Cluster;
 use respare_net::Secret;
@@ -14,12 +16,13 @@ use respare_types::{JobId, LaunchId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
-use super::printer::{PrinterInput, get_state_path};
+use super::printer::PrinterInput;
 use super::signal_relay::{JobContact, SignalRelay, WaitingLaunch};
+use super::stdout_journal::JournalFiles;
 use super::take_over::{TakeOver, is_superseded, wait_until_superseded};
 use crate::events::{EventWriter, create_job_record};
 use crate::job_directory::list_unfinished_jobs;
-use crate::link::{AgentMessage, LinkServer};
+use crate::link::{AgentMessage, LinkServer, StdoutHandler};
 use crate::message_spool::{SpoolReader, get_spool_directory};
 use crate::options::JobOptions;
 
@@ -30,8 +33,8 @@ const STDOUT_STATE_TIMEOUT: Duration = Duration::from_secs(15);
 pub enum Ending {
     Finished(Outcome),
     Interrupted(i32),
-    /// A later launch has the job.
-    Superseded,
+    /// A later launch has the job. The files are those of this one.
+    Superseded(JournalFiles),
     /// The job has ended before this launch could take it over.
     MissedJob,
     /// The job continues on the nodes of other Slurm jobs, although this one has got the signal.
@@ -60,7 +63,8 @@ pub enum Observation {
 pub struct JobObserver<'a> {
     options: &'a JobOptions,
     events: &'a mut EventWriter,
-    stdout: std::sync::mpsc::Sender<PrinterInput>,
+    /// The links have weak references, so that the printer ends with this observer.
+    stdout: Arc<std::sync::mpsc::Sender<PrinterInput>>,
     secret: Secret,
     /// `None` once the agents are being killed, so that the queue closes after the last message.
     message_sender: Option<mpsc::UnboundedSender<AgentMessage>>,
@@ -109,11 +113,22 @@ impl<'a> JobObserver<'a> {
             addresses: watch::Sender::new(it.addresses.clone()),
         });
         let (message_sender, messages) = mpsc::unbounded_channel();
+        let stdout = Arc::new(stdout);
+        let link_stdout = Arc::downgrade(&stdout);
+        let stdout_handler = StdoutHandler {
+            store_update: Arc::new(move |update, acknowledger| {
+                // The printer stops early if stdout is closed.
+                let _ =
+                    link_stdout.upgrade()?.send(PrinterInput::Update(update, Some(acknowledger)));
+                Some(())
+            }),
+            timeout: options.failure_timeout / 2,
+        };
         Ok(Self {
             options,
             events,
             stdout,
-            links: LinkServer::start(listener, secret.clone(), &message_sender)?,
+            links: LinkServer::start(listener, secret.clone(), &message_sender, stdout_handler)?,
             spool: None,
             signal_relay,
             secret,
@@ -154,6 +169,14 @@ impl<'a> JobObserver<'a> {
         self.options.failure_timeout * 3 + Duration::from_secs(1)
     }
 
+    /// Calls [`wait_for_writers`], unless a signal ends this command first.
+    pub async fn wait_for_stderr(&mut self, writers: Vec<StderrWriter>, idle_timeout: Duration) {
+        tokio::select! {
+            () = wait_for_writers(writers, idle_timeout) => {}
+            _ = self.signal_relay.wait_for_interruption() => {}
+        }
+    }
+
     /// It can be cancelled.
     pub async fn observe_job(&mut self) -> anyhow::Result<Observation> {
         let deadline = self.exit_deadline;
@@ -171,7 +194,9 @@ impl<'a> JobObserver<'a> {
         match message {
             AgentMessage::Event(json) => self.handle_event(&serde_json::from_str(&json)?),
             // The printer stops early if stdout is closed.
-            AgentMessage::Stdout(update) => drop(self.stdout.send(PrinterInput::Update(update))),
+            AgentMessage::Stdout(update) => {
+                drop(self.stdout.send(PrinterInput::Update(update, None)))
+            }
             AgentMessage::Claimed(job) if self.job.replace(job).is_none() => {
                 self.events.write_event(&create_job_record(job, &self.options.command));
                 let directory = get_spool_directory(&self.options.output_directory, job);
@@ -221,9 +246,9 @@ impl<'a> JobObserver<'a> {
 
     fn acquire_job(&mut self, job: JobId, launch_index: usize) -> Observation {
         let directory = self.options.output_directory.clone();
-        let state_path = get_state_path(&directory, job, launch_index);
+        let files = JournalFiles::new(&directory, job, launch_index);
         let timeout = STDOUT_STATE_TIMEOUT + self.get_exit_timeout();
-        let _ = self.stdout.send(PrinterInput::Resume { state_path, timeout });
+        let _ = self.stdout.send(PrinterInput::Resume { files, timeout });
         self.update_contact();
         let sender = self.message_sender.as_ref().map(mpsc::UnboundedSender::downgrade);
         // The exit of the agents is no substitute, since one can be paused. The file system can block.
@@ -331,13 +356,13 @@ impl<'a> JobObserver<'a> {
             || self.outcome.is_none()
                 && wait_until_superseded(directory, job, launch_index, timeout)
         {
-            let state_path = get_state_path(directory, job, launch_index + 1);
-            let _ = self.stdout.send(PrinterInput::Suspend { state_path });
+            let files = JournalFiles::new(directory, job, launch_index);
+            let _ = self.stdout.send(PrinterInput::Suspend);
             if let Ok(Some(commands)) = self.options.create_spare_commands() {
                 commands.withdraw_requests(job, Duration::ZERO);
             }
             self.write_event(Event::JobHandedOver);
-            return Some(Ending::Superseded);
+            return Some(Ending::Superseded(files));
         }
         signal
             .filter(|_| self.signal_relay.is_detached && !self.has_outcome())

@@ -1,115 +1,326 @@
 //! Prints the ranks' published stdout, of which each launch of a job has a consecutive part.
 
-use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::io::{self, BufWriter, ErrorKind};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use respare_publisher::last_stdout::{EpochStage, LastStdout};
-use respare_publisher::{BlockingWriter, StdoutMerger, StdoutUpdate, create_spooled_pipe};
-use respare_types::JobId;
+use respare_publisher::last_stdout::LastStdout;
+use respare_publisher::{
+    SpoolReader, SpoolWriter, StdoutMerger, StdoutUpdate, create_spooled_pipe,
+};
+use tokio::sync::oneshot;
+
+use super::stdout_journal::{JournalFiles, JournalWriter, Recovery};
+use super::take_over::RECORD_POLL_INTERVAL;
+use crate::console::print_diagnostic;
+use crate::stdout_writer::{StdoutWriter, is_temporary_error, retry_during_outage};
 
 const STDOUT_BUFFER_BYTES: usize = 256 << 10;
+/// How often failed operations on the journal and the spool are repeated.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The journal takes at most this many inputs in one write.
+const MAX_INPUT_COUNT: usize = 256;
+/// The time in which a reader that is not paused takes the last text of a launch.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+const RECOVERY_ERROR: &str = "cannot read the stdout journal of the previous `respare run`";
 
 pub enum PrinterInput {
-    Update(StdoutUpdate),
-    /// This launch has the job now. A previous launcher that is alive writes `state_path` within `timeout`.
-    Resume {
-        state_path: PathBuf,
-        timeout: Duration,
-    },
-    /// The next launch continues from `state_path`.
-    Suspend {
-        state_path: PathBuf,
-    },
+    /// The sender is dropped once the update would survive the loss of this host, or that has failed.
+    Update(StdoutUpdate, Option<oneshot::Sender<()>>),
+    /// This launch has the job now. A previous launcher that is alive records its end within `timeout`.
+    Resume { files: JournalFiles, timeout: Duration },
+    /// The next launch continues.
+    Suspend,
 }
 
-/// Returns the file with the state of the merger at the start of the launch `launch_index`.
-pub fn get_state_path(output_directory: &Path, job: JobId, launch_index: usize) -> PathBuf {
-    output_directory.join(format!(".respare/stdout-state-{job}-{launch_index}"))
+pub struct PrinterSettings {
+    pub worker_count: u32,
+    /// Gets the text that exceeds the memory limit.
+    pub spool_directory: PathBuf,
+    /// Whether the job outlives this host, so that the journal needs every update.
+    pub is_journaled: bool,
 }
 
-fn wait_for_state(path: &Path, timeout: Duration) -> Option<Vec<u8>> {
-    let deadline = Instant::now() + timeout;
-    loop {
-        let bytes = respare_publisher::nfs::refresh_entry(path).and_then(|()| std::fs::read(path));
-        if bytes.is_ok() || Instant::now() >= deadline {
-            return bytes.ok();
+/// What the merger's thread shares with the one that writes to stdout.
+#[derive(Default)]
+struct Progress {
+    /// The offset in the journal's `printed-L`.
+    recorded_bytes: AtomicU64,
+    has_input_ended: AtomicBool,
+}
+
+/// Copies `reader`, which starts at `printed_bytes` of the merged text, to stdout.
+fn copy_to_stdout(
+    mut reader: SpoolReader,
+    mut printed_bytes: u64,
+    files: Option<JournalFiles>,
+    progress: &Progress,
+) -> io::Result<()> {
+    let mut stdout = StdoutWriter::open()?;
+    let may_retry = || !progress.has_input_ended.load(SeqCst);
+    while let Some(text) = retry_during_outage(may_retry, |_| reader.read_batch())? {
+        if files.as_ref().is_some_and(JournalFiles::is_taken_for_lost) {
+            return Err(ErrorKind::BrokenPipe.into());
         }
-        std::thread::sleep(super::take_over::RECORD_POLL_INTERVAL);
+        stdout.write_text(&text, may_retry)?;
+        printed_bytes += text.len() as u64;
+        // With an older offset, the next launch can only repeat text.
+        if files.as_ref().is_some_and(|files| files.record_printed_bytes(printed_bytes).is_ok()) {
+            progress.recorded_bytes.store(printed_bytes, SeqCst);
+        }
     }
+    Ok(())
 }
 
-/// Returns the merger of the previous launcher, and adds the inputs that arrive meanwhile to `pending`.
-/// Returns `None` if this launch never gets the job.
-fn resume_merger(
-    worker_count: u32,
-    inputs: &mpsc::Receiver<PrinterInput>,
-    pending: &mut Vec<PrinterInput>,
-) -> anyhow::Result<Option<StdoutMerger>> {
-    let state = loop {
-        match inputs.recv() {
-            Ok(PrinterInput::Resume { state_path, timeout }) => {
-                break wait_for_state(&state_path, timeout);
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe)
+}
+
+/// Receives the inputs, and writes their updates to the journal.
+struct InputQueue<'a> {
+    inputs: Receiver<PrinterInput>,
+    last_stdout: &'a mut LastStdout,
+    is_journaled: bool,
+    /// Exists once this launch has the job, with the timeout for its predecessor.
+    journal: Option<(JournalWriter, Duration)>,
+    /// The updates that the merger has yet to get.
+    updates: Vec<StdoutUpdate>,
+    has_ended: bool,
+    is_suspended: bool,
+}
+
+impl InputQueue<'_> {
+    /// Takes the inputs that have arrived, after waiting up to `timeout` for one.
+    fn receive_inputs(&mut self, timeout: Duration) {
+        let first_input = self.inputs.recv_timeout(timeout);
+        self.has_ended |= matches!(first_input, Err(RecvTimeoutError::Disconnected));
+        let journaled_count = if self.journal.is_some() { self.updates.len() } else { 0 };
+        let mut acknowledgers = Vec::new();
+        for input in first_input.into_iter().chain(self.inputs.try_iter().take(MAX_INPUT_COUNT)) {
+            match input {
+                PrinterInput::Update(update, acknowledger) => {
+                    self.updates.extend(self.last_stdout.filter_update(update));
+                    acknowledgers.push(acknowledger);
+                }
+                PrinterInput::Resume { files, timeout } => {
+                    self.journal = Some((JournalWriter::new(files), timeout))
+                }
+                PrinterInput::Suspend => (self.has_ended, self.is_suspended) = (true, true),
             }
-            Ok(input) => pending.push(input),
-            Err(_) => return Ok(None),
         }
-    };
-    if let Some(state) = state {
-        return Ok(Some(StdoutMerger::decode_state(&state)?));
+        if let Some((journal, _)) = self.journal.as_mut().filter(|_| self.is_journaled) {
+            self.updates[journaled_count..].iter().for_each(|update| journal.queue_update(update));
+            journal.write_updates().unwrap_or_else(|error| tracing::debug!("stdout: {error}"));
+        }
     }
-    crate::console::print_diagnostic(
-        "WARNING: the previous `respare run` is lost, so stdout can omit or repeat lines here; the ranks' \
-         logs are complete",
-    );
-    pending.extend(inputs.try_iter());
-    let updates = pending.iter().filter_map(|input| match input {
-        PrinterInput::Update(update) if matches!(update.stage, EpochStage::Saved(_)) => {
-            Some(update)
+
+    fn get_journal(&mut self) -> &mut JournalWriter {
+        &mut self.journal.as_mut().expect("this launch has the job").0
+    }
+
+    /// Leaves what `merger` has not written to the next launch.
+    fn record_end(&mut self, merger: &StdoutMerger) -> anyhow::Result<()> {
+        match self.is_journaled {
+            true => self.get_journal().write_updates()?,
+            false => self.get_journal().write_snapshot(merger)?,
         }
-        _ => None,
-    });
-    Ok(Some(StdoutMerger::resume_after_gaps(worker_count, updates.collect())))
+        let state = merger.get_state();
+        self.get_journal().files.record_end(state.merged_bytes.max(state.skipped_bytes))
+    }
+
+    /// Repeats `read_journal` until it succeeds or the job has ended. Its file system can have an outage,
+    /// and a launch that was paused can replace a file.
+    fn retry_read<T>(
+        &mut self,
+        mut read_journal: impl FnMut() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        loop {
+            match read_journal() {
+                Err(error) if !self.has_ended && !is_broken_pipe(&error) => {
+                    tracing::debug!("stdout: {error:#}");
+                    self.receive_inputs(RETRY_INTERVAL);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Waits for the end of the launch `predecessor`, which is lost after `timeout`.
+    fn wait_for_end(
+        &mut self,
+        predecessor: &JournalFiles,
+        timeout: Duration,
+    ) -> anyhow::Result<()> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            match predecessor.find_end(Instant::now() >= deadline) {
+                Ok(Some(false)) => return Ok(()),
+                Ok(Some(true)) => break,
+                Err(error) if self.has_ended => return Err(error),
+                Err(_) | Ok(None) => std::thread::sleep(RECORD_POLL_INTERVAL),
+            }
+            self.receive_inputs(Duration::ZERO);
+        }
+        print_diagnostic(
+            "WARNING: the previous `respare run` is lost; stdout continues from the last position that it \
+             has recorded, and the ranks' logs are kept",
+        );
+        Ok(())
+    }
+}
+
+struct Printer {
+    merger: StdoutMerger,
+    writer: BufWriter<SpoolWriter>,
+    progress: Arc<Progress>,
+    thread: JoinHandle<io::Result<()>>,
+    /// Present after the loss of a launch: the time after which a missing update counts as lost with it.
+    gap_timeout: Option<Duration>,
+    gap_since: Option<Instant>,
+}
+
+/// A spool that cannot be read now keeps its text for the next call of the merger.
+fn tolerate_outage(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if is_temporary_error(&error) { Ok(()) } else { Err(error) })
+}
+
+impl Printer {
+    fn start(settings: &PrinterSettings, files: JournalFiles, merger: StdoutMerger) -> Self {
+        let (reader, writer) = create_spooled_pipe(&settings.spool_directory);
+        let printed_bytes = merger.get_state().skipped_bytes;
+        let (progress, files) =
+            (Arc::<Progress>::default(), settings.is_journaled.then_some(files));
+        progress.recorded_bytes.store(printed_bytes, SeqCst);
+        let thread_progress = progress.clone();
+        let thread = std::thread::spawn(move || {
+            copy_to_stdout(reader, printed_bytes, files, &thread_progress)
+        });
+        let writer = BufWriter::with_capacity(STDOUT_BUFFER_BYTES, writer);
+        Self { merger, writer, progress, thread, gap_timeout: None, gap_since: None }
+    }
+
+    fn add_update(&mut self, update: StdoutUpdate) -> io::Result<()> {
+        tolerate_outage(self.merger.add_update(update, &mut self.writer))
+    }
+
+    /// Merges the updates of `queue` until it ends.
+    fn merge_updates(&mut self, queue: &mut InputQueue) -> io::Result<()> {
+        loop {
+            queue.updates.drain(..).try_for_each(|update| self.add_update(update))?;
+            let is_gap_closed = self.close_overdue_gaps(queue.has_ended && !queue.is_suspended);
+            tolerate_outage(self.merger.write_ordered_text(&mut self.writer))?;
+            if queue.has_ended {
+                return Ok(());
+            }
+            let journal = queue.get_journal();
+            let result = match is_gap_closed {
+                true => journal.write_snapshot(&self.merger),
+                false => journal.compact(&self.merger, self.progress.recorded_bytes.load(SeqCst)),
+            };
+            result.unwrap_or_else(|error| tracing::debug!("stdout: {error:#}"));
+            queue.receive_inputs(RETRY_INTERVAL);
+        }
+    }
+
+    /// Returns whether there were any.
+    fn close_overdue_gaps(&mut self, has_job_ended: bool) -> bool {
+        self.gap_since =
+            self.merger.has_gaps().then(|| self.gap_since.unwrap_or_else(Instant::now));
+        let is_overdue = (self.gap_since.zip(self.gap_timeout))
+            .is_some_and(|(time, timeout)| has_job_ended || time.elapsed() >= timeout);
+        if is_overdue {
+            print_diagnostic("WARNING: stdout omits lines that only the lost `respare run` had");
+            self.merger.close_gaps();
+        }
+        is_overdue
+    }
+
+    /// Waits until the merged text is printed. If `queue` is suspended, the next launch gets the rest.
+    fn finish(self, queue: &mut InputQueue) -> (StdoutMerger, anyhow::Result<()>) {
+        let Self { merger, writer, progress, thread, .. } = self;
+        drop(writer);
+        progress.has_input_ended.store(true, SeqCst);
+        let join_thread =
+            |thread: JoinHandle<_>| thread.join().expect("the printer does not panic");
+        if !queue.is_suspended {
+            return (merger, join_thread(thread).map_err(Into::into));
+        }
+        let deadline = Instant::now() + DELIVERY_TIMEOUT;
+        while !thread.is_finished() && Instant::now() < deadline {
+            std::thread::sleep(RECORD_POLL_INTERVAL);
+        }
+        let files = queue.get_journal().files.clone();
+        let wait_for_delivery = |thread| {
+            join_thread(thread)?;
+            Ok(files.record_delivery(true)?)
+        };
+        // Without `end-L`, the next launch takes this one for lost, and keeps the ranks' logs.
+        let result = files.record_delivery(false).map_err(Into::into);
+        let result = match thread.is_finished() {
+            true => {
+                let delivery = wait_for_delivery(thread);
+                result.and_then(|()| queue.record_end(&merger)).and(delivery)
+            }
+            false => result.and_then(|()| queue.record_end(&merger)).and(wait_for_delivery(thread)),
+        };
+        (merger, result)
+    }
 }
 
 /// Returns whether all of stdout is printed; it is not if its reader has left. It takes each update
 /// at once, so that what a paused reader has not taken goes to a spool.
 pub fn print_stdout(
-    worker_count: u32,
-    is_take_over: bool,
-    inputs: mpsc::Receiver<PrinterInput>,
+    settings: &PrinterSettings,
+    inputs: Receiver<PrinterInput>,
     last_stdout: &mut LastStdout,
 ) -> anyhow::Result<bool> {
-    let mut pending = Vec::new();
-    let merger = match is_take_over {
-        true => resume_merger(worker_count, &inputs, &mut pending)?,
-        false => Some(StdoutMerger::new(worker_count)),
+    let &PrinterSettings { worker_count, ref spool_directory, is_journaled } = settings;
+    let mut queue = InputQueue {
+        inputs,
+        last_stdout,
+        is_journaled,
+        journal: None,
+        updates: Vec::new(),
+        has_ended: false,
+        is_suspended: false,
     };
-    let Some(mut merger) = merger else { return Ok(false) };
-    let (reader, writer) = create_spooled_pipe();
-    let printer = std::thread::spawn(|| reader.copy_to(&mut BlockingWriter(std::io::stdout())));
-    let mut writer = std::io::BufWriter::with_capacity(STDOUT_BUFFER_BYTES, writer);
-    let mut is_suspended = false;
-    let result = pending.into_iter().chain(inputs).try_for_each(|input| match input {
-        PrinterInput::Update(update) => last_stdout
-            .filter_update(update)
-            .map_or(Ok(()), |update| merger.add_update(update, &mut writer)),
-        PrinterInput::Resume { .. } => Ok(()),
-        PrinterInput::Suspend { state_path } => {
-            is_suspended = true;
-            crate::secret::write_private_file(&state_path, &merger.take_state()?)
-                .map_err(std::io::Error::other)
+    while queue.journal.is_none() && !queue.has_ended {
+        queue.receive_inputs(RETRY_INTERVAL);
+    }
+    let Some((JournalWriter { files, .. }, timeout)) = &queue.journal else { return Ok(false) };
+    let (files, timeout) = (files.clone(), *timeout);
+    let (mut printer, replay_result);
+    if let Some(predecessor) = files.get_predecessor() {
+        let Recovery { merger, has_lost_launch } = queue
+            .wait_for_end(&predecessor, timeout)
+            .and_then(|()| queue.retry_read(|| files.read_snapshot(worker_count, spool_directory)))
+            .context(RECOVERY_ERROR)?;
+        printer = Printer::start(settings, files.clone(), merger);
+        printer.gap_timeout = has_lost_launch.then_some(timeout);
+        replay_result = queue.retry_read(|| files.replay_updates(|it| printer.add_update(it)));
+    } else {
+        printer = Printer::start(settings, files, StdoutMerger::new(worker_count, spool_directory));
+        replay_result = Ok(());
+    }
+    let result = replay_result.context(RECOVERY_ERROR);
+    let result = result.and_then(|()| Ok(printer.merge_updates(&mut queue)?));
+    queue.is_suspended &= result.is_ok();
+    let (merger, print_result) = printer.finish(&mut queue);
+    match print_result.and(result) {
+        // The reader has seen enough, as `head` has, or the next launch prints the rest.
+        Err(error) if is_broken_pipe(&error) => {
+            return Ok(false);
         }
-    });
-    drop(writer);
-    match printer.join().expect("the printer does not panic").and(result) {
-        // The reader has seen enough, as `head` has.
-        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(false),
         result => {
             result.context("cannot write to stdout; the output directory has the ranks' logs")?
         }
     }
+    let is_suspended = queue.is_suspended;
     last_stdout.merger = (!merger.is_complete() && !is_suspended).then_some(merger);
     anyhow::ensure!(
         last_stdout.merger.is_none(),

@@ -6,7 +6,7 @@ use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{ExitCode, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::{OptionFuture, join_all, try_join_all};
@@ -15,6 +15,7 @@ use respare_net::{Secret, bind_listener};
 use respare_publisher::directory::generate_unique_name;
 use respare_slurm::Allocation;
 use respare_slurm::orphans::is_finish_command_running;
+use respare_slurm::shared_file::get_slurm_directory;
 use respare_supervisor::FORWARDED_SIGNALS;
 use rustix::process::{
     Pid, Resource, Signal, kill_process, set_parent_process_death_signal, setrlimit,
@@ -27,6 +28,7 @@ use tokio::time::timeout;
 use super::arguments::RunArguments;
 use super::observer::{JobObserver, JobResult, Observation};
 use super::printer::PrinterInput;
+use super::stderr_writers::StderrWriter;
 use super::take_over::TakeOver;
 use crate::console::print_diagnostic;
 use crate::events::EventWriter;
@@ -201,7 +203,7 @@ pub async fn run_in_allocation(
     let (options, launch) = (&arguments.job, take_over.map(|it| it.launch));
     let secret =
         take_over.map_or_else(|| Secret::generate_text().into_bytes(), |it| it.secret.clone());
-    let directory = std::path::absolute(options.output_directory.join(".respare/slurm"))?;
+    let directory = std::path::absolute(get_slurm_directory(&options.output_directory))?;
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     // The job's own file can belong to a running job, until this one has claimed the directory.
@@ -274,7 +276,14 @@ pub async fn run_in_allocation(
     if !observer.signal_relay.is_detached || observer.has_outcome() {
         observer.links.interrupt_agents(options.failure_timeout).await;
     }
-    end_steps(&mut steps).await;
+    let mut exit_timeout = SRUN_EXIT_TIMEOUT;
+    if matches!(interruption, Ok(None)) {
+        let writers = steps.iter().filter_map(|step| Some(StderrWriter::Srun(step.id()? as i32)));
+        let started_at = Instant::now();
+        observer.wait_for_stderr(writers.collect(), SRUN_EXIT_TIMEOUT).await;
+        exit_timeout = exit_timeout.saturating_sub(started_at.elapsed());
+    }
+    end_steps(&mut steps, exit_timeout).await;
     observer.conclude_job(interruption).await
 }
 
@@ -322,9 +331,8 @@ fn detach_from_drained_job(observer: &mut JobObserver) {
     }
 }
 
-async fn end_steps(steps: &mut [Child]) {
-    for (delay, signal) in
-        [(SRUN_EXIT_TIMEOUT, Signal::TERM), (SRUN_TERMINATION_TIMEOUT, Signal::KILL)]
+async fn end_steps(steps: &mut [Child], exit_timeout: Duration) {
+    for (delay, signal) in [(exit_timeout, Signal::TERM), (SRUN_TERMINATION_TIMEOUT, Signal::KILL)]
     {
         let _ = timeout(delay, join_all(steps.iter_mut().map(Child::wait))).await;
         steps.iter().for_each(|step| signal_step(step, signal));

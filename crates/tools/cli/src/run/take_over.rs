@@ -15,6 +15,7 @@ use respare_slurm::shared_file::read_value;
 use respare_types::signal::SIGTERM;
 use respare_types::{JobId, LaunchId};
 
+use super::stdout_journal::JournalFiles;
 use crate::console::print_diagnostic;
 use crate::job_directory::{list_unfinished_jobs, select_only_job};
 use crate::monitor::JobLocation;
@@ -136,13 +137,15 @@ pub fn wait_until_superseded(
 
 /// Ends the command whose job another launch has taken over. In a batch script it cancels the Slurm job and
 /// waits for the end of the script, whose later lines must not run.
-pub fn end_superseded_launch() -> ExitCode {
+pub fn end_superseded_launch(files: &JournalFiles) -> ExitCode {
     print_diagnostic("`respare run --take-over` has taken the job over");
     let Some(script) = super::batch_script::find_batch_script() else {
         return HANDED_OVER_STATUS.into();
     };
-    // The next command of a pipeline gets the end of its input before it is killed.
-    let _ = std::fs::File::create("/dev/null").map(rustix::stdio::dup2_stdout);
+    // Slurm would kill a filter with the text that it has yet to write.
+    if !super::pipeline::close_output_pipes() {
+        files.record_delivery(false).unwrap_or_else(|error| tracing::warn!("stdout: {error}"));
+    }
     // The exit status would let a script without `set -e` continue.
     while let Err(error) = respare_slurm::orphans::cancel_own_job() {
         tracing::warn!("cannot cancel this Slurm job: {error:#}");

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IsTerminal, Read, Seek, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -110,7 +110,8 @@ impl Spool {
         let source = io::stdin().as_fd().try_clone_to_owned()?.into();
         let (spool, copier) = Self::copy_start(source, ram_directory, Scope::Node)?;
         if copier.is_none() {
-            io::copy(&mut File::open(spool.get_data_path())?, &mut File::create(path)?)?;
+            let mut copy = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+            io::copy(&mut File::open(spool.get_data_path())?, &mut copy)?;
         }
         Ok(copier.is_none())
     }

@@ -38,6 +38,7 @@ impl Job {
             worker_index: 0,
             workers: vec![dialer.get_local_peer()],
             resume: None,
+            undone_time: Default::default(),
             hold_first_call: true,
             shared_file_system: true,
         };
