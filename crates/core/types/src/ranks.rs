@@ -106,6 +106,8 @@ pub struct GenerationPlan {
     pub workers: Vec<Peer>,
     /// `None` starts from the beginning.
     pub resume: Option<ResumePoint>,
+    /// The time since the cut of `resume`, as far as this node has seen it.
+    pub undone_time: Duration,
     /// Whether ranks wait in checkpoint call 0 until `TakeSnapshot` or `DiscardSnapshot`.
     pub hold_first_call: bool,
     /// Whether all nodes see the same output directory.

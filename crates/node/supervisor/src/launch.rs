@@ -179,5 +179,6 @@ async fn read_lines(stderr: pipe::Receiver, on_line: impl Fn(&str)) {
     while let Ok(1..) = (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await {
         on_line(String::from_utf8_lossy(&line).trim_end_matches(['\r', '\n']));
         line.clear();
+        crate::stderr_backlog::wait_for_capacity(reader.get_ref()).await;
     }
 }

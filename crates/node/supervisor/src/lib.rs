@@ -33,6 +33,7 @@ mod restore;
 mod sharing;
 mod signals;
 mod spawn;
+pub mod stderr_backlog;
 mod termination_sender;
 mod trees;
 mod watchdog;

@@ -77,6 +77,7 @@ impl Node {
                 address: ([127, 0, 0, 1], 0).into(),
             }],
             resume: None,
+            undone_time: Default::default(),
             hold_first_call: false,
             shared_file_system,
         };

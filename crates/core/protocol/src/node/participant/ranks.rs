@@ -95,6 +95,8 @@ impl<S: Clone> Participant<S> {
                     snapshot: saved.statistics.snapshot,
                     stop_requested: saved.stop_requested,
                 }),
+                undone_time: self.lost_time
+                    + state.saved.map_or(Duration::ZERO, |saved| saved.statistics.save_time),
                 hold_first_call,
                 shared_file_system,
             })));
