@@ -22,9 +22,14 @@ exits with 1.
 
 ## Fix
 
-Open. The finder proposes: Ignore only `EPIPE`. Repeat the rest of the write after an outage error on a regular file,
-and exit with 1 if text stays unwritten.
+An agent writes through `StdoutWriter`, which repeats a write to a regular file for up to `--unrecoverable-timeout`.
+After that, or after another error than `EPIPE`, the agent warns, prints nothing more, and exits with 1 in place of 0.
+See [launch-end-design.md](launch-end-design.md).
+
+## Cost
+
+One `fdatasync` per update; not measured.
 
 ## Test
 
-Case `full-disk-leaves-gap-in-agent-stdout`, which is expected to fail.
+Case `full-disk-leaves-gap-in-agent-stdout`.

@@ -23,10 +23,15 @@ the switch fails the same write.
 
 ## Fix
 
-Open. The finder proposes: Retry the write during an outage and let the successor wait for it, or send the state over
-the network; failing that, print the held text and keep the logs. The missing lines can also be read from the ranks'
-logs. Related: slurm-take-over-removes-only-complete-stdout.
+The held text is in the stdout journal before the switch, so the hand-over needs no large write. The first command
+repeats its last records for as long as its successor waits, and the successor cannot take it for lost while the disk is
+full. If they still fail, the successor continues from the journal, and keeps the ranks' logs. See
+[launch-end-design.md](launch-end-design.md).
+
+## Cost
+
+The first job ends up to 27 s later on a full disk.
 
 ## Test
 
-Case `slurm-full-disk-at-take-over-omits-stdout`, which is expected to fail.
+Case `slurm-full-disk-at-take-over-omits-stdout`.

@@ -143,7 +143,7 @@ impl<'a> Launcher<'a> {
     /// Lists the running agents that may have the ranks' stderr in their queues.
     fn list_stderr_writers(&self) -> Vec<StderrWriter> {
         let nodes = self.observer.cluster.nodes.values();
-        let workers = nodes.filter(|node| matches!(node.role, Some(Role::Worker { .. })));
+        let workers = nodes.filter(|node| matches!(node.role, Some(Role::Worker)));
         let addresses = HashSet::<SocketAddr>::from_iter(workers.filter_map(|node| node.address));
         let agents = self.agents.iter().map(|(pid, agent)| (pid.as_raw_pid(), agent));
         let writers = agents.filter(|&(pid, agent)| {
