@@ -1,0 +1,30 @@
+# Read only mpi io file fails restore
+
+## Found by
+
+Tester of clients.
+
+## Symptom
+
+An unprivileged program keeps writing an open MPI-IO file that has no write permission, after a chmod or because of its
+umask, and one worker is killed. It is the lead "`reopen_file` fails on an MPI-IO file that has become read-only" of
+KNOWN-BUGS.md, which had no case. The same with a POSIX descriptor is restored.
+
+Expected: status 0 and the file of mpiexec. Got: every cut is saved, every restore fails with "error ... from the
+runtime's own call of MPI_File_open", and the status is 1.
+
+Frequency: 3 of 3 with MPICH 4, and 1 of 1 with Open MPI 4 and umask 0222; control 0 of 1.
+
+## Cause
+
+`reopen_file` (rank/mpi-wrappers/src/file/restore.rs) opens the file by name with its first mode, and the working copy
+has the program's permissions.
+
+## Fix
+
+Open. The finder proposes: Add the owner's permission around the collective open, as the restore of a descriptor does,
+or refuse the cut.
+
+## Test
+
+Case `read-only-mpi-io-file-fails-restore`, which is expected to fail.
