@@ -21,8 +21,13 @@ feeder's pipe.
 
 ## Fix
 
-Open. The finder proposes: Treat a pipe as exhausted if it has no unread byte and `poll` reports POLLHUP.
+With [stdin always a pipe](bug-reopened-stdin-starts-at-first-byte.md), `close_if_exhausted` asks the feeder for the
+number of unread bytes.
+
+## Cost
+
+One request.
 
 ## Test
 
-Case `rust-stdin-from-slow-pipe-ends-job`, which is expected to fail.
+Case `rust-stdin-from-slow-pipe-ends-job`.
