@@ -21,9 +21,13 @@ testing for live agents. Its marker `last-epoch-G` hides every later epoch of th
 
 ## Fix
 
-Open. The finder proposes: Write that marker only if no agent of the job is alive. `complete_logs` there, and
-`complete_interrupted_publication` on a fenced worker 0, also act on a live job (by reading).
+`discard_orphaned_epochs` writes the marker only if an unsaved epoch exists, this agent has seen its start, and no agent
+is alive.
+
+## Cost
+
+On a shared file system, an agent that gives up during an epoch exits up to 15 s later.
 
 ## Test
 
-Case `departed-agent-discards-later-saved-epoch`, which is expected to fail.
+The case `departed-agent-discards-later-saved-epoch`.

@@ -24,9 +24,14 @@ that epoch's removals.
 
 ## Fix
 
-Open. The finder proposes: Release this agent's locks and call `complete_orphaned_publication`, as
-`publish_without_quorum` does. Or never set the progress after a rejected change while the job has live agents.
+An interrupted worker 0 now continues the publication by the rules of a live job, so a conflict stops it and leaves the
+epoch to the others. Waiting to be the last agent was rejected: on a shared file system that takes 15 s of the time
+before SIGKILL.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `departing-publisher-drops-conflicting-file`, which is expected to fail.
+The case `departing-publisher-drops-conflicting-file`.

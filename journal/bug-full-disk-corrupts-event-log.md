@@ -19,9 +19,13 @@ Frequency: 4 of 4; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: Remove the written bytes from the backlog; in a shared log, truncate the fragment under the
-lock.
+The backlog loses the bytes that were written. A log that NFS clients share is truncated to its earlier length under its
+lock. If several agents share a log on another file system, another's line can still follow a fragment.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `full-disk-corrupts-event-log`, which is expected to fail.
+The case `full-disk-corrupts-event-log`.

@@ -22,9 +22,14 @@ KNOWN-BUGS.md section 3.
 
 ## Fix
 
-Open. The finder proposes: After a short write to a staged regular file, write the rest until the kernel gives an error,
-and pass that to `check_failed_change`. Exempt `RLIMIT_FSIZE` and the limit of 2 GiB per call.
+After a short write to a working copy, `complete_write` writes the rest, which succeeds or gives the error. It stops at
+`RLIMIT_FSIZE` and at the kernel's limit per call. Writing one more byte as a probe would succeed on XFS, and rolling
+back after every short write would punish one that a signal has shortened.
+
+## Cost
+
+Nothing for a complete write.
 
 ## Test
 
-Case `short-write-on-full-xfs-truncates-output`, which is expected to fail.
+The case `short-write-on-full-xfs-truncates-output`.

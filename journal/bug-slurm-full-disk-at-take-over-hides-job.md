@@ -23,8 +23,13 @@ recorded outage or a change of voters. The file keeps the first launch's voters,
 
 ## Fix
 
-Open. The finder proposes: Retry all three records until they are written.
+The leader repeats the write of the addresses until it succeeds, or they change. The records of the launcher and the
+owner are still written once.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `slurm-full-disk-at-take-over-hides-job`, which is expected to fail.
+The case `slurm-full-disk-at-take-over-hides-job`.
