@@ -299,8 +299,9 @@ pub fn complete_last_publication(path: &Path) -> Result<()> {
 /// next command.
 pub fn has_staged_output(path: &Path, job_id: JobId) -> bool {
     let directory = OutputDirectory::new(path, job_id);
-    !is_retired(&directory)
-        && !(has_job_ended(path, job_id) && has_pending_plans(&directory).unwrap_or(false))
+    let is_deferred =
+        || has_job_ended(path, job_id) && has_pending_plans(&directory).unwrap_or(false);
+    !is_retired(&directory) && !is_deferred()
 }
 
 /// Returns whether the staging directory is known to be gone, under all of its names.
