@@ -1,0 +1,31 @@
+# Lowered descriptor limit refuses all cuts
+
+## Found by
+
+Tester of clients.
+
+## Symptom
+
+The program lowers its soft RLIMIT_NOFILE to 256 after MPI_Init. Limits of 1000 and 1024 work. Open MPI 4, images, no
+fault.
+
+Expected: saved epochs and status 0. Got: every cut is refused with "rank 0 holds descriptor 914 (/), but MPI needs
+numbers 896 to 1023", and the status is 2. The program has opened no descriptor.
+
+Frequency: 3 of 3; control 0 of 1.
+
+## Cause
+
+Descriptor 914 is one of respare's own placeholders (image-abi/src/placeholders.rs), which
+`list_application_descriptors` reports as the program's. Inferred, not traced: the lower half's next descriptor should
+replace that placeholder, the replacement fails above the soft limit, and the placeholder's identity is no longer
+recorded.
+
+## Fix
+
+Open. The finder proposes: Keep the real soft limit at 1024 or above and virtualize the program's, or keep the record
+when the replacement fails.
+
+## Test
+
+Case `lowered-descriptor-limit-refuses-all-cuts`, which is expected to fail.
