@@ -8,7 +8,7 @@ mpicc.openmpi -O1 "$case_directory/model.c" -o "$model"
 
 count_stderr_lines() {
     timeout 200 "$@" "$model" 2>&1 > /dev/null |
-        python3 "$case_directory/../job-end-discards-queued-stderr/read_slowly.py" $read_delay | grep -c 'warning 0' > count
+        python3 "$case_directory/../job-end-discards-queued-stderr/read_slowly.py" "$read_delay" | grep -c 'warning 0' > count
     echo "status=${PIPESTATUS[0]} warning_count=$(cat count)"
 }
 compare_launchers stderr count_stderr_lines "status=0 warning_count=40000"
