@@ -576,7 +576,7 @@ impl EventLoop<'_> {
         self.components.reserve_buffers(state);
         self.components.hold_code_files(state);
         self.history.claimant.observe_state(state, self.dialer.get_local_peer().incarnation);
-        self.components.mount_probe.observe_epochs(state);
+        self.components.mount_probe.observe_state(state, self.dialer.get_local_peer().incarnation);
         self.disturbed_start.observe_state(Some(state));
         let is_shared = state.phase == Phase::Running && state.output_token.is_some();
         self.components.mount_probe.set_target(

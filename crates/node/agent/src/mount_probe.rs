@@ -9,7 +9,8 @@ use respare_protocol::{Input, JobState, MountFault};
 use respare_publisher::directory::{OutputDirectory, get_staging_path};
 use respare_publisher::error::{OutputError, is_disk_full, is_outage_error};
 use respare_shard::run_in_background;
-use respare_types::{Epoch, JobId};
+use respare_types::event::{OutageCause, Role};
+use respare_types::{Epoch, Incarnation, JobId};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use rustix::io::Errno;
 use tokio::sync::oneshot;
@@ -108,6 +109,9 @@ struct ProbeState {
     retained_until: Option<Instant>,
     /// The time of the last error, until a test write has found space.
     full_disk_suspected_at: Option<Instant>,
+    /// Whether this node is a spare, while the job waits for errors of the file system.
+    is_idle_in_outage: bool,
+    has_write_error: bool,
     saved_epoch: Option<Epoch>,
     /// When the epoch after `saved_epoch` should begin.
     epoch_due_at: Option<Instant>,
@@ -139,9 +143,11 @@ impl MountProbe {
         (state.target, state.is_urgent) = (target, is_urgent);
     }
 
-    /// Call it with each new state of the job.
-    pub fn observe_epochs(&self, job: &JobState) {
+    /// Call it with each new state of the job. `own` is this node's incarnation.
+    pub fn observe_state(&self, job: &JobState, own: Incarnation) {
         let mut state = self.lock_state();
+        state.is_idle_in_outage = job.get_outage_cause() == Some(OutageCause::FileSystemErrors)
+            && job.members.get(&own).is_some_and(|member| member.role == Role::Spare);
         if std::mem::replace(&mut state.saved_epoch, job.get_saved_epoch()) != state.saved_epoch {
             state.epoch_due_at = None;
         }
@@ -201,7 +207,8 @@ impl MountProbe {
                     if tests_all_mounts {
                         probe.lock_state().has_lost_other_mount = fault.is_some();
                     }
-                    fault.or_else(|| probe.find_full_disk(&staging))
+                    let fault = fault.or_else(|| probe.find_full_disk(&staging));
+                    fault.or_else(|| probe.find_write_error(&staging))
                 }
                 Err(error) => Some(describe_fault(&OutputDirectory::new(&path, job), error)),
             };
@@ -226,6 +233,19 @@ impl MountProbe {
         error.map(|error| {
             MountFault::DiskFull(format!("{error}; the output disk is full: free some space"))
         })
+    }
+
+    /// Without this, a node that writes nothing would pass for one that can.
+    fn find_write_error(&self, directory: &Path) -> Option<MountFault> {
+        let is_due = {
+            let state = self.lock_state();
+            // Each restart ends the outage for a while.
+            state.is_idle_in_outage || state.has_write_error
+        };
+        let result = is_due.then(|| write_test_file(directory, SMALL_FILE_BYTES))?;
+        let error = result.err().filter(is_outage_error);
+        self.lock_state().has_write_error = error.is_some();
+        error.map(|error| MountFault::Failed { error: error.to_string(), is_transient: true })
     }
 
     /// Call it before an error is reported that a lost mount can cause. It blocks for a limited time.

@@ -29,7 +29,7 @@ use respare_types::ranks::{GenerationPlan, RankFailureKind};
 use respare_types::{Epoch, Generation, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use self::call_errors::{is_program_error, should_repeat_call};
+use self::call_errors::{PREALLOCATION_FLAG, is_program_error, should_repeat_call};
 use crate::append_log::{AppendLogs, Opener, is_append_open};
 use crate::background::{Background, PublishResult};
 use crate::client::{Client, list_written_names};
@@ -731,8 +731,14 @@ impl Server {
                 let file = parse_path(&path.path, None, true);
                 let action = if file.is_some() { "write" } else { "access" };
                 let path = file.map_or(OsStr::from_bytes(&path.path).into(), |file| file.name);
-                let cause = io::Error::from_raw_os_error(*errno as i32);
-                return Err(OutputError::Io { action, path, cause });
+                let cause = io::Error::from_raw_os_error((errno & !PREALLOCATION_FLAG) as i32);
+                let error = OutputError::Io { action, path, cause };
+                if errno & PREALLOCATION_FLAG == 0 {
+                    return Err(error);
+                }
+                let failure = (generation, Instant::now(), error.to_string());
+                *self.sender.failed_preallocation.lock().expect("no holder panics") = Some(failure);
+                Reply::Unchanged
             }
             Operation::Path(PathCall::RefreshCopy { path }) => {
                 let name = parse_path(&path.path, None, false)

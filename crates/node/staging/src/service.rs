@@ -6,9 +6,9 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use respare_output_client::protocol::{
     CLIENT_VARIABLE, LAUNCH_DIRECTORY_VARIABLE, OUTPUT_DIRECTORY_VARIABLE, OUTSIDE_FLAG_VARIABLE,
@@ -86,6 +86,8 @@ pub enum OutputEvent {
 pub struct CommandSender {
     commands: mpsc::Sender<Command>,
     pub wakeup: Arc<OwnedFd>,
+    /// The generation, the time and the error of the last preallocation that did not fit.
+    pub failed_preallocation: Arc<Mutex<Option<(Generation, Instant, String)>>>,
 }
 
 impl CommandSender {
@@ -122,6 +124,17 @@ pub struct OutputService {
 }
 
 impl OutputService {
+    /// Returns the error of a preallocation that did not fit, if `generation` has had one within `max_age`.
+    pub fn find_failed_preallocation(
+        &self,
+        generation: Generation,
+        max_age: Duration,
+    ) -> Option<String> {
+        let failure = self.sender.failed_preallocation.lock().expect("no holder panics").clone();
+        let (failed_generation, time, error) = failure?;
+        (failed_generation == generation && time.elapsed() <= max_age).then_some(error)
+    }
+
     /// Starts the service's thread, from which it calls `on_event`.
     pub fn spawn(
         config: OutputConfig,
@@ -159,7 +172,7 @@ impl OutputService {
         let (commands, receiver) = mpsc::channel();
         let wakeup =
             Arc::new(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-        let sender = CommandSender { commands, wakeup };
+        let sender = CommandSender { commands, wakeup, failed_preallocation: Arc::default() };
         let server = Server::bind(
             &socket_name,
             directory.clone(),

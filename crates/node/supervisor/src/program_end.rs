@@ -12,6 +12,8 @@ use crate::restore::RestoreProgress;
 /// After the failure of a finalized rank, the other finalized ranks may run for this many failure
 /// timeouts. The limit is for those that wait for it inside `MPI_Finalize`.
 const FINALIZED_EXIT_FACTOR: u32 = 15;
+/// A preallocation that did not fit explains the program's failure for this many failure timeouts.
+const PREALLOCATION_FACTOR: u32 = 5;
 
 /// Returns the error code with which the program has called `MPI_Abort` on `rank`.
 pub(crate) fn find_abort_code(rank: &LocalRank) -> Option<i32> {
@@ -116,8 +118,22 @@ impl Worker {
     }
 
     /// A plain run has no restore, and does not repeat its initialization, so the end of a rank
-    /// that has not resumed is not the program's.
+    /// that has not resumed is not the program's. Nor is one that a full disk has caused.
     pub(crate) fn attribute_failure(&self, failure: RankFailure) -> RankFailure {
+        let max_age = PREALLOCATION_FACTOR * self.context.config.failure_timeout;
+        if failure.ending.is_some_and(|ending| ending.exit_status != 0)
+            && matches!(failure.kind, RankFailureKind::Errored | RankFailureKind::Crashed)
+            && let Some(error) = self
+                .context
+                .output
+                .borrow()
+                .find_failed_preallocation(self.plan.generation, max_age)
+        {
+            let description =
+                format!("{} after a failed preallocation: {error}", failure.description);
+            let kind = RankFailureKind::OutputFailed;
+            return RankFailure { kind, description, ending: None, ..failure };
+        }
         let is_resuming = self.plan.resume.is_some()
             && self.find_index(failure.rank).is_some_and(|index| {
                 !matches!(self.ranks[index].restore, RestoreProgress::Finished)

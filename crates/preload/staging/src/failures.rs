@@ -11,6 +11,9 @@ use crate::descriptors::{INPUT_FLAG, report_path};
 use crate::kernel;
 use crate::locations::{is_staging_path, split_staging_path};
 
+/// As in staging's `call_errors.rs`.
+const PREALLOCATION_FLAG: c_int = 1 << 30;
+
 /// The errors of `OutputError::is_outage`.
 fn is_outage_error(error: Errno) -> bool {
     matches!(error.0, ENOSPC | EDQUOT | EIO | ESTALE | ETIMEDOUT | ENOTCONN | ESHUTDOWN | EHOSTDOWN)
@@ -104,26 +107,17 @@ pub(crate) fn check_write_result<T: ReturnValue>(descriptor: c_int, result: T) -
     result
 }
 
-fn check_free_space(descriptor: c_int) {
-    if kernel::read_file_system(descriptor)
-        .is_ok_and(|space| space.f_blocks > 0 && space.f_bavail == 0)
-    {
-        with_descriptor_path(descriptor, |path| {
-            report_failed_write(descriptor, path, Errno(ENOSPC))
-        });
-    }
-}
-
 /// Call it after a preallocation for `descriptor` has ended with `error`, which can be 0.
 pub(crate) fn check_preallocation(descriptor: c_int, error: Errno) {
     let _errno = SavedErrno::save();
-    match error.0 {
-        // It can ask for more than a disk that is not full has.
-        ENOSPC => check_free_space(descriptor),
-        EDQUOT => {}
-        _ if is_outage_error(error) => {
-            with_descriptor_path(descriptor, |path| report_failed_write(descriptor, path, error))
-        }
-        _ => {}
+    let is_full = || {
+        let space = kernel::read_file_system(descriptor);
+        space.is_ok_and(|space| space.f_blocks > 0 && space.f_bavail == 0)
+    };
+    if is_outage_error(error) {
+        // It can ask for more than a disk that is not full has, and the program can then do without.
+        let may_be_probe = matches!(error.0, ENOSPC | EDQUOT) && !is_full();
+        let error = Errno(error.0 | if may_be_probe { PREALLOCATION_FLAG } else { 0 });
+        with_descriptor_path(descriptor, |path| report_failed_write(descriptor, path, error));
     }
 }

@@ -10,6 +10,10 @@ use respare_publisher::error::{OutputError, Result};
 
 use crate::path_calls::is_write_open;
 
+/// In the `errno` of [`PathCall::ReportFailedWrite`]: a preallocation did not fit, which is an outage only if
+/// the program then fails.
+pub const PREALLOCATION_FLAG: u32 = 1 << 30;
+
 /// Returns whether `error` describes the names or the arguments of a call.
 fn is_caused_by_call(error: &io::Error) -> bool {
     use libc::*;
