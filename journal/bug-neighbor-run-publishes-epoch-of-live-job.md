@@ -23,9 +23,15 @@ locks; unlike `release_killed_job`, it omits `check_not_suspended`.
 
 ## Fix
 
-Open. The finder proposes: Commit no unconfirmed epoch while most locks are held or the job may still be within its
-outage timeout; otherwise publish only committed plans. Related: continue-fences-job-during-nfs-outage.
+A command commits no unconfirmed epoch of a silent job while most of its agents hold their locks. `--continue` does that
+once the locks have ended. Waiting for that in every command was rejected, since it would delay independent jobs by 2
+minutes. An outage that outlasts the server's lease still looks like a kill.
+
+## Cost
+
+If all hosts crash between a commit and the first rename of its plans, a job that starts while the server keeps their
+locks does not see that epoch's files.
 
 ## Test
 
-Case `neighbor-run-publishes-epoch-of-live-job`, which is expected to fail.
+The case `neighbor-run-publishes-epoch-of-live-job`.
