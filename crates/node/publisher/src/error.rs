@@ -43,6 +43,9 @@ pub enum OutputError {
     /// The program does something after which a restore would give wrong output.
     #[error("{0}")]
     Unprotected(String),
+    /// Another process has removed a file that the unsaved changes rely on, so the job rolls back.
+    #[error("{0}")]
+    Outdated(String),
     /// Another node holds the lock of a shared file, so the request must be tried again.
     #[error("a shared output file is locked")]
     Locked,
@@ -61,6 +64,7 @@ impl OutputError {
     /// `EEXIST` is how a restarted NFS server answers a repeated creation.
     pub fn may_be_transient(&self) -> bool {
         self.is_outage()
+            || matches!(self, Self::Outdated(_))
             || matches!(self, Self::Io { cause, .. } if cause.raw_os_error() == Some(libc::EEXIST))
     }
 

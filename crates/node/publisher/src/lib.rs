@@ -58,6 +58,7 @@ pub mod parallel;
 mod patch_writer;
 mod plans;
 mod progress;
+mod published_renames;
 pub mod publisher;
 pub mod publishing_lock;
 pub mod recent_stdout;
@@ -77,6 +78,7 @@ mod time_reset;
 mod version_content;
 mod versions;
 pub mod voter_addresses;
+pub mod working_copies;
 
 pub use blocking_writer::BlockingWriter;
 pub use claim::{

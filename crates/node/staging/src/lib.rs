@@ -38,6 +38,7 @@ mod linked_writes;
 mod listener;
 mod location;
 mod lost_mount;
+mod moved_files;
 mod mpi_scratch_files;
 mod name_locks;
 mod new_names;

@@ -138,6 +138,8 @@ pub struct WriteReport {
     /// The bytes that the write discards, among those that the file had at the ticket.
     pub offset: u64,
     pub overwritten_length: u64,
+    /// It identifies the file if `path` is outdated.
+    pub inode: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
