@@ -1,20 +1,20 @@
 //! Makes the changes of one epoch to the published files, while it holds the publishing lock.
 
+use std::cell::Cell;
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::fs::{self, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use respare_coding::compute_checksum;
 use respare_types::Epoch;
 use rustix::fs::{Access, CWD, RenameFlags, access, renameat_with};
 use rustix::io::Errno;
 
-use crate::attributes::{Attributes, open_for_reading};
+use crate::attributes::Attributes;
 use crate::directory::{
     OutputDirectory, find_metadata, list_directory, remove_file_if_present, report_damage,
 };
@@ -36,7 +36,9 @@ use crate::publishing_lock::PublishingLock;
 use crate::record::{Change, ChangeKind, Content};
 use crate::replay::{Replay, Step};
 use crate::revision::{NameRevisions, Revision, index_revisions};
-use crate::sealed_content::{find_extended_attributes, write_file};
+use crate::sealed_content::{
+    find_extended_attributes, is_sealed_file_missing, starts_with_content, write_file,
+};
 
 /// Up to this length, a file that the program has rewritten is updated in place if other hosts may hold
 /// it open. A longer one is renamed into place, so that its bytes are written once.
@@ -63,6 +65,8 @@ pub struct ChangeWriter<'a> {
     pub(crate) revisions: HashMap<&'a OutputName, NameRevisions>,
     /// Whether an earlier holder of the lock may have begun the current step.
     pub(crate) may_be_repeated: bool,
+    /// The bytes of renamed files that `published_renames` has read without knowing of a writer.
+    pub(crate) compared_bytes: Cell<u64>,
 }
 
 fn get_modification_time(metadata: &Metadata) -> FileTime {
@@ -96,6 +100,7 @@ impl<'a> ChangeWriter<'a> {
             revisions,
             is_own_entry: false,
             may_be_repeated: lock.may_repeat_changes,
+            compared_bytes: Cell::new(0),
         })
     }
 
@@ -123,6 +128,10 @@ impl<'a> ChangeWriter<'a> {
             let mut paths = Vec::new();
             for change @ Change { name, kind, .. } in changes {
                 let ChangeKind::Replace { content, attributes } = kind else { continue };
+                // A predecessor has applied its step; see `working_copies`.
+                if lock.may_repeat_changes && is_sealed_file_missing(directory, content)? {
+                    continue;
+                }
                 let path = directory.get_published_path(name);
                 let temporary = lock.generate_temporary_path(&path)?;
                 write_file(directory, change, content, attributes, &temporary)
@@ -223,9 +232,7 @@ impl<'a> ChangeWriter<'a> {
                     .map_or(Ok(()), |path| remove_file_if_present(&path))
             }
             ChangeKind::LinkSpecialFile { source } => {
-                if let Some(file) = find_metadata(source.as_path())?.filter(Metadata::is_file) {
-                    self.record_linked_revision(&file, Revision::from_metadata(&file))?;
-                }
+                self.record_link_source(source)?;
                 self.change_directory(&parent)?;
                 self.lock.replace_with_link(source.as_path(), &path)?;
                 self.lock.remove_entry(&self.directory.get_tombstone_path(name))
@@ -240,16 +247,8 @@ impl<'a> ChangeWriter<'a> {
             ChangeKind::Remove { .. } if self.kept_names.contains(name) => Ok(()),
             ChangeKind::Remove { needs_tombstone } => self.remove_entry(name, *needs_tombstone),
             ChangeKind::MakeDirectory { attributes } => {
-                let (base, extended_attributes) =
-                    (self.get_base_attributes(change), change.extended_attributes.as_ref());
-                self.make_directory(name, Some(attributes), extended_attributes)?;
-                self.lock.publish_directory_attributes(
-                    name,
-                    attributes,
-                    base,
-                    extended_attributes,
-                )?;
-                self.lock.remove_entry(&self.directory.get_tombstone_path(name))
+                self.make_directory(name, Some(attributes), change.extended_attributes.as_ref())?;
+                self.complete_directory(change, attributes)
             }
         };
         if is_interrupted
@@ -260,6 +259,31 @@ impl<'a> ChangeWriter<'a> {
             record_own_tail(self.lock, &path)?;
         }
         result
+    }
+
+    /// Lets later steps remove or replace the names that are linked to `source`.
+    pub(crate) fn record_link_source(&self, source: &OutputName) -> Result<()> {
+        let file = find_metadata(source.as_path())?.filter(Metadata::is_file);
+        file.map_or(Ok(()), |file| {
+            self.record_linked_revision(&file, Revision::from_metadata(&file))
+        })
+    }
+
+    /// Gives the directory of `change`, which exists, its `attributes`, and lets later generations see it.
+    pub(crate) fn complete_directory(
+        &self,
+        change: &Change,
+        attributes: &Attributes,
+    ) -> Result<()> {
+        let (base, extended_attributes) =
+            (self.get_base_attributes(change), change.extended_attributes.as_ref());
+        self.lock.publish_directory_attributes(
+            &change.name,
+            attributes,
+            base,
+            extended_attributes,
+        )?;
+        self.lock.remove_entry(&self.directory.get_tombstone_path(&change.name))
     }
 
     /// Returns whether `change` destroys nothing that another process has written to `old_file`.
@@ -276,13 +300,7 @@ impl<'a> ChangeWriter<'a> {
                 if (history.is_replaced || old_file.len() == 0)
                     && content.get_length() == old_file.len() =>
             {
-                let (file, mut buffer) =
-                    (open_for_reading(&path).context("open", &path)?, Vec::new());
-                Ok(content.extents.iter().all(|extent| {
-                    buffer.resize(extent.length as usize, 0);
-                    file.read_exact_at(&mut buffer, extent.offset).is_ok()
-                        && compute_checksum(&buffer) == extent.checksum
-                }))
+                starts_with_content(&path, content).context("read", &path)
             }
             // It changes only the attributes.
             ChangeKind::Patch { content, previous_length, length, .. } => {
@@ -518,10 +536,27 @@ impl<'a> ChangeWriter<'a> {
     }
 
     /// Prepares the published directory `name` for a change of its entries.
-    fn change_directory(&mut self, name: &OutputName) -> Result<()> {
+    pub(crate) fn change_directory(&mut self, name: &OutputName) -> Result<()> {
         self.durability.add_directory(self.directory.get_published_path(name));
         self.make_directory(name, None, None)?;
         self.lock.make_directory_writable(name)
+    }
+
+    /// Creates the directory `temporary`, which is to be published as `name`.
+    pub(crate) fn create_directory(
+        &self,
+        name: &OutputName,
+        attributes: Option<&Attributes>,
+        extended_attributes: Option<&ExtendedAttributes>,
+        temporary: &Path,
+    ) -> Result<()> {
+        fs::create_dir(temporary).context("create", temporary)?;
+        let result = find_extended_attributes(self.directory, name, extended_attributes, true)
+            .and_then(|extended| match attributes {
+                Some(attributes) => apply_open_attributes(temporary, attributes, Some(&extended)),
+                None => extended.apply(temporary),
+            });
+        result.context("create", &self.directory.get_published_path(name))
     }
 
     /// Creates the published directory `name` and its ancestors, and refuses symbolic links.
@@ -543,15 +578,7 @@ impl<'a> ChangeWriter<'a> {
             _ => self.change_directory(&parent)?,
         }
         self.lock.use_temporary_path(&path, None, |temporary| {
-            fs::create_dir(temporary).context("create", temporary)?;
-            let result = find_extended_attributes(self.directory, name, extended_attributes, true)
-                .and_then(|extended| match attributes {
-                    Some(attributes) => {
-                        apply_open_attributes(temporary, attributes, Some(&extended))
-                    }
-                    None => extended.apply(temporary),
-                });
-            result.context("create", &path)?;
+            self.create_directory(name, attributes, extended_attributes, temporary)?;
             self.lock.record_rename(temporary, &path)?;
             reach_fault_point()?;
             // Another job may have created and filled the directory meanwhile.

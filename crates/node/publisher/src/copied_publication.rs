@@ -29,7 +29,9 @@ pub(crate) fn restore_sealed_attributes(
             // Another link is a published file, which the user may have edited.
             if file.metadata()?.nlink() == 1 { attributes.apply(&file) } else { Ok(()) }
         };
-        restore().tolerate(ErrorKind::PermissionDenied).context("set the attributes of", &path)?;
+        // The sealed file of an applied step is gone.
+        let result = restore().tolerate(ErrorKind::NotFound);
+        result.tolerate(ErrorKind::PermissionDenied).context("set the attributes of", &path)?;
     }
     Ok(())
 }

@@ -41,6 +41,13 @@ fn write_index(lock: &PublishingLock, staging: &Path, epoch: Epoch, index: usize
     lock.write_marker(format!("{epoch}/{index}").as_ref(), &staging.join(MARKER_NAME))
 }
 
+/// Returns whether an epoch that is not completely published has an applied step.
+pub(crate) fn is_partly_published(directory: &OutputDirectory) -> Result<bool> {
+    let value = read_marker(&directory.staging.join(MARKER_NAME))?.unwrap_or_default();
+    let epoch = value.iter().next().and_then(|text| text.to_str()?.parse().ok());
+    Ok(Epoch(epoch.unwrap_or(0)) > PublishingLock::peek_progress(directory)?)
+}
+
 /// Returns the mount of the directory that holds `path`.
 pub(crate) fn find_step_mount(path: &Path) -> Result<MountId> {
     find_mount(path.parent().unwrap_or(path))

@@ -7,6 +7,7 @@
 //! WORK/temporary-X.step        a link to EPOCH-INDEX, the step that is about to rename WORK/temporary-X
 //! WORK/temporary-X.cancelled   that entry, if a successor was first
 //! renamed/EPOCH-INDEX          that step has published its name
+//! renamed/EPOCH-INDEX-tree     that step has published its directory with all entries; see `published_renames`
 //! renamed/work-Y               a successor has begun to remove the entries of that work directory
 //! ```
 
@@ -16,9 +17,12 @@ use std::path::{Path, PathBuf};
 
 use respare_types::Epoch;
 
-use crate::directory::{find_metadata, read_marker, remove_file_if_present};
+use crate::directory::{
+    find_metadata, read_marker, remove_file_if_present, remove_tree_if_present,
+};
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::nfs;
+use crate::publisher::reach_fault_point;
 use crate::publishing_lock::PublishingLock;
 
 const RENAMED_DIRECTORY: &str = "renamed";
@@ -37,7 +41,42 @@ pub(crate) fn remove_rename_record(temporary: &Path) -> Result<()> {
     remove_file_if_present(&temporary.with_extension(RECORD_EXTENSION))
 }
 
+fn format_tree_key(epoch: Epoch, index: usize) -> String {
+    format!("{epoch}-{index}-tree")
+}
+
 impl PublishingLock {
+    /// Runs `rename`, which publishes `temporary`, the tree of the step with `index`, or returns `false`.
+    pub(crate) fn rename_tree(
+        &self,
+        epoch: Epoch,
+        index: usize,
+        temporary: &Path,
+        rename: impl FnOnce() -> Result<bool>,
+    ) -> Result<bool> {
+        let (key, record_path) =
+            (format_tree_key(epoch, index), temporary.with_extension(RECORD_EXTENSION));
+        self.directory.create_marker(key.as_ref(), &record_path)?;
+        self.check_holder()?;
+        let is_renamed = rename()?;
+        reach_fault_point()?;
+        if is_renamed {
+            self.directory.create_staging_directory(&self.get_renamed_path(key.as_ref()))?;
+        }
+        remove_file_if_present(&record_path).map(|()| is_renamed)
+    }
+
+    /// Returns whether an earlier holder of the lock has published the tree of the step with `index`.
+    pub(crate) fn is_tree_published(&self, epoch: Epoch, index: usize) -> Result<bool> {
+        let path = self.get_renamed_path(format_tree_key(epoch, index).as_ref());
+        Ok(self.may_repeat_changes && find_metadata(&path)?.is_some())
+    }
+
+    /// Call it once a marker says that all steps of that tree are applied.
+    pub(crate) fn remove_tree_record(&self, epoch: Epoch, index: usize) -> Result<()> {
+        remove_tree_if_present(&self.get_renamed_path(format_tree_key(epoch, index).as_ref()))
+    }
+
     /// Call it before the step with `index` changes the published `path`.
     pub(crate) fn begin_step(&self, epoch: Epoch, index: usize, path: PathBuf) {
         *self.current_step.lock().expect("no publisher panics") =

@@ -33,6 +33,8 @@ pub struct Step<'a> {
     pub end: Option<&'a ChangeKind>,
     /// Whether the version differs from `end`.
     pub is_partial: bool,
+    /// The other name of the rename that has made the version.
+    pub peer_name: Option<&'a OutputName>,
 }
 
 pub struct Replay<'a> {
@@ -54,7 +56,14 @@ impl<'a> Replay<'a> {
         let changes_by_name = HashMap::<_, _>::from_iter(changes.iter().map(|it| (&it.name, it)));
         let create_step = |(version_index, version): (usize, Version<'a>)| {
             let change = *changes_by_name.get(version.name)?;
-            let mut step = Step { version_index, version, change, end: None, is_partial: false };
+            // The version of a rename's target directly precedes that of its source.
+            let peer_name =
+                (version.cause == Cause::Rename).then(|| match version.lifetime_index {
+                    Some(_) => versions[version_index + 1].name,
+                    None => versions[version_index - 1].name,
+                });
+            let mut step =
+                Step { version_index, version, change, end: None, is_partial: false, peer_name };
             let Some(index) = version.lifetime_index else { return Some(step) };
             match lifetimes[index].end {
                 End::Void if version.cause != Cause::Rename => return None,
@@ -63,7 +72,8 @@ impl<'a> Replay<'a> {
             }
             Some(step).filter(|step| !step.discards_published_bytes())
         };
-        let mut steps = Vec::from_iter(versions.into_iter().enumerate().filter_map(create_step));
+        let mut steps =
+            Vec::from_iter(versions.iter().copied().enumerate().filter_map(create_step));
         steps.sort_by_key(|step| (step.version.position, step.get_write_time()));
         let changes_by_kind =
             changes.iter().map(|change| (&raw const change.kind, change)).collect();

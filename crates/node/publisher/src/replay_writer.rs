@@ -7,16 +7,18 @@ use std::path::Path;
 use respare_types::Epoch;
 
 use crate::change_writer::ChangeWriter;
-use crate::directory::read_marker;
+use crate::directory::{read_marker, remove_file_if_present};
 use crate::error::Result;
 use crate::name::OutputName;
 use crate::order::{self, FileTime, History, order_changes};
 use crate::progress::{Progress, find_step_mount};
+use crate::published_renames::Tree;
 use crate::record::{Change, ChangeKind};
 use crate::remote::MountId;
 use crate::replay::{Replay, Step};
 use crate::revision::{Revision, is_same_time};
 use crate::version_content::VersionContent;
+use crate::working_copies::SealedLinks;
 
 impl<'a> ChangeWriter<'a> {
     /// Returns the mount of `path`, which the step with `index` is about to change.
@@ -41,24 +43,155 @@ impl<'a> ChangeWriter<'a> {
         self.lock.finish_step()
     }
 
+    /// Updates `tree`, the last one that has appeared at once, before the step with `index`. `find_tree` returns
+    /// the one that begins there, and `publish` makes it appear. Returns whether the step belongs to it.
+    fn advance_tree(
+        &mut self,
+        progress: &mut Progress,
+        (index, path): (usize, &Path),
+        tree: &mut Option<Tree<'a>>,
+        find_tree: impl FnOnce() -> Option<(Tree<'a>, bool)>,
+        publish: impl FnOnce(&mut Self, &Tree<'a>) -> Result<bool>,
+    ) -> Result<bool> {
+        if tree.is_none()
+            && let Some((new_tree, is_intermediate)) = find_tree()
+        {
+            let is_published = if progress.is_applied(index, path)? {
+                self.lock.is_tree_published(progress.epoch, index)?
+            } else {
+                self.begin_step(progress, index, path, is_intermediate)?;
+                publish(self, &new_tree)?
+            };
+            *tree = is_published.then_some(new_tree);
+        }
+        Ok(tree.as_ref().is_some_and(|tree| tree.contains(index)))
+    }
+
+    /// Removes what no successor needs once the step with `index` is recorded.
+    fn release_step(
+        &mut self,
+        epoch: Epoch,
+        index: usize,
+        links: &SealedLinks,
+        tree: &mut Option<Tree>,
+    ) -> Result<()> {
+        if let Some(tree) = tree.take_if(|tree| tree.get_indexes().last() == Some(&index)) {
+            self.lock.remove_tree_record(epoch, tree.get_indexes()[0])?;
+        }
+        self.release_links(links, index)
+    }
+
     /// Publishes an epoch that has no replay.
-    pub(crate) fn apply_last_versions(&mut self, epoch: Epoch, changes: &[Change]) -> Result<()> {
+    pub(crate) fn apply_last_versions(
+        &mut self,
+        epoch: Epoch,
+        changes: &'a [Change],
+    ) -> Result<()> {
         tracing::info!("publishing only the last version of each file in epoch {epoch}");
-        let steps = order_changes(changes).into_iter().enumerate();
+        let steps = order_changes(changes);
+        let get_change = |index: usize| {
+            let (order::Step::Apply(change) | order::Step::RemoveOldFile(change)) = steps[index];
+            change
+        };
+        let get_entry = |index: usize| {
+            Some(&get_change(index).kind).filter(|_| matches!(steps[index], order::Step::Apply(_)))
+        };
+        let uses =
+            (0..steps.len()).filter_map(|it| Some((it, &get_change(it).name, get_entry(it)?)));
+        let (links, mut tree) = (SealedLinks::new(uses), None);
         let mut progress = Progress::read(self.directory, epoch)?;
-        for (index, step) in steps.skip(progress.start_index) {
-            let (order::Step::Apply(change) | order::Step::RemoveOldFile(change)) = step;
+        for (index, &step) in steps.iter().enumerate() {
+            let change = get_change(index);
             let path = self.directory.get_published_path(&change.name);
-            let mount = self.begin_step(&mut progress, index, &path, false)?;
-            match step {
-                order::Step::Apply(_) => {
-                    self.apply_change(change).and_then(|()| self.publish_holes(change))?
+            let find_tree = || {
+                let get_ticket =
+                    |index| get_change(index).history.get_completion().map(|it| it.ticket);
+                let indexes = (index..steps.len()).take_while(|&it| {
+                    get_ticket(it) == get_ticket(index)
+                        && get_entry(it)
+                            .is_some_and(|kind| !matches!(kind, ChangeKind::Remove { .. }))
+                });
+                Some((
+                    Tree::find(index, indexes.map(|it| (&get_change(it).name, get_entry(it))))?,
+                    false,
+                ))
+            };
+            let add_entry = |this: &Self, index, path: &Path| {
+                let change = get_change(index);
+                this.add_tree_entry(
+                    change,
+                    this.prepared_paths.get(&change.name).map(AsRef::as_ref),
+                    path,
+                )
+            };
+            let publish = |this: &mut Self, tree: &Tree<'a>| {
+                this.publish_tree(epoch, tree, |index| &get_change(index).name, add_entry)
+            };
+            let is_in_tree =
+                self.advance_tree(&mut progress, (index, &path), &mut tree, find_tree, publish)?;
+            if index >= progress.start_index {
+                let mount = self.begin_step(&mut progress, index, &path, false)?;
+                match step {
+                    order::Step::Apply(_) if is_in_tree => self.complete_tree_entry(change)?,
+                    order::Step::Apply(_) => {
+                        self.apply_change(change).and_then(|()| self.publish_holes(change))?
+                    }
+                    order::Step::RemoveOldFile(_) => self.remove_old_file(change)?,
                 }
-                order::Step::RemoveOldFile(_) => self.remove_old_file(change)?,
+                self.finish_step(&progress, mount, index)?;
             }
-            self.finish_step(&progress, mount, index)?;
+            self.release_step(epoch, index, &links, &mut tree)?;
         }
         Ok(())
+    }
+
+    /// Creates `path`, in a tree that is not published yet, as the version of `step`.
+    fn add_tree_version(
+        &self,
+        replay: &Replay<'a>,
+        step: &Step<'a>,
+        prepared: Option<&Path>,
+        path: &Path,
+    ) -> Result<()> {
+        if self.link_renamed_file(step, path)? {
+            return Ok(());
+        } else if step.version.is_final {
+            return self.add_tree_entry(step.change, prepared, path);
+        }
+        let kind = match self.get_version_content(replay, step).filter(|_| step.is_partial) {
+            Some(content) => content.create_replacement()?,
+            None => step.end.expect("a tree has no removal").clone(),
+        };
+        self.add_tree_entry(&step.create_change(replay, kind, History::default()), None, path)
+    }
+
+    /// Applies `step` if it belongs to a rename that keeps the published inode, or prepares that. Returns
+    /// whether nothing else is to be done.
+    fn apply_linked_rename(&mut self, step: &Step<'a>, path: &Path) -> Result<bool> {
+        let name = step.version.name;
+        if step.peer_name.is_none() || self.kept_names.contains(name) {
+            return Ok(false);
+        }
+        let is_linked = self.is_linked_to_peer(step)?;
+        if step.end.is_none() {
+            // The new name has all that another process has written, so this loses nothing.
+            if is_linked {
+                self.change_directory(&name.get_parent().unwrap_or_default())?;
+                self.lock.remove_entry(path)?;
+            }
+            return Ok(false);
+        }
+        let Some(ChangeKind::Replace { .. }) = step.end.filter(|_| !step.is_partial) else {
+            return Ok(false);
+        };
+        let link = self.lock.generate_temporary_path(path)?;
+        if !is_linked
+            && self.link_renamed_file(step, &link)?
+            && let Some(prepared) = self.prepared_paths.insert(name, link)
+        {
+            remove_file_if_present(&prepared)?;
+        }
+        Ok(is_linked)
     }
 
     pub(crate) fn apply_replay(&mut self, epoch: Epoch, replay: &Replay<'a>) -> Result<()> {
@@ -68,12 +201,50 @@ impl<'a> ChangeWriter<'a> {
         let mut applied_steps = HashMap::<_, Vec<_>>::new();
         // The names of all applied steps, and of other writers' files.
         let (mut visited_names, mut foreign_names) = (HashSet::new(), HashSet::new());
-        for (index, step) in replay.steps.iter().enumerate() {
+        let steps = &replay.steps;
+        // The source of a rename is a link of the sealed file too, until the next step.
+        let uses = steps.iter().enumerate().filter_map(|(index, step)| {
+            let has_source =
+                steps.get(index + 1).is_some_and(|it| it.peer_name == Some(step.version.name));
+            Some((index + usize::from(has_source), step.version.name, step.end?))
+        });
+        let (links, mut tree) = (SealedLinks::new(uses), None);
+        for (index, step) in steps.iter().enumerate() {
             let name = step.version.name;
             let previous = previous_steps.insert(name, step);
             let path = self.directory.get_published_path(name);
-            if progress.is_applied(index, &path)? {
+            let find_tree = || {
+                let get_call = |step: &Step| (step.version.position, step.version.process);
+                let call_steps =
+                    steps[index..].iter().take_while(|it| get_call(it) == get_call(step));
+                Some((
+                    Tree::find(index, call_steps.map(|it| (it.version.name, it.end)))?,
+                    !step.version.is_final,
+                ))
+            };
+            let add_entry = |this: &Self, index: usize, path: &Path| {
+                let prepared = prepared_paths.get(steps[index].version.name).map(AsRef::as_ref);
+                this.add_tree_version(replay, &steps[index], prepared, path)
+            };
+            let publish = |this: &mut Self, tree: &Tree<'a>| {
+                this.publish_tree(epoch, tree, |index| steps[index].version.name, add_entry)
+            };
+            let is_in_tree =
+                self.advance_tree(&mut progress, (index, &path), &mut tree, find_tree, publish)?;
+            if step.version.is_final {
+                self.prepared_paths.extend(prepared_paths.remove_entry(name));
+            }
+            let is_applied = progress.is_applied(index, &path)?;
+            if is_applied || is_in_tree {
+                if !is_applied {
+                    self.previous_step = None;
+                    let mount =
+                        self.begin_step(&mut progress, index, &path, !step.version.is_final)?;
+                    self.complete_tree_version(replay, step)?;
+                    self.finish_step(&progress, mount, index)?;
+                }
                 applied_steps.entry(name).or_default().push(step);
+                self.release_step(epoch, index, &links, &mut tree)?;
                 continue;
             }
             self.previous_step = previous.copied();
@@ -128,8 +299,14 @@ impl<'a> ChangeWriter<'a> {
             if foreign_names.contains(name) {
                 continue;
             }
-            if step.version.is_final && base.is_none() && (previous.is_none() || !step.has_base()) {
-                self.prepared_paths.extend(prepared_paths.remove_entry(name));
+            let is_whole =
+                step.version.is_final && base.is_none() && (previous.is_none() || !step.has_base());
+            if !is_whole && let Some(prepared) = self.prepared_paths.remove(name) {
+                remove_file_if_present(&prepared)?;
+            }
+            if self.apply_linked_rename(step, &path)? {
+                step.get_revision().into_iter().for_each(|it| self.add_revision(name, it));
+            } else if is_whole {
                 self.apply_change(step.change)?;
             } else {
                 self.apply_version(replay, step, base, previous.is_none())?;
@@ -141,9 +318,21 @@ impl<'a> ChangeWriter<'a> {
                 self.publish_holes(step.change)?;
             }
             self.finish_step(&progress, mount, index)?;
+            self.release_step(epoch, index, &links, &mut tree)?;
         }
         self.prepared_paths.extend(prepared_paths);
         Ok(())
+    }
+
+    /// Does the rest of `step`, whose version has appeared with its tree.
+    fn complete_tree_version(&mut self, replay: &Replay<'a>, step: &Step<'a>) -> Result<()> {
+        step.get_revision().into_iter().for_each(|it| self.add_revision(step.version.name, it));
+        match step.end {
+            Some(kind) if !step.version.is_final && kind.get_content().is_none() => self
+                .complete_tree_entry(&step.create_change(replay, kind.clone(), History::default())),
+            _ if step.version.is_final => self.complete_tree_entry(step.change),
+            _ => Ok(()),
+        }
     }
 
     /// Restores the bytes of the applied `step` that an earlier holder's host has lost, if the file is
@@ -197,19 +386,9 @@ impl<'a> ChangeWriter<'a> {
         let history = if is_first { step.change.history } else { History::default() };
         let content = self.get_version_content(replay, step);
         let name = step.version.name;
-        let base_attributes = step.change.base_attributes;
-        // The entry can have another name at the end of the epoch.
-        let last_change = step.end.and_then(|end| replay.find_change(end));
-        let extended_attributes = last_change
-            .or((!step.change.history.is_unlinked).then_some(step.change))
-            .and_then(|change| change.extended_attributes.as_ref());
         let mut apply = |kind| {
             Revision::from_change(&kind).into_iter().for_each(|it| self.add_revision(name, it));
-            self.apply_change(&Change {
-                base_attributes,
-                extended_attributes: extended_attributes.cloned(),
-                ..Change::new(name.clone(), kind, history, None)
-            })
+            self.apply_change(&step.create_change(replay, kind, history))
         };
         match (content, base, step.end) {
             (Some(content), Some(base), _) => {
@@ -226,6 +405,20 @@ impl<'a> ChangeWriter<'a> {
 }
 
 impl Step<'_> {
+    /// Returns a change of this step's name with `kind`.
+    fn create_change(&self, replay: &Replay, kind: ChangeKind, history: History) -> Change {
+        // The entry can have another name at the end of the epoch.
+        let last_change = self.end.and_then(|end| replay.find_change(end));
+        let extended_attributes = last_change
+            .or((!self.change.history.is_unlinked).then_some(self.change))
+            .and_then(|change| change.extended_attributes.clone());
+        Change {
+            base_attributes: self.change.base_attributes,
+            extended_attributes,
+            ..Change::new(self.version.name.clone(), kind, history, None)
+        }
+    }
+
     /// Returns whether this step patches the file that `previous`, the last one of its name, has made.
     /// A complete file is a link to its sealed content, which must not change.
     fn extends(&self, previous: &Self) -> bool {

@@ -8,13 +8,14 @@ use std::path::Path;
 use respare_coding::compute_checksum;
 
 use crate::attributes::{Attributes, copy_file, open_for_reading};
-use crate::directory::{OutputDirectory, report_damage};
+use crate::directory::{OutputDirectory, find_metadata, report_damage};
 use crate::error::{IoContext, IoTolerance, Result};
 use crate::extended_attributes::ExtendedAttributes;
 use crate::journal::Journal;
 use crate::name::OutputName;
 use crate::nfs;
 use crate::parallel::{SYNCS_PER_THREAD, process_slices};
+use crate::progress::is_partly_published;
 use crate::record::{Change, ChangeKind, Content, Extent, Storage};
 use crate::remote::find_real_directory;
 
@@ -59,6 +60,29 @@ pub(crate) fn write_file(
     }
 }
 
+/// Returns whether the file `path` has the bytes of `content` at their offsets.
+pub(crate) fn starts_with_content(path: &Path, content: &Content) -> io::Result<bool> {
+    let (file, mut buffer) = (open_for_reading(path)?, Vec::new());
+    for extent in &content.extents {
+        buffer.resize(extent.length as usize, 0);
+        let result =
+            file.read_exact_at(&mut buffer, extent.offset).tolerate(ErrorKind::UnexpectedEof)?;
+        if result.is_none() || compute_checksum(&buffer) != extent.checksum {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Returns whether `content` has a sealed file that is gone.
+pub(crate) fn is_sealed_file_missing(
+    directory: &OutputDirectory,
+    content: &Content,
+) -> Result<bool> {
+    let Some(name) = content.get_file_name() else { return Ok(false) };
+    Ok(find_metadata(&directory.get_sealed_path().join(name))?.is_none())
+}
+
 /// Checks the sealed content of the whole files in `changes` and `journal`. A patch is checked as it is
 /// applied.
 pub fn verify_files(
@@ -75,7 +99,13 @@ pub fn verify_files(
             content,
             |_| true,
             |_, _| Ok(()),
-        ),
+        )
+        .or_else(|error| {
+            // Another process has verified the file, has published it, and has released its links.
+            let is_released =
+                is_sealed_file_missing(directory, content)? && is_partly_published(directory)?;
+            if is_released { Ok(()) } else { Err(error) }
+        }),
         _ => Ok(()),
     };
     process_slices(&files, SYNCS_PER_THREAD, |files| files.iter().try_for_each(verify_file))

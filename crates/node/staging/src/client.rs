@@ -2,19 +2,20 @@
 
 mod process_set;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use respare_output_client::open_files::{list_descriptors, list_open_files, parse_path};
+use respare_output_client::open_files::{
+    Descriptor, FileMapping, list_descriptors, list_file_mappings, list_open_files,
+};
 use respare_output_client::page::{DISCARD_LABEL, INITIALIZATION_LABEL, Mark, SharedPage};
-use respare_publisher::error::{OutputError, Result};
+use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::merger::{StdoutChunk, StdoutPosition};
-use respare_publisher::name::OutputName;
 use respare_publisher::recent_stdout::RecentStdout;
 use respare_publisher::record::RankState;
 use respare_publisher::stdout_publisher::MAX_CHUNK_BYTES;
@@ -22,6 +23,7 @@ use respare_rank_ipc::process_tree::regions::is_program_process;
 use respare_types::{Epoch, Generation, Rank, Step};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, OFlags, StatxFlags, statx};
+use rustix::io::Errno;
 
 use self::process_set::ProcessSet;
 use crate::initialization::CommandObserver;
@@ -57,6 +59,14 @@ pub struct Client {
     is_logging: bool,
     /// The rank and its descendants that have asked for a path.
     processes: ProcessSet,
+}
+
+/// A descriptor or a mapping, with the path that the kernel shows for it.
+struct HeldCopy {
+    path: PathBuf,
+    inode: u64,
+    is_writable: bool,
+    is_mapped: bool,
 }
 
 /// Where a rank's output for one epoch ends.
@@ -300,11 +310,49 @@ impl Client {
         Ok(lists.into_iter().flatten().map(|(path, inode, _)| (path, inode)).collect())
     }
 
+    /// Lists the descriptors and mappings of `process_id` whose paths are, or were, those of working copies.
+    fn list_held_copies(
+        &mut self,
+        workspace: &Workspace,
+        process_id: u32,
+    ) -> Result<Vec<HeldCopy>> {
+        let lists = list_descriptors(process_id)
+            .and_then(|descriptors| Ok((descriptors, list_file_mappings(process_id)?)));
+        let (descriptors, mappings) = match lists {
+            Ok(lists) => lists,
+            Err(error) => {
+                return tolerate_exit(Err(error), process_id)
+                    .inspect(|_| self.processes.remove_process(process_id));
+            }
+        };
+        let is_copy =
+            |path: &PathBuf| workspace.parse_held_path(path.as_os_str().as_bytes()).is_some();
+        let mut copies = Vec::new();
+        for Descriptor { number, path, is_writable } in
+            descriptors.into_iter().filter(|it| is_copy(&it.path))
+        {
+            let link = format!("/proc/{process_id}/fd/{number}");
+            let inode = match statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO) {
+                // The descriptor is closed, its process has ended, or the file server has freed the file.
+                Err(Errno::NOENT | Errno::SRCH | Errno::ACCESS | Errno::STALE) => continue,
+                result => result.map_err(io::Error::from).context("inspect", &path)?.stx_ino,
+            };
+            copies.push(HeldCopy { path, inode, is_writable, is_mapped: false });
+        }
+        // A private mapping reads the working copy, which must therefore not be evicted.
+        for FileMapping { path, inode, is_shared } in
+            mappings.into_iter().filter(|it| is_copy(&it.path))
+        {
+            copies.push(HeldCopy { path, inode, is_writable: is_shared, is_mapped: true });
+        }
+        Ok(copies)
+    }
+
     /// Adds the working copies that the rank's processes hold open to `usages`. Returns the blocks
     /// that the rank has changed since the last call, if they are known.
     pub fn collect_usages(
         &mut self,
-        generation: Generation,
+        workspace: &Workspace,
         usages: &mut Usages,
     ) -> Result<Option<ChangedBlocks>> {
         if !self.page.uses_files.load(Acquire) {
@@ -312,21 +360,24 @@ impl Client {
         }
         let mut holds_logged_file = false;
         for process_id in Vec::from_iter(self.processes.iterate_ids()) {
-            let files = match list_open_files(process_id) {
-                Ok(files) => files,
-                error => tolerate_exit(error, process_id).inspect(|_| {
-                    self.processes.remove_process(process_id);
-                })?,
-            };
-            for file in files.iter().filter(|file| file.generation == generation.0) {
-                let Some(name) = OutputName::from_path(&file.name) else { continue };
-                let access = match file.descriptor {
-                    _ if !file.is_writable => Access::Read,
-                    Some(_) if self.rank_process_id == Some(process_id) => Access::Logged,
+            for HeldCopy { path, inode, is_writable, is_mapped } in
+                self.list_held_copies(workspace, process_id)?
+            {
+                let path = path.as_os_str().as_bytes();
+                let Some(name) = workspace.find_held_name(path, inode)? else {
+                    if is_writable {
+                        workspace.check_nameless_writer(path, inode, self.rank)?;
+                    }
+                    continue;
+                };
+                let access = match is_mapped {
+                    _ if !is_writable => Access::Read,
+                    false if self.rank_process_id == Some(process_id) => Access::Logged,
                     _ => Access::Write,
                 };
                 holds_logged_file |= access == Access::Logged;
-                add_usage(usages, name, Usage { access, is_open: true, ..Usage::default() });
+                let usage = Usage { access, is_open: true, is_mapped, ..Usage::default() };
+                add_usage(usages, name, usage);
             }
         }
         let was_logging = std::mem::replace(&mut self.is_logging, holds_logged_file);
@@ -339,39 +390,5 @@ impl Client {
             // What it opened before it became a rank is among the workspace's unlogged writers.
             _ => Some(ChangedBlocks::new()),
         })
-    }
-
-    /// Fails if the rank writes to a file that is no longer at any of `open_names`, its names at
-    /// the cut. A host learns of another host's rename too late to follow it, or never.
-    pub fn check_renamed_files(
-        &self,
-        workspace: &Workspace,
-        open_names: &BTreeMap<OutputName, Access>,
-    ) -> Result<()> {
-        let Some(process_id) = self.rank_process_id.filter(|_| self.page.uses_files.load(Acquire))
-        else {
-            return Ok(());
-        };
-        for descriptor in list_descriptors(process_id).into_iter().flatten() {
-            let file = parse_path(descriptor.path.as_os_str().as_encoded_bytes(), None, true);
-            let name = file.filter(|file| file.generation == self.get_generation().0);
-            let name = name.and_then(|file| OutputName::from_path(&file.name));
-            let Some(name) = name.filter(|_| descriptor.is_writable) else { continue };
-            let link = format!("/proc/{process_id}/fd/{}", descriptor.number);
-            let fields = StatxFlags::INO | StatxFlags::NLINK;
-            let Ok(file) = statx(CWD, link, AtFlags::STATX_FORCE_SYNC, fields) else { continue };
-            if file.stx_nlink == 0 || workspace.is_mpi_scratch_file(&name) {
-                continue;
-            }
-            let entry = workspace.find_staged(&name)?.filter(|_| open_names.contains_key(&name));
-            if entry.is_none_or(|entry| entry.metadata.ino() != file.stx_ino) {
-                return Err(OutputError::Unprotected(format!(
-                    "rank {} holds \"{name}\" open for writing while another node renames it; \
-                     close the file before the rename",
-                    self.rank
-                )));
-            }
-        }
-        Ok(())
     }
 }

@@ -53,6 +53,7 @@ impl Workspace {
         name: &OutputName,
         opened_names: &mut Vec<OutputName>,
     ) -> Result<()> {
+        self.refresh_directory_mode(name)?;
         self.add_owner_permissions(name)?;
         opened_names.push(name.clone());
         let entries = self.list_entries(name)?;
@@ -64,8 +65,8 @@ impl Workspace {
         {
             return Err(refuse(libc::EACCES));
         }
-        for (child, entry) in entries {
-            self.refresh_entry(&child, Some(&entry), true)?;
+        for (child, _) in entries {
+            self.refresh_entry(&child, self.find_current_entry(&child)?.as_ref(), true)?;
             self.complete_working_copy(&child, u64::MAX)?;
             let Some(entry) = self.find_entry(&child)? else { continue };
             if entry.metadata.is_dir() {

@@ -11,11 +11,11 @@ use respare_output_client::protocol::DirectoryTimes;
 use respare_publisher::directory::{read_marker, remove_file_if_present};
 use respare_publisher::error::{IoContext, Result};
 use respare_publisher::name::OutputName;
+pub use respare_publisher::working_copies::encode_directory_times;
+use respare_publisher::working_copies::{TIMES_SUFFIX, format_directory_times};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, utimensat};
 
 use crate::workspace::Workspace;
-
-const TIMES_SUFFIX: &str = "times";
 
 pub fn set_modification_time(path: &Path, last_modification: Timespec) -> Result<()> {
     let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
@@ -23,13 +23,6 @@ pub fn set_modification_time(path: &Path, last_modification: Timespec) -> Result
     utimensat(CWD, path, &times, AtFlags::empty())
         .map_err(std::io::Error::from)
         .context("change", path)
-}
-
-/// Returns the times and the size in `metadata`.
-pub fn encode_directory_times(metadata: &Metadata) -> DirectoryTimes {
-    let size = metadata.size() as i64;
-    [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec(), size]
-        .map(|number| number as u64)
 }
 
 impl Workspace {
@@ -69,8 +62,10 @@ impl Workspace {
 
     /// Lets the directory `name` show the times of `metadata`, unless it has saved times.
     pub fn save_directory_times(&self, name: &OutputName, metadata: &Metadata) -> Result<()> {
-        let value = encode_directory_times(metadata).map(|number| number.to_string()).join(" ");
-        self.create_marker(&self.get_marker_path(name, TIMES_SUFFIX), value)
+        self.create_marker(
+            &self.get_marker_path(name, TIMES_SUFFIX),
+            format_directory_times(metadata),
+        )
     }
 
     /// Call it before the working copy of the existing `name` is made, replaced or evicted.

@@ -56,7 +56,9 @@ impl Workspace {
     /// Makes `copy` the orphan of the file `inode`. The current call then removes `duplicate` instead.
     pub fn hold_orphan(&mut self, inode: u64, copy: &Entry, duplicate: &Path) -> Result<()> {
         self.record_held_orphan(inode)?;
-        rename_path(&copy.path, &self.find_orphan_path(inode)?)?;
+        let path = self.find_orphan_path(inode)?;
+        self.record_rename(copy.metadata.ino(), &path)?;
+        rename_path(&copy.path, &path)?;
         rename_path(duplicate, &copy.path)
     }
 
@@ -89,13 +91,17 @@ impl Workspace {
         components.as_path().to_str()?.parse().ok()
     }
 
-    /// Redirects `call` if a restored rank makes it on an orphan of an earlier generation.
+    /// Redirects `call` if a restored rank makes it on an orphan of an earlier generation, or on a file
+    /// that has lost its name since.
     pub fn redirect_orphan_path(
         &mut self,
         call: &PathCall,
         must_wait: bool,
     ) -> Result<Option<PathCall>> {
-        let Some(inode) = self.parse_orphan_path(&call.get_path().0.path) else { return Ok(None) };
+        let Some(inode) = self.parse_orphan_path(&call.get_path().0.path) else {
+            let path = self.find_moved_file(&call.get_path().0.path, must_wait)?;
+            return Ok(path.map(|path| replace_call_path(call, path)));
+        };
         if must_wait {
             return Err(OutputError::Frozen);
         }
@@ -117,9 +123,13 @@ impl Workspace {
             }
             Ok(())
         })?;
-        let mut new_call = call.clone();
-        new_call.iterate_paths_mut().next().expect("each call has a path").path =
-            path.into_os_string().into_vec();
-        Ok(Some(new_call))
+        Ok(Some(replace_call_path(call, path)))
     }
+}
+
+fn replace_call_path(call: &PathCall, path: PathBuf) -> PathCall {
+    let mut new_call = call.clone();
+    new_call.iterate_paths_mut().next().expect("each call has a path").path =
+        path.into_os_string().into_vec();
+    new_call
 }

@@ -85,6 +85,10 @@ impl Workspace {
 
     /// Unlike [`Self::record_change`], it gives no right to overwrite the published file.
     pub fn add_history_event(&mut self, name: &OutputName, event: NameEvent) -> Result<()> {
+        // No lookup precedes the creation of the entries of a renamed directory.
+        if event == NameEvent::Replace {
+            self.claim_sealed_copy(name, None)?;
+        }
         let stamp = match self.histories.current_stamp {
             Some(stamp) => stamp,
             None => {

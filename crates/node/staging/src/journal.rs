@@ -9,9 +9,9 @@ use std::collections::HashSet;
 use std::fs::Metadata;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Instant;
 
-use respare_output_client::open_files::parse_path;
 use respare_output_client::protocol::WriteReport;
 use respare_publisher::attributes::{Attributes, open_for_reading};
 use respare_publisher::directory::{find_metadata, remove_file_if_present};
@@ -50,6 +50,9 @@ pub struct JournalWriter {
     /// For `vanished_copies`: the names whose working copies have changes, and one whose copy is missing.
     pub unsealed_names: HashSet<OutputName>,
     pub vanished_name: Option<OutputName>,
+    /// For `nfs_holders`: whether a working copy was renamed since this worker last listed the open files.
+    pub has_new_renames: bool,
+    pub is_staging_shareable: OnceLock<bool>,
     last_saved: Option<SavedVersion>,
     saved_file_count: usize,
     saved_bytes: u64,
@@ -161,13 +164,16 @@ impl Workspace {
         path: &Path,
         target: &Location,
     ) -> Result<()> {
-        let (Location::Staged { name: target, .. }, Some(metadata)) =
-            (target, find_metadata(path)?)
-        else {
+        let metadata = find_metadata(path)?;
+        let target_path = match target {
+            Location::Staged { name, .. } => name.as_path(),
+            Location::Unstaged(path, _) => path,
+        };
+        metadata.as_ref().map_or(Ok(()), |file| self.record_rename(file.ino(), target_path))?;
+        let (Location::Staged { name: target, .. }, Some(metadata)) = (target, metadata) else {
             self.save_superseded_entry(name)?;
             return self.add_event(name, EventKind::Remove);
         };
-        self.write_renamed_marker(metadata.ino(), target)?;
         self.add_event(
             name,
             EventKind::Move { target: target.clone(), status: get_file_status(&metadata) },
@@ -207,10 +213,7 @@ impl Workspace {
 
     /// Records a write that a process is about to make.
     pub fn record_write(&mut self, report: &WriteReport) -> Result<()> {
-        let name = parse_path(&report.path, None, true);
-        let Some(name) = name.and_then(|file| OutputName::from_path(&file.name)) else {
-            return Ok(());
-        };
+        let Some(name) = self.find_held_name(&report.path, report.inode)? else { return Ok(()) };
         let position = 2 * report.ticket + 1;
         if report.is_first {
             self.extend_counter(WRITES_NAME)?;

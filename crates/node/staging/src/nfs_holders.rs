@@ -1,7 +1,9 @@
-//! Keeps the descriptors and mappings of ranks valid on NFS, where a host does not learn that another
-//! one has renamed a file, and a server of version 3 frees a file that only other hosts hold open.
+//! Finds the name that has the inode of a rank's descriptor or mapping. The path in `/proc` can be outdated: a
+//! host does not learn that another one has renamed a file, and after a failed lookup it shows a file as deleted.
+//! It also retains published files, since a server of NFS 3 frees a file that only other hosts hold open.
 //!
-//! The marker `generation-G/renamed/INODE` has the last name of a renamed working copy or retained file.
+//! The marker `generation-G/renamed/INODE` has the last name of a renamed working copy or retained file, or
+//! the absolute path at which a working copy has left the staged names.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
@@ -13,15 +15,19 @@ use std::path::{Path, PathBuf};
 use respare_output_client::open_files::{
     DELETED_SUFFIX, GENERATION_PREFIX, parse_path, strip_deleted_suffix,
 };
-use respare_publisher::directory::{generate_unique_name, read_marker, remove_file_if_present};
-use respare_publisher::error::Result;
+use respare_publisher::directory::{
+    find_metadata, generate_unique_name, read_marker, remove_file_if_present,
+};
+use respare_publisher::error::{OutputError, Result};
+use respare_publisher::file_system::is_shareable;
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
 use respare_publisher::publishing_lock::{TEMPORARY_PREFIX, is_temporary_path};
+use respare_types::Rank;
 
 use crate::rounds::{Usage, Usages, add_usage};
 use crate::timeline::Clients;
-use crate::workspace::{Access, Entry, Workspace};
+use crate::workspace::{Entry, Workspace};
 
 const RENAMED_DIRECTORY: &str = "renamed";
 
@@ -30,24 +36,46 @@ impl Workspace {
         self.root.join(RENAMED_DIRECTORY).join(inode.to_string())
     }
 
-    /// Call it before the working copy with `inode` is renamed to `target`.
-    pub fn write_renamed_marker(&self, inode: u64, target: &OutputName) -> Result<()> {
-        if nfs::is_used() {
-            self.replace_marker(&self.get_renamed_marker_path(inode), target.as_path())?;
+    /// Returns whether another host can rename a working copy, which this host's kernel would not follow.
+    fn may_miss_renames(&self) -> Result<bool> {
+        if nfs::is_used() || !self.is_shared_file_system {
+            return Ok(nfs::is_used());
+        }
+        let cache = &self.journal_writer.is_staging_shareable;
+        match cache.get() {
+            Some(&result) => Ok(result),
+            None => is_shareable(&self.directory.staging).map(|it| *cache.get_or_init(|| it)),
+        }
+    }
+
+    /// Returns whether the kernel's `path` of an open working copy needs no lookup.
+    fn is_path_current(&self, path: &[u8]) -> Result<bool> {
+        Ok(!path.ends_with(DELETED_SUFFIX) && !self.may_miss_renames()?)
+    }
+
+    fn write_renamed_marker(&self, inode: u64, target: &Path) -> Result<()> {
+        if self.may_miss_renames()? {
+            self.replace_marker(&self.get_renamed_marker_path(inode), target)?;
         }
         Ok(())
     }
 
-    /// Call it when the working copy `entry` is evicted.
+    /// Call it before the working copy with `inode` is renamed to `target`, a name or an unstaged path.
+    pub fn record_rename(&mut self, inode: u64, target: &Path) -> Result<()> {
+        self.journal_writer.has_new_renames = true;
+        self.write_renamed_marker(inode, target)
+    }
+
+    /// Call it once no process holds the working copy `entry`.
     pub fn remove_renamed_marker(&self, entry: &Entry) -> Result<()> {
-        if nfs::is_used() {
+        if self.may_miss_renames()? {
             remove_file_if_present(&self.get_renamed_marker_path(entry.metadata.ino()))?;
         }
         Ok(())
     }
 
     /// Returns the name in `path`, if this host shows that path for a working copy of this generation.
-    fn parse_held_path(&self, path: &[u8]) -> Option<OutputName> {
+    pub fn parse_held_path(&self, path: &[u8]) -> Option<OutputName> {
         let file = parse_path(strip_deleted_suffix(path), None, false)?;
         let is_current = self.root.ends_with(format!("{GENERATION_PREFIX}{}", file.generation));
         OutputName::from_path(&file.name).filter(|_| is_current)
@@ -70,9 +98,38 @@ impl Workspace {
         new_name.as_deref().and_then(OutputName::from_path).map_or(Ok(None), find_copy)
     }
 
+    /// Returns the name of the working copy with `inode`, for which this host shows `path`. It is `None` if
+    /// that is no working copy of this generation, or no longer one.
+    pub fn find_held_name(&self, path: &[u8], inode: u64) -> Result<Option<OutputName>> {
+        let Some(old_name) = self.parse_held_path(path) else { return Ok(None) };
+        if self.is_path_current(path)? {
+            return Ok(Some(old_name));
+        }
+        Ok(self.find_held_copy(&old_name, inode)?.map(|(name, _)| name))
+    }
+
+    /// Fails unless the program has removed the file with `inode`, which `rank` can write through `path`, and
+    /// for which [`Self::find_held_name`] has found no name. No seal and no image would have those writes.
+    pub fn check_nameless_writer(&self, path: &[u8], inode: u64, rank: Rank) -> Result<()> {
+        if let Some(name) = self.parse_held_path(path)
+            && let Some(target) = read_marker(&self.get_renamed_marker_path(inode))?
+            && target.is_absolute()
+            && find_metadata(&target)?.is_some_and(|file| file.ino() == inode)
+        {
+            return Err(OutputError::Other(format!(
+                "rank {rank} holds \"{name}\" open for writing while another host moves it to an \
+                 unstaged directory, or removes one of its hard links; close the file first"
+            )));
+        }
+        Ok(())
+    }
+
     /// Answers `Operation::FindHeldPath`.
     pub fn find_held_path(&self, path: &[u8], inode: u64) -> Result<Vec<u8>> {
         let Some(old_name) = self.parse_held_path(path) else { return Ok(path.into()) };
+        if self.is_path_current(path)? {
+            return Ok(path.into());
+        }
         Ok(match self.find_held_copy(&old_name, inode)? {
             None => [strip_deleted_suffix(path), DELETED_SUFFIX].concat(),
             Some((name, _)) if name == old_name => strip_deleted_suffix(path).into(),
@@ -80,20 +137,14 @@ impl Workspace {
         })
     }
 
-    /// Adds to `usages` the published files that local ranks read, and the new names of working copies.
+    /// Adds to `usages` the published files that local ranks read.
     pub fn add_held_files(&self, clients: &Clients, usages: &mut Usages) -> Result<()> {
         let mut files = BTreeSet::new();
         for client in clients.values().filter(|_| nfs::is_used() && self.is_shared_file_system) {
             files.extend(client.list_held_files()?);
         }
         for (path, inode) in files {
-            let path = path.as_os_str().as_bytes();
-            if let Some(old_name) = self.parse_held_path(path) {
-                if let Some((name, _)) = self.find_held_copy(&old_name, inode)? {
-                    let access = usages.get(&old_name).map_or(Access::Read, |usage| usage.access);
-                    add_usage(usages, name, Usage { access, is_open: true, ..Usage::default() });
-                }
-            } else if let Some(name) = self.find_published_name(path, inode)? {
+            if let Some(name) = self.find_published_name(path.as_os_str().as_bytes(), inode)? {
                 add_usage(usages, name, Usage { held_inodes: [inode].into(), ..Usage::default() });
             }
         }
@@ -103,7 +154,7 @@ impl Workspace {
     fn find_published_name(&self, path: &[u8], inode: u64) -> Result<Option<OutputName>> {
         let path = Path::new(OsStr::from_bytes(strip_deleted_suffix(path)));
         // This host has moved a retained file.
-        if is_temporary_path(path) {
+        if is_temporary_path(path) && self.parse_held_path(path.as_os_str().as_bytes()).is_none() {
             let name = read_marker(&self.get_renamed_marker_path(inode))?;
             return Ok(name.as_deref().and_then(OutputName::from_path));
         }
@@ -150,7 +201,7 @@ impl RetainedFiles {
             if fs::hard_link(&path, &link).is_err() {
                 let marker = directory.get_retention_marker_path(name, metadata.ino());
                 workspace.replace_marker(&marker, &link)?;
-                workspace.write_renamed_marker(metadata.ino(), name)?;
+                workspace.write_renamed_marker(metadata.ino(), name.as_path())?;
             }
             self.0.insert(key, link);
         }

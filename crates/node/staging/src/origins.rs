@@ -310,18 +310,43 @@ impl Workspace {
         Ok(self.find_edit(name)?.is_some_and(|edit| edit.origin.matches(entry)))
     }
 
-    /// Fails if a process that holds the unchanged working copy of `name` open has missed an edit.
-    pub fn check_held_copy(&self, name: &OutputName) -> Result<()> {
+    /// Returns the unchanged working copy of `name` if it lacks an edit that its holders would see in a plain
+    /// run, and whether that is known to be an edit in place.
+    fn find_missed_edit(&self, name: &OutputName) -> Result<Option<(Entry, bool)>> {
         let Some(Edit { origin, original: Some(original) }) = self.find_edit(name)? else {
-            return Ok(());
+            return Ok(None);
         };
         // In a plain run too, a descriptor keeps the old content of a file that is replaced.
         let may_be_same_file = origin.is_superseded || origin.is_same_file(&original);
         match self.find_staged(name)?.filter(|copy| may_be_same_file && origin.matches(copy)) {
             Some(copy) if !self.has_same_content(name, &copy, &original)? => {
-                Err(refuse_held_file(name))
+                Ok(Some((copy, origin.is_same_file(&original))))
             }
-            _ => Ok(()),
+            _ => Ok(None),
+        }
+    }
+
+    /// Fails if a process that holds the unchanged working copy of `name` open has missed an edit.
+    pub fn check_held_copy(&self, name: &OutputName) -> Result<()> {
+        self.find_missed_edit(name)?.map_or(Ok(()), |_| Err(refuse_held_file(name)))
+    }
+
+    /// Like [`Self::check_held_copy`], for a copy that no process maps. An earlier `read` would have refreshed
+    /// it, so it can take over an edit in place now.
+    pub fn refresh_held_copy(&self, name: &OutputName) -> Result<()> {
+        match self.find_missed_edit(name)? {
+            Some((copy, true)) => self.refresh_entry(name, Some(&copy), true).map(drop),
+            Some((_, false)) => Err(refuse_held_file(name)),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the working copy of `name` if it is as it was made or sealed, and that state is published.
+    pub fn find_unchanged_copy(&self, name: &OutputName) -> Result<Option<Entry>> {
+        let origin = self.read_origin(name)?.unwrap_or_default();
+        match self.find_staged(name)?.filter(|copy| origin.has_content(Some(copy))) {
+            Some(copy) if self.is_origin_published(name)? => Ok(Some(copy)),
+            _ => Ok(None),
         }
     }
 
@@ -430,11 +455,13 @@ impl Workspace {
             }
             None => false,
         };
-        // Several jobs truncate a lock file, which has no content to lose.
-        let are_both_empty =
-            copy.metadata.len() == 0 && original.as_ref().is_some_and(|it| it.metadata.len() == 0);
-        if !is_current && !origin.matches(&copy) {
-            let is_read = is_read && !are_both_empty;
+        // An empty file has no content to lose. Several jobs truncate a lock file, and the seal detects an
+        // emptied log.
+        let is_original_empty = original.as_ref().is_some_and(|it| it.metadata.len() == 0);
+        let are_both_empty = is_original_empty && copy.metadata.len() == 0;
+        // Only other processes change a sealed copy, through its published name.
+        if !is_current && !origin.matches(&copy) && !self.is_sealed_copy(name, &copy)? {
+            let is_read = is_read && !is_original_empty;
             // The program could write what it reads now to a new version, which would lack the edit.
             return match original.filter(|original| is_read && original.layer == Layer::Published) {
                 Some(original) => Err(report_conflict(&original.path)),
@@ -463,6 +490,12 @@ impl Workspace {
             }
         }
         Ok(true)
+    }
+
+    /// Lets the next seal compare `name`, whose working copy the publisher has removed, with its published file.
+    pub fn forget_origin(&self, name: &OutputName) -> Result<()> {
+        self.write_text_marker(name, REFRESHED_SUFFIX, FLAG_VALUE)?;
+        self.remove_origin(name)
     }
 
     /// Forgets the origin of `name` if all `length` bytes of its tail file are published, and another

@@ -71,11 +71,17 @@ impl Workspace {
         remove_file_if_present(&self.get_marker_path(name, PUBLISHED_SUFFIX))
     }
 
-    /// Like [`Self::find_entry`], without an outdated link or directory.
+    /// Like [`Self::find_entry`], without an outdated link or directory. The publisher leaves the entry alone
+    /// from now on, so a call can use it.
     pub fn find_current_entry(&self, name: &OutputName) -> Result<Option<Entry>> {
-        match self.find_entry(name)? {
-            Some(entry) if self.evict_outdated_entry(name, &entry)? => self.find_entry(name),
-            entry => Ok(entry),
+        let entry = match self.find_entry(name)? {
+            Some(entry) if self.evict_outdated_entry(name, &entry)? => self.find_entry(name)?,
+            entry => entry,
+        };
+        let is_directory = entry.as_ref().is_some_and(|entry| entry.metadata.is_dir());
+        match !is_directory && self.claim_sealed_copy(name, entry.as_ref())? {
+            true => self.find_entry(name),
+            false => Ok(entry),
         }
     }
 

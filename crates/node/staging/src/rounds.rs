@@ -31,6 +31,7 @@ pub enum Round {
 pub struct Usage {
     pub access: Access,
     pub is_open: bool,
+    pub is_mapped: bool,
     /// For [`Access::Logged`], the ranges of block indexes, in any order.
     pub blocks: Vec<Range<u64>>,
     pub history: History,
@@ -46,6 +47,7 @@ pub fn add_usage(usages: &mut Usages, name: OutputName, usage: Usage) {
     let merged = usages.entry(name).or_default();
     merged.access = merged.access.max(usage.access);
     merged.is_open |= usage.is_open;
+    merged.is_mapped |= usage.is_mapped;
     merged.blocks.extend(usage.blocks);
     merged.history.merge(&usage.history);
     merged.has_unsealed_copy |= usage.has_unsealed_copy;
@@ -58,6 +60,10 @@ pub struct Contribution {
     pub is_abstention: bool,
     /// Whether the sender has any usage or eviction.
     pub has_work: bool,
+    /// Whether the sender has renamed a working copy since its last contribution.
+    pub has_new_renames: bool,
+    /// Whether the sender's ranks hold a working copy open for writing.
+    pub has_writers: bool,
     /// Only the owner of a name receives its usage.
     pub usages: Usages,
 }
@@ -153,6 +159,13 @@ impl Rounds {
         }
         if contributions.iter().any(|other| other.is_abstention) {
             self.finish_round();
+            return Action::Nothing;
+        }
+        // A rank that reaches its cut late can rename a file after another worker has listed it as open. All
+        // ranks wait now, so the next lists have the names of the seal.
+        if contributions.iter().any(|other| other.has_new_renames)
+            && contributions.iter().any(|other| other.has_writers)
+        {
             return Action::Nothing;
         }
         let has_work = contributions.iter().any(|other| other.has_work);

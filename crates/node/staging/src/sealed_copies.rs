@@ -2,16 +2,18 @@
 //!
 //! The working copy, the sealed file and later the published file are then one inode. Its number is in
 //! the marker `KEY.sealed`, and the next call that uses the working copy first replaces it with a copy.
+//! If no call comes first, the publisher removes the working copy; see [`respare_publisher::working_copies`].
 
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use respare_publisher::directory::{read_number_marker, remove_file_if_present};
-use respare_publisher::error::{IoContext, IoTolerance, Result};
+use respare_publisher::directory::{read_marker, read_number_marker, remove_file_if_present};
+use respare_publisher::error::{IoContext, IoTolerance, OutputError, Result};
 use respare_publisher::name::OutputName;
 use respare_publisher::nfs;
+use respare_publisher::working_copies::{CLAIM_SUFFIX, PROGRAM_CLAIM, PUBLISHER_CLAIM};
 
 use crate::read_only_directories::replace_working_copy;
 use crate::workspace::{Entry, Layer, Workspace};
@@ -22,6 +24,7 @@ impl Workspace {
     /// Makes `sealed` a link to `entry`, the working copy of `name`, which no process has open.
     pub fn link_sealed_copy(&self, name: &OutputName, entry: &Entry, sealed: &Path) -> Result<()> {
         self.remove_sealed_marker(name)?;
+        self.remove_renamed_marker(entry)?;
         self.create_marker(
             &self.get_marker_path(name, SEALED_SUFFIX),
             entry.metadata.ino().to_string(),
@@ -33,7 +36,37 @@ impl Workspace {
     }
 
     pub fn remove_sealed_marker(&self, name: &OutputName) -> Result<()> {
-        remove_file_if_present(&self.get_marker_path(name, SEALED_SUFFIX))
+        remove_file_if_present(&self.get_marker_path(name, SEALED_SUFFIX))?;
+        remove_file_if_present(&self.get_marker_path(name, CLAIM_SUFFIX))
+    }
+
+    /// Call it before a call uses `name`, for which it has found `entry`. It keeps the publisher from removing a
+    /// sealed copy. If the publisher was first, it forgets that copy. Returns whether `entry` may be outdated.
+    pub fn claim_sealed_copy(&self, name: &OutputName, entry: Option<&Entry>) -> Result<bool> {
+        let marker = self.get_marker_path(name, CLAIM_SUFFIX);
+        if entry.map_or(Ok(false), |entry| self.is_sealed_copy(name, entry))? {
+            self.create_marker(&marker, PROGRAM_CLAIM)?;
+        }
+        let is_lost =
+            || Ok(read_marker(&marker)?.is_some_and(|it| it == Path::new(PUBLISHER_CLAIM)));
+        if !is_lost()? {
+            // Another node can have forgotten the copy, and with it the claim, since `entry` was found.
+            return Ok(entry.is_some_and(|it| it.layer == Layer::Staged && it.metadata.nlink() > 1));
+        }
+        self.run_locked(name, || match self.find_staged(name)? {
+            // Another node was first.
+            _ if !is_lost()? => Ok(()),
+            Some(copy) if self.is_sealed_copy(name, &copy)? => Err(OutputError::Locked),
+            Some(_) => self.remove_sealed_marker(name),
+            // Other nodes use the name again once the claim is gone.
+            None => {
+                self.forget_origin(name)?;
+                self.remove_link_marker(name)?;
+                self.remove_identity(name)?;
+                self.remove_sealed_marker(name)
+            }
+        })?;
+        Ok(true)
     }
 
     pub fn is_sealed_copy(&self, name: &OutputName, entry: &Entry) -> Result<bool> {

@@ -101,6 +101,8 @@ pub struct Sealer {
     retentions: HashMap<OutputName, Retention>,
     /// The names that a process held open at the last seal.
     held_names: BTreeSet<OutputName>,
+    /// Those of `held_names` that a process had mapped.
+    mapped_names: BTreeSet<OutputName>,
     /// Those that each directory had at its last seal.
     directory_attributes: HashMap<OutputName, Attributes>,
     retained_files: RetainedFiles,
@@ -143,6 +145,7 @@ impl Sealer {
             Err(error) => Err(error),
             Ok(()) => {
                 self.versions.remove(name);
+                workspace.take_refreshed_flag(name)?;
                 workspace.remove_markers(name)
             }
         }
@@ -156,7 +159,7 @@ impl Sealer {
         epoch: Epoch,
     ) -> Result<Vec<Change>> {
         self.inline_bytes = 0;
-        self.update_held_names(workspace, usages)?;
+        let previous_held_names = self.update_held_names(workspace, usages)?;
         self.retained_files.update_links(workspace, usages)?;
         let mut changes = Vec::new();
         let uses_segments = workspace.uses_segments()?;
@@ -175,6 +178,11 @@ impl Sealer {
             let may_be_unchanged = is_published && self.may_be_unchanged(name, usage);
             let is_outdated =
                 |entry: &Entry| Ok(may_be_unchanged && workspace.is_outdated_copy(name, entry)?);
+            let check_base = |sealed: &_| {
+                let is_appended = usage.history.is_appended && !usage.history.is_replaced;
+                let was_held = previous_held_names.contains(name) && !usage.history.is_replaced;
+                workspace.check_published_base(name, sealed, is_appended, was_held)
+            };
             let kind = match workspace.find_staged(name)? {
                 Some(entry) if entry.is_special_file() => {
                     self.versions.insert(name.clone(), Version::NoFile);
@@ -207,7 +215,7 @@ impl Sealer {
                         self.discard_outdated_copy(workspace, name, usage, result.ok().flatten())?;
                         continue;
                     }
-                    let kind = result?;
+                    let kind = check_base(&result).and(result)?;
                     // The publisher detects growth after this check.
                     if let Some(max_length) = max_length.filter(|_| kind.is_some()) {
                         check_sole_writer(workspace, name, max_length)?;
@@ -215,7 +223,10 @@ impl Sealer {
                     kind
                 }
                 None => match workspace.find_tail(name)? {
-                    Some(tail) => self.seal_tail(workspace, name, &tail)?,
+                    Some(tail) => {
+                        let result = self.seal_tail(workspace, name, &tail);
+                        check_base(&result).and(result)?
+                    }
                     None => self.seal_removal(
                         workspace,
                         name,
@@ -273,16 +284,29 @@ impl Sealer {
         Ok((base.filter(|_| !history.is_unlinked), extended_attributes.context("inspect", &path)?))
     }
 
-    /// Also fails if a process that holds a file, or did at the last seal, has missed an edit of it.
-    fn update_held_names(&mut self, workspace: &Workspace, usages: &Usages) -> Result<()> {
-        let held = usages.iter().filter(|(_, usage)| usage.is_open);
-        let held = BTreeSet::from_iter(held.map(|(name, _)| name.clone()));
-        held.union(&self.held_names).try_for_each(|name| workspace.check_held_copy(name))?;
+    /// Returns those of the last seal. It gives the edits of other processes to the files that are or were
+    /// held, and fails if a holder may have missed one.
+    fn update_held_names(
+        &mut self,
+        workspace: &Workspace,
+        usages: &Usages,
+    ) -> Result<BTreeSet<OutputName>> {
+        let select_names = |is_selected: fn(&Usage) -> bool| {
+            let selected = usages.iter().filter(|(_, usage)| is_selected(usage));
+            BTreeSet::from_iter(selected.map(|(name, _)| name.clone()))
+        };
+        let (held, mapped) = (select_names(|it| it.is_open), select_names(|it| it.is_mapped));
+        for name in held.union(&self.held_names) {
+            match mapped.contains(name) || self.mapped_names.contains(name) {
+                true => workspace.check_held_copy(name)?,
+                false => workspace.refresh_held_copy(name)?,
+            }
+        }
         for name in held.symmetric_difference(&self.held_names) {
             workspace.set_held_flag(name, held.contains(name))?;
         }
-        self.held_names = held;
-        Ok(())
+        self.mapped_names = mapped;
+        Ok(std::mem::replace(&mut self.held_names, held))
     }
 
     /// Returns whether the working copy of `name` is unchanged if it has the length and time of its origin.
@@ -564,7 +588,7 @@ fn check_sole_writer(workspace: &Workspace, name: &OutputName, max_length: u64) 
 }
 
 /// Returns the name and the path of a new sealed file on the file system of the working copy `path`.
-fn generate_sealed_name(workspace: &Workspace, path: &Path) -> Result<(OutputName, PathBuf)> {
+pub fn generate_sealed_name(workspace: &Workspace, path: &Path) -> Result<(OutputName, PathBuf)> {
     workspace.directory.protect_private_content(path)?;
     let sealed = workspace.directory.get_sealed_path();
     let directory =

@@ -106,6 +106,9 @@ impl Workspace {
         let name = &self.follow_output_links(name)?;
         let previous = self.segment_states.get(name).copied();
         self.record_access(name, Access::Read)?;
+        if previous.is_none() {
+            self.claim_sealed_copy(name, self.find_staged(name)?.as_ref())?;
+        }
         let is_new_writer = previous.is_none_or(|previous| previous.writer != writer);
         let parent = name.get_parent().filter(|parent| !parent.is_root());
         if is_new_writer || matches!(parent.map(|it| self.find_entry(&it)).transpose()?, Some(None))

@@ -185,8 +185,20 @@ impl Timeline {
                 self.collect_usages(clients)?
             };
             let has_work = !usages.is_empty() || self.sealer.has_evictions(self.published_epoch);
-            let encode_usages =
-                |usages| encode(&Contribution { round, is_abstention, has_work, usages });
+            let has_new_renames = matches!(round, Round::Seal(_))
+                && std::mem::take(&mut self.workspace.journal_writer.has_new_renames)
+                && self.participant_count > 1;
+            let has_writers = !self.open_accesses.is_empty();
+            let encode_usages = |usages| {
+                encode(&Contribution {
+                    round,
+                    is_abstention,
+                    has_work,
+                    has_new_renames,
+                    has_writers,
+                    usages,
+                })
+            };
             let mut usages_by_owner = BTreeMap::<_, Usages>::new();
             for (name, usage) in
                 usages.into_iter().filter(|(name, _)| !self.workspace.is_mpi_scratch_file(name))
@@ -217,7 +229,7 @@ impl Timeline {
         let mut usages = Usages::new();
         for client in clients.values_mut() {
             match client
-                .collect_usages(self.generation, &mut usages)?
+                .collect_usages(&self.workspace, &mut usages)?
                 .zip(self.changed_blocks.as_mut())
             {
                 Some((new_blocks, blocks)) => {
@@ -229,6 +241,9 @@ impl Timeline {
             }
         }
         self.workspace.add_held_files(clients, &mut usages)?;
+        if self.resumed_epoch.is_some() {
+            self.workspace.check_moved_files()?;
+        }
         self.workspace.mark_held_orphans(&Vec::from_iter(
             clients.values().flat_map(Client::iterate_process_ids),
         ))?;
@@ -303,9 +318,6 @@ impl Timeline {
             Action::Nothing | Action::Finish(Round::Start) => Ok(()),
             Action::Work(round, usages) => {
                 self.workspace.follow_directory_renames(clients)?;
-                for client in clients.values().filter(|_| round != Round::Reset) {
-                    client.check_renamed_files(&self.workspace, &self.open_accesses)?;
-                }
                 // A process that has become a rank logs its writes from now on.
                 self.workspace.unlogged_writers.retain(|name, ids| {
                     ids.retain(|&id| {

@@ -1,19 +1,65 @@
-//! Detects a working copy that a process outside the job has removed, as `find -exec gzip` does.
+//! Detects a working copy that a process outside the job has removed, as `find -exec gzip` does, and a
+//! published file that it has moved or emptied under unsaved changes. The job then rolls back, so that the
+//! program repeats its calls on the files as they are now.
 
-use respare_publisher::directory::report_damage;
+use std::io::ErrorKind;
+
 use respare_publisher::error::{OutputError, Result};
 use respare_publisher::journal::EventKind;
 use respare_publisher::name::OutputName;
+use respare_publisher::record::ChangeKind;
 
 use crate::rounds::Usages;
-use crate::workspace::Workspace;
+use crate::workspace::{Entry, Workspace};
 
 impl Workspace {
     pub fn report_vanished_copy(&self, name: &OutputName) -> OutputError {
-        let reason = format!(
-            "this unpublished version of \"{name}\" is missing; keep other tools out of the directories .respare*"
-        );
-        report_damage(&self.get_staged_path(name), reason)
+        OutputError::Outdated(format!(
+            "another process has removed {}, the unpublished version of \"{name}\"; keep other tools out \
+             of the directories .respare*",
+            self.get_staged_path(name).display()
+        ))
+    }
+
+    /// Fails if `sealed`, the result of sealing `name`, builds on a published file that another process has
+    /// moved, removed or emptied. `is_appended` says that the program has kept that file's content and has opened
+    /// it for appending, and `was_held` that a process held it open at the last seal.
+    pub fn check_published_base(
+        &self,
+        name: &OutputName,
+        sealed: &Result<Option<ChangeKind>>,
+        is_appended: bool,
+        was_held: bool,
+    ) -> Result<()> {
+        let has_lost_base = || match sealed {
+            Ok(Some(ChangeKind::Patch { previous_length, .. })) => {
+                match self.find_published(name)? {
+                    Some(Entry { metadata, .. }) => Ok(metadata.len() == 0
+                        && (*previous_length > 0 || self.read_origin_length(name)? > Some(0))),
+                    None => Ok(true),
+                }
+            }
+            // The whole file would repeat the lines that the user has archived.
+            Ok(Some(ChangeKind::Replace { .. })) if is_appended && !was_held => {
+                Ok(self.read_origin_length(name)?.is_some() && self.find_lower(name)?.is_none())
+            }
+            Err(error) if error.get_io_kind() == Some(ErrorKind::NotFound) => {
+                Ok(self.find_published(name)?.is_none())
+            }
+            _ => Result::Ok(false),
+        };
+        // A publication may have ended since the first lookup.
+        if !(has_lost_base()? && self.is_origin_published(name)? && has_lost_base()?) {
+            return Ok(());
+        }
+        // A rollback would restore that descriptor, and repeat the write.
+        if was_held {
+            return Err(self.report_write_to_moved_file(name));
+        }
+        Err(OutputError::Outdated(format!(
+            "another process has moved, removed or emptied {}, which has unpublished changes",
+            self.directory.get_published_path(name).display()
+        )))
     }
 
     /// Tells the owners of `usages` which names must have a working copy or a whiteout.

@@ -39,6 +39,8 @@ fn run_exchanges(workers: &mut [Worker]) {
                 round,
                 is_abstention,
                 has_work: true,
+                has_new_renames: false,
+                has_writers: false,
                 usages: Usages::new(),
             });
             worker.sent = None;

@@ -86,11 +86,11 @@ fn read_counter(descriptor: c_int) -> Option<libc::statx> {
 
 /// `fields` are the integers of `WriteReport` in `protocol.rs`.
 #[inline(never)]
-fn send_write_report(descriptor: c_int, fields: [u64; 5]) {
+fn send_write_report(descriptor: c_int, fields: [u64; 6]) {
     let _call = ForwardedCall::begin();
     let mut path = PathBuffer::new();
     kernel::read_descriptor_path(descriptor, &mut path);
-    Packet::<{ PATH_MAX + 64 }>::new().send_report(Operation::ReportWrite, Some(&path), &fields);
+    Packet::<{ PATH_MAX + 80 }>::new().send_report(Operation::ReportWrite, Some(&path), &fields);
 }
 
 #[inline(never)]
@@ -146,7 +146,7 @@ fn report_change(descriptor: c_int, range: Range<u64>, can_append: bool) -> Opti
     if is_first || length != 0 {
         send_write_report(
             descriptor,
-            [interval.ticket, is_first.into(), interval.length, range.start, length],
+            [interval.ticket, is_first.into(), interval.length, range.start, length, file.stx_ino],
         );
     }
     slot.try_access(|cell| cell.set(interval))

@@ -1,4 +1,5 @@
-//! Corrects the paths in `/proc`, which miss the renames and removals of other NFS clients.
+//! Corrects the paths in `/proc`, which miss the renames and removals of other hosts, and show a file
+//! as deleted once a lookup of it has failed.
 
 use std::ffi::OsString;
 use std::io;
@@ -14,11 +15,7 @@ use super::{PrivateMapping, SharedMapping};
 /// Returns the current path of the regular file with `inode`, for which the kernel shows `path`.
 pub fn find_current_path(path: &Path, inode: u64) -> io::Result<PathBuf> {
     let bytes = path.as_os_str().as_bytes();
-    let is_on_nfs = || {
-        let status = path.ancestors().skip(1).find_map(|path| rustix::fs::statfs(path).ok());
-        status.is_some_and(|status| status.f_type == rustix::fs::NFS_SUPER_MAGIC)
-    };
-    if parse_path(strip_deleted_suffix(bytes), None, false).is_none() || !is_on_nfs() {
+    if parse_path(strip_deleted_suffix(bytes), None, false).is_none() {
         return Ok(path.into());
     }
     match Agent::from_environment()?.call(Operation::FindHeldPath { path: bytes.into(), inode })? {

@@ -1,0 +1,236 @@
+//! Gives a published rename two properties of a real one, which sealed copies alone would lack.
+//!
+//! A renamed directory is built in the work directory, and appears complete, with one rename. A file that another
+//! process may hold open for writing gets its new name as a link of the published inode, so that process stays
+//! attached. The old names go in their own steps.
+
+use std::collections::HashSet;
+use std::ffi::OsStr;
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::Path;
+
+use respare_types::Epoch;
+use rustix::fs::{AtFlags, CWD, utimensat};
+
+use crate::attributes::{Attributes, create_timestamps};
+use crate::change_writer::{ChangeWriter, is_same_file};
+use crate::directory::{find_metadata, remove_tree_if_present, sync_path};
+use crate::error::{IoContext, IoTolerance, Result};
+use crate::name::OutputName;
+use crate::nfs;
+use crate::other_writers::has_writer;
+use crate::progress::find_step_mount;
+use crate::publisher::reach_fault_point;
+use crate::record::{Change, ChangeKind};
+use crate::remote::find_mount;
+use crate::replay::Step;
+use crate::sealed_content::{starts_with_content, write_file};
+
+/// A network file system reveals no writer, so every renamed file up to this length is compared and linked,
+/// as long as the epoch's total stays below the second limit. One node reads these bytes.
+const MAX_COMPARED_FILE_BYTES: u64 = 16 << 20;
+const MAX_COMPARED_EPOCH_BYTES: u64 = 256 << 20;
+
+/// The steps with which one call creates a directory and entries below it.
+pub(crate) struct Tree<'a> {
+    root: &'a OutputName,
+    /// In ascending order. The first step creates `root`, and the removals of the old names lie between them.
+    indexes: Vec<usize>,
+}
+
+impl<'a> Tree<'a> {
+    /// `steps` are those of one call, from `first_index` on: each name, and its entry unless it is removed.
+    pub fn find(
+        first_index: usize,
+        mut steps: impl Iterator<Item = (&'a OutputName, Option<&'a ChangeKind>)>,
+    ) -> Option<Self> {
+        let (root, Some(ChangeKind::MakeDirectory { .. })) = steps.next()? else { return None };
+        let (mut names, mut directories) = (HashSet::from([root]), HashSet::from([root]));
+        let mut indexes = vec![first_index];
+        for (index, (name, kind)) in (first_index + 1..).zip(steps) {
+            if !name.as_path().starts_with(root.as_path()) {
+                continue;
+            }
+            if !names.insert(name) || !directories.contains(&name.get_parent()?) {
+                return None;
+            }
+            match kind? {
+                ChangeKind::Patch { .. } | ChangeKind::Remove { .. } => return None,
+                ChangeKind::MakeDirectory { .. } => drop(directories.insert(name)),
+                _ => {}
+            }
+            indexes.push(index);
+        }
+        (indexes.len() > 1 && !root.is_root()).then_some(Self { root, indexes })
+    }
+
+    pub fn get_indexes(&self) -> &[usize] {
+        &self.indexes
+    }
+
+    pub fn contains(&self, index: usize) -> bool {
+        self.indexes.binary_search(&index).is_ok()
+    }
+}
+
+impl<'a> ChangeWriter<'a> {
+    /// Makes all entries of `tree` appear at once, unless its root exists. Returns whether this or an earlier
+    /// holder of the lock has done so. `add_entry` gets the index of each step, and the path of its new entry.
+    pub(crate) fn publish_tree(
+        &mut self,
+        epoch: Epoch,
+        tree: &Tree<'a>,
+        get_name: impl Fn(usize) -> &'a OutputName,
+        add_entry: impl Fn(&Self, usize, &Path) -> Result<()>,
+    ) -> Result<bool> {
+        let (index, path) = (tree.indexes[0], self.directory.get_published_path(tree.root));
+        if self.lock.is_tree_published(epoch, index)? {
+            return Ok(true);
+        } else if self.directory.find_published_metadata(tree.root)?.is_some() {
+            return Ok(false);
+        }
+        self.change_directory(&tree.root.get_parent().unwrap_or_default())?;
+        self.lock.use_temporary_path(&path, None, |temporary| {
+            for &index in &tree.indexes {
+                let components =
+                    get_name(index).as_path().iter().skip(tree.root.as_path().iter().count());
+                add_entry(
+                    self,
+                    index,
+                    &components.fold(temporary.to_owned(), |path, it| path.join(it)),
+                )?;
+            }
+            let is_renamed = self.lock.rename_tree(epoch, index, temporary, || {
+                reach_fault_point()?;
+                // Another process has just created the name.
+                let result = fs::rename(temporary, &path).tolerate(ErrorKind::DirectoryNotEmpty);
+                let result = result.tolerate(ErrorKind::NotADirectory).context("create", &path)?;
+                // That file system could lose the rename after this one has committed its record.
+                if find_step_mount(&path)? != find_mount(&self.directory.staging)? {
+                    sync_path(path.parent().unwrap_or(&path))?;
+                }
+                Ok(result.flatten().is_some())
+            })?;
+            remove_tree_if_present(temporary).map(|()| is_renamed)
+        })
+    }
+
+    /// Creates `path`, in a tree that is not published yet, as the entry of `change`. `prepared` has its content.
+    pub(crate) fn add_tree_entry(
+        &self,
+        change: &Change,
+        prepared: Option<&Path>,
+        path: &Path,
+    ) -> Result<()> {
+        let result = match &change.kind {
+            ChangeKind::MakeDirectory { attributes } => {
+                let extended_attributes = change.extended_attributes.as_ref();
+                return self.create_directory(
+                    &change.name,
+                    Some(attributes),
+                    extended_attributes,
+                    path,
+                );
+            }
+            ChangeKind::MakeSymbolicLink { target } => symlink(OsStr::from_bytes(target), path)
+                .map(|()| {
+                    // See `apply_change`. Not every file system can set it.
+                    if let Some(time) = self.revisions[&change.name].last_change_time {
+                        let _ = utimensat(
+                            CWD,
+                            path,
+                            &create_timestamps(time),
+                            AtFlags::SYMLINK_NOFOLLOW,
+                        );
+                    }
+                }),
+            ChangeKind::LinkSpecialFile { source } => fs::hard_link(source.as_path(), path),
+            ChangeKind::Replace { content, attributes } => match prepared {
+                Some(prepared)
+                    if prepared.parent().is_some_and(|work| path.starts_with(work))
+                        && find_metadata(prepared)?.is_some() =>
+                {
+                    fs::rename(prepared, path)
+                }
+                _ => write_file(self.directory, change, content, attributes, path)
+                    .and_then(|file| file.map_or(Ok(()), |file| self.durability.sync_file(&file))),
+            },
+            ChangeKind::Patch { .. } | ChangeKind::Remove { .. } => {
+                unreachable!("`Tree::find` excludes these")
+            }
+        };
+        result.context("create", &self.directory.get_published_path(&change.name))
+    }
+
+    /// Does the rest of the step of `change`, whose entry has appeared with its tree.
+    pub(crate) fn complete_tree_entry(&mut self, change: &Change) -> Result<()> {
+        self.durability.add_directory(
+            self.directory.get_published_path(&change.name.get_parent().unwrap_or_default()),
+        );
+        match &change.kind {
+            ChangeKind::MakeDirectory { attributes } => self.complete_directory(change, attributes),
+            ChangeKind::LinkSpecialFile { source } => {
+                self.record_link_source(source)?;
+                self.lock.remove_entry(&self.directory.get_tombstone_path(&change.name))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes `path` a link of the published file that `step` renames, if another process may have that open
+    /// for writing, and has at most appended to it. Returns whether it has.
+    pub(crate) fn link_renamed_file(&self, step: &Step, path: &Path) -> Result<bool> {
+        let (Some(source), Some(ChangeKind::Replace { content, attributes }), false) =
+            (step.peer_name, step.end, step.is_partial)
+        else {
+            return Ok(false);
+        };
+        let (source_path, length) =
+            (self.directory.get_published_path(source), content.get_length());
+        let is_unchanged = |file: &fs::Metadata| {
+            let found = Attributes::from_metadata(file);
+            (found.mode, found.group_id) == (attributes.mode, attributes.group_id)
+                && (file.len() > length
+                    || step.get_revision().is_some_and(|it| it.matches_exactly(file)))
+        };
+        // A file with further links is the sealed one, or one that a rank still reads.
+        let file = self.directory.find_published_metadata(source)?;
+        if !file.is_some_and(|file| file.is_file() && file.nlink() == 1 && is_unchanged(&file)) {
+            return Ok(false);
+        }
+        let total = self.compared_bytes.get() + length;
+        match has_writer(&source_path) {
+            Some(true) => {}
+            None if length <= MAX_COMPARED_FILE_BYTES && total <= MAX_COMPARED_EPOCH_BYTES => {
+                self.compared_bytes.set(total)
+            }
+            _ => return Ok(false),
+        }
+        // A write through a mapping need not change the modification time.
+        let link = || {
+            Ok(starts_with_content(&source_path, content)?
+                && nfs::use_current_entry(&source_path, || fs::hard_link(&source_path, path))
+                    .map(|()| true)?)
+        };
+        // The file can be another user's, have just been taken by a consumer, or be under another quota.
+        let result = link().tolerate(ErrorKind::PermissionDenied).tolerate(ErrorKind::NotFound);
+        let result = result.tolerate(ErrorKind::CrossesDevices).context("link", &source_path)?;
+        Ok(result.flatten().flatten() == Some(true))
+    }
+
+    /// Returns whether both names of the rename that `step` belongs to are links of one published file.
+    pub(crate) fn is_linked_to_peer(&self, step: &Step) -> Result<bool> {
+        let Some(peer_name) = step.peer_name else { return Ok(false) };
+        let file = self.directory.find_published_metadata(step.version.name)?;
+        let Some(file) = file.filter(|file| file.is_file() && file.nlink() > 1) else {
+            return Ok(false);
+        };
+        Ok(self
+            .directory
+            .find_published_metadata(peer_name)?
+            .is_some_and(|it| is_same_file(&it, &file)))
+    }
+}

@@ -1,0 +1,107 @@
+//! Restores a descriptor or a mapping of an output that another process has moved or removed.
+//!
+//! An image refers to such a file by the path of its working copy, which a new generation would make from the
+//! published file. The restore gets a nameless copy of the earlier generation's working copy instead. No write
+//! to that copy can reach the moved file, so one ends the job.
+//!
+//! ```text
+//! moved-outputs/KEY-G      a marker with the path of the copy that stands for a name of generation G
+//! sealed/content-X.moved   a marker with REVISION/NAME, those of the copy `sealed/content-X`
+//! ```
+
+use std::path::{Path, PathBuf};
+
+use respare_output_client::open_files::{convert_staged_name, parse_path};
+use respare_publisher::attributes::copy_file;
+use respare_publisher::directory::{
+    find_metadata, list_directory, list_generations, read_marker, remove_file_if_present,
+    report_damage,
+};
+use respare_publisher::error::{IoContext, OutputError, Result};
+use respare_publisher::name::OutputName;
+use respare_publisher::revision::Revision;
+
+use crate::sealer::generate_sealed_name;
+use crate::workspace::Workspace;
+
+const MARKERS_DIRECTORY: &str = "moved-outputs";
+const REVISION_EXTENSION: &str = "moved";
+
+impl Workspace {
+    /// Returns the copy that stands for `path`, if a restore asks for an earlier generation's working copy
+    /// whose name no longer exists. Fails with [`OutputError::Frozen`] if it `must_wait`.
+    pub fn find_moved_file(&self, path: &[u8], must_wait: bool) -> Result<Option<PathBuf>> {
+        let is_restore = self.initialization.is_repeating && self.parse_held_path(path).is_none();
+        let Some(file) = parse_path(path, None, false).filter(|_| is_restore) else {
+            return Ok(None);
+        };
+        let Some(name) = OutputName::from_path(&file.name) else { return Ok(None) };
+        if must_wait {
+            return Err(OutputError::Frozen);
+        }
+        let file_name = format!("{}-{}", name.compute_key(), file.generation);
+        let marker = self.directory.staging.join(MARKERS_DIRECTORY).join(file_name);
+        if self.find_entry(&name)?.is_none() && read_marker(&marker)?.is_none() {
+            // Several ranks can hold the file, and must get one copy.
+            self.run_locked(&name, || match read_marker(&marker)? {
+                Some(_) => Ok(()),
+                None => self.copy_moved_file(&name, file.generation, &marker),
+            })?;
+        }
+        read_marker(&marker)
+    }
+
+    /// Creates `marker` if `first_generation`, which has saved the resumed epoch, or a later one has a working
+    /// copy of `name` with the content of that epoch.
+    fn copy_moved_file(
+        &self,
+        name: &OutputName,
+        first_generation: u64,
+        marker: &Path,
+    ) -> Result<()> {
+        for (generation, _) in list_generations(&self.directory.staging)? {
+            let workspace = self.derive(generation);
+            let source = workspace.find_unchanged_copy(name)?;
+            let Some(source) = source.filter(|_| generation.0 >= first_generation) else {
+                continue;
+            };
+            let (_, path) = generate_sealed_name(self, &source.path)?;
+            self.directory.create_staging_parents(&path)?;
+            let copy = copy_file(&source.path, &path).and_then(|file| {
+                file.sync_all()?;
+                file.metadata()
+            });
+            let revision = Revision::from_metadata(&copy.context("copy", &source.path)?);
+            // A rank of that generation can still be running.
+            if workspace.find_unchanged_copy(name)?.is_none() {
+                remove_file_if_present(&path)?;
+                continue;
+            }
+            let value = Path::new(&revision.format()).join(name.to_staged_path());
+            self.create_marker(&path.with_extension(REVISION_EXTENSION), value)?;
+            return self.create_marker(marker, path);
+        }
+        Ok(())
+    }
+
+    /// Fails if a rank has written to a copy from [`Self::find_moved_file`].
+    pub fn check_moved_files(&self) -> Result<()> {
+        for marker in list_directory(&self.directory.staging.join(MARKERS_DIRECTORY))? {
+            let path = read_marker(&marker)?.unwrap_or_default();
+            let value = read_marker(&path.with_extension(REVISION_EXTENSION))?.unwrap_or_default();
+            let mut components = value.iter();
+            let revision = components.next().and_then(|text| Revision::parse(text.to_str()?));
+            if !revision.zip(find_metadata(&path)?).is_some_and(|(old, file)| old.matches(&file)) {
+                let name = OutputName::from_path(&convert_staged_name(components.as_path()));
+                return Err(self.report_write_to_moved_file(&name.unwrap_or_default()));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn report_write_to_moved_file(&self, name: &OutputName) -> OutputError {
+        let reason = "it was moved, removed or emptied while a rank held it open, and the program has \
+                      written to it since; do that only while the program has it closed";
+        report_damage(&self.directory.get_published_path(name), reason)
+    }
+}
