@@ -20,6 +20,8 @@ const COARSE_TICK: Duration = Duration::from_millis(2100);
 pub struct ChangeTime {
     /// The inode number, and the seconds and nanoseconds of its `ctime`.
     value: (u64, i64, i64),
+    /// The same of a second file, if the content of both is read.
+    other_value: Option<(u64, i64, i64)>,
     first_seen: Instant,
     /// Whether the tick of `value` had ended when the content was read.
     is_settled: bool,
@@ -27,11 +29,16 @@ pub struct ChangeTime {
 
 impl ChangeTime {
     fn new(value: (u64, i64, i64)) -> Self {
-        Self { value, first_seen: Instant::now(), is_settled: false }
+        Self { value, other_value: None, first_seen: Instant::now(), is_settled: false }
     }
 
     pub fn from_metadata(metadata: &Metadata) -> Self {
         Self::new((metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+    }
+
+    /// Vouches for the result of comparing two files.
+    pub fn from_pair(left: &Metadata, right: &Metadata) -> Self {
+        Self { other_value: Some(Self::from_metadata(right).value), ..Self::from_metadata(left) }
     }
 
     pub fn from_attributes(attributes: &Statx) -> Self {
@@ -42,10 +49,11 @@ impl ChangeTime {
     /// Makes this the successor of `previous`, and returns whether the content that was read with
     /// `previous` is certainly current. If not, the caller reads it again.
     pub fn follow(&mut self, previous: &Self) -> bool {
-        if self.value != previous.value {
+        if (self.value, self.other_value) != (previous.value, previous.other_value) {
             return false;
         }
-        let tick = if self.value.2 == 0 { COARSE_TICK } else { FINE_TICK };
+        let is_coarse = self.other_value.iter().chain([&self.value]).any(|value| value.2 == 0);
+        let tick = if is_coarse { COARSE_TICK } else { FINE_TICK };
         self.first_seen = previous.first_seen;
         self.is_settled = self.first_seen.elapsed() > tick;
         previous.is_settled

@@ -31,7 +31,7 @@ impl Workspace {
     /// Returns the copy that stands for `path`, if a restore asks for an earlier generation's working copy
     /// whose name no longer exists. Fails with [`OutputError::Frozen`] if it `must_wait`.
     pub fn find_moved_file(&self, path: &[u8], must_wait: bool) -> Result<Option<PathBuf>> {
-        let is_restore = self.initialization.is_repeating && self.parse_held_path(path).is_none();
+        let is_restore = self.initialization.is_restoring && self.parse_held_path(path).is_none();
         let Some(file) = parse_path(path, None, false).filter(|_| is_restore) else {
             return Ok(None);
         };

@@ -255,6 +255,10 @@ impl Workspace {
         if is_held { self.create_marker(&path, FLAG_VALUE) } else { remove_file_if_present(&path) }
     }
 
+    pub fn has_held_flag(&self, name: &OutputName) -> Result<bool> {
+        Ok(self.read_text_marker(name, HELD_SUFFIX)?.is_some())
+    }
+
     /// Records which file the job has published as `name`, to tell an edit of it from a replacement.
     fn observe_published_inode(&self, name: &OutputName) -> Result<()> {
         if let Some(origin) = self.read_origin(name)?.filter(|origin| origin.is_superseded)
@@ -468,6 +472,8 @@ impl Workspace {
                 None => Ok(false),
             };
         }
+        // After the refresh, nothing would show that the caller's mapping has missed the edit.
+        self.check_mapped_copies(self.journal_writer.process_id)?;
         mark_refreshed()?;
         match original {
             Some(original) if is_current || are_both_empty || origin.is_same_file(&original) => {
@@ -481,7 +487,7 @@ impl Workspace {
                 };
                 self.replace_origin(name, &original, &copy)?;
             }
-            _ if self.read_text_marker(name, HELD_SUFFIX)?.is_some() => {
+            _ if self.has_held_flag(name)? => {
                 return Err(refuse_held_file(name));
             }
             _ => {

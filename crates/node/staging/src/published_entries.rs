@@ -8,6 +8,8 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
+use respare_output_client::protocol::PathCall;
+use respare_publisher::attributes::copy_inherited_attributes;
 use respare_publisher::directory::{
     list_directory, read_marker, read_number_marker, remove_file_if_present,
 };
@@ -16,12 +18,13 @@ use respare_publisher::name::OutputName;
 use respare_publisher::publishing_lock::PublishingLock;
 use respare_types::Epoch;
 
+use crate::path_calls::is_change;
 use crate::workspace::{Entry, Workspace};
 
 const PUBLISHED_SUFFIX: &str = "published";
 const UNSEALED_MODE_SUFFIX: &str = "unsealed-mode";
 /// The owner's permissions are published only at the job's end.
-const NON_OWNER_PERMISSIONS: u32 = 0o077;
+const NON_OWNER_BITS: u32 = libc::S_ISGID | libc::S_ISVTX | 0o077;
 
 impl Workspace {
     /// Call it before the program changes the attributes of the directory `name`.
@@ -29,30 +32,81 @@ impl Workspace {
         self.create_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX), "true")
     }
 
-    /// Gives the working copy of the directory `name` the permissions that another process has set.
+    /// Gives the working copy of the directory `name` the permissions and the group that another process has set.
     pub fn refresh_directory_mode(&self, name: &OutputName) -> Result<()> {
-        let find_new_mode = || {
+        let get_changed_bits = |copy: &Entry, twin: &Entry| {
+            (copy.metadata.mode() ^ twin.metadata.mode()) & NON_OWNER_BITS
+        };
+        let find_outdated_copy = || {
             let entries = self.find_staged(name)?.zip(self.find_published(name)?);
-            Result::Ok(
-                entries
-                    .filter(|(copy, twin)| copy.metadata.is_dir() && twin.metadata.is_dir())
-                    .and_then(|(copy, twin)| {
-                        let changed_bits =
-                            (copy.metadata.mode() ^ twin.metadata.mode()) & NON_OWNER_PERMISSIONS;
-                        (changed_bits != 0)
-                            .then(|| (copy.metadata.mode() ^ changed_bits, copy.path))
-                    }),
-            )
+            Result::Ok(entries.filter(|(copy, twin)| {
+                copy.metadata.is_dir()
+                    && twin.metadata.is_dir()
+                    && (get_changed_bits(copy, twin) != 0
+                        || copy.metadata.gid() != twin.metadata.gid())
+            }))
         };
         // The publication may have ended since the first lookup.
-        if find_new_mode()?.is_some()
+        if find_outdated_copy()?.is_some()
             && let Some(epoch) = read_number_marker(&self.get_marker_path(name, PUBLISHED_SUFFIX))?
             && PublishingLock::peek_progress(&self.directory)? >= Epoch(epoch)
-            && let Some((mode, path)) = find_new_mode()?
+            && let Some((copy, twin)) = find_outdated_copy()?
             && read_marker(&self.get_marker_path(name, UNSEALED_MODE_SUFFIX))?.is_none()
         {
-            fs::set_permissions(&path, fs::Permissions::from_mode(mode))
-                .context("change", &path)?;
+            let mode = copy.metadata.mode() ^ get_changed_bits(&copy, &twin);
+            copy_inherited_attributes(&twin.path, &copy.path);
+            fs::set_permissions(&copy.path, fs::Permissions::from_mode(mode))
+                .context("change", &copy.path)?;
+        }
+        Ok(())
+    }
+
+    /// Lets `call` see what other processes have done to the directory that it lists or changes. It has found
+    /// `entry` at `name`.
+    pub fn refresh_directories(
+        &self,
+        call: &PathCall,
+        name: &OutputName,
+        entry: Option<&Entry>,
+    ) -> Result<()> {
+        let (is_listing, is_creation) = match *call {
+            PathCall::Open { flags, .. } => {
+                (flags as i32 & libc::O_PATH == 0, flags as i32 & libc::O_CREAT != 0)
+            }
+            PathCall::Rename { .. } | PathCall::RemoveDirectory { .. } => (true, false),
+            _ => (false, is_change(call)),
+        };
+        match entry {
+            Some(entry) if is_listing && entry.metadata.is_dir() => {
+                self.evict_removed_entries(name)
+            }
+            // A new entry inherits from the working copy of its parent.
+            None if is_creation => {
+                self.refresh_directory_mode(&name.get_parent().unwrap_or_default())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Evicts the working copies in the directory `name` whose published entries another process has removed, so
+    /// that a listing lacks them.
+    fn evict_removed_entries(&self, name: &OutputName) -> Result<()> {
+        let Some(directory) = self.find_staged(name)?.filter(|it| it.metadata.is_dir()) else {
+            return Ok(());
+        };
+        for path in list_directory(&directory.path)? {
+            let child =
+                OutputName::from_path(&name.as_path().join(path.file_name().unwrap_or_default()));
+            if let Some(child) = child
+                && let Some(entry) = self.find_staged(&child)?
+                && !self.evict_outdated_entry(&child, &entry)?
+                && entry.metadata.is_file()
+                && self.find_published(&child)?.is_none()
+                // A holder's later write is detected only while the copy has its name.
+                && !self.has_held_flag(&child)?
+            {
+                self.refresh_entry(&child, Some(&entry), false)?;
+            }
         }
         Ok(())
     }
@@ -131,16 +185,7 @@ impl Workspace {
 
     /// Returns `false` if the directory stays, because it holds unpublished changes.
     fn evict_directory(&self, name: &OutputName, directory: &Entry) -> Result<bool> {
-        for path in list_directory(&directory.path)? {
-            let child =
-                OutputName::from_path(&name.as_path().join(path.file_name().unwrap_or_default()));
-            if let Some(child) = child
-                && let Some(entry) = self.find_staged(&child)?
-                && !self.evict_outdated_entry(&child, &entry)?
-            {
-                self.refresh_entry(&child, Some(&entry), false)?;
-            }
-        }
+        self.evict_removed_entries(name)?;
         let result = fs::remove_dir(&directory.path).tolerate(ErrorKind::NotFound);
         Ok(result
             .tolerate(ErrorKind::DirectoryNotEmpty)

@@ -302,7 +302,7 @@ impl Workspace {
         copy: &Entry,
         original: &Entry,
     ) -> Result<bool> {
-        let mut change_time = ChangeTime::from_metadata(&copy.metadata);
+        let mut change_time = ChangeTime::from_pair(&copy.metadata, &original.metadata);
         let mut copies = self.unchanged_copies.lock().expect("only the output thread locks it");
         let previous = copies.remove(name);
         let is_same = copy.metadata.len() == original.metadata.len()

@@ -91,6 +91,8 @@ pub struct Initialization {
     is_first_seal: bool,
     /// Whether this generation resumes an epoch, and has yet to reset its files.
     pub is_repeating: bool,
+    /// Like `is_repeating`, but also with images.
+    pub is_restoring: bool,
     recording: Mutex<Recording>,
     /// The names that a repeated initialization has created, and that the first one did not know.
     new_names: BTreeSet<OutputName>,
@@ -176,6 +178,7 @@ impl Workspace {
                 ..Initialization::default()
             };
         }
+        self.initialization.is_restoring = plan.resume.is_some();
         Ok(())
     }
 

@@ -17,6 +17,7 @@ impl Workspace {
     /// Call it once all workers have reset their names, for which they need writable directories.
     pub fn finish_repetition(&mut self) -> Result<()> {
         self.initialization.is_repeating = false;
+        self.initialization.is_restoring = false;
         for name in std::mem::take(&mut self.initialization.changed_directories) {
             if let Some(mode) = self.find_read_only_mode(&name)?
                 && let Some(entry) = self.find_staged(&name)?.filter(|it| it.metadata.is_dir())

@@ -88,3 +88,27 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn open_files_are_listed_again_after_a_rename() {
+    let mut rounds = Rounds::new(false);
+    rounds.add_seal(Epoch(1));
+    for has_new_renames in [true, false] {
+        let round = rounds.get_next_round().unwrap();
+        rounds.start_round();
+        let contributions =
+            [(has_new_renames, false), (false, true)].map(|(has_new_renames, has_writers)| {
+                Contribution {
+                    round,
+                    is_abstention: false,
+                    has_work: true,
+                    has_new_renames,
+                    has_writers,
+                    usages: Usages::new(),
+                }
+            });
+        let action = rounds.complete_exchange(contributions.into());
+        assert_eq!(matches!(action, Action::Nothing), has_new_renames);
+        assert!(!rounds.may_use_files(false, Epoch(1)));
+    }
+}

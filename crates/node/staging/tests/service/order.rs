@@ -4,7 +4,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
@@ -12,10 +14,10 @@ use rand::prelude::*;
 use respare_publisher::complete_last_publication;
 use respare_publisher::directory::{OutputDirectory, list_directory};
 use respare_publisher::error::OutputError;
-use respare_publisher::faults::run_with_handler;
+use respare_publisher::faults::{run_with_fault, run_with_handler};
 use respare_publisher::publisher::Publisher;
 use respare_publisher::record::OutputRecord;
-use respare_types::Epoch;
+use respare_types::{Epoch, Generation};
 
 use crate::Node;
 use crate::overlay::run_natively;
@@ -280,4 +282,135 @@ fn versions_of_a_scratch_file_are_merged() {
     assert_eq!(list_directory(&sealed).unwrap().len(), 2);
     node.publish(1, record);
     assert_eq!(node.read_output("scratch"), format!("{:20000}", 9999));
+}
+
+/// Runs `scripts` as the epochs 1 and 2, and publishes the first. Returns the record of the second.
+fn seal_second_script(node: &mut Node, scripts: [&str; 2]) -> OutputRecord {
+    assert!(node.launch_rank(0, true, scripts[0]).wait().unwrap().success());
+    node.publish(1, node.seal(1));
+    assert!(node.launch_in_generation(scripts[1]).wait().unwrap().success());
+    postcard::from_bytes(&node.seal(2)).unwrap()
+}
+
+/// Publishes `record` with a crash at `point_index`, calls `inspect`, and lets a successor or the next command
+/// complete it. Returns whether the publication has that many fault points.
+fn publish_with_crash(
+    node: &Node,
+    record: &OutputRecord,
+    point_index: usize,
+    inspect: impl FnOnce(),
+) -> bool {
+    let directory = OutputDirectory::new(&node.output_directory, node.job_id);
+    let publish =
+        || Publisher::new(directory.clone(), 0, None, Default::default()).publish(Epoch(2), record);
+    let result = run_with_fault(point_index, || Err(OutputError::Other("crashed".into())), publish);
+    inspect();
+    match point_index % 2 {
+        0 => publish().unwrap(),
+        _ => complete_last_publication(&node.output_directory).unwrap(),
+    }
+    result.is_some()
+}
+
+#[test]
+fn published_files_have_one_link_once_their_marker_appears() {
+    let script =
+        "mkdir new; for name in direct temporary new/tile; do head -c 20000 /dev/zero > $name; done
+                  mv temporary renamed; mv new tree; echo > ready";
+    for point_index in 0.. {
+        let mut node = Node::start();
+        let record = seal_second_script(&mut node, ["echo > direct", script]);
+        let check_link_counts = || {
+            let read_count = |name| node.output_directory.join(name).metadata().unwrap().nlink();
+            assert_eq!(
+                ["direct", "renamed", "tree/tile"].map(read_count),
+                [1; 3],
+                "at {point_index}"
+            );
+        };
+        let has_crashed = publish_with_crash(&node, &record, point_index, || {
+            if node.output_directory.join("ready").exists() {
+                check_link_counts();
+            }
+        });
+        check_link_counts();
+        if !has_crashed {
+            return assert!(point_index > 20);
+        }
+    }
+}
+
+/// Lets a consumer take the directory `restart` at each fault point of the epoch that renames it.
+fn check_renamed_directory(has_replay: bool) {
+    let create = "mkdir -p new/sub; echo 1 > new/small; head -c 20000 /dev/zero > new/sub/large; ln -s small new/link";
+    let mut consumed_count = 0;
+    for point_index in 0.. {
+        let mut node = Node::start();
+        let mut record = seal_second_script(&mut node, [create, "mv new restart"]);
+        let batch = std::sync::Arc::get_mut(record.batches.last_mut().unwrap()).unwrap();
+        batch.journal.has_overflowed = !has_replay;
+        // The plan of the seal has the whole journal.
+        let directory = OutputDirectory::new(&node.output_directory, node.job_id);
+        respare_publisher::prepare_plans(&directory, 0, Generation(0), Epoch(2), &record.batches)
+            .unwrap();
+        let [path, archived] = ["restart", "archived"].map(|name| node.output_directory.join(name));
+        let mut is_consumed = false;
+        let has_crashed = publish_with_crash(&node, &record, point_index, || {
+            is_consumed = fs::rename(&path, &archived).is_ok();
+        });
+        let tree = if is_consumed { &archived } else { &path };
+        let lengths = ["small", "sub/large", "link"]
+            .map(|name| fs::read(tree.join(name)).ok().map(|it| it.len()));
+        assert_eq!(lengths, [2, 20_000, 2].map(Some), "at {point_index}");
+        assert_eq!(path.exists(), !is_consumed, "at {point_index}");
+        consumed_count += u32::from(is_consumed);
+        if !has_crashed {
+            return assert!(consumed_count > 5 && !node.output_directory.join("new").exists());
+        }
+    }
+}
+
+#[test]
+fn renamed_directory_appears_complete_and_once() {
+    check_renamed_directory(true);
+}
+
+#[test]
+fn renamed_directory_appears_complete_in_an_epoch_without_a_replay() {
+    check_renamed_directory(false);
+}
+
+#[test]
+fn appender_follows_the_rename_of_a_published_file() {
+    for (script, name) in
+        [("mv run/log run/old", "run/old"), ("mv run year; mv year final", "final/log")]
+    {
+        for point_index in 0.. {
+            let mut node = Node::start();
+            let record = seal_second_script(&mut node, ["mkdir run; echo own > run/log", script]);
+            let mut file = fs::File::options()
+                .append(true)
+                .open(node.output_directory.join("run/log"))
+                .unwrap();
+            let has_crashed = publish_with_crash(&node, &record, point_index, || {});
+            file.write_all(b"other\n").unwrap();
+            assert_eq!(node.read_output(name), "own\nother\n", "{script} at {point_index}");
+            assert_eq!(file.metadata().unwrap().nlink(), 1, "{script} at {point_index}");
+            if !has_crashed {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn line_that_is_appended_before_the_publication_of_a_rename_is_kept() {
+    let mut node = Node::start();
+    let record = seal_second_script(&mut node, ["echo own > log", "mv log old"]);
+    let mut file =
+        fs::File::options().append(true).open(node.output_directory.join("log")).unwrap();
+    file.write_all(b"other\n").unwrap();
+    node.publish(2, postcard::to_stdvec(&record).unwrap());
+    assert_eq!(node.read_output("old"), "own\nother\n");
+    assert!(!node.output_directory.join("log").exists());
 }

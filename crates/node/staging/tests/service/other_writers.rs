@@ -139,10 +139,28 @@ fn launch_holder(node: &mut Node, script: &str) -> Child {
 }
 
 #[test]
+fn holder_reads_an_edit_that_a_seal_has_followed() {
+    for (edit, expected) in
+        [("echo edited > log", "edited\n"), ("touch -d 2001-02-03 log", "old\n")]
+    {
+        let mut node = start_with_own_log();
+        let mut rank = launch_holder(&mut node, "cat <&3 >&2");
+        run_natively(&node.output_directory, edit);
+        node.publish(2, node.seal(2));
+        drop(rank.stdin.take());
+        assert_eq!(String::from_utf8(rank.wait_with_output().unwrap().stderr).unwrap(), expected);
+        assert_eq!(node.read_output("log"), expected);
+    }
+}
+
+#[test]
 fn holder_that_misses_an_edit_is_refused() {
     for (edit, is_refused) in [("echo edited > log", true), ("touch -d 2001-02-03 log", false)] {
-        let mut node = start_with_own_log();
-        let mut rank = launch_holder(&mut node, "true");
+        // No call sees the inode with which the held file is published, so the edit could be a replacement.
+        let mut node = Node::start();
+        let mut rank = node.launch_rank(0, true, "exec 3<> log; echo old >&3; echo >&2; read line");
+        rank.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        node.publish(1, node.seal(1));
         run_natively(&node.output_directory, edit);
         node.service.seal(Epoch(2), true);
         let event = format!("{:?}", node.receive_event());
@@ -151,5 +169,73 @@ fn holder_that_misses_an_edit_is_refused() {
             "{event}"
         );
         rank.wait().unwrap();
+    }
+}
+
+#[test]
+fn rotation_of_a_log_with_unsaved_lines_fails_only_the_generation() {
+    // The second start has no sealed version of the log, only a copy of the published one.
+    for (rotation, starts_again) in
+        ["mv log log.1", "mv log log.1; : > log", "cp log log.1; : > log"]
+            .into_iter()
+            .flat_map(|rotation| [(rotation, false), (rotation, true)])
+    {
+        let mut node = start_with_own_log();
+        if starts_again {
+            node.launch_rank(1, true, "true").wait().unwrap();
+        }
+        run_script(&mut node, "echo first >> log");
+        run_natively(&node.output_directory, rotation);
+        assert_eq!(run_script(&mut node, "echo second >> log"), "", "{rotation}");
+        node.service.seal(Epoch(2), true);
+        let event = format!("{:?}", node.receive_event());
+        assert!(event.contains("RoundFailed") && event.contains("Crashed"), "{rotation}: {event}");
+
+        node.launch_rank(2, true, "echo first >> log; echo second >> log").wait().unwrap();
+        node.publish(3, node.seal(3));
+        assert_eq!(
+            ["log.1", "log"].map(|name| node.read_output(name)),
+            ["old\n", "first\nsecond\n"]
+        );
+    }
+}
+
+#[test]
+fn write_to_a_held_file_that_was_moved_ends_the_job() {
+    let mut node = start_with_own_log();
+    let mut rank = launch_holder(&mut node, "cat <&3; echo own >&3");
+    node.publish(2, node.seal(2));
+    run_natively(&node.output_directory, "mv log log.1");
+    rank.wait().unwrap();
+    node.service.seal(Epoch(3), true);
+    let event = format!("{:?}", node.receive_event());
+    assert!(event.contains("while a rank held it open") && event.contains("Errored"), "{event}");
+}
+
+#[test]
+fn program_sees_what_a_consumer_does_to_a_large_published_file() {
+    let write = "mkdir -p run; rm -f run/restart; head -c 20000 /dev/zero > run/restart";
+    let edits = [
+        ("true", 20_000),
+        ("gzip run/restart", 0),
+        ("mv run/restart archived; chmod 400 archived", 0),
+        ("echo edit >> run/restart", 20_005),
+    ];
+    for (edit, length) in edits {
+        let mut node = start_with_own_log();
+        // The second version follows a removal.
+        for epoch in 2..4 {
+            run_script(&mut node, write);
+            node.publish(epoch, node.seal(epoch));
+        }
+        run_natively(&node.output_directory, edit);
+        assert_eq!(
+            run_script(&mut node, "ls run | grep -cx restart"),
+            format!("{}\n", u8::from(length > 0))
+        );
+        run_script(&mut node, "echo own >> run/restart");
+        node.publish(4, node.seal(4));
+        let content = node.read_output("run/restart");
+        assert_eq!((content.len(), content.ends_with("own\n")), (length + 4, true), "{edit}");
     }
 }
