@@ -63,6 +63,7 @@ impl Workspace {
         let mut is_refreshed = false;
         for (path, is_read) in paths.chain([(&located.target, is_read)]) {
             if let Location::Staged { name, .. } = &path.location {
+                self.refresh_directories(call, name, path.entry.as_ref())?;
                 is_refreshed |= self.refresh_entry(name, path.entry.as_ref(), is_read)?;
             }
         }
