@@ -81,9 +81,10 @@ impl Workspace {
                 self.evict_removed_entries(name)
             }
             // A new entry inherits from the working copy of its parent.
-            None if is_creation => {
-                self.refresh_directory_mode(&name.get_parent().unwrap_or_default())
-            }
+            None if is_creation => match name.get_parent().filter(|parent| !parent.is_root()) {
+                Some(parent) => self.refresh_directory_mode(&parent),
+                None => Ok(()),
+            },
             _ => Ok(()),
         }
     }

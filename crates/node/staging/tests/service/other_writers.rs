@@ -203,7 +203,7 @@ fn rotation_of_a_log_with_unsaved_lines_fails_only_the_generation() {
 #[test]
 fn write_to_a_held_file_that_was_moved_ends_the_job() {
     let mut node = start_with_own_log();
-    let mut rank = launch_holder(&mut node, "cat <&3; echo own >&3");
+    let mut rank = launch_holder(&mut node, "read line <&3; echo own >&3");
     node.publish(2, node.seal(2));
     run_natively(&node.output_directory, "mv log log.1");
     rank.wait().unwrap();
