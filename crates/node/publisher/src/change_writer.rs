@@ -579,6 +579,9 @@ impl<'a> ChangeWriter<'a> {
         }
         self.lock.use_temporary_path(&path, None, |temporary| {
             self.create_directory(name, attributes, extended_attributes, temporary)?;
+            if attributes.is_none() {
+                self.directory.restrict_twin_directory(name, temporary)?;
+            }
             self.lock.record_rename(temporary, &path)?;
             reach_fault_point()?;
             // Another job may have created and filled the directory meanwhile.

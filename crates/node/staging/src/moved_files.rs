@@ -19,6 +19,7 @@ use respare_publisher::directory::{
 };
 use respare_publisher::error::{IoContext, OutputError, Result};
 use respare_publisher::name::OutputName;
+use respare_publisher::record::OutputRecord;
 use respare_publisher::revision::Revision;
 
 use crate::sealer::generate_sealed_name;
@@ -28,27 +29,32 @@ const MARKERS_DIRECTORY: &str = "moved-outputs";
 const REVISION_EXTENSION: &str = "moved";
 
 impl Workspace {
-    /// Returns the copy that stands for `path`, if a restore asks for an earlier generation's working copy
-    /// whose name no longer exists. Fails with [`OutputError::Frozen`] if it `must_wait`.
+    fn get_moved_marker_path(&self, name: &OutputName, generation: u64) -> PathBuf {
+        let file_name = format!("{}-{generation}", name.compute_key());
+        self.directory.staging.join(MARKERS_DIRECTORY).join(file_name)
+    }
+
+    /// Returns the copy that stands for `path`, if that is an earlier generation's working copy whose name has
+    /// been lost. Fails with [`OutputError::Frozen`] if the call `must_wait`.
     pub fn find_moved_file(&self, path: &[u8], must_wait: bool) -> Result<Option<PathBuf>> {
-        let is_restore = self.initialization.is_restoring && self.parse_held_path(path).is_none();
-        let Some(file) = parse_path(path, None, false).filter(|_| is_restore) else {
-            return Ok(None);
-        };
-        let Some(name) = OutputName::from_path(&file.name) else { return Ok(None) };
-        if must_wait {
-            return Err(OutputError::Frozen);
+        let file = parse_path(path, None, false).filter(|_| self.parse_held_path(path).is_none());
+        match file.and_then(|file| Some((OutputName::from_path(&file.name)?, file.generation))) {
+            Some(_) if must_wait => Err(OutputError::Frozen),
+            Some((name, generation)) => read_marker(&self.get_moved_marker_path(&name, generation)),
+            None => Ok(None),
         }
-        let file_name = format!("{}-{}", name.compute_key(), file.generation);
-        let marker = self.directory.staging.join(MARKERS_DIRECTORY).join(file_name);
-        if self.find_entry(&name)?.is_none() && read_marker(&marker)?.is_none() {
-            // Several ranks can hold the file, and must get one copy.
-            self.run_locked(&name, || match read_marker(&marker)? {
-                Some(_) => Ok(()),
-                None => self.copy_moved_file(&name, file.generation, &marker),
-            })?;
+    }
+
+    /// Copies the held files of `record`, that of the resumed epoch, which have lost their names. Call it before
+    /// the round after which earlier generations are removed.
+    pub fn copy_moved_files(&self, record: &OutputRecord) -> Result<()> {
+        for name in &record.held_names {
+            let marker = self.get_moved_marker_path(name, record.generation.0);
+            if self.find_lower(name)?.is_none() && read_marker(&marker)?.is_none() {
+                self.copy_moved_file(name, record.generation.0, &marker)?;
+            }
         }
-        read_marker(&marker)
+        Ok(())
     }
 
     /// Creates `marker` if `first_generation`, which has saved the resumed epoch, or a later one has a working

@@ -178,6 +178,7 @@ impl Timeline {
             if round == Round::Reset {
                 self.saved_progress.check_repetition(&self.workspace, clients)?;
                 self.workspace.record_changed_directories();
+                self.record.iter().try_for_each(|it| self.workspace.copy_moved_files(it))?;
             }
             let usages = if is_abstention || round == Round::Start {
                 Usages::new()
@@ -370,6 +371,8 @@ impl Timeline {
     fn finish_seal(&mut self, epoch: Epoch, clients: &mut Clients) -> Result<()> {
         let mut record = self.record.take().map_or_else(|| self.create_first_record(), Ok)?;
         record.step_files.clone_from(&self.step_files.labels);
+        record.held_names = Vec::from_iter(self.sealer.held_names.iter().cloned());
+        record.generation = self.generation;
         record.saved_progress = self.saved_progress.encode_update(&self.workspace, clients)?;
         let preceding_bytes = record.ranks.iter().map(|state| state.stdout_length).sum();
         let changes = std::mem::take(&mut self.changes);
