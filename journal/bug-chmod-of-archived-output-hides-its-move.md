@@ -22,10 +22,13 @@ program, and keeps the copy. The sealer then makes a patch for a file that is go
 
 ## Fix
 
-Open. The finder proposes: A copy for which `is_sealed_copy` holds has no change of the program, whatever its mode,
-length and time; or evict it as soon as it is published. By the code, `touch` or an edit in place before or after the
-move has the same effect, and `is_outdated_copy` has the same test.
+The working copy is gone once the file is published, and the next call forgets its origin. A sealed copy that stays
+counts as unchanged in `apply_edit`. See [the design](published-inode-design.md).
+
+## Cost
+
+Counted, not measured; see the design.
 
 ## Test
 
-Case `chmod-of-archived-output-hides-its-move`, which is expected to fail.
+Case `chmod-of-archived-output-hides-its-move` and `program_sees_what_a_consumer_does_to_a_large_published_file`.

@@ -22,10 +22,13 @@ user's file as one that the program has seen.
 
 ## Fix
 
-Open. The finder proposes: Use `find_current_entry` for each entry of a renamed tree; see
-listing-shows-directory-that-user-has-removed. In single trials, a retargeted link was reverted too, and so was a file
-that had replaced a directory.
+`copy_up_tree` looks each entry up with `find_current_entry`, as a path call does. See [the
+design](outside-edits-design.md).
+
+## Cost
+
+Counted: about two more lookups per entry of a renamed directory.
 
 ## Test
 
-Case `directory-rename-discards-edit-of-link`, which is expected to fail.
+Case `directory-rename-discards-edit-of-link`.

@@ -20,10 +20,13 @@ Frequency on 4d09dfa5: 4 of 4; control 0 of 3.
 
 ## Fix
 
-Open. The finder proposes: Call `refresh_directory_mode` for each directory in `copy_up_tree`. A group that the user had
-set on the directory was lost too, even after a `stat`, and so was `chmod 600` of an open log that the program then
-renamed (one trial each).
+`copy_up_tree` calls `refresh_directory_mode` for each directory, which now takes over the group too. See [the
+design](outside-edits-design.md).
+
+## Cost
+
+Counted: two lookups per directory of a renamed tree.
 
 ## Test
 
-Case `directory-rename-reverts-user-chmod`, which is expected to fail.
+Case `directory-rename-reverts-user-chmod`.

@@ -21,9 +21,14 @@ unchanged copy that edit at the next `read`.
 
 ## Fix
 
-Open. The finder proposes: At the seal, refresh an unchanged, unmapped copy whose original has the same inode, instead
-of failing.
+The seal refreshes a held, unchanged copy that no process maps, if its original has the inode that the job knows. See
+[the design](outside-edits-design.md).
+
+## Cost
+
+Counted: one copy of the edited file at that seal.
 
 ## Test
 
-Case `edit-of-open-steering-file-ends-job`, which is expected to fail.
+Case `edit-of-open-steering-file-ends-job` and `holder_reads_an_edit_that_a_seal_has_followed`.
+`holder_that_misses_an_edit_is_refused` now holds a file whose published inode no call has seen.

@@ -20,8 +20,12 @@ changed original of equal length again.
 
 ## Fix
 
-Open. The finder proposes: Key the cache by the `ChangeTime` of both files.
+`has_same_content` keys its cache by the change times of both files.
+
+## Cost
+
+One more comparison after each change of the original.
 
 ## Test
 
-Case `equal-length-edit-of-mapped-input-unnoticed`, which is expected to fail.
+Case `equal-length-edit-of-mapped-input-unnoticed`.

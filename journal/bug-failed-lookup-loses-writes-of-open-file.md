@@ -23,9 +23,13 @@ Frequency on 4d09dfa5: 4 of 4; control 0 of 3.
 
 ## Fix
 
-Open. The finder proposes: Treat a deleted path whose inode is still that of the working copy as that name, or roll
-back. nfs-rename-loses-writes-of-other-host reaches the same state without a fault.
+A path that ends in ` (deleted)` belongs to the working copy of that name if the inodes are equal, for the seal, for
+write reports and for the image. See [the design](open-descriptors-design.md).
+
+## Cost
+
+Counted, not measured; see the design.
 
 ## Test
 
-Case `failed-lookup-loses-writes-of-open-file`, which is expected to fail.
+Case `failed-lookup-loses-writes-of-open-file`.

@@ -21,9 +21,13 @@ intact.
 
 ## Fix
 
-Open. The finder proposes: Roll back when a working copy has vanished, or give working copies names that no pattern of
-the user matches. The empty entries of `view-W/` have the program's names too.
+A vanished working copy fails the round as a crash, so the job rolls back and writes the file again. See [the
+design](outside-edits-design.md).
+
+## Cost
+
+The work since the last saved epoch.
 
 ## Test
 
-Case `find-in-launch-directory-ends-job`, which is expected to fail.
+Case `find-in-launch-directory-ends-job`.

@@ -21,10 +21,13 @@ copies that are hard links of published files. The link stays for good, and late
 
 ## Fix
 
-Open. The finder proposes: Drop the working copies that are the published inode, when a job is retired and when the next
-command finds a killed job. Until then `rm` of such an output frees no space, and `unpublished` lists files that are
-published.
+The publisher removes the working copy directly after its step, also in a late completion, so none is left for
+`unpublished/files`. See [the design](published-inode-design.md).
+
+## Cost
+
+Counted, not measured; see the design.
 
 ## Test
 
-Case `interrupted-job-leaves-link-to-output`, which is expected to fail.
+Case `interrupted-job-leaves-link-to-output` and `published_files_have_one_link_once_their_marker_appears`.

@@ -24,9 +24,13 @@ also depends on failures.
 
 ## Fix
 
-Open. The finder proposes: Let `list_entries` use `find_current_entry`, and `refresh_entry` for regular files that are
-not evicted yet.
+A call that lists, renames or removes a directory first evicts the working copies in it whose published entries are
+gone. A file that a rank held at the last seal stays listed. See [the design](outside-edits-design.md).
+
+## Cost
+
+Counted: two to four lookups per working copy in that directory.
 
 ## Test
 
-Case `listing-shows-directory-that-user-has-removed`, which is expected to fail.
+Case `listing-shows-directory-that-user-has-removed`.

@@ -21,10 +21,14 @@ a patch, and `patch_file` (publisher/src/patch_writer.rs) fails on the missing f
 
 ## Fix
 
-Open. The finder proposes: If the published file is gone and the program has only appended, publish the new bytes as a
-new file; or roll back, so that the repeated calls see the removal. By the code, a `touch` of a flag file that a
-consumer then removes ends the job in the same way.
+The seal fails its round if a change builds on a published file that is gone or empty, so the job rolls back, and the
+repeated calls start a new log. A move between the seal and its publication still ends the job. See [the
+design](outside-edits-design.md).
+
+## Cost
+
+The work since the last saved epoch, per move. Counted: one or two lookups per patched file and seal.
 
 ## Test
 
-Case `move-of-closed-log-ends-job`, which is expected to fail.
+Case `move-of-closed-log-ends-job` and `rotation_of_a_log_with_unsaved_lines_fails_only_the_generation`.

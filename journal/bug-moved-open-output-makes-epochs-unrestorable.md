@@ -22,9 +22,19 @@ while the image still refers to that file by its name, and a new generation copi
 
 ## Fix
 
-Open. The finder proposes: Save a held copy whose published file is gone as an unlinked file, or refuse the cut and name
-the file. By the code, an own output that is open only for reading has the same gap.
+Each worker's record lists its held names. Before a new generation lets the earlier ones be removed, it copies the
+working copy of each such name that no longer exists, and the restore opens that nameless copy. A write to it ends the
+job, as one before the failure does. See [the design](open-descriptors-design.md).
+
+The first attempt made the copy when the restore opened the path. By then the first round of the new generation had
+ended, and the earlier generation was being removed.
+
+## Cost
+
+Counted: one lookup per held name and recovery, one listing per seal after a recovery, and the space of the copy until
+the job ends.
 
 ## Test
 
-Case `moved-open-output-makes-epochs-unrestorable`, which is expected to fail.
+Case `moved-open-output-makes-epochs-unrestorable`, which now requires two recoveries instead of accepting a stop, and
+`write_to_a_held_file_that_was_moved_ends_the_job`.

@@ -21,10 +21,14 @@ called for a parent.
 
 ## Fix
 
-Open. The finder proposes: In `stage_parent`, take over the group, the setgid bit and the default ACL of the published
-directory if the program has not changed them. By the code, a rollback makes a new working copy, so the group also
-depends on failures.
+Before a creation, the working copy of the parent takes over the mode, the group and the ACLs of its published twin, if
+the mode or the group differs and the program has not changed them. A change of the default ACL alone, and one of the
+launch directory itself, is still missed. See [the design](outside-edits-design.md).
+
+## Cost
+
+Counted: two lookups per creation in a subdirectory.
 
 ## Test
 
-Case `new-file-misses-user-chgrp-of-directory`, which is expected to fail.
+Case `new-file-misses-user-chgrp-of-directory`.

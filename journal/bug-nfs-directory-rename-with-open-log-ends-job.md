@@ -21,9 +21,13 @@ no working copy, although `find_held_copy` (nfs_holders.rs) knows the new name.
 
 ## Fix
 
-Open. The finder proposes: Follow the `renamed` marker for writable descriptors, as for read-only ones. The rename of
-the file itself needs the same change; see nfs-rename-loses-writes-of-other-host.
+Writable descriptors follow the `renamed` marker too, and `check_renamed_files` is gone. See [the
+design](open-descriptors-design.md).
+
+## Cost
+
+Counted, not measured; see the design.
 
 ## Test
 
-Case `nfs-directory-rename-with-open-log-ends-job`, which is expected to fail.
+Case `nfs-directory-rename-with-open-log-ends-job`.

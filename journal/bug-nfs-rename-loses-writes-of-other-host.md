@@ -24,10 +24,14 @@ reads it again. Once its working copy was evicted, cuts also failed with ESTALE.
 
 ## Fix
 
-Open. The finder proposes: Follow the `renamed` marker for writable descriptors too. At least let `check_renamed_files`
-refuse a deleted path whose inode still has a link. By the code, a file of over 16 KiB is sealed by a hard link instead,
-so the later writes reach the published file at once, and no rollback undoes them.
+A seal finds the name of each descriptor by its inode, so the log counts as open under its new name. See [the
+design](open-descriptors-design.md).
+
+## Cost
+
+Counted, not measured; see the design.
 
 ## Test
 
-Case `nfs-rename-loses-writes-of-other-host`, which is expected to fail.
+Case `nfs-rename-loses-writes-of-other-host`, which no longer accepts a stop, and
+`open_files_are_listed_again_after_a_rename`.

@@ -20,9 +20,13 @@ nfs-rename-loses-writes-of-other-host shows that it misses that process's descri
 
 ## Fix
 
-Open. The finder proposes: Fix that case for every process of `iterate_process_ids()`, and propagate the errors of the
-check.
+`Client::collect_usages` resolves the descriptors of every process of the rank by their inodes. See [the
+design](open-descriptors-design.md).
+
+## Cost
+
+Counted, not measured; see the design.
 
 ## Test
 
-None yet.
+Case `nfs-rename-of-wrappers-open-log-loses-writes`.

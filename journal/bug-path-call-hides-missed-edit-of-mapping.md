@@ -20,8 +20,14 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Check for mappings of a copy before it is refreshed, and stop.
+`apply_edit` checks the caller's mappings before it refreshes a copy, and stops the job as the end of the mapping would.
+A call of another process that refreshes the copy still hides the edit.
+
+## Cost
+
+One read of the caller's `/proc/PID/maps` per edit. A program that maps a file, and calls `stat` before it reads the
+mapping again, saw such an edit before, and now ends.
 
 ## Test
 
-Case `path-call-hides-missed-edit-of-mapping`, which is expected to fail.
+Case `path-call-hides-missed-edit-of-mapping`.

@@ -23,10 +23,13 @@ and the known differences of metadata do not include a file's `st_nlink`.
 
 ## Fix
 
-Open. The finder proposes: remove the sealed working copy's name before the file, or at least any later file, is
-published; or else document `gzip -f`. The late removal also changes the file's `st_ctime`, for which GNU tar before
-1.35 fails with "file changed as we read it" (seen for 4 of 4 archives in one job).
+The publisher removes the working copy and the sealed name once their last step is recorded, before the next step. See
+[the design](published-inode-design.md).
+
+## Cost
+
+Counted, not measured; see the design.
 
 ## Test
 
-Case `published-file-has-second-hard-link`, which is expected to fail.
+Case `published-file-has-second-hard-link` and `published_files_have_one_link_once_their_marker_appears`.

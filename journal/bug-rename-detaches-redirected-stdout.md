@@ -22,10 +22,14 @@ another process holds open for writing, and later writes go to the unlinked inod
 
 ## Fix
 
-Open. The finder proposes: Publish the rename of a file that the program has not changed as a real rename or link of the
-published inode. At least keep the displaced file and fail if it has a writer. By the code, `mv job.log old.log` and any
-other outside writer, such as Slurm's output file or a monitor, lose their writes in the same way.
+The publisher links the published inode to its new name if another process may have it open for writing, and the program
+has not changed it. See [the design](published-inode-design.md).
+
+## Cost
+
+Counted: one read of such a file on worker 0; on a network file system at most 256 MiB per epoch.
 
 ## Test
 
-Case `rename-detaches-redirected-stdout`, which is expected to fail.
+Case `rename-detaches-redirected-stdout`, `appender_follows_the_rename_of_a_published_file` and
+`line_that_is_appended_before_the_publication_of_a_rename_is_kept`.

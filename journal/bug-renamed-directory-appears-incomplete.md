@@ -22,10 +22,14 @@ visible while it is incomplete, and the old one is emptied file by file.
 
 ## Fix
 
-Open. The finder proposes: Build the new tree under a temporary name and publish it with one rename, and move the old
-tree away in one step. SIGKILL in that time left 15 files in `restart` and 1,985 in `restart.tmp` (one trial), which a
-job script sees before its `respare run` completes them.
+The publisher builds the new tree in its work directory, and gives it its name with one rename. The old name is still
+emptied entry by entry. See [the design](published-inode-design.md).
+
+## Cost
+
+Counted: three marker calls per renamed directory, and one sync on a second file system.
 
 ## Test
 
-Case `renamed-directory-appears-incomplete`, which is expected to fail.
+Case `renamed-directory-appears-incomplete`, `renamed_directory_appears_complete_and_once` and
+`renamed_directory_appears_complete_in_an_epoch_without_a_replay`.
