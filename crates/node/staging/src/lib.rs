@@ -39,6 +39,7 @@ mod listener;
 mod listings;
 mod location;
 mod lost_mount;
+mod moved_files;
 mod mpi_scratch_files;
 mod name_locks;
 mod new_names;

@@ -39,6 +39,8 @@ fn run_exchanges(workers: &mut [Worker]) {
                 round,
                 is_abstention,
                 has_work: true,
+                has_new_renames: false,
+                has_writers: false,
                 usages: Usages::new(),
             });
             worker.sent = None;
@@ -84,5 +86,29 @@ proptest! {
             prop_assert_eq!(worker.worked_rounds.last(), Some(&Round::Seal(saved_epoch)));
             prop_assert!(worker.rounds.may_use_files(false, saved_epoch));
         }
+    }
+}
+
+#[test]
+fn open_files_are_listed_again_after_a_rename() {
+    let mut rounds = Rounds::new(false);
+    rounds.add_seal(Epoch(1));
+    for has_new_renames in [true, false] {
+        let round = rounds.get_next_round().unwrap();
+        rounds.start_round();
+        let contributions =
+            [(has_new_renames, false), (false, true)].map(|(has_new_renames, has_writers)| {
+                Contribution {
+                    round,
+                    is_abstention: false,
+                    has_work: true,
+                    has_new_renames,
+                    has_writers,
+                    usages: Usages::new(),
+                }
+            });
+        let action = rounds.complete_exchange(contributions.into());
+        assert_eq!(matches!(action, Action::Nothing), has_new_renames);
+        assert!(!rounds.may_use_files(false, Epoch(1)));
     }
 }
