@@ -33,10 +33,12 @@ The agent keeps its own `TMPDIR` for its own files, because a site's epilog can 
 lose their scratch files, as they would under `srun`; that is not detected. Translating the paths would miss static
 tools.
 
+That refusal was then [limited to jobs that have used the directory](bug-take-over-refused-for-unused-tmpdir.md).
+
 ## Cost
 
 An empty directory can stay on each node. Where users cannot create the first job's `TMPDIR`, spares from other jobs are
-refused, also for a program that never uses it.
+refused if the program uses it.
 
 ## Test
 

@@ -22,6 +22,8 @@ pub const JOB_TEMPORARY_VARIABLE: &str = "RESPARE_JOB_TMPDIR";
 /// Likewise for `XDG_CACHE_HOME`.
 pub const JOB_CACHE_VARIABLE: &str = "RESPARE_JOB_CACHE_HOME";
 const RECORD_NAME: &str = "launch";
+/// Exists once a rank has created an entry in `TMPDIR`.
+const TEMPORARY_USE_MARKER_NAME: &str = "uses-tmpdir";
 /// A marker with the path of the record's `state_root`, which other users of the directory can read too.
 const ROOT_MARKER_NAME: &str = "state-root";
 
@@ -119,6 +121,18 @@ impl OutputDirectory {
         // The staging directory is gone if the job has ended.
         write_record().tolerate(ErrorKind::NotFound).context("create", &path)?;
         remove_file_if_present(&temporary)
+    }
+
+    pub fn mark_temporary_use(&self) -> Result<()> {
+        let path = self.staging.join(TEMPORARY_USE_MARKER_NAME);
+        symlink("TMPDIR", &path)
+            .tolerate(ErrorKind::AlreadyExists)
+            .map(drop)
+            .context("create", &path)
+    }
+
+    pub fn has_temporary_use(&self) -> Result<bool> {
+        Ok(read_marker(&self.staging.join(TEMPORARY_USE_MARKER_NAME))?.is_some())
     }
 
     /// Returns the directory of which this one is a copy. `staging` is its staging directory.

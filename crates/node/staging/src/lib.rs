@@ -66,6 +66,7 @@ mod spool_directory;
 mod static_tools;
 mod step_files;
 mod temporary;
+mod temporary_use;
 #[cfg(test)]
 mod tests;
 mod ticket_delay;

@@ -812,6 +812,11 @@ impl Server {
                         .record_call(path_call, located, &self.unstaged_directories)
                         .map_err(refuse_old_lock)?;
                 }
+                crate::temporary_use::record_temporary_use(
+                    &workspace.directory,
+                    path_call,
+                    &located,
+                )?;
                 self.code_files.forget_changed_files(path_call, &located);
                 let verify_directory = workspace.save_originals(path_call, &located)?;
                 if let Location::Unstaged(path, _) = &located.target.location

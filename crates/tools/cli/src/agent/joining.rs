@@ -50,8 +50,8 @@ impl AgentArguments {
 impl JobOptions {
     /// Adopts the launch of `job`. Call it before any thread uses the environment.
     pub fn adopt_launch(&mut self, job: JobId) -> anyhow::Result<Option<LaunchRecord>> {
-        let staging = OutputDirectory::new(&self.output_directory, job).staging;
-        let Some(record) = LaunchRecord::read(&staging)? else { return Ok(None) };
+        let directory = OutputDirectory::new(&absolute(&self.output_directory)?, job);
+        let Some(record) = LaunchRecord::read(&directory.staging)? else { return Ok(None) };
         let launch_directory = Path::new(&record.launch_directory.path);
         // Where the directory is mounted elsewhere, the claim checks the current one.
         if launch_directory.exists() {
@@ -70,7 +70,7 @@ impl JobOptions {
             // SAFETY: as above.
             unsafe { std::env::set_var(name, value) };
         }
-        super::job_directories::adopt_job_directories(&record.variables)?;
+        super::job_directories::adopt_job_directories(&directory, &record.variables)?;
         if let Some(umask) = record.umask {
             rustix::process::umask(rustix::fs::Mode::from_raw_mode(umask));
         }

@@ -8,7 +8,7 @@ use regex::Regex;
 
 /// A calendar date, a part of one, or a time with hours, minutes and seconds.
 const DATE: &str = r"(?x)
-    \d+:[0-5]\d:[0-5]\d(?:\.\d+)?\b | \d\d?:[0-5\x20]?\d:[0-5\x20]?\d\b
+    \d+:[0-5]\d:[0-5]\d(?:\.\d+|,\d{3}\b)?[A-Za-z_]*\b | \d\d?:[0-5\x20]?\d:[0-5\x20]?\d\b
     | \d{4}[-/][01]?\d[-/][0-3]?\d | [0-3]?\d/[0-3]?\d/(?:\d{4}|\d\d)\b | \b[AP]M\b
     | (?:\d\d?\x20?|\b)(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)
       (?:uary|ruary|ch|il|e|y|ust|tember|ober|ember)?(?:\x20*(?:20\d\d|[0-3]?\d))?\b(?:,\x20\d{4})?
@@ -28,11 +28,10 @@ const TIME_WORDS: &str = r"(?x)
         (?: time[rs]?|timers|timestamp|date|secs?|seconds?|minutes?|hours?|[mun]?s|took|duration|overhead|speedup
           | host(?:name)?|dir(?:ectory)?|path|job(?:id)?|wall\W*$ )
         (?:[^a-z]|$)
-      | (?:steps?|iterations?|\bit|\b[kmg]i?b|flops?|years?|\btau|\bns)/(?:s|sec|day)\b )
+      | [a-z]/s\b | (?:steps?|iterations?|years?|\btau|\bns)/(?:sec|day)\b | /sec(?:ond)?\b )
     | [a-z]Time\b";
-/// Phrases with one of `TIME_WORDS` that label a result.
-const MODEL_TIME_WORDS: &str =
-    r"(?i:time.?(?:step\b|mean|averag|series|scale)|(?:model|simulat(?:ed|ion)|physical).?time)";
+/// Phrases with one of `TIME_WORDS`, and physical units, that label a result.
+const MODEL_TIME_WORDS: &str = r"(?i:time.?(?:step\b|mean|averag|series|scale)|(?:model|simulat(?:ed|ion)|physical).?time|\b(?:[ckmu]?m|k?g|l|k?j|k|n|pa|rad|deg|mol|psu|ft)/s(?:ec)?\b)";
 /// The heading of a timing table has one of these.
 const HEADING_WORDS: &str = r"(?i:\bcpu.?time|wall.?(?:time|clock)|\b(?:user|system|run|elapsed).?time|\btimings?\b|memory.*(?:\b[kmg]i?b\b|bytes|usage|used))";
 /// A heading with a number also has one of these. Otherwise it reports a value, such as a limit.
