@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use respare_types::{Epoch, Rank};
+use respare_types::{Epoch, Generation, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::attributes::Attributes;
@@ -34,6 +34,10 @@ pub struct OutputRecord {
     /// With regions, what the repeated commands of the worker's ranks must reproduce. Only staging reads it.
     #[serde(with = "serde_bytes")]
     pub saved_progress: Vec<u8>,
+    /// The names that this worker owns, and whose working copies a process held at the seal.
+    pub held_names: Vec<OutputName>,
+    /// The generation of those copies.
+    pub generation: Generation,
 }
 
 /// The output between two seals.
