@@ -22,9 +22,13 @@ and tmpfs frees the blocks of a call that has failed. By the code, `log_change` 
 
 ## Fix
 
-Open. The finder proposes: Remember the failure, and treat it as an outage if the rank then exits with an error, so that
-a program which only probes for space goes on. A short write under a quota has the same test of `f_bavail`.
+The rank reports a preallocation that does not fit, also under a quota. If the program then fails within 5 failure
+timeouts, that counts as a full disk. A program that only probes for space goes on.
+
+## Cost
+
+A program that asks for more than the disk can ever hold, and then fails, ends only after `--unrecoverable-timeout`.
 
 ## Test
 
-Case `failed-preallocation-ends-job`, which is expected to fail.
+The case `failed-preallocation-ends-job`.

@@ -21,9 +21,14 @@ every path outside the launch directory.
 
 ## Fix
 
-Open. The finder proposes: Keep the flag in the page that the rank shares with its agent, or skip it for a path on a
-file system that other hosts cannot see.
+Open. Two designs were rejected by reading. A flag in the agent's memory misses the write of another node. Skipping the
+flag for a local path is wrong too: such a path is staged if a link in the launch directory leads to it, which only the
+agent knows.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `hung-file-system-blocks-local-file-calls`, which is expected to fail.
+The case `hung-file-system-blocks-local-file-calls`, which is expected to fail.

@@ -21,8 +21,14 @@ can.
 
 ## Fix
 
-Open. The finder proposes: Let a spare write a test file before that fence.
+While the job waits for errors of the file system, each probe of a spare also writes a file, so the worker is no longer
+the only node with errors. A first attempt fenced it when the fault ended, since the spares recovered before its next
+publication; they now report the error for 15 failure timeouts more. A job without spares still has no such control.
+
+## Cost
+
+One file of 4 KiB per spare and failure timeout of an outage.
 
 ## Test
 
-Case `site-write-errors-fence-only-writer`, which is expected to fail.
+The case `site-write-errors-fence-only-writer`.

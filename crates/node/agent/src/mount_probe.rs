@@ -27,6 +27,9 @@ const TEST_FILE_BYTES: usize = 1 << 20;
 /// The failure timeouts by which an epoch must be late for the probes to write a file too, and for which
 /// that write must then block. A client can lose a storage server, and still reach that of the metadata.
 const BLOCKED_WRITE_FACTOR: u32 = 10;
+/// The failure timeouts for which a spare's write error stays reported. A worker's next attempt, which shows
+/// the end of the same fault, can come much later.
+const WRITE_RETENTION_FACTOR: u32 = 15;
 const SMALL_FILE_BYTES: usize = 4096;
 
 /// No client can answer a change from its cache.
@@ -111,7 +114,8 @@ struct ProbeState {
     full_disk_suspected_at: Option<Instant>,
     /// Whether this node is a spare, while the job waits for errors of the file system.
     is_idle_in_outage: bool,
-    has_write_error: bool,
+    /// The last error of such a spare's test write, with its time.
+    write_error: Option<(Instant, String)>,
     saved_epoch: Option<Epoch>,
     /// When the epoch after `saved_epoch` should begin.
     epoch_due_at: Option<Instant>,
@@ -240,12 +244,16 @@ impl MountProbe {
         let is_due = {
             let state = self.lock_state();
             // Each restart ends the outage for a while.
-            state.is_idle_in_outage || state.has_write_error
+            state.is_idle_in_outage || state.write_error.is_some()
         };
         let result = is_due.then(|| write_test_file(directory, SMALL_FILE_BYTES))?;
-        let error = result.err().filter(is_outage_error);
-        self.lock_state().has_write_error = error.is_some();
-        error.map(|error| MountFault::Failed { error: error.to_string(), is_transient: true })
+        let mut state = self.lock_state();
+        if let Some(error) = result.err().filter(is_outage_error) {
+            state.write_error = Some((Instant::now(), error.to_string()));
+        }
+        let retention = WRITE_RETENTION_FACTOR * self.failure_timeout;
+        state.write_error.take_if(|(time, _)| time.elapsed() >= retention);
+        state.write_error.clone().map(|(_, error)| MountFault::Failed { error, is_transient: true })
     }
 
     /// Call it before an error is reported that a lost mount can cause. It blocks for a limited time.
