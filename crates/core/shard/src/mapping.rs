@@ -7,7 +7,9 @@ use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustix::fs::{FallocateFlags, fallocate};
-use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
+use rustix::mm::{
+    MapFlags, MprotectFlags, ProtFlags, mmap, mmap_anonymous, mprotect, munlock, munmap,
+};
 
 use crate::available_memory::check_available_memory;
 
@@ -191,11 +193,15 @@ impl Mapping {
         .cast();
         let address = reservation.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
         let mapping = Self { reservation, address, length, counted_bytes: 0 };
-        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        // A core dump, or `mlockall(MCL_FUTURE)` of the program, would allocate the holes of a sparse file.
         // SAFETY: the range lies inside the reservation, to which nothing else refers.
         unsafe {
-            mmap(address.cast(), length, protection, MapFlags::SHARED | MapFlags::FIXED, file, 0)?
-        };
+            let flags = MapFlags::SHARED | MapFlags::FIXED;
+            mmap(address.cast(), length, ProtFlags::empty(), flags, file, 0)?;
+            munlock(reservation.cast(), reserved_bytes)?;
+            mprotect(address.cast(), length, MprotectFlags::READ | MprotectFlags::WRITE)?;
+        }
+        mapping.advise_range(0..length, libc::MADV_DONTDUMP);
         Ok(mapping)
     }
 

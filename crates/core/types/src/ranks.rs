@@ -86,7 +86,10 @@ pub enum RankCommand<S> {
     },
     /// Makes the snapshots use the least memory from now on. It precedes each `StartGeneration` of a job that has
     /// had a `RankFailureKind::OutOfMemory`.
-    MinimizeMemory,
+    MinimizeMemory {
+        /// Whether the saved step has not advanced since such a failure.
+        is_kill_recent: bool,
+    },
     /// Sends a signal to the ranks. Each generation gets this for every signal of the job, and skips
     /// those that a rank had received before its snapshot.
     SendSignal(crate::signal::SignalDelivery),
@@ -117,7 +120,7 @@ pub struct GenerationPlan {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResumePoint {
-    /// Over all ranks of the job.
+    /// What a rank of this worker may allocate before it has its snapshot.
     pub mean_snapshot_bytes: u64,
     pub epoch: Epoch,
     pub step: Step,

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use respare_net::exchange::Exchange;
 use respare_preload::PreloadLibrary;
+use respare_rank_ipc::environment::{LAUNCHER_RANK_VARIABLES, PMI_RANK, PMIX_RANK};
 use respare_types::ranks::{RankFailure, RankFailureKind};
 use respare_types::{JobId, Layout, Rank};
 use tokio::task::JoinSet;
@@ -193,6 +194,9 @@ impl ProcessManager {
             }
             Server::Launcher(proxies) => proxies.configure_rank(&self.context, rank, command),
         };
+        let is_set = |name: &&str| command.get_envs().any(|it| it.0 == *name && it.1.is_some());
+        let names = Vec::from_iter([PMI_RANK, PMIX_RANK].into_iter().filter(is_set));
+        command.env(LAUNCHER_RANK_VARIABLES, names.join(" "));
         command.env(MARKER_DIRECTORY_VARIABLE, self.context.directory.join(MARKER_DIRECTORY));
         command.env(FILTER_DIRECTORY_VARIABLE, &self.context.directory);
         self.preload_libraries.iter().for_each(|library| library.add_to_command(command));

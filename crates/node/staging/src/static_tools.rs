@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 use std::sync::mpsc;
-use std::{fs, io, process, thread};
+use std::{fs, io, thread};
 
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, c_int, user_regs_struct as Registers};
 use respare_output_client::protocol::{
@@ -38,8 +38,7 @@ pub fn trace_process(
 ) -> Result<()> {
     let read_id = |prefix| read_status_field(process_id, prefix)?.parse::<u32>().ok();
     let is_own_thread = |id| Path::new(&format!("/proc/self/task/{id}")).exists();
-    // The supervisor would take the stops of its own child for an exit.
-    if read_id("TracerPid:").is_some_and(is_own_thread) || read_id("PPid:") == Some(process::id()) {
+    if read_id("TracerPid:").is_some_and(is_own_thread) {
         return Ok(());
     }
     let tracer = Tracer { socket_name: socket_name.into(), client_id, threads: HashMap::new() };

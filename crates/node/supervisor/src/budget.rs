@@ -5,7 +5,9 @@
 
 use bytesize::ByteSize;
 use respare_coding::SEGMENT_BYTES;
-use respare_shard::{AddressUsage, is_within_limits, read_max_buffer_bytes, read_max_mapped_bytes};
+use respare_shard::{
+    AddressUsage, PartLabel, is_within_limits, read_max_buffer_bytes, read_max_mapped_bytes,
+};
 use respare_types::ranks::{CheckpointMode, FreeMemory, MemoryShortage};
 
 use crate::generation::Worker;
@@ -110,6 +112,7 @@ impl Worker {
         let (required_bytes, limit_bytes) =
             self.compare_with_limits(memory, state_bytes, buffer_bytes);
         !self.has_memory_kill()
+            && !self.is_initialization_too_large()
             && !memory.lacks_addresses
             && required_bytes <= limit_bytes
             && memory.process_bytes + buffer_bytes <= self.context.config.memory_budget_bytes
@@ -123,7 +126,44 @@ impl Worker {
         get_length: fn(&LocalRank) -> usize,
     ) -> bool {
         let state_bytes = self.sum_rank_bytes(get_length);
-        self.has_room(state_bytes, (mode.get_copy_count() - 1) * state_bytes)
+        // A background copy lies beside the saved snapshots, which can be larger.
+        let saved_bytes = (mode.get_copy_count() - 2) * self.sum_saved_bytes().max(state_bytes);
+        self.has_room(state_bytes, state_bytes + saved_bytes)
+    }
+
+    /// Returns the length of the saved snapshots, including their shared pages.
+    fn sum_saved_bytes(&self) -> u64 {
+        let parts = self.checkpoints.saved_manifest.iter().flat_map(|saved| &saved.parts);
+        let snapshots = parts.filter(|part| matches!(part.label, PartLabel::Snapshot(_)));
+        snapshots.map(|part| part.length as u64).sum()
+    }
+
+    /// Returns whether `state_bytes` fit beside the saved snapshots without a holder.
+    pub(crate) fn can_keep_whole_snapshots(&self, state_bytes: u64) -> bool {
+        let memory = self.checkpoints.memory.extend_to_state(state_bytes);
+        let (required_bytes, limit_bytes) =
+            self.compare_with_limits(memory, state_bytes, self.sum_saved_bytes());
+        required_bytes <= limit_bytes
+    }
+
+    /// Estimates the unpacked length of all saved snapshots from one of `packed_bytes` and `unpacked_bytes`.
+    pub(crate) fn estimate_saved_state_bytes(
+        &self,
+        packed_bytes: usize,
+        unpacked_bytes: usize,
+    ) -> u64 {
+        (self.sum_saved_bytes() as f64 * unpacked_bytes as f64 / packed_bytes as f64) as u64
+    }
+
+    /// With regions, a restore repeats the initialization beside the saved snapshots. Returns whether its
+    /// temporary memory leaves no room for unpacked ones.
+    fn is_initialization_too_large(&self) -> bool {
+        let peak_bytes = self.sum_rank_bytes(|rank| {
+            rank.process.as_ref().and_then(|process| process.initialization_bytes).unwrap_or(0)
+        });
+        let memory = self.checkpoints.memory.extend_to_state(peak_bytes);
+        peak_bytes > self.checkpoints.memory.process_bytes
+            && self.sum_state_bytes() + memory.get_reserve_bytes() > memory.max_buffer_bytes
     }
 
     pub(crate) fn is_within_budget(&self, mode: CheckpointMode) -> bool {
@@ -174,6 +214,7 @@ impl Worker {
         // A single-stepping job reads the regions in its shards.
         !self.context.config.is_single_stepping
             && (self.has_memory_kill()
+                || self.is_initialization_too_large()
                 || self.checkpoints.memory.lacks_addresses
                 || self.find_shortage(CheckpointMode::Blocking, state_bytes).is_some())
     }

@@ -172,6 +172,8 @@ struct EventLoop {
     is_paused: bool,
     /// When the ranks of the current pause are stopped, until they are.
     stop_at: Option<Instant>,
+    /// See `PageSharing`.
+    follows_memory_kill: bool,
 }
 
 pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiver<Input>) {
@@ -186,6 +188,7 @@ pub(crate) async fn run_event_loop(context: Context, mut inputs: UnboundedReceiv
         kill_tasks: JoinSet::new(),
         is_paused: false,
         stop_at: None,
+        follows_memory_kill: false,
     };
     loop {
         let input = tokio::select! {
@@ -286,7 +289,8 @@ impl EventLoop {
             match (self.commands.pop_front(), &mut self.worker) {
                 (None, _) => return,
                 (Some(RankCommand::StartGeneration(plan)), _) => self.start_generation(plan),
-                (Some(RankCommand::MinimizeMemory), _) => {
+                (Some(RankCommand::MinimizeMemory { is_kill_recent }), _) => {
+                    self.follows_memory_kill = is_kill_recent;
                     self.context.config.has_memory_kill.store(true, Ordering::Relaxed)
                 }
                 // A node that takes over after the final epoch publishes without a generation.
@@ -307,7 +311,9 @@ impl EventLoop {
         if let Some(worker) = self.worker.as_mut().filter(|worker| worker.checkpoints.was_paused) {
             worker.replace_all_processes();
         }
-        self.worker = Some(Worker::start(Rc::clone(&self.context), plan, self.worker.take()));
+        let mut worker = Worker::start(Rc::clone(&self.context), plan, self.worker.take());
+        worker.checkpoints.sharing.follows_memory_kill = self.follows_memory_kill;
+        self.worker = Some(worker);
         for accepted in std::mem::take(&mut self.early_connections) {
             self.route_connection(accepted);
         }

@@ -206,7 +206,7 @@ impl Worker {
     pub fn execute_command(&mut self, command: RankCommand<SharedShard>) {
         match command {
             RankCommand::StartGeneration(_)
-            | RankCommand::MinimizeMemory
+            | RankCommand::MinimizeMemory { .. }
             | RankCommand::Publish { .. } => {
                 unreachable!("the event loop executes the commands that need no generation")
             }
@@ -446,6 +446,7 @@ impl Worker {
 
     fn record_computing(&mut self, index: usize) {
         if !self.ranks[index].is_initialized() {
+            self.ranks[index].measure_initialization();
             self.count_direct_signals();
             if self.resumes_images() {
                 self.ranks[index].restart_forecast();

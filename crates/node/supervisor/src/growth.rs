@@ -91,6 +91,15 @@ impl LocalRank {
         self.growth.base_resident_bytes = self.read_resident_bytes().unwrap_or(usize::MAX);
     }
 
+    /// Call it at the rank's first checkpoint call of a generation.
+    pub(crate) fn measure_initialization(&mut self) {
+        let Some(process) = self.process.as_mut().filter(|_| !self.uses_images) else { return };
+        process.initialization_bytes = process.initialization_bytes.or_else(|| {
+            let status = crate::signals::read_status(process.get_rank_pid())?;
+            Some((status.vmhwm?.saturating_sub(status.rssfile? + status.rssshmem?) << 10) as usize)
+        });
+    }
+
     pub(crate) fn read_resident_bytes(&self) -> Option<usize> {
         read_anonymous_bytes(self.process.as_ref()?.get_rank_pid())
     }

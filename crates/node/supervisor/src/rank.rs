@@ -167,6 +167,8 @@ pub(crate) struct RankProcess {
     /// The newest generation that the process has started.
     pub generation: SharedGeneration,
     pub exit_status: Option<ExitStatus>,
+    /// With regions, the peak of the rank's anonymous memory before its first checkpoint call.
+    pub initialization_bytes: Option<usize>,
     pub session: Option<RankConnection>,
     pub tree_manager: Option<crate::trees::TreeManager>,
     /// The slots that the rank may be writing. They must not be reused before the rank
@@ -201,6 +203,7 @@ impl RankProcess {
             stream_inodes: [0; 2],
             generation: SharedGeneration(Arc::new(identity.launch_generation.0.into())),
             exit_status: None,
+            initialization_bytes: None,
             session: None,
             tree_manager: None,
             lent_buffer: None,

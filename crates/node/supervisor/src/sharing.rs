@@ -37,6 +37,10 @@ pub(crate) struct PageSharing {
     /// The latest checkpoint interval. Without one, nothing is predicted.
     pub checkpoint_interval: Option<Duration>,
     has_holder_failed: bool,
+    /// Whether the OOM killer has ended a rank since the saved step last advanced.
+    pub follows_memory_kill: bool,
+    /// The program may write the pages that were shared, and its state fits without a holder.
+    is_suspended: bool,
 }
 
 /// The holder of one rank in an epoch.
@@ -65,8 +69,10 @@ impl Worker {
     /// Returns for how long a page must have stayed unchanged, unless the next epoch shares none.
     pub(crate) fn find_min_unchanged_time(&self) -> Option<Duration> {
         let sharing = &self.checkpoints.sharing;
-        let is_enabled =
-            self.context.config.shares_pages && self.uses_images() && !sharing.has_holder_failed;
+        let is_enabled = self.context.config.shares_pages
+            && self.uses_images()
+            && !sharing.has_holder_failed
+            && !sharing.is_suspended;
         sharing.checkpoint_interval.filter(|_| is_enabled).map(|interval| interval / 2)
     }
 
@@ -93,6 +99,11 @@ impl Worker {
             }
             SharingResult::SlotsReplaced(rank, result) => self.continue_restore(rank, result),
         }
+    }
+
+    /// Call it when an epoch has lacked memory.
+    pub(crate) fn resume_sharing(&mut self) {
+        self.checkpoints.sharing.is_suspended = false;
     }
 
     /// Ends the sharing of this generation.
@@ -144,11 +155,22 @@ impl Worker {
         else {
             return self.continue_restore(local.rank, Ok(()));
         };
+        if self.checkpoints.sharing.follows_memory_kill {
+            self.measure_memory();
+            let state_bytes = self.estimate_saved_state_bytes(
+                snapshot.get_manifest().length,
+                packing.get_unpacked_bytes(),
+            );
+            if self.can_keep_whole_snapshots(state_bytes) {
+                self.checkpoints.sharing.is_suspended = true;
+                return self.continue_restore(rank, Ok(()));
+            }
+        }
         let (socket, holder_socket) = match UnixStream::pair() {
             Ok(sockets) => sockets,
             Err(error) => return self.continue_restore(rank, Err(error)),
         };
-        local.send(&SupervisorMessage::StartHolder, Some(holder_socket.into()));
+        self.ranks[index].send(&SupervisorMessage::StartHolder, Some(holder_socket.into()));
         self.spawn_blocking_task(move || {
             let slots = snapshot.get_slot_list().expect("a saved snapshot is in slots");
             let holder =

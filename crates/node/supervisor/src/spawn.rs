@@ -18,7 +18,7 @@ use std::{io, mem, ptr};
 use respare_rank_ipc::process_tree::LaunchSettings;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::path::DecInt;
-use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions};
 use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tokio::signal::unix::{SignalKind, signal};
@@ -269,8 +269,12 @@ impl Child {
     pub async fn wait(mut self, kill_request: impl Future) -> ExitStatus {
         let (mut kill_request, mut is_killed) = (std::pin::pin!(kill_request), false);
         loop {
-            let result = process::waitpid(Some(self.pid), WaitOptions::NOHANG);
-            if let Some((_, status)) = result.expect("only this task reaps the child") {
+            // Another thread traces a static tool, and `waitpid` would take its stops.
+            let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+            let event = process::waitid(WaitId::Pid(self.pid), options);
+            if event.expect("only this task reaps the child").is_some_and(|it| !it.trapped())
+                && let Ok(Some((_, status))) = process::waitpid(Some(self.pid), WaitOptions::NOHANG)
+            {
                 return ExitStatus::from_raw(status.as_raw());
             }
             tokio::select! {

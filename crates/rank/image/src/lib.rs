@@ -20,6 +20,7 @@ mod output_paths;
 mod process;
 mod program_start;
 mod register_area;
+mod reserved_addresses;
 mod runtime_stack;
 mod scheduling;
 mod signal_frame;

@@ -79,6 +79,7 @@ fn prepare_for_cuts() {
     let result = crate::loader::find_loaded_objects()
         .and_then(|()| crate::interpose::redirect_execve())
         .and_then(|()| crate::interpose::redirect_waits())
+        .and_then(|()| crate::unmapping::redirect_mmap())
         .and_then(|()| signals::wrap_handlers());
     if let Err(error) = result {
         crate::interpose::record_obstacle(format!("cannot be split for images: {error}").leak());

@@ -16,6 +16,8 @@ use respare_image_abi::{
     ALIAS_REGION, PAGE_BYTES, WINDOW, find_jump_target, patch_function_entries, thread_pointer,
 };
 
+use crate::reserved_addresses::{check_mapping, filter_hint};
+
 const SLOT_COUNT: usize = 256;
 /// A slot holds a number of pages in these bits, and the number of the first page above them.
 const COUNT_BITS: u32 = 29;
@@ -134,6 +136,16 @@ pub(crate) fn deliver_pending_ranges() {
 pub(crate) fn record_system_call(number: c_long, arguments: [usize; 6]) {
     let [address, length, third, fourth, fifth, _] = arguments;
     match number {
+        // `MAP_FIXED_NOREPLACE` is often a probe that fails.
+        libc::SYS_mmap if fourth as c_int & libc::MAP_FIXED_NOREPLACE == 0 => {
+            check_mapping(address, length)
+        }
+        libc::SYS_mremap if fourth as c_int & libc::MREMAP_FIXED != 0 => {
+            check_mapping(fifth, third)
+        }
+        _ => {}
+    }
+    match number {
         libc::SYS_munmap => LOG.record_range(address, length),
         libc::SYS_mmap if fourth as c_int & libc::MAP_FIXED != 0 => {
             LOG.record_range(address, length)
@@ -172,9 +184,11 @@ unsafe extern "C" fn replace_function<const NUMBER: c_long>(
     sixth: usize,
 ) -> isize {
     type Function = unsafe extern "C" fn(usize, usize, usize, usize, usize, usize) -> isize;
+    let first =
+        if NUMBER == libc::SYS_mmap { filter_hint(first, second, fourth as c_int) } else { first };
     record_system_call(NUMBER, [first, second, third, fourth, fifth, sixth]);
     // SAFETY: the caller vouches for the arguments, and the staged function has those of `mmap`.
-    unsafe {
+    let result = unsafe {
         match STAGED_MAP_FUNCTION.load(Relaxed) {
             address @ 1.. if NUMBER == libc::SYS_mmap => {
                 let map_memory = std::mem::transmute::<usize, Function>(address);
@@ -182,7 +196,11 @@ unsafe extern "C" fn replace_function<const NUMBER: c_long>(
             }
             _ => libc::syscall(NUMBER, first, second, third, fourth, fifth, sixth) as isize,
         }
+    };
+    if NUMBER == libc::SYS_mmap {
+        check_mapping(result as usize, second);
     }
+    result
 }
 
 /// Replaces `brk`.
@@ -213,10 +231,28 @@ unsafe extern "C" fn add_to_heap_end(increment: isize) -> isize {
     }
 }
 
+/// Redirects `mmap` of the application's libc, unless it still leads here. It runs before `main` too, for the hints.
+pub(crate) fn redirect_mmap() -> io::Result<()> {
+    /// The first bytes of the redirected function.
+    static MAP_CODE: AtomicU64 = AtomicU64::new(0);
+    // SAFETY: the names are strings, and the replacement takes the arguments of `mmap`.
+    unsafe {
+        let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+        let entry = libc::dlsym(library, c"mmap".as_ptr()).cast::<u64>();
+        if entry.read_unaligned() != MAP_CODE.load(Relaxed) {
+            STAGED_MAP_FUNCTION.store(find_jump_target(entry as usize).unwrap_or(0), Relaxed);
+            let target = replace_function::<{ libc::SYS_mmap }> as *const ();
+            patch_function_entries(&[(entry as usize, target as usize)])?;
+            MAP_CODE.store(entry.read_unaligned(), Relaxed);
+        }
+    }
+    Ok(())
+}
+
 /// Redirects the functions of the application's libc, which also catches the calls of its `free`.
 pub(crate) fn watch_libc() -> io::Result<()> {
-    let replacements: [(&CStr, *const ()); 8] = [
-        (c"mmap", replace_function::<{ libc::SYS_mmap }> as _),
+    redirect_mmap()?;
+    let replacements: [(&CStr, *const ()); 7] = [
         (c"munmap", replace_function::<{ libc::SYS_munmap }> as _),
         (c"mremap", replace_function::<{ libc::SYS_mremap }> as _),
         (c"madvise", replace_function::<{ libc::SYS_madvise }> as _),
@@ -234,8 +270,6 @@ pub(crate) fn watch_libc() -> io::Result<()> {
             address => Ok(address),
         };
         HEAP_END_VARIABLE.store(find_symbol(libc::RTLD_DEFAULT, c"__curbrk")?, Relaxed);
-        let staged_function = find_jump_target(find_symbol(library, c"mmap")?);
-        STAGED_MAP_FUNCTION.store(staged_function.unwrap_or(0), Relaxed);
         let create_patch = |&(name, target)| Ok((find_symbol(library, name)?, target as usize));
         let patches: io::Result<Vec<_>> = replacements.iter().map(create_patch).collect();
         patch_function_entries(&patches?)?;

@@ -51,8 +51,11 @@ pub fn check_children(has_members: bool) -> Result<(), Obstacle> {
     }
     let child_ids = list_child_ids(get_process_id()).context("list its child processes")?;
     let own_ids = child_ids.into_iter().filter(|id| !inherited_ids.contains(id));
-    match own_ids.filter_map(ProcessStatus::read).max_by_key(|status| status.wait_status) {
+    let (holders, children): (Vec<_>, Vec<_>) =
+        own_ids.filter_map(ProcessStatus::read).partition(ProcessStatus::is_holder);
+    match children.into_iter().max_by_key(|status| status.wait_status) {
         None if has_members => Ok(()),
+        None if !holders.is_empty() && inherited_ids.is_empty() => check_background_processes(),
         Some(ProcessStatus { name, wait_status: None, .. }) => {
             Err(Obstacle::transient(format!("has a running child process ({name})")))
         }

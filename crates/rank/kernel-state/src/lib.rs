@@ -56,7 +56,7 @@ use crate::process::{Confinement, ProcessAttributes};
 pub use crate::process_identity::{add_host_name, read_identity};
 use crate::process_ids::ProcessIds;
 pub use crate::process_list::{
-    ProcessStatus, find_tagged_processes, has_own_tag, has_signal_handler, is_tracer,
+    HOLDER_NAME, ProcessStatus, find_tagged_processes, has_own_tag, has_signal_handler, is_tracer,
     list_child_ids,
 };
 use crate::ranks::RankGroup;

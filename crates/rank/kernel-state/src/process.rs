@@ -1,7 +1,7 @@
 //! The attributes of the process as a whole.
 
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::PathBuf;
+use std::path::Path;
 use std::{env, io};
 
 use respare_image_abi::system_call::{read_limit, write_limit};
@@ -106,13 +106,17 @@ impl ProcessAttributes {
         })
     }
 
+    pub fn get_working_directory(&self) -> &Path {
+        Path::new(std::ffi::OsStr::from_bytes(&self.working_directory))
+    }
+
     pub fn restore(&self) -> Result<(), Error> {
-        let path = PathBuf::from(std::ffi::OsString::from_vec(self.working_directory.clone()));
+        let path = self.get_working_directory();
         if rustix::process::getcwd(Vec::new())
             .ok()
             .is_none_or(|current| current.as_bytes() != path.as_os_str().as_bytes())
         {
-            env::set_current_dir(&path)
+            env::set_current_dir(path)
                 .context(format_args!("return to the working directory {}", path.display()))?;
         }
         rustix::process::umask(Mode::from_raw_mode(self.umask));

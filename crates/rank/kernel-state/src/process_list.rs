@@ -10,6 +10,8 @@ use respare_rank_ipc::process_tree::ProcessLaunch;
 
 use crate::proc_file::{ProcFile, list_numbers, list_process_ids};
 
+pub const HOLDER_NAME: &str = "respare-holder";
+
 /// Fields of `/proc/PID/stat`.
 pub struct ProcessStatus {
     pub id: i32,
@@ -41,6 +43,11 @@ impl ProcessStatus {
             session_id: get_field(6)?,
             wait_status: get_field(52).filter(|_| has_exited),
         })
+    }
+
+    /// Returns whether this is a holder of unwritten pages. A subreaper of the launch can have adopted it.
+    pub fn is_holder(&self) -> bool {
+        self.name == HOLDER_NAME && !has_own_tag(self.id)
     }
 
     pub fn describe_launch(&self) -> ProcessLaunch {

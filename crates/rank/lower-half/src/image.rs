@@ -32,6 +32,7 @@ use crate::memory::{
     capture_memory, find_held_path, is_scratch_file, list_lower_files, start_holder,
 };
 use crate::mpi::{MpiLibrary, apply_environment_changes};
+use crate::scratch_contents::{read_contents, take_contents};
 use crate::tree::{ProcessTree, SavedTree, SuspendedTree};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(1);
@@ -44,6 +45,8 @@ struct ProcessDescription<Space, Inputs> {
     space: Space,
     mpi_inputs: Inputs,
     kernel_state: KernelState,
+    /// See [`take_contents`].
+    content_lengths: Vec<usize>,
     resume_address: usize,
     tree: SavedTree,
 }
@@ -105,7 +108,7 @@ impl Imager {
             SnapshotSize { total_bytes: page_bytes + trailer.len(), region_bytes: page_bytes };
         let (step, held_since) = (Step(process.step), process.held_since);
         self.link.send(&RankMessage::CutPrepared { step, size, held_since });
-        let mut image = ImageBytes::new(&memory, trailer);
+        let (mut image, mut has_holder) = (ImageBytes::new(&memory, trailer), false);
         loop {
             let request = self.wait_for_request();
             let started_at = MonotonicTime::now();
@@ -122,6 +125,8 @@ impl Imager {
                     Some(file),
                 ) => {
                     require_success(STAGE_OUTPUT, output.mark_cut(epoch));
+                    // A blocking epoch is copied only after its commit.
+                    self.predictor.record_commit(has_holder);
                     let buffer =
                         require_success("map a buffer", self.buffers.map_buffer(buffer, &file));
                     let thread_count = choose_copy_thread_count(size.total_bytes, thread_count);
@@ -153,7 +158,8 @@ impl Imager {
                             min_unchanged_time,
                         );
                         index.set_shared_pages(pages.unwrap_or_default());
-                        if !index.get_shared_pages().is_empty() {
+                        has_holder = !index.get_shared_pages().is_empty();
+                        if has_holder {
                             // After a failure the agent finds the socket closed.
                             let _ = start_holder(socket, memory.space.list_shared_blocks(index));
                         }
@@ -177,7 +183,7 @@ impl Imager {
         Some(Box::new(Collectives { communicator: self.mpi?.communicator, link: self.link }))
     }
 
-    /// Returns the memory and the trailer of the image, or the message that refuses the cut.
+    /// Returns the memory of the image and the bytes that follow its pages, or the message that refuses the cut.
     fn capture_process(
         &mut self,
         output: &OutputClient,
@@ -203,22 +209,26 @@ impl Imager {
             temporary_paths,
             member_files: &members.files,
         };
-        let kernel_state =
+        let mut kernel_state =
             self.audit.capture(&files, self.find_ranks().as_deref()).map_err(create_refusal)?;
         self.placement = update_placement(&self.placement, &memory.space.extents);
         memory.space.extents.clone_from(&self.placement);
         report_referenced_files(self.link, &memory.space, &kernel_state);
+        let (content_lengths, mut bytes) = take_contents(&mut kernel_state);
         let resume_address = process.resume as usize;
         let description = ProcessDescription {
             space: &memory.space,
             mpi_inputs: &self.mpi_inputs,
             kernel_state,
+            content_lengths,
             resume_address,
             tree,
         };
         let process = postcard::to_stdvec(&description).expect("a description is serializable");
         let trailer = ImageTrailer { launch: self.launch.clone(), process }.encode();
-        Ok((memory, trailer, members))
+        bytes.reserve_exact(trailer.len());
+        bytes.extend(trailer);
+        Ok((memory, bytes, members))
     }
 
     fn wait_for_request(&self) -> Received {
@@ -383,7 +393,7 @@ fn receive_memory(
         };
         let image = require_success("map a buffer", buffers.map_snapshot(&source, &file));
         if let Ok((trailer, packing)) = ImageTrailer::read_with_packing(&image) {
-            let description: ProcessDescription<AddressSpace, MpiInputs> =
+            let mut description: ProcessDescription<AddressSpace, MpiInputs> =
                 postcard::from_bytes(&trailer.process).expect("a verified trailer is well formed");
             let space = &description.space;
             restorer
@@ -400,7 +410,13 @@ fn receive_memory(
                     .map(|()| share_restored_pages(link, space, index, predictor)),
                 None => Ok(()),
             };
-            if result.and_then(|()| fill_mappings(PageSelection::Unshared)).is_ok() {
+            let result =
+                result.and_then(|()| fill_mappings(PageSelection::Unshared)).and_then(|()| {
+                    let (state, lengths) =
+                        (&mut description.kernel_state, &description.content_lengths);
+                    read_contents(state, lengths, &image, ImageTrailer::find_start(&image)?)
+                });
+            if result.is_ok() {
                 if let Some(index) = packing {
                     link.send(&RankMessage::ImageUnpacked {
                         page_bytes: index.get_unpacked_bytes(),

@@ -13,6 +13,7 @@ mod image_bytes;
 mod memory;
 mod mpi;
 mod runtime;
+mod scratch_contents;
 mod thread_pointers;
 mod tree;
 mod xpmem;

@@ -8,6 +8,7 @@ use std::ffi::{CStr, c_int};
 use std::sync::Once;
 
 use respare_image::{fail_unsupported, is_enabled, patch_function_entries};
+use respare_rank_ipc::environment::{LAUNCHER_RANK_VARIABLES, PMI_RANK, PMIX_RANK};
 
 use crate::library::Library;
 use crate::lifecycle;
@@ -58,11 +59,28 @@ fn redirect_entries(library: &Library) {
         });
 }
 
+/// Returns whether the rank's command has removed the variables through which `library` would join the job. That is how
+/// a script runs a serial tool that calls `MPI_Init`.
+fn is_singleton(library: &Library) -> bool {
+    let given_names = std::env::var(LAUNCHER_RANK_VARIABLES).unwrap_or_default();
+    let [contact_name, rank_name] = match given_names.split(' ').any(|name| name == PMI_RANK) {
+        true if !library.is_open_mpi() => ["PMI_FD", PMI_RANK],
+        _ => ["PMIX_NAMESPACE", PMIX_RANK],
+    };
+    given_names.split(' ').any(|name| name == rank_name)
+        && [contact_name, rank_name].iter().all(|name| std::env::var_os(name).is_none())
+}
+
+/// Returns whether the MPI library of this process must run in the lower half.
+fn is_rank(library: &Library) -> bool {
+    is_enabled() && !is_singleton(library)
+}
+
 /// Returns the next definition of `name`. A library that `dlopen` has loaded can be out of scope.
 fn prepare_initializer(name: &CStr) -> Initializer {
     static REDIRECTION: Once = Once::new();
     let library = require_library();
-    if is_enabled() {
+    if is_rank(&library) {
         REDIRECTION.call_once(|| redirect_entries(&library));
     }
     // SAFETY: `name` is a C string.
@@ -76,7 +94,7 @@ fn prepare_initializer(name: &CStr) -> Initializer {
 
 /// A session can begin before `MPI_Init`, and would start the library without the wrappers.
 fn prepare_session(name: &CStr) -> Initializer {
-    if is_enabled() {
+    if is_rank(&require_library()) {
         fail_unsupported("calls MPI_Session_init, which process images do not support");
     }
     prepare_initializer(name)

@@ -132,6 +132,10 @@ impl Library {
         self.exports.iter().find(|export| *export.name == *name).map(|export| export.address)
     }
 
+    pub fn is_open_mpi(&self) -> bool {
+        self.find_export(c"ompi_mpi_comm_world").is_some()
+    }
+
     /// Returns the definition to which the application's references are bound.
     pub fn find_bound_symbol(&self, name: &CStr) -> Option<usize> {
         // SAFETY: `name` is a C string.

@@ -52,7 +52,7 @@ fn get_initialization() -> &'static Initialization {
 
 /// Returns the provided thread level.
 pub(crate) fn initialize(library: &Library, required_level: c_int) -> c_int {
-    let is_open_mpi = library.find_export(c"ompi_mpi_comm_world").is_some();
+    let is_open_mpi = library.is_open_mpi();
     if !is_open_mpi && library.find_export(c"MPIR_Dup_fn").is_none() {
         let path = library.path.display();
         fail_unsupported(&format!(

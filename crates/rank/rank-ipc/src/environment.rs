@@ -16,6 +16,10 @@ pub const RESTORE_ROLE: &str = "RESPARE_RESTORE_ROLE";
 pub const MOVES_VDSO: &str = "RESPARE_MOVES_VDSO";
 /// A restored process passes the old and new ids of its tree to the programs that it executes.
 pub const PROCESS_IDS: &str = "RESPARE_PROCESS_IDS";
+/// Those of [`PMI_RANK`] and [`PMIX_RANK`] that the rank's command has got, separated by spaces.
+pub const LAUNCHER_RANK_VARIABLES: &str = "RESPARE_LAUNCHER_RANK_VARIABLES";
+pub const PMI_RANK: &str = "PMI_RANK";
+pub const PMIX_RANK: &str = "PMIX_RANK";
 /// Set if `PMI_FD` leads to the agent, which serves version 1 of the protocol.
 pub const PMI_SERVER: &str = "RESPARE_PMI_SERVER";
 /// Set if `PMI_FD` leads to the agent, which relays it to the site's launcher.

@@ -1,7 +1,7 @@
 //! The parts of an image that the supervisor knows.
 //!
-//! An image is the saved pages, an [`ImageTrailer`], and the length of that trailer as 8 bytes. The
-//! pages come first, so that their offsets do not depend on the trailer's length.
+//! An image is the saved pages, the bytes of scratch files, an [`ImageTrailer`], and the length of that trailer
+//! as 8 bytes. The pages come first, so that their offsets do not depend on the trailer's length.
 
 use std::ffi::{CString, OsString};
 
@@ -73,11 +73,22 @@ impl ImageTrailer {
         bytes
     }
 
-    /// Adds the index of the packed pages to the `bytes` that `encode` has returned.
+    /// Adds the index of the packed pages to `bytes`, which end with the result of `encode`.
     pub fn append_packing(bytes: &mut Vec<u8>, index: &PackingIndex) {
+        let length =
+            u64::from_le_bytes(*bytes.last_chunk().expect("a trailer ends with its length"));
+        let index = postcard::to_stdvec(index).expect("an index is serializable");
         bytes.truncate(bytes.len() - LENGTH_BYTES);
-        bytes.extend(postcard::to_stdvec(index).expect("an index is serializable"));
-        bytes.extend((bytes.len() as u64).to_le_bytes());
+        bytes.reserve_exact(index.len() + LENGTH_BYTES);
+        bytes.extend(&index);
+        bytes.extend((length + index.len() as u64).to_le_bytes());
+    }
+
+    /// Returns the offset of the trailer in `image`.
+    pub fn find_start(image: &SnapshotView) -> Result<usize, ChecksumMismatch> {
+        let end = image.get_length() - LENGTH_BYTES;
+        let length = image.read_verified(end..end + LENGTH_BYTES)?;
+        Ok(end - u64::from_le_bytes(length.try_into().expect("the range has 8 bytes")) as usize)
     }
 
     /// Verifies and decodes the trailer of `image`.
@@ -90,10 +101,8 @@ impl ImageTrailer {
         image: &SnapshotView,
     ) -> Result<(Self, Option<PackingIndex>), ChecksumMismatch> {
         const WELL_FORMED: &str = "a verified trailer is well formed";
-        let end = image.get_length() - LENGTH_BYTES;
-        let length = image.read_verified(end..end + LENGTH_BYTES)?;
-        let length = length.try_into().expect("the range has 8 bytes");
-        let bytes = image.read_verified(end - u64::from_le_bytes(length) as usize..end)?;
+        let bytes =
+            image.read_verified(Self::find_start(image)?..image.get_length() - LENGTH_BYTES)?;
         let (trailer, index) = postcard::take_from_bytes(&bytes).expect(WELL_FORMED);
         Ok((trailer, (!index.is_empty()).then(|| postcard::from_bytes(index).expect(WELL_FORMED))))
     }

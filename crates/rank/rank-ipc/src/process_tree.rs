@@ -173,6 +173,11 @@ pub fn send_message(
     FrameWriter::with_descriptors(message, Vec::from_iter(descriptor)).write_message(socket)
 }
 
+/// Receives an empty message without its descriptor, which therefore is never closed in this process.
+pub fn discard_descriptor(mut socket: &std::os::unix::net::UnixStream) -> io::Result<()> {
+    io::Read::read_exact(&mut socket, &mut [0; crate::socket::PREFIX_BYTES])
+}
+
 pub fn receive_message<M: DeserializeOwned>(socket: impl AsFd) -> io::Result<(M, Option<OwnedFd>)> {
     let (message, mut descriptors) =
         FrameReader::default().read_message(socket, RecvFlags::empty())?;

@@ -15,7 +15,7 @@ use rustix::net::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const PREFIX_BYTES: usize = size_of::<u32>();
+pub(crate) const PREFIX_BYTES: usize = size_of::<u32>();
 /// Holds the segment checksums of a snapshot of more than 1 TiB.
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const MAX_DESCRIPTOR_COUNT: usize = 4;

@@ -20,6 +20,8 @@ pub struct RankFailureHistory {
     pub replaced_workers: BTreeSet<u32>,
     /// The job's count of saved epochs when the OOM killer first ended a rank.
     pub memory_kill_epoch_count: Option<u64>,
+    /// Whether it has ended one since the saved step last advanced.
+    pub has_recent_memory_kill: bool,
 }
 
 impl JobState {
@@ -47,6 +49,7 @@ impl JobState {
             _ => self.counters.crash_count += 1,
         }
         if failure.kind == RankFailureKind::OutOfMemory {
+            self.rank_failures.has_recent_memory_kill = true;
             self.rank_failures
                 .memory_kill_epoch_count
                 .get_or_insert(self.counters.saved_epoch_count);
@@ -67,6 +70,7 @@ impl JobState {
         self.counters.file_system_wait_time = Duration::ZERO;
         self.counters.has_pending_termination = false;
         self.rank_failures.kill_counts.clear();
+        self.rank_failures.has_recent_memory_kill = false;
         self.rank_failures.replaced_workers.clear();
     }
 }

@@ -106,7 +106,7 @@ impl Supervisor {
                     }
                 }
             }
-            RankCommand::MinimizeMemory => {}
+            RankCommand::MinimizeMemory { .. } => {}
             RankCommand::KillRanks { .. } => {
                 assert!(self.snapshot.is_none(), "contract: KillRanks during an epoch");
                 let ranks = self.ranks.as_mut().expect("contract: KillRanks without ranks");

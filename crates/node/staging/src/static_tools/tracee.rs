@@ -4,9 +4,15 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::os::unix::fs::FileExt;
+use std::process;
+use std::time::Duration;
 
 use libc::{c_int, c_uint, user_regs_struct as Registers};
 use rustix::process::{Pid, Signal, kill_process};
+
+use crate::client::read_status_field;
+
+const REAPING_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The id of a traced thread.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -28,19 +34,41 @@ pub enum Stop {
     Group,
 }
 
+/// Returns the id, the `si_code` and the `si_status` of an event of the calling thread's tracees, or `None` if it has none.
+fn wait_for_event(kind: libc::idtype_t, id: i32, options: c_int) -> Option<(i32, c_int, c_int)> {
+    let options = options | libc::__WALL | libc::__WNOTHREAD;
+    // SAFETY: zeros are a valid value, and the call writes only `event`.
+    unsafe {
+        let mut event: libc::siginfo_t = std::mem::zeroed();
+        while libc::waitid(kind, id as u32, &mut event, options) < 0 {
+            (io::Error::last_os_error().kind() == ErrorKind::Interrupted).then_some(())?;
+        }
+        Some((event.si_pid(), event.si_code, event.si_status()))
+    }
+}
+
 /// Returns `None` once the calling thread has no tracee.
 pub fn wait_for_tracee() -> Option<(Tracee, Stop)> {
-    let mut status = 0;
-    let id = loop {
-        // SAFETY: the call writes only `status`.
-        match unsafe { libc::waitpid(-1, &mut status, libc::__WALL | libc::__WNOTHREAD) } {
-            -1 if io::Error::last_os_error().kind() == ErrorKind::Interrupted => {}
-            -1 => return None,
-            id => break id,
+    let (id, status) = loop {
+        let (id, code, status) = wait_for_event(libc::P_ALL, 0, libc::WEXITED | libc::WNOWAIT)?;
+        let is_own_child =
+            || read_status_field(id as u32, "PPid:") == Some(process::id().to_string());
+        let is_leader = || read_status_field(id as u32, "Tgid:") == Some(id.to_string());
+        if code == libc::CLD_TRAPPED {
+            // Without `WEXITED` the call cannot reap a thread that was killed meanwhile.
+            let event = wait_for_event(libc::P_PID, id, libc::WSTOPPED | libc::WNOHANG);
+            if event.is_some_and(|event| event == (id, code, status)) {
+                break (id, status);
+            }
+        } else if is_own_child() && is_leader() {
+            // The supervisor needs the exit status of a launched process, and reaps it.
+            std::thread::sleep(REAPING_POLL_INTERVAL);
+        } else {
+            wait_for_event(libc::P_PID, id, libc::WEXITED | libc::WNOHANG);
+            return Some((Tracee(id), Stop::Exit));
         }
     };
-    let stop = match (status >> 16, libc::WSTOPSIG(status)) {
-        _ if !libc::WIFSTOPPED(status) => Stop::Exit,
+    let stop = match (status >> 8, status & 0xff) {
         (0, signal) if signal == libc::SIGTRAP | 0x80 => Stop::Call,
         (0, signal) => Stop::Signal(signal),
         (libc::PTRACE_EVENT_EXEC, _) => Stop::Execution,

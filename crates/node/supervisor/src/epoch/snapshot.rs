@@ -259,6 +259,7 @@ impl Worker {
 
     fn refuse_for_memory(&mut self, mut shortage: MemoryShortage) {
         self.checkpoints.shortage_count += 1;
+        self.resume_sharing();
         // The ranks find their unwritten pages in the interval that follows the prompt attempts.
         if self.find_min_unchanged_time().is_some()
             && self.checkpoints.shortage_count <= MAX_OBSERVING_EPOCH_COUNT

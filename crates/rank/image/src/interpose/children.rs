@@ -8,6 +8,7 @@ use libc::{idtype_t, pid_t};
 use respare_image_abi::patch_function_entries;
 use respare_image_abi::system_call::invoke;
 
+use super::clocks::add_child_usage;
 use super::identity::{
     convert_child_id, convert_signed_id, get_sender_field, is_child, is_recreated,
 };
@@ -67,6 +68,11 @@ extern "C" fn enter_wait4(id: pid_t, status: usize, options: c_int, usage: usize
             store_error(result as pid_t)
         }
     });
+    // A child that has only stopped or continued remains one.
+    if result > 0 && get_restore_count() > 0 && !is_child(result) {
+        // SAFETY: the kernel has filled `usage`, unless that is null.
+        add_child_usage(result, unsafe { (usage as *mut libc::rusage).as_mut() });
+    }
     if id > 0 && result > 0 { id } else { result }
 }
 
@@ -91,6 +97,9 @@ unsafe fn wait_for_information(
     // SAFETY: the caller vouches for the pointer.
     if let Some(information) = unsafe { information.as_mut() }.filter(|_| result == 0) {
         let child_id = get_sender_field(information);
+        if *child_id > 0 && get_restore_count() > 0 && !is_child(*child_id) {
+            add_child_usage(*child_id, None);
+        }
         *child_id = convert_child_id(*child_id, restore_count, is_recreated);
     }
     result

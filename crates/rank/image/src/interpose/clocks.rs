@@ -1,6 +1,8 @@
 //! Clocks that count from the start of a host or a process. After a restore each continues from its
 //! value at the cut, as the saved timers do.
 
+mod child_usage;
+
 use std::ffi::c_int;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,6 +13,7 @@ use respare_image_abi::system_call::invoke;
 use respare_interpose::NextFunction;
 use respare_rank_ipc::MonotonicTime;
 
+pub use self::child_usage::add_child_usage;
 use super::{get_record, read_adjusted};
 
 pub const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
@@ -59,6 +62,20 @@ fn list_counters(usage: &mut rusage) -> [&mut i64; 6] {
 impl UsageOffsets {
     const fn new() -> Self {
         Self { offsets: [const { Offset::new() }; _], max_resident_kibibytes: AtomicI64::new(0) }
+    }
+
+    fn add_to_usage(&self, usage: &mut rusage) {
+        usage.ru_maxrss = usage.ru_maxrss.max(self.max_resident_kibibytes.load(Relaxed));
+        let (time_offsets, counter_offsets) = self.offsets.split_at(2);
+        for (counter, offset) in list_counters(usage).into_iter().zip(counter_offsets) {
+            *counter += offset.get();
+        }
+        for (time, offset) in
+            [&mut usage.ru_utime, &mut usage.ru_stime].into_iter().zip(time_offsets)
+        {
+            let adjusted = create_timespec(convert_timeval(*time) + offset.get());
+            *time = timeval { tv_sec: adjusted.tv_sec, tv_usec: adjusted.tv_nsec / 1000 };
+        }
     }
 
     fn visit(&self, target: c_int, action: fn(&Offset, i64)) {
@@ -178,14 +195,17 @@ fn visit_process_clocks(action: fn(&Offset, i64)) {
 
 pub fn save_process_clocks() {
     visit_process_clocks(Offset::save);
+    child_usage::save_usages();
 }
 
 pub fn restore_process_clocks() {
     visit_process_clocks(Offset::restore);
+    child_usage::restore_usages();
 }
 
 /// A forked child starts with no CPU time.
 pub extern "C" fn reset_cpu_clocks() {
+    child_usage::forget_usages();
     let thread = &get_record().cpu_clock;
     let usages = [&OWN_USAGE, &CHILDREN_USAGE, &thread.usage].into_iter();
     let totals = [&CLOCK_OFFSETS[PROCESS_CLOCKS.len() - 1], &thread.total];
@@ -216,15 +236,7 @@ fn adjust_usage(target: c_int, usage: &mut rusage) {
         libc::RUSAGE_CHILDREN => &CHILDREN_USAGE,
         _ => &get_record().cpu_clock.usage,
     };
-    usage.ru_maxrss = usage.ru_maxrss.max(offsets.max_resident_kibibytes.load(Relaxed));
-    let (time_offsets, counter_offsets) = offsets.offsets.split_at(2);
-    for (counter, offset) in list_counters(usage).into_iter().zip(counter_offsets) {
-        *counter += offset.get();
-    }
-    for (time, offset) in [&mut usage.ru_utime, &mut usage.ru_stime].into_iter().zip(time_offsets) {
-        let adjusted = create_timespec(convert_timeval(*time) + offset.get());
-        *time = timeval { tv_sec: adjusted.tv_sec, tv_usec: adjusted.tv_nsec / 1000 };
-    }
+    offsets.add_to_usage(usage);
 }
 
 fn read_usage_ticks(target: c_int) -> [clock_t; 2] {

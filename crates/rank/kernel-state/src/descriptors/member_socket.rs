@@ -5,7 +5,7 @@
 //! gets a new one. Any other gets `ECONNRESET`, as it does after a restart of the service.
 
 use std::ffi::OsStr;
-use std::io;
+use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{
-    AddressFamily, Protocol, Shutdown, SocketAddrAny, SocketFlags, SocketType, sockopt,
+    AddressFamily, Protocol, RecvFlags, Shutdown, SocketAddrAny, SocketFlags, SocketType, sockopt,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A killed process of the previous generation has this long to release an address.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_UNREAD_BYTES: usize = 32 << 10;
 const OPTIONS: [i32; 4] =
     [libc::SO_REUSEPORT, libc::SO_BROADCAST, libc::SO_KEEPALIVE, libc::SO_PASSCRED];
 /// The index of `tcpi_bytes_received` among the 64-bit words of `struct tcp_info`.
@@ -140,6 +141,8 @@ pub enum MemberSocket {
     /// `holder` is `None` if the connection had failed before the cut.
     Reset {
         holder: Option<String>,
+        /// The member reads them before the error.
+        unread_bytes: Vec<u8>,
     },
 }
 
@@ -153,11 +156,25 @@ fn has_received_bytes(socket: &OpenDescriptor) -> io::Result<bool> {
     Ok(information[RECEIVED_BYTES_INDEX] > 0)
 }
 
-/// Returns a socket whose next read fails with `ECONNRESET`, and whose writes fail with `EPIPE`.
-fn create_reset_socket() -> io::Result<OwnedFd> {
-    let (socket, _peer) = UnixStream::pair()?;
+/// Returns a socket whose reads fail with `ECONNRESET` after `unread_bytes`, and whose writes fail with `EPIPE`.
+fn create_reset_socket(unread_bytes: &[u8]) -> io::Result<OwnedFd> {
+    let (socket, mut peer) = UnixStream::pair()?;
+    peer.set_nonblocking(true)?;
+    peer.write_all(unread_bytes)?;
     rustix::io::write(&socket, &[0])?;
     Ok(socket.into())
+}
+
+/// Returns `None` unless one read shows all unread bytes of `socket`, and a new socket can hold them.
+fn peek_bytes(socket: &OpenDescriptor, socket_type: SocketType) -> io::Result<Option<Vec<u8>>> {
+    let length = rustix::io::ioctl_fionread(socket)? as usize;
+    if length == 0 || socket_type != SocketType::STREAM || length > MAX_UNREAD_BYTES {
+        return Ok((length == 0).then(Vec::new));
+    }
+    let mut bytes = vec![0; length];
+    let (read_count, _) =
+        rustix::net::recv(socket, &mut bytes[..], RecvFlags::PEEK | RecvFlags::DONTWAIT)?;
+    Ok((read_count == length).then_some(bytes))
 }
 
 impl MemberSocket {
@@ -175,12 +192,15 @@ impl MemberSocket {
         let is_stream = matches!(socket_type, SocketType::STREAM | SocketType::SEQPACKET);
         let is_listening = sockopt::socket_acceptconn(socket).context(action)?;
         if is_stream && !is_listening {
-            if rustix::io::ioctl_fionread(socket).context(action)? > 0 {
+            let Some(unread_bytes) = peek_bytes(socket, socket_type).context(action)? else {
                 return Err(socket.refuse("a connection with unread bytes"));
-            } else if let Some(peer) = peer {
-                return Self::capture_connection(socket, peer, events, context);
+            };
+            if let Some(peer) = peer {
+                return Self::capture_connection(socket, peer, events, unread_bytes, context);
+            } else if !unread_bytes.is_empty() && context.is_rank_fed_by_member() {
+                return Err(socket.refuse("a connection that can be the source of the rank's pipe"));
             } else if events.intersects(PollFlags::IN | PollFlags::ERR) {
-                return Ok(Self::Reset { holder: None });
+                return Ok(Self::Reset { holder: None, unread_bytes });
             } else if !events.contains(PollFlags::HUP) {
                 return Err(socket.refuse("a socket that is connecting"));
             }
@@ -210,10 +230,11 @@ impl MemberSocket {
         socket: &OpenDescriptor,
         peer: SocketAddrAny,
         events: PollFlags,
+        unread_bytes: Vec<u8>,
         context: &CaptureContext<'_>,
     ) -> Result<Self, Obstacle> {
         if events.contains(PollFlags::ERR) {
-            return Ok(Self::Reset { holder: None });
+            return Ok(Self::Reset { holder: None, unread_bytes });
         } else if context.is_rank_fed_by_member() {
             // The rank would take the end of the connection for the end of its input.
             return Err(socket.refuse("a connection that can be the source of the rank's pipe"));
@@ -231,7 +252,7 @@ impl MemberSocket {
             {
                 Self::Sender { peer }
             }
-            _ => Self::Reset { holder: socket.holder.clone() },
+            _ => Self::Reset { holder: socket.holder.clone(), unread_bytes },
         })
     }
 
@@ -242,7 +263,7 @@ impl MemberSocket {
             Self::Sender { peer } => Some(format!(
                 "has a wrapper or background process whose connection to {peer} is replaced by a new one"
             )),
-            Self::Reset { holder } => {
+            Self::Reset { holder, .. } => {
                 holder.as_ref().map(|it| format!("{it}, a connection that is reset"))
             }
         }
@@ -257,9 +278,9 @@ impl MemberSocket {
                     let _ = rustix::net::shutdown(&stream, Shutdown::Read);
                     Ok(stream.into())
                 }
-                Err(_) => create_reset_socket(),
+                Err(_) => create_reset_socket(&[]),
             },
-            Self::Reset { .. } => create_reset_socket(),
+            Self::Reset { unread_bytes, .. } => create_reset_socket(unread_bytes),
         }
     }
 }

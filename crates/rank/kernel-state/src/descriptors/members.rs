@@ -7,6 +7,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 
+use respare_image_abi::system_call::{get_process_id, invoke};
 use respare_image_abi::{FileId, WatchedPath};
 use respare_output_client::file_lock::LockKind;
 use respare_rank_ipc::process_tree::{receive_message, send_message};
@@ -158,22 +159,39 @@ impl MemberFiles {
         }
     }
 
-    /// Call it before the rank receives descriptors of `file_ids`. Closing one would release its locks.
-    pub fn check_reception(file_ids: &[FileId]) -> Result<(), Obstacle> {
-        let descriptors = ExclusiveAccess::acquire()?.list_application_descriptors();
-        for (number, status) in descriptors.context("list descriptors")? {
-            if status.st_mode & libc::S_IFMT == libc::S_IFREG
-                && file_ids.contains(&get_file_id(&status))
-            {
+    /// Call it before the rank receives the `descriptors` of the member `process_id`. Closing one of a locked file would
+    /// release the rank's locks, so for each of those it returns the rank's own number of the same description.
+    pub fn find_own_numbers(
+        process_id: i32,
+        descriptors: &[(RawFd, FileId)],
+    ) -> Result<Vec<Option<RawFd>>, Obstacle> {
+        const KCMP_FILE: usize = 0;
+        let own_descriptors = ExclusiveAccess::acquire()?.list_application_descriptors();
+        let mut files = own_descriptors.context("list descriptors")?;
+        files.retain(|(_, status)| status.st_mode & libc::S_IFMT == libc::S_IFREG);
+        let find_own_number = |&(member_number, file_id): &(RawFd, FileId)| {
+            let mut candidates = files.iter().filter(|(_, status)| get_file_id(status) == file_id);
+            let is_same_description = |&&(number, _): &&(RawFd, _)| {
+                let [own_id, member_id] = [get_process_id(), process_id].map(|id| id as usize);
+                let arguments =
+                    [own_id, member_id, KCMP_FILE, number as usize, member_number as usize];
+                // SAFETY: the call accesses no memory.
+                unsafe { invoke(libc::SYS_kcmp, arguments) == 0 }
+            };
+            for &(number, status) in candidates.clone() {
                 let descriptor =
                     OpenDescriptor::inspect(number, status).context("inspect a lock")?;
                 if !list_posix_locks(&descriptor)?.is_empty() {
-                    return Err(descriptor
-                        .refuse("with a POSIX lock, while its wrapper script holds that file"));
+                    let problem = "with a POSIX lock, while its wrapper script holds that file";
+                    let (number, _) = candidates
+                        .find(is_same_description)
+                        .ok_or_else(|| descriptor.refuse(problem))?;
+                    return Ok(Some(*number));
                 }
             }
-        }
-        Ok(())
+            Ok(None)
+        };
+        descriptors.iter().map(find_own_number).collect()
     }
 
     /// Returns the number of `descriptor`.
@@ -201,8 +219,8 @@ impl MemberFiles {
         self.mappings.iter().any(|(_, mapping)| mapping.inode == inode)
     }
 
+    /// `number` is a member's, or a result of [`Self::find_own_numbers`].
     pub fn get_descriptor(&self, number: RawFd) -> BorrowedFd<'_> {
-        assert!(self.find_holder(number).is_some(), "descriptor {number} is no member's");
         borrow_descriptor(number)
     }
 

@@ -60,12 +60,21 @@ impl KernelState {
             })
     }
 
-    /// Returns the open files whose version a restore checks.
+    /// Returns the bytes of the scratch files. An image holds them apart from the rest, which saves copies.
+    pub fn iterate_contents(&mut self) -> impl Iterator<Item = &mut Vec<u8>> {
+        self.files.scratch_files.iter_mut().filter_map(ScratchFile::find_content)
+    }
+
+    /// Returns the open files whose version a restore checks, and the directories that it opens.
     pub fn list_inputs(&self) -> impl Iterator<Item = ReferencedFile> {
-        self.files.objects.iter().filter_map(|(object, _)| match object {
+        let files = self.files.objects.iter().filter_map(|(object, _)| match object {
             Object::File(file) => file.describe_input(),
+            Object::Directory(directory) => {
+                ReferencedFile::from_directory(directory.find_required_path()?)
+            }
             _ => None,
-        })
+        });
+        files.chain(ReferencedFile::from_directory(self.attributes.get_working_directory()))
     }
 }
 

@@ -157,6 +157,7 @@ mod tests {
                 backing: Backing::Zeros,
                 saved_bytes: saved_count * PAGE_BYTES,
                 guard_pages: Vec::new(),
+                modified_pages: Vec::new(),
             };
             let mappings = [
                 create_mapping(0..2048, WRITABLE, 1500),

@@ -17,7 +17,9 @@ use super::maps::{
     read_proc_file,
 };
 use super::process_layout::ProcessLayout;
-use super::{AddressSpace, Backing, FileCatalog, SavedMapping, name_service, subtract_ranges};
+use super::{
+    AddressSpace, Backing, FileCatalog, SavedMapping, file_copy, name_service, subtract_ranges,
+};
 
 /// The page map of a larger mapping is read only if `smaps` shows a private page in it.
 const MAX_SCANNED_BYTES: usize = 16 << 30;
@@ -109,6 +111,7 @@ pub(crate) fn capture_memory(
             };
             if backing.is_none()
                 && !entry.is_shared
+                && entry.name != file_copy::MAPPING_NAME
                 && Some(entry.get_path()) != executable.as_deref()
             {
                 let pages = scan.page_map.classify_pages(entry.range.clone());
@@ -248,6 +251,8 @@ impl<'a> Scan<'a> {
             unsafe { pages.omit_unwritten_pages() };
         }
         let PageRanges { private_pages, guard_pages, .. } = pages;
+        let is_file_copy = backing.is_none() && !entry.is_shared;
+        let modified_pages = if is_file_copy { private_pages.clone() } else { Vec::new() };
         let extents = match backing {
             // The page map of an older kernel omits a huge page that is being migrated.
             Some(Backing::HugePages { .. })
@@ -272,9 +277,14 @@ impl<'a> Scan<'a> {
             range,
             protection: entry.protection,
             is_shared: entry.is_shared,
-            backing: backing.unwrap_or(Backing::Zeros),
+            backing: backing.unwrap_or(if is_file_copy {
+                Backing::FileCopy
+            } else {
+                Backing::Zeros
+            }),
             saved_bytes: extents.iter().map(Range::len).sum(),
             guard_pages,
+            modified_pages,
         });
         self.space.extents.extend(extents.into_iter().filter(|extent| !extent.is_empty()));
         Ok(())

@@ -11,6 +11,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use respare_image_abi::PAGE_BYTES;
 use respare_image_abi::system_call::{check_result, invoke, read_limit};
 use respare_image_abi::vdso::VdsoMappings;
+use respare_kernel_state::HOLDER_NAME;
 use respare_rank_ipc::process_tree::regions::TAG_RESOURCE;
 
 use super::subtract_ranges;
@@ -91,8 +92,9 @@ pub(crate) fn start_holder(socket: OwnedFd, mut ranges: Vec<Range<usize>>) -> io
     let agent_id = rustix::net::sockopt::socket_peercred(&socket)?.pid.as_raw_pid() as usize;
     // No tag equals the hard limit.
     let [_, tag_limit] = read_limit(0, libc::RLIMIT_LOCKS)?;
-    let data =
-        CallData { name: *b"respare-holder\0\0", root_path: *b"/\0", tag_limits: [tag_limit; 2] };
+    let mut name = [0; _];
+    name[..HOLDER_NAME.len()].copy_from_slice(HOLDER_NAME.as_bytes());
+    let data = CallData { name, root_path: *b"/\0", tag_limits: [tag_limit; 2] };
     let capacity = ranges.len() + MAX_OTHER_CALL_COUNT;
     let mut calls = Vec::<Call>::with_capacity(capacity);
     let calls_address = calls.as_mut_ptr().expose_provenance();

@@ -2,6 +2,7 @@
 
 mod anonymous_region;
 mod capture;
+mod file_copy;
 mod holder;
 mod mapped_file;
 mod maps;
@@ -52,6 +53,8 @@ struct SavedMapping {
     saved_bytes: usize,
     /// The pages of `MADV_GUARD_INSTALL`.
     guard_pages: Vec<Range<usize>>,
+    /// With `Backing::FileCopy`, the pages that the process has modified.
+    modified_pages: Vec<Range<usize>>,
 }
 
 /// What a page holds unless it is in an extent.
@@ -64,6 +67,8 @@ enum Backing {
     HugePages {
         page_bytes: usize,
     },
+    /// Nothing, since the image holds all of this private mapping of a file. See [`file_copy`].
+    FileCopy,
     /// See [`name_service`].
     InvalidCache,
     File {

@@ -127,6 +127,9 @@ impl MemoryRestorer {
             space.mappings.chunk_by(is_same_region).filter(|it| it[0].is_private_memory());
         regions.for_each(|mappings| AnonymousRegion(mappings).finish());
         for mapping in &space.mappings {
+            if mapping.backing == Backing::FileCopy {
+                mapping.map_file_copy().map_err(|error| mapping.describe_error(error))?;
+            }
             mapping.install_guard_pages().map_err(|error| mapping.describe_error(error))?;
             if mapping.get_initial_protection() != mapping.protection {
                 let result = protect_range(&mapping.range, mapping.protection);
@@ -153,7 +156,9 @@ impl SavedMapping {
         let sharing = if self.is_shared { libc::MAP_SHARED } else { MAP_PRIVATE };
         let map_with = |flags| map_range(&self.range, self.get_initial_protection(), flags, source);
         match self.backing {
-            Backing::Zeros | Backing::File { .. } => map_with(sharing | MAP_NORESERVE),
+            Backing::Zeros | Backing::FileCopy | Backing::File { .. } => {
+                map_with(sharing | MAP_NORESERVE)
+            }
             Backing::Stack => map_with(sharing | MAP_NORESERVE | libc::MAP_GROWSDOWN),
             Backing::HugePages { page_bytes } => {
                 // The call reserves the pages, so that it fails if the host has too few.
@@ -207,6 +212,6 @@ pub(super) fn map_range(
 
 /// The advice affects only speed, so a refusal by the kernel is not an error.
 pub(super) fn advise_range(range: &Range<usize>, advice: i32) {
-    // SAFETY: no advice changes a byte, since only zeros are discarded.
+    // SAFETY: only pages whose bytes are not needed are discarded.
     unsafe { invoke(libc::SYS_madvise, [range.start, range.len(), advice as usize]) };
 }

@@ -28,8 +28,10 @@ struct BlockHistory {
     observed_at: Duration,
     /// Twice the longest time for which it has stayed unchanged before a change.
     required_time: Duration,
-    /// Whether the latest holder has it.
+    /// Whether the latest cut has chosen it.
     is_shared: bool,
+    /// Whether the holder of the saved epoch has it.
+    is_held: bool,
 }
 
 impl BlockHistory {
@@ -40,6 +42,7 @@ impl BlockHistory {
             observed_at: now,
             required_time: Duration::ZERO,
             is_shared: false,
+            is_held: false,
         }
     }
 
@@ -53,7 +56,7 @@ impl BlockHistory {
 
     fn exclude_permanently(&mut self) {
         self.required_time = Duration::MAX;
-        self.is_shared = false;
+        (self.is_shared, self.is_held) = (false, false);
     }
 
     /// A shared block stays so when `min_unchanged_time` grows, since the state may not fit without it.
@@ -124,23 +127,30 @@ impl WritePredictor {
     pub fn inherit_blocks(&mut self, blocks: &[Range<usize>]) {
         let histories = blocks.iter().map(|block| {
             let history = BlockHistory::new(compute_block_checksum(block.start), self.run_time);
-            (block.start, BlockHistory { is_shared: true, ..history })
+            (block.start, BlockHistory { is_shared: true, is_held: true, ..history })
         });
         self.blocks = histories.collect();
     }
 
-    /// Excludes the blocks that were written since the latest holder started, even with the same bytes.
+    /// Call it when an epoch is saved. `has_holder` says whether that has the result of `choose_shared_pages`.
+    pub fn record_commit(&mut self, has_holder: bool) {
+        self.blocks
+            .values_mut()
+            .for_each(|history| history.is_held = has_holder && history.is_shared);
+    }
+
+    /// Excludes the blocks that were written since the saved epoch's holder started, even with the same bytes.
     fn exclude_copied_blocks(&mut self) -> io::Result<()> {
         let (mut page_map, mut copied, mut has_holder) = (PageMap::open()?, Vec::new(), false);
         for (&start, history) in &mut self.blocks {
-            if history.is_shared {
+            if history.is_held {
                 match page_map.has_exclusive_page(start..start + BLOCK_BYTES)? {
                     true => copied.push(history),
                     false => has_holder = true,
                 }
             }
         }
-        // The holder of an aborted epoch has exited, which leaves all its pages exclusive.
+        // A holder that has been killed leaves all its pages exclusive.
         if has_holder {
             copied.into_iter().for_each(BlockHistory::exclude_permanently);
         }

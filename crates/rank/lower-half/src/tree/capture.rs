@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use respare_image_abi::find_application_id;
 use respare_kernel_state::{MemberFiles, Obstacle, ProcessStatus, add_host_name, read_identity};
-use respare_rank_ipc::process_tree::{LaunchSettings, receive_message, send_message};
+use respare_rank_ipc::process_tree::{
+    LaunchSettings, discard_descriptor, receive_message, send_message,
+};
 
 use super::suspension::{
     SUSPENSION_TIMEOUT, SuspendedMember, attribute_obstacle, create_obstacle, describe_member,
@@ -119,14 +121,19 @@ fn receive_image(
     add_host_name(&mut identity, &header.host_name, &settings.host_name);
     let mut bytes = vec![0; header.image_bytes];
     link.read_exact(&mut bytes).map_err(convert_error)?;
-    MemberFiles::check_reception(&Vec::from_iter(header.descriptors.iter().map(|&(_, id)| id)))?;
+    let own_numbers = MemberFiles::find_own_numbers(status.id, &header.descriptors)?;
     files.add_mappings(index, link, header.mappings);
-    let receive_descriptor = |(number, file_id)| {
+    let receive_descriptor = |((number, file_id), &own_number): (_, &Option<_>)| {
+        if own_number.is_some() {
+            return discard_descriptor(link).map(|()| own_number);
+        }
         let descriptor = receive_message::<()>(link)?.1.ok_or(io::ErrorKind::InvalidData)?;
         let holder = describe_member(status, &format!("holds descriptor {number}"));
         Ok((!settings.launcher_file_ids.contains(&file_id))
             .then(|| files.add_descriptor(descriptor, holder)))
     };
-    let numbers: io::Result<_> = header.descriptors.into_iter().map(receive_descriptor).collect();
-    Ok(MemberImage { identity, bytes, rank_numbers: numbers.map_err(convert_error)? })
+    let numbers: io::Result<_> =
+        header.descriptors.into_iter().zip(&own_numbers).map(receive_descriptor).collect();
+    let own_numbers = own_numbers.iter().flatten().copied().collect();
+    Ok(MemberImage { identity, bytes, rank_numbers: numbers.map_err(convert_error)?, own_numbers })
 }

@@ -85,6 +85,8 @@ struct MemberImage {
     identity: ProcessIdentity,
     /// For each of its descriptors, the number of the rank's duplicate.
     rank_numbers: Vec<Option<RawFd>>,
+    /// Those of them that are no duplicates, but the rank's own descriptors.
+    own_numbers: Vec<RawFd>,
     /// Only the member reads it.
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,

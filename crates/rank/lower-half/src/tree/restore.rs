@@ -132,7 +132,9 @@ impl ProcessTree {
         id_changes: &mut IdChanges,
     ) -> io::Result<()> {
         id_changes.process_ids.splice(..0, self.id_changes.iter().copied());
-        let numbers = saved.iterate_images().flat_map(|(_, image)| &image.rank_numbers).flatten();
+        let numbers = saved.iterate_images().flat_map(|(_, image)| {
+            image.rank_numbers.iter().flatten().filter(|number| !image.own_numbers.contains(number))
+        });
         let files = MemberFiles::from_restored(numbers.copied());
         let find_group = |group_id| {
             let change = self.id_changes.iter().find(|change| change.old == group_id);

@@ -78,7 +78,8 @@ pub(super) fn suspend_members(
                 continue;
             }
             examined_ids.insert(id);
-            if is_managed && is_program_process(id) {
+            let is_holder = || ProcessStatus::read(id).is_some_and(|it| it.is_holder());
+            if is_managed && is_program_process(id) || is_holder() {
                 continue;
             }
             if id != own_id

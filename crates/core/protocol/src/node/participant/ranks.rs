@@ -72,7 +72,8 @@ impl<S: Clone> Participant<S> {
             && self.ranks.as_ref().is_none_or(|ranks| ranks.generation != generation)
         {
             if state.has_memory_kill() {
-                context.push_action(Action::Rank(RankCommand::MinimizeMemory));
+                let is_kill_recent = state.rank_failures.has_recent_memory_kill;
+                context.push_action(Action::Rank(RankCommand::MinimizeMemory { is_kill_recent }));
             }
             let hold_first_call = (state.saved.is_none() || state.needs_smaller_snapshots())
                 && state.get_checkpoint_interval(Duration::ZERO).is_some();
@@ -91,8 +92,7 @@ impl<S: Clone> Participant<S> {
                 worker_index,
                 workers: state.get_workers().map(|worker| state.members[&worker].peer).collect(),
                 resume: state.saved.map(|saved| ResumePoint {
-                    mean_snapshot_bytes: saved.statistics.state_bytes
-                        / u64::from(state.config.layout.rank_count),
+                    mean_snapshot_bytes: estimate_snapshot_bytes(state, worker_index),
                     epoch: saved.epoch,
                     step: saved.step,
                     snapshot: saved.statistics.snapshot,
@@ -271,4 +271,14 @@ impl<S: Clone> Participant<S> {
             _ => {}
         }
     }
+}
+
+/// Returns `ResumePoint::mean_snapshot_bytes`. A worker with many ranks can have much smaller ones than the job's mean, so
+/// their sum is limited to a state that some worker is known to have held.
+fn estimate_snapshot_bytes(state: &JobState, worker_index: u32) -> u64 {
+    let (Some(saved), layout) = (state.saved, state.config.layout) else { return 0 };
+    let (state_bytes, worker_count) = (saved.statistics.state_bytes, state.get_workers().count());
+    let node_bytes = saved.statistics.max_node_state_bytes.max(state_bytes / worker_count as u64);
+    let local_rank_count = layout.get_worker_ranks(worker_index).len();
+    (state_bytes / u64::from(layout.rank_count)).min(node_bytes / local_rank_count as u64)
 }

@@ -71,6 +71,14 @@ pub struct ScratchFile {
 }
 
 impl ScratchFile {
+    pub fn find_content(&mut self) -> Option<&mut Vec<u8>> {
+        if let Content::Bytes(content) = &mut self.content {
+            Some(&mut content.bytes)
+        } else {
+            None
+        }
+    }
+
     /// Makes a restore leave the file as it is, if it is not locked and all its names are among `paths`.
     pub fn keep_if_listed(&mut self, paths: &std::collections::HashSet<&std::path::Path>) {
         let is_listed =
