@@ -102,6 +102,11 @@ impl Directory {
         })
     }
 
+    /// Returns the path at which a restore must find the directory.
+    pub fn find_required_path(&self) -> Option<&std::path::Path> {
+        self.path.as_ref().filter(|_| !self.is_node_local).map(SavedPath::as_path)
+    }
+
     pub fn restore(&self, descriptions: &[Description]) -> io::Result<()> {
         let Some(path) = &self.path else {
             return descriptions.iter().try_for_each(restore_removed_directory);
