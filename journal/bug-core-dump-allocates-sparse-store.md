@@ -22,9 +22,12 @@ from the kernel's report: 116 MiB of shared memory for 32 MiB of state.
 
 ## Fix
 
-Open. The finder proposes: give MADV_DONTDUMP to these mappings in `Mapping::map_aligned`, which also keeps the
-snapshots out of core files. The agent maps the same stores.
+Every mapping of a buffer has `MADV_DONTDUMP`.
+
+## Cost
+
+Counted: one system call per mapping.
 
 ## Test
 
-Case `core-dump-allocates-sparse-store`, which is expected to fail.
+The case `core-dump-allocates-sparse-store`.

@@ -22,10 +22,15 @@ restores it as anonymous memory (`Backing::Zeros`), where MADV_DONTNEED gives ze
 
 ## Fix
 
-Open. The finder proposes: restore such a mapping as a private mapping of a memfd with the saved bytes, as for scratch
-files. `mremap` to a larger length, and MADV_DONTNEED on a replaced executable or library, meet the same anonymous copy
-(not run).
+A restore moves the unmodified pages of such a mapping into a memfd, and maps that privately (`lower-half/src/memory/file_copy.rs`).
+
+Left: a page that the program has modified before the cut and discards after a restore shows zeros, since the image lacks the file's
+version of it. So do all pages of a mapping that is longer than `ulimit -f`.
+
+## Cost
+
+Counted: a restore copies those pages a second time.
 
 ## Test
 
-Case `discarded-private-file-mapping-reads-zeros`, which is expected to fail.
+The case `discarded-private-file-mapping-reads-zeros`.

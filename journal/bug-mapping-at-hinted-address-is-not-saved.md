@@ -21,9 +21,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: drop a hint in `WINDOW` (and `VDSO_REGION`) in the upper half's `mmap`, and refuse the cut
-after MAP_FIXED, `mremap` or `shmat` there.
+`mmap` is redirected before `main`, and drops a hint between 7 and 16 TiB. A fixed mapping there, or a hint that `syscall` passes,
+refuses all cuts and names the cause. Reserving the range with `PROT_NONE` was rejected, since it would count against `ulimit -v`.
+
+## Cost
+
+Counted: one more redirected function at the start of each process.
 
 ## Test
 
-Case `mapping-at-hinted-address-is-not-saved`, which is expected to fail.
+The case `mapping-at-hinted-address-is-not-saved`.

@@ -22,9 +22,13 @@ lower-half/src/memory/page_reserve.rs allocates while it waits, with no check of
 
 ## Fix
 
-Open. The finder proposes: derive the reserve from this worker's own saved size, or limit its sum to the node's budget
-less the shard.
+The reserves of a worker's ranks sum to at most the largest shard, or the mean state of a worker. The log does not have each
+worker's own size, and some worker has held that much.
+
+## Cost
+
+None for a job whose workers have equally many ranks.
 
 ## Test
 
-Case `mean-rank-size-exhausts-memory-of-spare`, which is expected to fail.
+The case `mean-rank-size-exhausts-memory-of-spare`.

@@ -20,9 +20,12 @@ and the kernel populates a locked mapping. With a state of 33 MiB, the rank's Vm
 
 ## Fix
 
-Open. The finder proposes: map stores with PROT_NONE, unlock them, and then make them accessible. The page reserve and
-`read_through_mapping` create large mappings in the same process.
+A buffer is mapped with `PROT_NONE`, unlocked, and only then made accessible.
+
+## Cost
+
+Counted: two system calls per mapping.
 
 ## Test
 
-Case `mlockall-allocates-sparse-store`, which is expected to fail.
+The case `mlockall-allocates-sparse-store`.

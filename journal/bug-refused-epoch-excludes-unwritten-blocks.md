@@ -22,9 +22,12 @@ written, and excludes them permanently.
 
 ## Fix
 
-Open. The finder proposes: set `is_shared` only at the commit, or remember which holder has each block. An epoch that a
-failure aborts has the same effect (not run).
+The predictor records which blocks the holder of the saved epoch has, at the commit, and tests only those for writes.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `refused-epoch-excludes-unwritten-blocks`, which is expected to fail.
+The case `refused-epoch-excludes-unwritten-blocks`.

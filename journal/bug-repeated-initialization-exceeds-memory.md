@@ -21,9 +21,15 @@ epoch can be packed after the OOM kill, since no rank reaches a checkpoint call.
 
 ## Fix
 
-Open. The finder proposes: read each rank's VmHWM at its first checkpoint call, and pack or warn if that peak does not
-fit beside the saved snapshot. Packing the saved snapshot in the agent after an OOM kill would also do.
+The supervisor reads each rank's `VmHWM` at its first checkpoint call. If their sum leaves no room for an unpacked snapshot, the epochs
+are blocking and packed.
+
+Left: there is no warning if the peak does not fit beside a packed snapshot either.
+
+## Cost
+
+Such jobs use packed epochs, also if their ranks reach their peaks at different times.
 
 ## Test
 
-Case `repeated-initialization-exceeds-memory`, which is expected to fail.
+The case `repeated-initialization-exceeds-memory`.

@@ -21,10 +21,13 @@ kernel-state/src/descriptors/scratch/content.rs, the serialized `process`, and `
 
 ## Fix
 
-Open. The finder proposes: make the content pieces of the image, read in place, or check the budget first. A restore has
-three such copies too (`ImageTrailer::read_with_packing`, `receive_memory`), and `read_missing_launches` has two in the
-agent.
+The bytes of scratch files lie before the trailer instead of inside it, so neither serialization copies them, and the agent does
+not read them. A cut and a restore hold one copy beside the file, which is what the budget assumes. They now count as state in the events.
+
+## Cost
+
+None. With several scratch files, each but the longest exists twice for a moment.
 
 ## Test
 
-Case `scratch-file-copies-exhaust-memory`, which is expected to fail.
+The case `scratch-file-copies-exhaust-memory`.

@@ -21,9 +21,12 @@ old one. So each epoch is a background one, and `store_buffer` in buffers.rs ref
 
 ## Fix
 
-Open. The finder proposes: count the saved shard's real size in background mode, and let a refused allocation choose
-blocking mode for the next epoch.
+Background mode counts the length of the saved snapshots, if that exceeds the present state.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `shrunken-state-prevents-all-epochs`, which is expected to fail.
+The case `shrunken-state-prevents-all-epochs`.

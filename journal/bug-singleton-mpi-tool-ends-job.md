@@ -23,9 +23,13 @@ it cannot reach the job's process manager. `supervisor/src/generation.rs` ends t
 
 ## Fix
 
-Open. The finder proposes: let MPI run natively in a process that lacks the launcher's variables of its rank, or whose
-ancestor is the rank. Otherwise document the limit, and name the variable to remove in the message.
+The agent records which of `PMI_RANK` and `PMIX_RANK` a rank's command has got. A process runs MPI natively if the variables of
+its own library's protocol have been removed. Testing all variables would not do, since a wrapper gets those of both protocols and removes only one kind.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `singleton-mpi-tool-ends-job`, which is expected to fail.
+The case `singleton-mpi-tool-ends-job`.

@@ -21,9 +21,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: restore a missing directory with `restore_removed_directory`, or report open directories and
-the working directory as referenced files.
+A cut reports its open directories and its working directory as referenced files, so a stall only warns once one is gone.
+Restoring a missing directory as a removed one was rejected: after a lost mount, the program would see an empty directory.
+
+## Cost
+
+Counted: one `statx` per such directory and cut.
 
 ## Test
 
-Case `stall-rollback-fails-on-removed-directory`, which is expected to fail.
+The case `stall-rollback-fails-on-removed-directory`.

@@ -19,9 +19,13 @@ Frequency on 4d09dfa5: 3 of 3; control 0 of 2.
 
 ## Fix
 
-Open. The finder proposes: Let the supervisor's wait tell a ptrace stop from an exit, and trace that process too; or
-refuse the `exec`.
+The agent's own child is traced too. Both the supervisor and the tracer look at an event with `WNOWAIT` first: the supervisor
+takes only the exit, and the tracer all else.
+
+## Cost
+
+Counted: a second `waitid` per stop of a traced tool.
 
 ## Test
 
-Case `static-tool-through-exec-misses-unpublished-file`, which is expected to fail.
+The case `static-tool-through-exec-misses-unpublished-file`.

@@ -21,9 +21,14 @@ rank's tree then takes it for a member.
 
 ## Fix
 
-Open. The finder proposes: exclude holders from the tree and from the check of the rank's children, or make the agent
-their parent. A subreaper that waits for all its children would also never exit (not run).
+A process with the holder's name and without the launch's tag is neither a member nor a child of the rank.
+
+Left: a subreaper that waits until it has no child at all also waits for the holder.
+
+## Cost
+
+Counted: one read of `/proc/PID/stat` per member and cut.
 
 ## Test
 
-Case `subreaper-adopts-holder`, which is expected to fail.
+The case `subreaper-adopts-holder`.

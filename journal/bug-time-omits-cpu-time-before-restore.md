@@ -23,9 +23,15 @@ are in its memory.
 
 ## Fix
 
-Open. The finder proposes: save each member's and the rank's usage at the cut with the table of process ids, and add it
-when the parent awaits that process. By reading, `ru_maxrss` is too low in the same way.
+At a cut, each process reads the CPU times and page faults of its children's subtrees from `/proc`. After a restore it adds them
+to the result of `wait4`, and to `RUSAGE_CHILDREN`, when it reaps that child.
+
+Left: `ru_maxrss`, the blocks and the context switches of such a child count from the restore, as does all usage of children beyond 256.
+
+## Cost
+
+Counted: per cut, one file of `/proc` for each thread of a process, and about three for each of its descendants.
 
 ## Test
 
-Case `time-omits-cpu-time-before-restore`, which is expected to fail.
+The case `time-omits-cpu-time-before-restore`.

@@ -21,10 +21,15 @@ Frequency on 4d09dfa5: 3 of 3 for each of the two; control 0 of 1.
 
 ## Fix
 
-Open. The finder proposes: save the unread bytes with `MSG_PEEK`, and deliver them before the reset. For the lock,
-compare the member's descriptor with the rank's by `kcmp` instead of receiving a duplicate whose `close` releases the
-lock.
+A cut saves up to 32 KiB of a connection's unread bytes with `MSG_PEEK`, and a restored member reads them before the reset. For a
+locked file, the rank finds its own descriptor of the member's description with `kcmp`, and never receives a duplicate.
+
+Left: a script that has opened the locked file separately still refuses the cut.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `wrapper-state-refuses-all-cuts`, which is expected to fail.
+The case `wrapper-state-refuses-all-cuts`.

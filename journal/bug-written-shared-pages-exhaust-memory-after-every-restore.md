@@ -21,9 +21,13 @@ the written blocks take their whole size again.
 
 ## Fix
 
-Open. The finder proposes: after an OOM kill, keep the shared segments in the store and share no more pages if (1 + c) S
-fits. Share no pages at all while it fits.
+A restore that follows an OOM kill starts no holder if the state fits beside the whole packed snapshot. That generation shares no
+pages unless an epoch lacks memory.
+
+## Cost
+
+The worker then holds the whole packed snapshot.
 
 ## Test
 
-Case `written-shared-pages-exhaust-memory-after-every-restore`, which is expected to fail.
+The case `written-shared-pages-exhaust-memory-after-every-restore`.

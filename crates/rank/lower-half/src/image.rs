@@ -96,16 +96,19 @@ impl Imager {
         self.buffers.release_scarce_addresses();
         self.predictor.pause_clock();
         // The members continue when the rank does.
-        let (memory, trailer, _members) = match self.capture_process(output, process) {
+        let (memory, trailer, content_bytes, _members) = match self.capture_process(output, process)
+        {
             Ok(image) => image,
             Err(refusal) => {
                 self.link.send(&refusal);
                 return;
             }
         };
-        let page_bytes = memory.iterate_pieces().map(<[u8]>::len).sum();
-        let size =
-            SnapshotSize { total_bytes: page_bytes + trailer.len(), region_bytes: page_bytes };
+        let page_bytes: usize = memory.iterate_pieces().map(<[u8]>::len).sum();
+        let size = SnapshotSize {
+            total_bytes: page_bytes + trailer.len(),
+            region_bytes: page_bytes + content_bytes,
+        };
         let (step, held_since) = (Step(process.step), process.held_since);
         self.link.send(&RankMessage::CutPrepared { step, size, held_since });
         let (mut image, mut has_holder) = (ImageBytes::new(&memory, trailer), false);
@@ -183,12 +186,13 @@ impl Imager {
         Some(Box::new(Collectives { communicator: self.mpi?.communicator, link: self.link }))
     }
 
-    /// Returns the memory of the image and the bytes that follow its pages, or the message that refuses the cut.
+    /// Returns the memory of the image, the bytes that follow its pages and how many of them are scratch files,
+    /// or the message that refuses the cut.
     fn capture_process(
         &mut self,
         output: &OutputClient,
         process: SuspendedProcess,
-    ) -> Result<(CapturedMemory, Vec<u8>, SuspendedTree), RankMessage> {
+    ) -> Result<(CapturedMemory, Vec<u8>, usize, SuspendedTree), RankMessage> {
         let (members, tree) = check_children(self.launch.tree.has_members)
             .and_then(|()| self.tree.capture())
             .inspect_err(|_| self.skip_image())
@@ -226,9 +230,10 @@ impl Imager {
         };
         let process = postcard::to_stdvec(&description).expect("a description is serializable");
         let trailer = ImageTrailer { launch: self.launch.clone(), process }.encode();
+        let content_bytes = bytes.len();
         bytes.reserve_exact(trailer.len());
         bytes.extend(trailer);
-        Ok((memory, bytes, members))
+        Ok((memory, bytes, content_bytes, members))
     }
 
     fn wait_for_request(&self) -> Received {
@@ -418,8 +423,9 @@ fn receive_memory(
                 });
             if result.is_ok() {
                 if let Some(index) = packing {
+                    let content_bytes: usize = description.content_lengths.iter().sum();
                     link.send(&RankMessage::ImageUnpacked {
-                        page_bytes: index.get_unpacked_bytes(),
+                        page_bytes: index.get_unpacked_bytes() + content_bytes,
                     });
                 }
                 buffers.release_scarce_addresses();
