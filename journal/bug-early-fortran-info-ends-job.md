@@ -21,9 +21,12 @@ gives 0.
 
 ## Fix
 
-Open. The finder proposes: In `read_infos`, record each early object's PMPI_Info_c2f index before the redirection, and
-use it in both conversions.
+`MPI_Init` records the Fortran index of each early info object beside those of the predefined ones, up to the index 127.
+
+## Cost
+
+None.
 
 ## Test
 
-Case `early-fortran-info-ends-job`, which is expected to fail.
+The case `early-fortran-info-ends-job`.

@@ -24,10 +24,14 @@ their index in the lower half, until a collective call or the close.
 
 ## Fix
 
-Open. The finder proposes: Exclude the component for the lower half (append `individual` to the `^` list of
-OMPI_MCA_sharedfp), or preset the result to -1 and refuse the cut if the call leaves it or reports less than this rank
-has written.
+The lower half gives that component the lowest priority, and removes it from `OMPI_MCA_sharedfp`. Excluding it outright would override
+a site's parameter file. If it is selected all the same, by such a file or as the only one left, the cut sees that the pointer was not
+reported, and is refused with that cause.
+
+## Cost
+
+Such programs use a slower component for their shared pointers.
 
 ## Test
 
-Case `open-mpi-individual-shared-pointer-loses-records`, which is expected to fail.
+The case `open-mpi-individual-shared-pointer-loses-records`.

@@ -23,9 +23,15 @@ sources, and drops its TCP transport.
 
 ## Fix
 
-Open. The finder proposes: Apply the default in the rank just before MPI_Init (as MPI_DEFAULT_PREFIX does), and omit it
-if the variable or a parameter file has the exclusion.
+The agent omits its default if the user's parameter file has an exclusion. `MPI_Init` removes the default if a wrapper or the
+installation's file has one.
+
+Left: a rank with regions that has no image runtime misses the installation's file.
+
+## Cost
+
+Counted: up to three small files are read per rank.
 
 ## Test
 
-Case `open-mpi-interface-exclusion-ends-job`, which is expected to fail.
+The case `open-mpi-interface-exclusion-ends-job`.

@@ -22,9 +22,12 @@ has the program's permissions.
 
 ## Fix
 
-Open. The finder proposes: Add the owner's permission around the collective open, as the restore of a descriptor does,
-or refuse the cut.
+A rank that lacks access adds the owner's permissions for the collective `MPI_File_open`, and removes them once all ranks have opened the file.
+
+## Cost
+
+Counted: one `access` and one reduction per open file and restore.
 
 ## Test
 
-Case `read-only-mpi-io-file-fails-restore`, which is expected to fail.
+The case `read-only-mpi-io-file-fails-restore`.

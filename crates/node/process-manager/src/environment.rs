@@ -12,6 +12,9 @@ use respare_preload::get_variable;
 use respare_rank_ipc::environment::{
     MPI_DEFAULT_PREFIX, MPICH_THRESHOLD, REDUCTION_ORDER_VARIABLES, USER_MPICH_THRESHOLD,
 };
+use respare_rank_ipc::tcp_interface::{
+    DEFAULT_INCLUSION_VARIABLE, INCLUSION_VARIABLE, has_exclusion,
+};
 use respare_types::Rank;
 
 use crate::context::GenerationContext;
@@ -89,9 +92,10 @@ pub(crate) fn configure_libraries(context: &GenerationContext, rank: Rank, comma
     let is_one_host = hosts.filter(|host| !host.is_loopback()).collect::<HashSet<_>>().len() <= 1;
     let interface = if is_one_host { Some("lo") } else { context.interface.as_deref() };
     if let Some(interface) =
-        interface.filter(|_| get_variable(command, "OMPI_MCA_btl_tcp_if_exclude").is_none())
+        interface.filter(|_| get_variable(command, INCLUSION_VARIABLE).is_none())
+        && !has_exclusion(|name| get_variable(command, name), None)
     {
-        set_default(command, "OMPI_MCA_btl_tcp_if_include", interface);
+        command.env(INCLUSION_VARIABLE, interface).env(DEFAULT_INCLUSION_VARIABLE, interface);
     }
     if let Some(interface) = &context.interface {
         for name in ["FI_TCP_IFACE", "FI_SOCKETS_IFACE", "MPIR_CVAR_NEMESIS_TCP_NETWORK_IFACE"] {

@@ -35,6 +35,13 @@ const FUNCTIONS: [(Kind, Function, Function); Kind::COUNT] = {
 static PREDEFINED_HANDLES: [[AtomicUsize; INDEX_COUNT]; Kind::COUNT] =
     [const { [const { AtomicUsize::new(0) }; _] }; _];
 
+/// Keeps the Fortran `index` that Open MPI has given the info object `handle` before `MPI_Init`.
+pub fn register_early_info(handle: Handle, index: usize) {
+    PREDEFINED_HANDLES[Kind::Info as usize]
+        .get(index)
+        .inspect(|known| known.store(handle, Relaxed));
+}
+
 #[inline(always)]
 pub fn convert_to_fortran(kind: Kind, handle: Handle) -> i32 {
     if is_virtual(handle) || !is_open_mpi() {

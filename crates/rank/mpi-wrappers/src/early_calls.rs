@@ -21,7 +21,7 @@ fn lock_infos() -> MutexGuard<'static, Option<BTreeSet<Handle>>> {
 /// Returns the function of the MPI library, which leads to the wrapper after `MPI_Init`.
 fn find_function(name: &CStr) -> InfoFunction {
     let library = Library::find_mpi().expect("the caller has loaded an MPI library");
-    crate::abi::set_open_mpi(library.find_export(c"ompi_mpi_comm_world").is_some());
+    crate::abi::set_open_mpi(library.is_open_mpi());
     let function = library.find_export(name).unwrap_or_else(|| {
         respare_image::fail_unsupported(&format!(
             "calls {name:?}, which {} lacks",
@@ -82,6 +82,14 @@ unsafe fn record_call(
 /// Reads the info objects from the upper copy, before its functions are redirected.
 pub fn read_infos(library: &Library) -> Vec<(Handle, Hints)> {
     let read_info = |handle| {
+        if let Some(function) =
+            library.find_export(c"PMPI_Info_c2f").filter(|_| library.is_open_mpi())
+        {
+            // SAFETY: the function takes a handle, and ignores surplus words.
+            let index =
+                unsafe { std::mem::transmute::<usize, InfoFunction>(function)(handle, 0, 0, 0, 0) };
+            crate::conversion::register_early_info(handle, index as usize);
+        }
         Hints::read_with(handle, |function, words| {
             let name = CString::new(format!("PMPI_{}", function.get_name()))
                 .expect("a name has no zero byte");

@@ -9,6 +9,9 @@ use std::sync::Once;
 
 use respare_image::{fail_unsupported, is_enabled, patch_function_entries};
 use respare_rank_ipc::environment::{LAUNCHER_RANK_VARIABLES, PMI_RANK, PMIX_RANK};
+use respare_rank_ipc::tcp_interface::{
+    DEFAULT_INCLUSION_VARIABLE, INCLUSION_VARIABLE, has_exclusion,
+};
 
 use crate::library::Library;
 use crate::lifecycle;
@@ -76,10 +79,24 @@ fn is_rank(library: &Library) -> bool {
     is_enabled() && !is_singleton(library)
 }
 
+/// Removes the agent's default interface if a wrapper or the library's installation excludes one.
+fn remove_conflicting_interface(library: &Library) {
+    let [value, default] = [INCLUSION_VARIABLE, DEFAULT_INCLUSION_VARIABLE].map(std::env::var_os);
+    if library.is_open_mpi()
+        && default.is_some()
+        && value == default
+        && has_exclusion(|name| std::env::var_os(name), Some(&library.path))
+    {
+        // SAFETY: the `MPI_Init` of Open MPI changes the environment too.
+        unsafe { std::env::remove_var(INCLUSION_VARIABLE) };
+    }
+}
+
 /// Returns the next definition of `name`. A library that `dlopen` has loaded can be out of scope.
 fn prepare_initializer(name: &CStr) -> Initializer {
     static REDIRECTION: Once = Once::new();
     let library = require_library();
+    remove_conflicting_interface(&library);
     if is_rank(&library) {
         REDIRECTION.call_once(|| redirect_entries(&library));
     }

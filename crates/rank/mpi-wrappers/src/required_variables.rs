@@ -25,6 +25,8 @@ const REQUIRED_VARIABLES: &[(&str, &str)] = &[
     // MVAPICH 2, and later versions.
     ("MV2_USE_LAZY_MEM_UNREGISTER", "0"),
     ("MVP_USE_LAZY_MEM_UNREGISTER", "0"),
+    // A hint must not select this component for shared file pointers; see `exclude_individual_pointers`.
+    ("OMPI_MCA_sharedfp_individual_priority", "1"),
     // PMIx maps its shared store at an address that its server chooses, outside the lower half.
     ("PMIX_MCA_gds", "hash"),
 ];
@@ -57,6 +59,17 @@ fn is_cache_requested() -> bool {
     }
 }
 
+/// Open MPI's component `individual` has no shared file pointer to save, and keeps written data in files of its own.
+/// Returns `OMPI_MCA_sharedfp` without it, if that variable requests it.
+fn exclude_individual_pointers() -> Option<(String, String)> {
+    const VARIABLE: &str = "OMPI_MCA_sharedfp";
+    let value = std::env::var(VARIABLE).ok().filter(|value| !value.starts_with('^'))?;
+    let (excluded, others): (Vec<_>, Vec<_>) =
+        value.split(',').partition(|name| *name == "individual");
+    let value = if others.is_empty() { "^individual".into() } else { others.join(",") };
+    (!excluded.is_empty()).then(|| (VARIABLE.into(), value))
+}
+
 pub(crate) fn list_required_variables() -> Vec<(String, String)> {
     let monitor = std::env::var(MONITOR_VARIABLE).unwrap_or_default();
     let tested_monitor = TESTED_MONITORS.into_iter().find(|name| *name == monitor);
@@ -64,5 +77,8 @@ pub(crate) fn list_required_variables() -> Vec<(String, String)> {
     let cache_variables =
         if is_cache_requested() { &monitor_variable } else { DISABLED_CACHE_VARIABLES };
     let variables = REQUIRED_VARIABLES.iter().chain(cache_variables);
-    variables.map(|&(name, value)| (name.into(), value.into())).collect()
+    variables
+        .map(|&(name, value)| (name.into(), value.into()))
+        .chain(exclude_individual_pointers())
+        .collect()
 }

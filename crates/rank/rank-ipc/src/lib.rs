@@ -22,6 +22,7 @@ mod shared_statuses;
 mod signal_gate;
 mod socket;
 mod stop_signal;
+pub mod tcp_interface;
 mod wait_state;
 
 pub use abort_state::AbortState;

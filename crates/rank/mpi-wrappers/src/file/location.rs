@@ -107,6 +107,26 @@ impl Location {
         }
     }
 
+    /// Returns the permissions of the file, if they keep this process from opening it.
+    pub fn find_denying_permissions(&self, is_writable: bool) -> Option<u32> {
+        let path = &self.paths[self.path_index];
+        let access = if is_writable { libc::R_OK | libc::W_OK } else { libc::R_OK };
+        // SAFETY: `path` is a C string.
+        let result = unsafe {
+            call_lower_symbol(c"access", [path.as_ptr() as usize, access as usize, 0, 0])
+        }?;
+        (result as i32 != 0).then(|| read_status(path))?.map(|status| status.st_mode & 0o7777)
+    }
+
+    /// If the file is another user's, `MPI_File_open` reports the lack of access.
+    pub fn set_permissions(&self, permissions: u32) {
+        let path = &self.paths[self.path_index];
+        // SAFETY: `path` is a C string.
+        unsafe {
+            call_lower_symbol(c"chmod", [path.as_ptr() as usize, permissions as usize, 0, 0])
+        };
+    }
+
     fn get_name(&self, path_index: usize) -> CString {
         let name = [&self.prefix, self.paths[path_index].to_bytes()].concat();
         CString::new(name).expect("both parts come from C strings")

@@ -42,11 +42,20 @@ fn save_file(state: &mut State, handle: Handle) -> Result<(), String> {
     }
     (file.is_changed, file.uses_shared_pointer) = (false, flags[1] != 0);
     if file.uses_shared_pointer {
+        // Open MPI ignores the error of a component, and divides this value by the size of a datatype.
+        file.pointers.shared = i64::MIN;
         require_real!(File_get_position_shared, real, &mut file.pointers.shared);
     }
     require_real!(File_get_atomicity, real, &mut file.pointers.is_atomic);
     state.files[handle].pointers.individual = read_position(state, handle);
     let file = &mut state.files[handle].value;
+    if file.pointers.shared < 0 {
+        return Err(
+            "uses a shared file pointer that its MPI library does not report; select another \
+                    component than `individual` with OMPI_MCA_sharedfp"
+                .into(),
+        );
+    }
     file.location.select_path()?;
     if file.mode & MODE_READ_ONLY != 0 { file.location.record_input() } else { Ok(()) }
 }
@@ -57,9 +66,19 @@ fn reopen_file(state: &mut State, handle: Handle) {
     let mode = file.mode & !(MODE_CREATE | MODE_EXCLUSIVE | MODE_APPEND);
     let (mut info, mut real) = (file.hints.create_real(), 0_usize);
     file.location.check_input();
+    // An open file keeps its access after its permissions have stopped granting it.
+    let permissions = file.location.find_denying_permissions(mode & MODE_READ_ONLY == 0);
+    let mut is_any_denied = i32::from(permissions.is_some());
+    let (integer, maximum) = (Predefined::Integer.get_real(), Predefined::Maximum.get_real());
+    require_real!(Allreduce, get_in_place(), &mut is_any_denied, 1, integer, maximum, communicator);
+    permissions.inspect(|permissions| file.location.set_permissions(permissions | 0o600));
     file.location.open_with(|name| {
         require_real!(File_open, communicator, name.as_ptr(), mode, info, &mut real)
     });
+    if is_any_denied != 0 {
+        require_real!(Barrier, communicator);
+        permissions.inspect(|&permissions| file.location.set_permissions(permissions));
+    }
     // Only an `open` makes NFS ask the server.
     file.location.check_input();
     file.location.report_restored_input();
