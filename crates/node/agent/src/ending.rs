@@ -2,14 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use respare_publisher::completion::{claim_final_report, complete_orphaned_publication};
-use respare_publisher::directory::OutputDirectory;
-use respare_publisher::publisher::complete_publication;
-use respare_publisher::{
-    commit_plans, discard_unsaved_epochs, has_staged_output, mark_job_finished,
+use respare_publisher::completion::{
+    claim_final_report, complete_orphaned_publication, discard_orphaned_epochs,
 };
+use respare_publisher::directory::OutputDirectory;
+use respare_publisher::publisher::continue_publication;
+use respare_publisher::{commit_plans, has_staged_output, mark_job_finished};
+use respare_types::JobId;
 use respare_types::event::{EventRecord, Outcome};
-use respare_types::{Generation, JobId};
 
 use crate::AgentExit;
 use crate::completion::FinalPublication;
@@ -35,15 +35,28 @@ pub(crate) fn publish_without_quorum(config: &AgentConfig, history: &History) {
         let directory = OutputDirectory::new(&config.output_directory, job);
         let saved_epoch = history.saved_epoch.unwrap_or_default();
         // A job that reports its end publishes only what it has saved.
-        discard_unsaved_epochs(&directory, Generation(u64::MAX), saved_epoch)
+        discard_orphaned_epochs(&directory, saved_epoch, history.started_epoch)
             .unwrap_or_else(|error| tracing::debug!("{error}"));
         complete_orphaned_publication(&directory).unwrap_or_else(|error| tracing::warn!("{error}"));
     }
 }
 
-/// Returns the error, if any.
+/// Returns the error, if any. A job with complete output waits for an outage, as its publication has.
 pub(crate) fn finish_output(config: &AgentConfig, job: JobId, outcome: &Outcome) -> Option<String> {
-    let error = mark_job_finished(&config.output_directory, job, outcome).err()?;
+    let start = Instant::now();
+    let mut error = mark_job_finished(&config.output_directory, job, outcome).err()?;
+    if error.is_outage() && outcome.has_complete_output() {
+        tracing::warn!(
+            "{error}; the output is complete, and the job's end waits for the file system"
+        );
+    }
+    while error.is_outage()
+        && outcome.has_complete_output()
+        && start.elapsed() < config.job.unrecoverable_timeout
+    {
+        std::thread::sleep(config.job.failure_timeout / 2);
+        error = mark_job_finished(&config.output_directory, job, outcome).err()?;
+    }
     tracing::warn!("{error}");
     Some(error.to_string())
 }
@@ -60,7 +73,7 @@ pub(crate) fn confirm_outcome(outcome: Outcome, finishing_error: Option<String>)
 pub(crate) fn complete_interrupted_publication(config: &AgentConfig, history: &History) {
     if let Some(job) = history.job.filter(|_| history.is_publisher) {
         commit_saved_plans(config, history);
-        complete_publication(&OutputDirectory::new(&config.output_directory, job))
+        continue_publication(&OutputDirectory::new(&config.output_directory, job))
             .unwrap_or_else(|error| tracing::warn!("{error}"));
     }
 }

@@ -14,7 +14,7 @@ use respare_protocol::{
 use respare_shard::{Shard, run_in_background};
 use respare_supervisor::Supervisor;
 use respare_transfer::JobClock;
-use respare_types::event::{Event, EventRecord, OutageCause};
+use respare_types::event::{Event, EventRecord};
 use respare_types::interval::compute_background_cost;
 use respare_types::ranks::RankEvent;
 use respare_types::signal::{JobSignal, SIGTERM};
@@ -23,7 +23,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::addresses::write_addresses;
+use crate::addresses::AddressRecorder;
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::claim::Claimant;
 use crate::completion::{FinalPublication, record_final_publication};
@@ -40,7 +40,7 @@ use crate::local_peers::LocalPeers;
 use crate::loss_probe::serve_loss_probe;
 use crate::mount_probe::find_hung_mount;
 use crate::outcome_notice::OutcomeNotices;
-use crate::ports::{ProbePlan, probe_ports, watch_ports};
+use crate::ports::{DisturbedStart, ProbePlan, probe_ports, watch_ports};
 use crate::scrub::Scrubber;
 use crate::signal_clock::{follow_job_time, serve_job_time};
 use crate::signals::{
@@ -84,6 +84,8 @@ pub(crate) struct History {
     pub is_publisher: bool,
     /// The last one that this agent knows of.
     pub saved_epoch: Option<Epoch>,
+    /// The last one whose start this agent has seen.
+    pub started_epoch: Epoch,
     pub final_publication: Option<FinalPublication>,
     /// The signals that this agent has received and the log lacks.
     signals: Vec<JobSignal>,
@@ -108,6 +110,7 @@ impl History {
             finishing_error: None,
             is_publisher: false,
             saved_epoch: None,
+            started_epoch: Epoch::default(),
             final_publication: None,
             signals: Vec::new(),
             stall_detector: StallDetector::default(),
@@ -134,8 +137,10 @@ struct EventLoop<'a> {
     speed_prober: SpeedProber,
     /// Why this leader has left the end of the output to the other voters.
     mount_fault: Option<String>,
+    disturbed_start: DisturbedStart,
     observed_index: u64,
-    recorded_addresses: Vec<SocketAddr>,
+    /// Present on the leader of a running job.
+    address_recorder: Option<AddressRecorder>,
     voter_recorder: Option<VoterRecorder>,
     clock_reference: watch::Sender<Option<SocketAddr>>,
 }
@@ -211,8 +216,9 @@ pub(crate) async fn run_incarnation(
         local_peers,
         speed_prober: SpeedProber::default(),
         mount_fault: None,
+        disturbed_start: DisturbedStart::default(),
         observed_index: 0,
-        recorded_addresses: Vec::new(),
+        address_recorder: None,
         voter_recorder: None,
         clock_reference,
         dialer,
@@ -270,7 +276,13 @@ impl EventLoop<'_> {
             supervisor.report_agent_signal(*number);
         }
         match received {
-            Received::Input(received) => input = Some(received),
+            Received::Input(received) => {
+                if let Input::PortsLost(ports) = &received {
+                    self.disturbed_start.has_lost_port = !ports.is_empty();
+                    self.disturbed_start.observe_state(self.node.get_state());
+                }
+                input = Some(received)
+            }
             Received::Connection(accepted) => match accepted.service {
                 Service::Control => self.control.accept_connection(accepted)?,
                 Service::Transfer => self.components.transfer_engine.accept(accepted),
@@ -361,11 +373,13 @@ impl EventLoop<'_> {
                     None => _ = responder.send(response),
                 }
             }
-            Received::PortRestored => self
-                .components
-                .get_supervisor()
-                .into_iter()
-                .for_each(Supervisor::report_network_outage),
+            Received::PortRestored => {
+                if let Some(supervisor) = self.components.get_supervisor() {
+                    supervisor.report_network_outage();
+                    let own = self.dialer.get_local_peer().incarnation;
+                    input = self.disturbed_start.find_failure(self.node.get_state(), own);
+                }
+            }
             Received::ProbePlanRequest(responder) => _ = responder.send(self.plan_port_probe()),
             // The cancellation of a take-over must not reach the job, whose votes this node can hold.
             Received::Interruption if self.history.is_incoming && self.is_running() => {
@@ -561,14 +575,12 @@ impl EventLoop<'_> {
         self.dialer.set_job(state.job);
         self.components.reserve_buffers(state);
         self.components.hold_code_files(state);
+        self.history.claimant.observe_state(state, self.dialer.get_local_peer().incarnation);
+        self.components.mount_probe.observe_epochs(state);
+        self.disturbed_start.observe_state(Some(state));
         let is_shared = state.phase == Phase::Running && state.output_token.is_some();
         self.components.mount_probe.set_target(
-            is_shared.then(|| {
-                respare_publisher::directory::get_staging_path(
-                    &self.config.output_directory,
-                    state.job,
-                )
-            }),
+            is_shared.then(|| (self.config.output_directory.clone(), state.job)),
             state.voters.contains(&self.dialer.get_local_peer().incarnation)
                 || state.outage.is_some(),
         );
@@ -595,23 +607,14 @@ impl EventLoop<'_> {
             .get_final_outcome()
             .inspect(|outcome| self.config.reporter.report_final_outcome(outcome));
         self.history.saved_epoch = state.get_saved_epoch();
+        self.history.started_epoch = state.counters.last_epoch;
         self.history.is_publisher =
             state.get_workers().next() == Some(self.dialer.get_local_peer().incarnation);
         let voter_addresses: Vec<_> = state.get_voter_peers().map(|voter| voter.address).collect();
-        if state.get_outage_cause() == Some(OutageCause::FileSystemErrors) {
-            self.recorded_addresses.clear();
-        } else if self.node.is_leader()
-            && state.phase == Phase::Running
-            && self.recorded_addresses != voter_addresses
-        {
-            self.recorded_addresses.clone_from(&voter_addresses);
-            let (directory, addresses) =
-                (self.config.output_directory.clone(), voter_addresses.clone());
-            run_in_background(move || {
-                write_addresses(&directory, &addresses).unwrap_or_else(|error| {
-                    tracing::warn!("cannot record the job's addresses: {error}")
-                })
-            });
+        if !self.node.is_leader() || state.phase != Phase::Running {
+            self.address_recorder = None;
+        } else if self.address_recorder.as_ref().is_none_or(|it| *it.addresses != voter_addresses) {
+            self.address_recorder = Some(AddressRecorder::spawn(self.config, &voter_addresses));
         }
         if state.phase == Phase::Running && state.output_token.is_none() {
             let path = get_voters_path(&self.config.output_directory, state.job);
@@ -659,8 +662,8 @@ impl EventLoop<'_> {
         let inbox = self.inbox.clone();
         let is_shared = self.node.get_state().is_some_and(|state| state.output_token.is_some());
         run_in_background(move || {
-            let result =
-                claimant.claim_directory(job, is_shared).inspect(|_| reporter.report_claim(job));
+            let result = claimant.claim_directory(job, is_shared, || inbox.has_incarnation_ended());
+            let result = result.inspect(|_| reporter.report_claim(job));
             inbox.deliver_input(Received::Input(Input::OutputClaimed(result)));
         });
     }

@@ -178,6 +178,7 @@ impl Timeline {
             if round == Round::Reset {
                 self.saved_progress.check_repetition(&self.workspace, clients)?;
                 self.workspace.record_changed_directories();
+                self.record.iter().try_for_each(|it| self.workspace.copy_moved_files(it))?;
             }
             let usages = if is_abstention || round == Round::Start {
                 Usages::new()
@@ -185,8 +186,20 @@ impl Timeline {
                 self.collect_usages(clients)?
             };
             let has_work = !usages.is_empty() || self.sealer.has_evictions(self.published_epoch);
-            let encode_usages =
-                |usages| encode(&Contribution { round, is_abstention, has_work, usages });
+            let has_new_renames = matches!(round, Round::Seal(_))
+                && std::mem::take(&mut self.workspace.journal_writer.has_new_renames)
+                && self.participant_count > 1;
+            let has_writers = !self.open_accesses.is_empty();
+            let encode_usages = |usages| {
+                encode(&Contribution {
+                    round,
+                    is_abstention,
+                    has_work,
+                    has_new_renames,
+                    has_writers,
+                    usages,
+                })
+            };
             let mut usages_by_owner = BTreeMap::<_, Usages>::new();
             for (name, usage) in
                 usages.into_iter().filter(|(name, _)| !self.workspace.is_mpi_scratch_file(name))
@@ -217,7 +230,7 @@ impl Timeline {
         let mut usages = Usages::new();
         for client in clients.values_mut() {
             match client
-                .collect_usages(self.generation, &mut usages)?
+                .collect_usages(&self.workspace, &mut usages)?
                 .zip(self.changed_blocks.as_mut())
             {
                 Some((new_blocks, blocks)) => {
@@ -229,6 +242,9 @@ impl Timeline {
             }
         }
         self.workspace.add_held_files(clients, &mut usages)?;
+        if self.resumed_epoch.is_some() {
+            self.workspace.check_moved_files()?;
+        }
         self.workspace.mark_held_orphans(&Vec::from_iter(
             clients.values().flat_map(Client::iterate_process_ids),
         ))?;
@@ -303,9 +319,6 @@ impl Timeline {
             Action::Nothing | Action::Finish(Round::Start) => Ok(()),
             Action::Work(round, usages) => {
                 self.workspace.follow_directory_renames(clients)?;
-                for client in clients.values().filter(|_| round != Round::Reset) {
-                    client.check_renamed_files(&self.workspace, &self.open_accesses)?;
-                }
                 // A process that has become a rank logs its writes from now on.
                 self.workspace.unlogged_writers.retain(|name, ids| {
                     ids.retain(|&id| {
@@ -358,6 +371,8 @@ impl Timeline {
     fn finish_seal(&mut self, epoch: Epoch, clients: &mut Clients) -> Result<()> {
         let mut record = self.record.take().map_or_else(|| self.create_first_record(), Ok)?;
         record.step_files.clone_from(&self.step_files.labels);
+        record.held_names = Vec::from_iter(self.sealer.held_names.iter().cloned());
+        record.generation = self.generation;
         record.saved_progress = self.saved_progress.encode_update(&self.workspace, clients)?;
         let preceding_bytes = record.ranks.iter().map(|state| state.stdout_length).sum();
         let changes = std::mem::take(&mut self.changes);
