@@ -24,12 +24,12 @@ reports "rank 0 was terminated by signal 10".
 
 ## Fix
 
-The wrapper's preloaded runtime compares the signal's handler with the shell's handler for all fatal signals.
+The wrapper's preloaded runtime recognizes bash's handler for all fatal signals.
 See [process-tree-design.md](process-tree-design.md).
 
 ## Cost
 
-None. A script that traps SIGVTALRM together with the forwarded signal no longer gets that one.
+None.
 
 ## Test
 

@@ -34,7 +34,7 @@ pub(crate) struct ProcessSample {
     name: String,
     /// It holds its rank's stdout or stderr, or its descriptors are unknown.
     may_hold_stream: bool,
-    /// It runs, or waits for a CPU or a disk.
+    /// One of its threads runs, or waits for a CPU or a disk.
     is_runnable: bool,
     /// What it and its awaited children have read and written.
     io_bytes: u64,
@@ -86,7 +86,9 @@ fn sample_process(pid: Pid, rank: Rank, stream_inodes: [u64; 2]) -> Option<Proce
         rank,
         name: status.comm,
         may_hold_stream: descriptors.is_err() || status.flags & libc::PF_EXITING as u32 != 0,
-        is_runnable: matches!(status.state, 'R' | 'D'),
+        is_runnable: (process.tasks().into_iter().flatten().flatten())
+            .flat_map(|thread| thread.stat())
+            .any(|thread| matches!(thread.state, 'R' | 'D')),
         io_bytes: process.io().map_or(0, |io| io.rchar + io.wchar),
         writable_paths: BTreeSet::new(),
     };

@@ -26,7 +26,7 @@ pub(crate) fn signal_wrapper(pid: u32, number: i32) {
     if !is_caught(number) {
         return;
     }
-    // With a trap for `EXIT`, a shell catches every fatal signal. Only its handlers show the other traps.
+    // With a trap for `EXIT`, bash catches every fatal signal. Only its handlers show the other traps.
     if is_caught(libc::SIGVTALRM) && is_caught(SUSPENSION_SIGNAL) {
         send_runtime_request(pid as i32, pid as i32, TRAP_REQUEST_CODE | number);
     } else {

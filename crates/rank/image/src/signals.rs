@@ -80,12 +80,12 @@ fn install_wrapped(signal: c_int, mut action: SignalAction) -> isize {
     unsafe { action.install(signal) }
 }
 
-/// Sends `signal` to this process, unless its handler is the one with which a shell runs its trap for `EXIT` and
-/// dies. That one also handles the signals for which scripts have no trap.
+/// Sends `signal` to this process, unless its handler is the one with which bash runs its trap for `EXIT` and dies.
+/// That one blocks exactly the fatal signals, whereas the handlers of traps block none or all.
 pub(crate) fn raise_trapped_signal(signal: c_int) {
-    let untrapped_signal = if signal == libc::SIGVTALRM { libc::SIGILL } else { libc::SIGVTALRM };
-    let find_handler = |signal: c_int| Some(HANDLERS.get(signal as usize)?.load(Relaxed));
-    if find_handler(signal) != find_handler(untrapped_signal) {
+    let mask = SignalAction::read(signal).mask;
+    let is_blocked = |signal: c_int| mask >> (signal - 1) & 1 != 0;
+    if !(is_blocked(libc::SIGILL) && is_blocked(libc::SIGVTALRM)) || is_blocked(libc::SIGCHLD) {
         // SAFETY: the call accesses no memory.
         unsafe { invoke(libc::SYS_kill, [get_process_id() as usize, signal as usize]) };
     }
