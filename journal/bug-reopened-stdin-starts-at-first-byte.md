@@ -24,13 +24,16 @@ reader.
 
 ## Fix
 
-Rank 0 always gets a pipe, as under `mpiexec`, and the code for a file is deleted. Turning an open of `/dev/stdin` into
-a duplicate would have missed static tools, and left the change of kind at a restore.
+With images, rank 0 always gets a pipe, as under `mpiexec`. Turning an open of `/dev/stdin` into a duplicate would have
+missed static tools, and left the change of kind at a restore.
+
+The first fix also gave regions a pipe, which [stopped working programs](bug-regions-refuse-input-from-dev-stdin.md). So
+[the bug stays open there](bug-regions-reopened-stdin-starts-at-first-byte.md).
 
 ## Cost
 
-A program can no longer seek on stdin. By the feeder's 64 KiB per 5 ms, a large stdin arrives at about 13 MB/s (counted,
-not measured).
+A program can no longer seek on stdin. On a loaded host, 169 MB of stdin took 3.0 s, which is
+12 times as long as from a file; `mpiexec` took 1.9 s.
 
 ## Test
 

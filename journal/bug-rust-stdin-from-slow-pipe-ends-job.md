@@ -21,8 +21,7 @@ feeder's pipe.
 
 ## Fix
 
-With [stdin always a pipe](bug-reopened-stdin-starts-at-first-byte.md), `close_if_exhausted` asks the feeder for the
-number of unread bytes.
+For a pipe, `close_if_exhausted` asks the feeder for the number of unread bytes.
 
 ## Cost
 

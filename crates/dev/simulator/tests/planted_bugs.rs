@@ -171,7 +171,7 @@ const BUGS: &[PlantedBug] = &[
     PlantedBug {
         name: "an error exit fails the job without a probe",
         file: "coordinator/recovery.rs",
-        original: "failure.kind != RankFailureKind::Killed",
+        original: "!failure.kind.is_kill()",
         replacement: "ORIGINAL && !PLANTED",
         violation: "P2: the job stopped",
     },

@@ -194,7 +194,8 @@ impl OutputDirectory {
         }
         // A copy renews only `st_ctime`, and a restore from a backup sets an old modification time.
         let is_later_by_both_times = get_modification_time(input.metadata) >= published_at
-            && changed_at >= get_change_time(published);
+            && (changed_at >= get_change_time(published)
+                || self.follows_last_writer(name, published)?);
         if !is_later_by_both_times && !has_newer_parent()? {
             self.check_not_edited(name, input.path, published)?;
         }

@@ -131,12 +131,12 @@ impl OutputDirectory {
         rename_path(&temporary, &self.get_fingerprints_path(self.job_id))
     }
 
-    fn find_fingerprint(&self, name: &OutputName) -> Result<Option<Fingerprint>> {
+    fn find_fingerprint(&self, name: &OutputName) -> Result<Option<(JobId, Fingerprint)>> {
         for job_id in list_claiming_jobs(&self.state_root)?.into_iter().rev() {
             if let Some(fingerprint) =
                 read_fingerprints(&self.get_fingerprints_path(job_id))?.remove(name)
             {
-                return Ok(Some(fingerprint));
+                return Ok(Some((job_id, fingerprint)));
             }
         }
         Ok(None)
@@ -147,13 +147,28 @@ impl OutputDirectory {
         Ok(self.find_fingerprint(name)?.is_some())
     }
 
+    fn find_end_time(&self, job_id: JobId) -> Result<Option<FileTime>> {
+        let finished = find_metadata(&Self::new(&self.state_root, job_id).get_finished_path())?;
+        Ok(finished.as_ref().map(get_modification_time))
+    }
+
+    /// Returns whether `published` was modified after the end of the last job that has written `name`. It is
+    /// then no earlier version from a backup.
+    pub(crate) fn follows_last_writer(
+        &self,
+        name: &OutputName,
+        published: &Metadata,
+    ) -> Result<bool> {
+        let Some((job_id, _)) = self.find_fingerprint(name)? else { return Ok(false) };
+        Ok(self.find_end_time(job_id)?.is_some_and(|time| time < get_modification_time(published)))
+    }
+
     /// Returns whether `published` has kept a modification time from before the end of the previous job.
     fn precedes_previous_end(&self, published: &Metadata) -> Result<bool> {
         let modified_at = get_modification_time(published);
         let mut job_ids = list_claiming_jobs(&self.state_root)?.into_iter();
         let Some(job_id) = job_ids.rfind(|&job_id| job_id != self.job_id) else { return Ok(false) };
-        let finished = find_metadata(&Self::new(&self.state_root, job_id).get_finished_path())?;
-        Ok(finished.is_some_and(|finished| modified_at <= get_modification_time(&finished))
+        Ok(self.find_end_time(job_id)?.is_some_and(|time| modified_at <= time)
             && !self.find_time_reset()?.is_some_and(|reset| reset.includes(modified_at)))
     }
 
@@ -171,7 +186,7 @@ impl OutputDirectory {
         if unedited_files.contains(&key) {
             return Ok(());
         }
-        let verb = match self.find_fingerprint(name)? {
+        let verb = match self.find_fingerprint(name)?.map(|(_, fingerprint)| fingerprint) {
             Some(Fingerprint::Patched(revision)) if revision.matches(published) => return Ok(()),
             None | Some(Fingerprint::Unknown) if self.precedes_previous_end(published)? => {
                 return Ok(());

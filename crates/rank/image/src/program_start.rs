@@ -187,7 +187,7 @@ fn describe_descriptor(number: RawFd) -> io::Result<InheritedFile> {
         FileType::CharacterDevice if libc::major(status.st_rdev) == MEMORY_DEVICE_MAJOR => {
             (access, 0)
         }
-        _ if is_job_stdin(descriptor) && get_position()? == 0 => {
+        _ if is_job_stdin(descriptor) && get_position(descriptor)? == 0 => {
             return Ok(InheritedFile::Stream(libc::STDIN_FILENO));
         }
         FileType::Fifo if is_pipe_of(STDOUT_INODE) => {

@@ -1,7 +1,7 @@
 //! The position of rank 0 in the job's stdin.
 //!
-//! Descriptor 0 is a pipe that the agent fills, or `/dev/null` if stdin has ended without a byte. The
-//! pipe starts at the first byte in every generation.
+//! Descriptor 0 is a pipe that the agent fills, or with regions the agent's copy of stdin if that had
+//! ended when the rank started. Either starts at the first byte in every generation.
 
 use std::io::{self, BufRead, Read, Write};
 use std::net::Shutdown;
@@ -9,7 +9,8 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::{env, fs};
 
-use rustix::fs::fstat;
+use rustix::fs::{FileType, SeekFrom, fstat, seek, tell};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 /// The environment variable with the device and inode of the descriptor that the agent provides.
@@ -41,19 +42,34 @@ pub fn is_job_stdin(descriptor: impl AsFd) -> bool {
         .is_ok_and(|expected| format_identity(descriptor).is_ok_and(|actual| actual == expected))
 }
 
-/// Returns the number of bytes that were read from the pipe for which [`is_job_stdin`] holds.
-pub fn get_position() -> io::Result<u64> {
-    send_request(&PipeRequest::GetPosition)
+/// Returns the number of bytes that were read from `stdin`, for which [`is_job_stdin`] holds.
+pub fn get_position(stdin: impl AsFd) -> io::Result<u64> {
+    match tell(stdin) {
+        Err(Errno::SPIPE) => send_request(&PipeRequest::GetPosition),
+        position => Ok(position?),
+    }
 }
 
 /// Makes the next read of `stdin` continue at `position`, a result of [`get_position`].
 pub fn set_position(stdin: impl AsFd, position: u64) -> io::Result<()> {
-    match is_job_stdin(stdin) {
-        true => send_request(&PipeRequest::SetPosition(position)).map(drop),
-        false if position == 0 => Ok(()),
-        false => Err(io::Error::other(format!(
-            "the rank had read {position} bytes of stdin, but stdin on this node has 0"
-        ))),
+    let status = fstat(&stdin)?;
+    if FileType::from_raw_mode(status.st_mode) == FileType::Fifo && is_job_stdin(&stdin) {
+        send_request(&PipeRequest::SetPosition(position))?;
+    } else if position <= status.st_size as u64 {
+        seek(stdin, SeekFrom::Start(position))?;
+    } else {
+        return Err(io::Error::other(format!(
+            "the rank had read {position} bytes of stdin, but stdin on this node has {}",
+            status.st_size
+        )));
+    }
+    Ok(())
+}
+
+fn count_unread_bytes(stdin: impl AsFd) -> io::Result<u64> {
+    match tell(&stdin) {
+        Err(Errno::SPIPE) => send_request(&PipeRequest::CountUnreadBytes),
+        position => Ok((fstat(&stdin)?.st_size as u64).saturating_sub(position?)),
     }
 }
 
@@ -62,7 +78,7 @@ pub fn set_position(stdin: impl AsFd, position: u64) -> io::Result<()> {
 pub fn close_if_exhausted() -> io::Result<()> {
     let stdin = io::stdin();
     if is_job_stdin(&stdin)
-        && send_request(&PipeRequest::CountUnreadBytes)? == 0
+        && count_unread_bytes(&stdin)? == 0
         && stdin.lock().fill_buf()?.is_empty()
     {
         rustix::stdio::dup2_stdin(fs::File::open("/dev/null")?)?;

@@ -416,8 +416,10 @@ impl JobOptions {
     ) -> anyhow::Result<AgentConfig> {
         let Program { description: program, held_programs, mut host_properties } = node.program;
         host_properties.insert("stdin".into(), node.stdin.description.clone());
-        let configure_stdin = stdin::create_configurator(node.stdin, &node.ram_directory)
-            .context("cannot prepare stdin for rank 0")?;
+        let has_regions = program.snapshot == Some(SnapshotKind::Regions);
+        let configure_stdin =
+            stdin::create_configurator(node.stdin, &node.ram_directory, has_regions)
+                .context("cannot prepare stdin for rank 0")?;
         let environment =
             RankEnvironment::new(self, &program.mpi.applications, node.job_variables)?;
         Ok(AgentConfig {

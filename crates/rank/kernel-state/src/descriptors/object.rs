@@ -123,7 +123,7 @@ pub fn capture_object(
         return Ok(Object::HugePageFile(file));
     }
     match first.get_type() {
-        _ if is_job_stdin(first) => Stdin::capture().map(Object::Stdin),
+        _ if is_job_stdin(first) => Stdin::capture(first).map(Object::Stdin),
         FileType::RegularFile if context.temporary_paths.contains(&first.path) => scratch_table
             .add_descriptors(group, &locks, context.temporary_paths)
             .map(Object::ScratchFile),

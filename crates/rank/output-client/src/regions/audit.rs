@@ -87,7 +87,7 @@ impl Audit {
             let Some((file_type, offset)) = inspect_descriptor(&descriptor) else { continue };
             let is_stdin = descriptor.number == libc::STDIN_FILENO;
             let is_in_use = || match stdin::is_job_stdin(io::stdin()) {
-                true => !matches!(stdin::get_position(), Ok(0)),
+                true => !matches!(stdin::get_position(io::stdin()), Ok(0)),
                 false => file_type == FileType::Fifo || offset > 0,
             };
             if is_stdin && is_in_use() {

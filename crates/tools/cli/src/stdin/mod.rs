@@ -4,6 +4,7 @@ mod failure;
 mod feeder;
 mod spool;
 
+use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,19 +18,31 @@ use self::feeder::Feeder;
 pub use self::spool::{Scope, Spool};
 
 /// Returns the function that sets the stdin of rank 0. `ram_directory` gets a socket.
-pub fn create_configurator(spool: Spool, ram_directory: &Path) -> io::Result<RankConfigurator> {
-    if spool.is_final() && spool.get_length()? == 0 {
-        return Ok(Arc::new(|_, _| {}));
-    }
-    // As under `mpiexec`, it is always a pipe: an open of `/dev/stdin` would start a file at its first byte.
-    let feeder = Feeder::spawn(&spool, ram_directory)?;
+///
+/// As under `mpiexec`, stdin is a pipe, since an open of `/dev/stdin` would start a file at its first byte.
+/// With `has_regions`, only a file shows that descriptor 0 itself was never read, which a snapshot needs.
+pub fn create_configurator(
+    spool: Spool,
+    ram_directory: &Path,
+    has_regions: bool,
+) -> io::Result<RankConfigurator> {
+    let needs_pipe = move |spool: &Spool| {
+        !spool.is_final() || !has_regions && !matches!(spool.get_length(), Ok(0))
+    };
+    let feeder = needs_pipe(&spool).then(|| Feeder::spawn(&spool, ram_directory)).transpose()?;
     let set_stdin = move |child: &mut ChildCommand| -> io::Result<()> {
-        child.command.env(SOCKET_VARIABLE, &feeder.socket_path);
-        if !spool.is_equal_on_all_nodes {
-            let feeder = feeder.clone();
-            child.refusal = Some(Box::new(move || feeder.find_refusal()));
-        }
-        let descriptor = feeder.create_pipe()?;
+        let descriptor = match feeder.as_ref().filter(|_| needs_pipe(&spool)) {
+            Some(feeder) => {
+                child.command.env(SOCKET_VARIABLE, &feeder.socket_path);
+                if !spool.is_equal_on_all_nodes {
+                    let feeder = feeder.clone();
+                    child.refusal = Some(Box::new(move || feeder.find_refusal()));
+                }
+                feeder.create_pipe()?
+            }
+            None if spool.get_length()? == 0 => return Ok(()),
+            None => File::open(spool.get_data_path())?.into(),
+        };
         child.command.env(IDENTITY_VARIABLE, format_identity(&descriptor)?);
         child.stdin = Some(descriptor);
         Ok(())
