@@ -248,6 +248,7 @@ impl<'a> Components<'a> {
             mpi,
             failure_timeout: config.job.failure_timeout,
             step_timeout: config.step_timeout,
+            unrecoverable_timeout: config.job.unrecoverable_timeout,
             memory_budget_bytes: config.resources.memory_budget_bytes,
             shares_pages: config.resources.shares_pages,
             has_memory_kill: Default::default(),

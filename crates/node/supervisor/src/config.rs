@@ -34,6 +34,8 @@ pub struct SupervisorConfig {
     pub mpi: MpiSettings,
     pub failure_timeout: Duration,
     pub step_timeout: Option<Duration>,
+    /// How long all ranks may wait in MPI after rollbacks have not ended that wait.
+    pub unrecoverable_timeout: Duration,
     /// The memory that the live state and the snapshots of this node may occupy together.
     pub memory_budget_bytes: u64,
     /// Whether holders keep the unwritten pages of packed images.

@@ -364,6 +364,10 @@ impl JobOptions {
         self.unrecoverable_timeout.unwrap_or(Duration::from_secs(120))
     }
 
+    pub fn get_unrecoverable_timeout(&self) -> Duration {
+        self.unrecoverable_timeout.unwrap_or(Duration::from_secs(30 * 60))
+    }
+
     fn create_job_config(&self, expected_node_count: u32) -> JobConfig {
         JobConfig {
             layout: self.get_layout(),
@@ -377,9 +381,7 @@ impl JobOptions {
             },
             mean_time_between_failures: self.mean_time_between_failures,
             failure_timeout: self.failure_timeout,
-            unrecoverable_timeout: self
-                .unrecoverable_timeout
-                .unwrap_or(Duration::from_secs(30 * 60)),
+            unrecoverable_timeout: self.get_unrecoverable_timeout(),
             start_timeout: self.get_start_timeout(),
             expected_node_count,
             min_extra_node_count: self.min_extra_nodes,

@@ -237,6 +237,7 @@ fn create_supervisor_config(
         mpi: program.mpi,
         failure_timeout: options.failure_timeout,
         step_timeout: options.step_timeout,
+        unrecoverable_timeout: options.get_unrecoverable_timeout(),
         memory_budget_bytes: resources.memory_budget_bytes,
         shares_pages: false,
         has_memory_kill: Default::default(),

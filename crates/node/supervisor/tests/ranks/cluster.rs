@@ -110,6 +110,7 @@ impl Cluster {
             mpi: Default::default(),
             failure_timeout: TIMEOUT,
             step_timeout: None,
+            unrecoverable_timeout: 60 * TIMEOUT,
             memory_budget_bytes: u64::MAX,
             shares_pages: false,
             has_memory_kill: Default::default(),
