@@ -79,7 +79,7 @@ pub(crate) enum TaskResult {
     LaunchesOffered(LaunchRuns),
     AllWorkersWaited,
     GrowthSampleDue,
-    HangDecided(Option<u8>),
+    HangDecided(Option<crate::hang::Hang>),
     LateCutReported(Vec<crate::late_cut::Report>),
     ForcingDue,
     RestartFilesCopied(Rank, Result<TempDir, ReadError>),
